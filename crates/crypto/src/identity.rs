@@ -1,0 +1,60 @@
+//! Ed25519 identities. A node's name is its public key.
+
+use std::sync::Arc;
+
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::Rng as _;
+use zeroize::Zeroizing;
+
+use crate::{Digest, Rng};
+
+/// A signing key. Clones share one copy, which is wiped when the last is dropped.
+#[derive(Clone)]
+pub struct Identity(Arc<(Zeroizing<[u8; 32]>, Ed25519KeyPair)>);
+
+crate::hex32::hex32! {
+    /// The public half of an [`Identity`].
+    NodeId
+}
+
+/// An Ed25519 signature over a labelled digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Signature(pub [u8; 64]);
+
+impl Identity {
+    pub fn generate(rng: &mut Rng) -> Self {
+        Self::from_seed(rng.random())
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        Self(Arc::new((Zeroizing::new(seed), pair)))
+    }
+
+    /// The secret, for key files and TLS.
+    pub fn seed(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
+    pub fn id(&self) -> NodeId {
+        NodeId(self.0.1.public_key().as_ref().try_into().expect("Ed25519 keys are 32 bytes"))
+    }
+
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(self.0.1.sign(&digest.0).as_ref().try_into().expect("signatures are 64 bytes"))
+    }
+}
+
+impl std::fmt::Debug for Identity {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Identity({:?})", self.id())
+    }
+}
+
+impl NodeId {
+    /// Whether this node made `signature` over `digest`.
+    pub fn signed(&self, digest: &Digest, signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0).verify(&digest.0, &signature.0).is_ok()
+    }
+}

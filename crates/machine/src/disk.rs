@@ -1,0 +1,30 @@
+//! The disk that a driver lends to a machine.
+
+use std::io::Result;
+
+/// A flat folder of files. Any call may fail, and after a crash any write that was not followed
+/// by [`Disk::sync`] may be missing or torn.
+pub trait Disk {
+    /// The names of all files, in order.
+    fn list(&mut self) -> Result<Vec<String>>;
+
+    /// A file's length, or `None` if it doesn't exist.
+    fn size(&mut self, name: &str) -> Result<Option<u64>>;
+
+    /// Reads exactly `len` bytes.
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>>;
+
+    /// Writes at `offset`, creating or extending the file as needed.
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()>;
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()>;
+
+    /// Makes a file's name and contents survive a power loss.
+    fn sync(&mut self, name: &str) -> Result<()>;
+
+    /// Atomically and durably gives a synced file another name, replacing any file of that name.
+    fn rename(&mut self, from: &str, to: &str) -> Result<()>;
+
+    /// Removes a file, if it exists.
+    fn remove(&mut self, name: &str) -> Result<()>;
+}

@@ -1,0 +1,127 @@
+//! The interface between protocol state machines and their drivers.
+//!
+//! Every role is a [`Machine`]. Time, randomness, a disk and bytes come in as arguments, and
+//! actions go out as values, so one driver runs every role on real sockets, and the simulator
+//! runs the same logic on none. A driver performs actions only after the call that queued them
+//! has returned.
+
+mod address;
+mod disk;
+mod time;
+
+pub use address::{Address, BadAddress};
+pub use bytes::Bytes;
+pub use disk::Disk;
+pub use lanternwire_crypto::{NodeId, Rng};
+pub use std::time::Duration;
+pub use time::{Awake, Now, Steady, Wall};
+
+/// A role's logic, without I/O.
+pub trait Machine {
+    /// Takes one input. Bad input is dropped or refused; it never panics.
+    fn handle(&mut self, input: Input, io: &mut Io);
+
+    /// Runs timers and deferred work, such as one sync for many writes. The driver calls this
+    /// after each burst of inputs, and again within the returned time.
+    fn poll(&mut self, io: &mut Io) -> Duration;
+
+    /// A JSON object for the operator. Its top-level numbers are also served as metrics. It
+    /// holds totals only: no phone's address, no text and no pairing of packets.
+    fn status(&self) -> serde_json::Value;
+}
+
+impl<M: Machine + ?Sized> Machine for Box<M> {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        (**self).handle(input, io);
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        (**self).poll(io)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        (**self).status()
+    }
+}
+
+/// What a machine may use during one call.
+pub struct Io<'a> {
+    pub now: Now,
+    pub disk: &'a mut dyn Disk,
+    pub rng: &'a mut Rng,
+    pub actions: &'a mut Vec<Action>,
+}
+
+/// Something that happened to a machine.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A message from an admitted server, whose identity the link has proved.
+    Peer { from: NodeId, bytes: Bytes },
+    /// A request from the public. `crowded` says that connections are running out, so the
+    /// machine should finish the request now and not hold it.
+    Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
+    /// One response to an [`Action::Call`].
+    Reply { call: CallId, bytes: Bytes },
+    /// A call is over: its last response came, or it failed. Not sent after a hang-up.
+    Ended { call: CallId },
+}
+
+/// Something that a machine wants done.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Replaces the set of servers that may connect, and says where to dial them.
+    Admit(Vec<Peer>),
+    /// Sends to an admitted server, in order, at most once. A message to a server that can't be
+    /// reached is dropped, so machines resend on their own timers.
+    Send { to: NodeId, bytes: Bytes },
+    /// Answers a public request, which may have several responses. `last` ends it.
+    Respond { request: RequestId, bytes: Bytes, last: bool },
+    /// Makes a public request on a short connection. The machine keeps its own time limit.
+    Call { call: CallId, to: Address, bytes: Bytes },
+    /// Abandons a call.
+    HangUp(CallId),
+}
+
+/// A server with a pinned identity. One without an address, such as a desk, only dials in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub id: NodeId,
+    pub address: Option<Address>,
+}
+
+/// The driver's name for a public request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// A machine's name for one of its calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// A hash of a caller's address under a key that lives only in memory: enough for fair queues,
+/// useless once the process has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Origin(pub u64);
+
+impl Io<'_> {
+    pub fn send(&mut self, to: NodeId, bytes: Bytes) {
+        self.actions.push(Action::Send { to, bytes });
+    }
+
+    /// Sends a response and keeps the request open.
+    pub fn respond(&mut self, request: RequestId, bytes: Bytes) {
+        self.actions.push(Action::Respond { request, bytes, last: false });
+    }
+
+    /// Sends a request's last response.
+    pub fn finish(&mut self, request: RequestId, bytes: Bytes) {
+        self.actions.push(Action::Respond { request, bytes, last: true });
+    }
+
+    pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes) {
+        self.actions.push(Action::Call { call, to, bytes });
+    }
+
+    pub fn hang_up(&mut self, call: CallId) {
+        self.actions.push(Action::HangUp(call));
+    }
+}
