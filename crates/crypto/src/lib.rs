@@ -1,8 +1,10 @@
 //! Keys by role, HPKE layers and Merkle trees. Nothing here knows about rounds or relays.
 
+pub mod aead;
 mod digest;
 mod hex32;
 mod identity;
+pub mod merkle;
 
 pub use digest::Digest;
 pub use hex32::BadHex;

@@ -1,0 +1,43 @@
+//! AES-256-GCM. A key and nonce must seal one plaintext only.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+
+/// What sealing adds to a plaintext.
+pub const TAG_LEN: usize = 16;
+
+pub fn seal(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], plain: &[u8]) -> Vec<u8> {
+    let mut sealed = vec![0; plain.len() + TAG_LEN];
+    seal_into(key, nonce, aad, plain, &mut sealed);
+    sealed
+}
+
+/// # Panics
+/// Unless `sealed` is [`TAG_LEN`] bytes longer than `plain`.
+pub fn seal_into(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], plain: &[u8], sealed: &mut [u8]) {
+    assert_eq!(sealed.len(), plain.len() + TAG_LEN);
+    let (body, tag) = sealed.split_at_mut(plain.len());
+    cipher(key)
+        .seal_out_of_place_scatter(Nonce::from(nonce), Aad::from(aad), plain, body, &[], tag)
+        .expect("the lengths agree");
+}
+
+pub fn open(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+    let mut plain = vec![0; sealed.len().checked_sub(TAG_LEN)?];
+    open_into(key, nonce, aad, sealed, &mut plain).map(|()| plain)
+}
+
+/// Fails if `plain` has the wrong length. After a failure its contents mean nothing.
+pub fn open_into(
+    key: &[u8; 32],
+    nonce: &[u8; 12],
+    aad: &[u8],
+    sealed: &[u8],
+    plain: &mut [u8],
+) -> Option<()> {
+    let (body, tag) = sealed.split_last_chunk::<TAG_LEN>()?;
+    cipher(key).open_separate_gather(Nonce::from(nonce), Aad::from(aad), body, tag, plain).ok()
+}
+
+fn cipher(key: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key is 32 bytes"))
+}
