@@ -1,0 +1,77 @@
+//! Durable state for machines: a [`Journal`] for history and a [`snapshot`] for small values.
+//!
+//! Both work on any [`Disk`](lanternwire_machine::Disk): [`FileDisk`] in production and
+//! [`MemoryDisk`] in tests and simulations. The formats are in `docs/spec/storage.md`.
+
+mod file_disk;
+mod journal;
+mod memory_disk;
+mod segment;
+pub mod snapshot;
+
+pub use file_disk::FileDisk;
+pub use journal::{Journal, Position};
+pub use memory_disk::MemoryDisk;
+
+/// The version of the framing that this crate puts round its callers' records.
+const FORMAT: u16 = 1;
+
+/// Why stored state could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the disk failed on {file}: {cause}; check its free space and permissions")]
+    Disk { file: String, cause: std::io::Error },
+    #[error(
+        "{file} is damaged at byte {offset}: {what}; check the disk, then move the data folder \
+         aside and start again"
+    )]
+    Damaged { file: String, offset: u64, what: &'static str },
+    #[error(
+        "{file} was written by a newer Lanternwire (version {found}; this one reads up to \
+         {known}); upgrade the program"
+    )]
+    Newer { file: String, found: u16, known: u16 },
+}
+
+impl Error {
+    fn disk(file: &str) -> impl FnOnce(std::io::Error) -> Self {
+        move |cause| Self::Disk { file: file.to_owned(), cause }
+    }
+
+    fn damaged(file: &str, offset: u64, what: &'static str) -> Self {
+        Self::Damaged { file: file.to_owned(), offset, what }
+    }
+}
+
+/// The eight bytes that open every file: its kind, the framing's version and the caller's.
+fn preamble(magic: &[u8; 4], version: u16) -> Vec<u8> {
+    [&magic[..], &FORMAT.to_le_bytes(), &version.to_le_bytes()].concat()
+}
+
+/// Checks a [`preamble`] and returns the caller's version in it.
+fn check_preamble(file: &str, bytes: &[u8], magic: &[u8; 4], known: u16) -> Result<u16, Error> {
+    let Some(&[a, b, c, d]) = bytes.strip_prefix(magic).and_then(<[u8]>::first_chunk) else {
+        return Err(Error::damaged(file, 0, "it doesn't start as this kind of file does"));
+    };
+    let version = u16::from_le_bytes([c, d]);
+    for (found, known) in [(u16::from_le_bytes([a, b]), FORMAT), (version, known)] {
+        if found > known {
+            return Err(Error::Newer { file: file.to_owned(), found, known });
+        }
+    }
+    Ok(version)
+}
+
+/// Writes a whole file so that a crash leaves either its old contents or its new ones.
+fn replace(
+    disk: &mut dyn lanternwire_machine::Disk,
+    file: &str,
+    bytes: &[u8],
+) -> Result<(), Error> {
+    let draft = format!("{file}.new");
+    disk.remove(&draft)
+        .and_then(|()| disk.write(&draft, 0, bytes))
+        .and_then(|()| disk.sync(&draft))
+        .and_then(|()| disk.rename(&draft, file))
+        .map_err(Error::disk(file))
+}

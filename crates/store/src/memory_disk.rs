@@ -1,0 +1,142 @@
+//! A [`Disk`] in memory that can crash and fill up, for tests and simulations.
+//!
+//! It promises no more than the trait does: a crash keeps, loses or tears each unsynced change
+//! on its own, so a later write can outlive an earlier one.
+
+use std::collections::BTreeMap;
+use std::io::{ErrorKind, Result};
+
+use lanternwire_machine::{Disk, Rng};
+use rand::Rng as _;
+
+/// A folder in memory. A clone is an independent copy, such as an old backup.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk {
+    files: BTreeMap<String, File>,
+    full: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+struct File {
+    bytes: Vec<u8>,
+    unsynced: Vec<Change>,
+    ever_synced: bool,
+}
+
+/// An unsynced write or truncation, with what is needed to undo it.
+#[derive(Clone, Debug)]
+struct Change {
+    offset: usize,
+    /// `None` for a truncation at `offset`.
+    written: Option<Vec<u8>>,
+    replaced: Vec<u8>,
+    old_len: usize,
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// While full, a write that would grow a file fails. Everything else still works.
+    pub fn set_full(&mut self, full: bool) {
+        self.full = full;
+    }
+
+    /// The total length of all files.
+    pub fn bytes_used(&self) -> u64 {
+        self.files.values().map(|file| file.bytes.len() as u64).sum()
+    }
+
+    /// Cuts the power. What remains afterwards is durable.
+    pub fn crash(&mut self, rng: &mut Rng) {
+        self.files.retain(|_, file| file.ever_synced || rng.random());
+        for file in self.files.values_mut() {
+            let changes = std::mem::take(&mut file.unsynced);
+            for change in changes.iter().rev() {
+                file.put(change.offset, &change.replaced);
+                file.bytes.resize(change.old_len, 0);
+            }
+            for Change { offset, written, .. } in changes {
+                match (written, rng.random_range(0..3)) {
+                    (_, 0) => {}
+                    (None, _) => file.bytes.resize(offset, 0),
+                    (Some(bytes), 1) => file.put(offset, &bytes),
+                    (Some(bytes), _) => {
+                        file.put(offset, &bytes[..rng.random_range(0..=bytes.len())]);
+                    }
+                }
+            }
+            file.ever_synced = true;
+        }
+    }
+
+    fn file(&mut self, name: &str) -> Result<&mut File> {
+        self.files.get_mut(name).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+}
+
+impl File {
+    fn put(&mut self, offset: usize, bytes: &[u8]) {
+        let end = offset + bytes.len();
+        self.bytes.resize(end.max(self.bytes.len()), 0);
+        self.bytes[offset..end].copy_from_slice(bytes);
+    }
+
+    fn note(&mut self, offset: usize, written: Option<&[u8]>) {
+        let old_len = self.bytes.len();
+        let end = written.map_or(old_len, |bytes| old_len.min(offset + bytes.len()));
+        let replaced = self.bytes.get(offset..end).unwrap_or_default().to_vec();
+        self.unsynced.push(Change { offset, written: written.map(Vec::from), replaced, old_len });
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&mut self) -> Result<Vec<String>> {
+        Ok(self.files.keys().cloned().collect())
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        Ok(self.files.get(name).map(|file| file.bytes.len() as u64))
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let rest = self.file(name)?.bytes.get(offset as usize..);
+        rest.and_then(|rest| rest.get(..len)).map(Vec::from).ok_or(ErrorKind::UnexpectedEof.into())
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        if self.full && offset + bytes.len() as u64 > self.size(name)?.unwrap_or(0) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let file = self.files.entry(name.to_owned()).or_default();
+        file.note(offset as usize, Some(bytes));
+        file.put(offset as usize, bytes);
+        Ok(())
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        let file = self.file(name)?;
+        file.note(len as usize, None);
+        file.bytes.resize(len as usize, 0);
+        Ok(())
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        let file = self.file(name)?;
+        file.unsynced.clear();
+        file.ever_synced = true;
+        Ok(())
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        let file = self.files.remove(from).ok_or(ErrorKind::NotFound)?;
+        self.files.insert(to.to_owned(), File { ever_synced: true, ..file });
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        self.files.remove(name);
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! The bytes of one journal file: a header, a mark, then records.
+//!
+//! The mark is a length that was already durable when the mark was written. It is what tells a
+//! torn tail (bad bytes at or past the mark) from damage (bad bytes before it). Every checksum
+//! covers its own position, so bytes that were right somewhere else are wrong here.
+
+use borsh::BorshSerialize;
+use lanternwire_machine::Disk;
+
+use crate::{Error, Position, check_preamble, preamble};
+
+const MAGIC: &[u8; 4] = b"LWJN";
+pub const MARK_AT: u64 = 8;
+pub const FIRST_RECORD: u64 = 20;
+/// A record's length and checksum.
+pub const RECORD_HEADER: usize = 8;
+
+/// The contents of a segment without records.
+pub fn empty(segment: u64, version: u16) -> Vec<u8> {
+    [preamble(MAGIC, version), mark(segment, FIRST_RECORD)].concat()
+}
+
+pub fn mark(segment: u64, durable: u64) -> Vec<u8> {
+    let durable = durable.to_le_bytes();
+    [&durable[..], &checksum(Position { segment, offset: MARK_AT }, &durable)].concat()
+}
+
+pub fn frame(at: Position, record: &impl BorshSerialize) -> std::io::Result<Vec<u8>> {
+    let mut bytes = vec![0; RECORD_HEADER];
+    record.serialize(&mut bytes)?;
+    let (header, body) = bytes.split_at_mut(RECORD_HEADER);
+    let len = u32::try_from(body.len()).map_err(std::io::Error::other)?;
+    header[..4].copy_from_slice(&len.to_le_bytes());
+    header[4..].copy_from_slice(&checksum(at, body));
+    Ok(bytes)
+}
+
+fn checksum(at: Position, body: &[u8]) -> [u8; 4] {
+    let mut sum = crc32fast::Hasher::new();
+    sum.update(&at.segment.to_le_bytes());
+    sum.update(&at.offset.to_le_bytes());
+    sum.update(body);
+    sum.finalize().to_le_bytes()
+}
+
+/// A segment file whose header has been checked.
+pub struct Segment {
+    pub file: String,
+    pub number: u64,
+    pub len: u64,
+}
+
+impl Segment {
+    /// The records' version, and the length known to be durable.
+    pub fn header(&self, disk: &mut dyn Disk, known: u16) -> Result<(u16, u64), Error> {
+        if self.len < FIRST_RECORD {
+            return Err(Error::damaged(&self.file, self.len, "its header is cut short"));
+        }
+        let bytes = self.read(disk, 0, FIRST_RECORD as usize)?;
+        let version = check_preamble(&self.file, &bytes, MAGIC, known)?;
+        let stored = &bytes[MARK_AT as usize..];
+        // The mark is overwritten in place, so a crash may tear it. It then promises nothing.
+        let durable = stored
+            .first_chunk()
+            .map(|len| u64::from_le_bytes(*len))
+            .filter(|&durable| mark(self.number, durable) == stored);
+        Ok((version, durable.unwrap_or(FIRST_RECORD)))
+    }
+
+    /// The body of the record at `offset`, or `None` if no whole, correct record is there.
+    pub fn record(&self, disk: &mut dyn Disk, offset: u64) -> Result<Option<Vec<u8>>, Error> {
+        let Some(room) = self.len.saturating_sub(offset).checked_sub(RECORD_HEADER as u64) else {
+            return Ok(None);
+        };
+        let header = self.read(disk, offset, RECORD_HEADER)?;
+        let len = u32::from_le_bytes([header[0], header[1], header[2], header[3]]);
+        if u64::from(len) > room {
+            return Ok(None);
+        }
+        let body = self.read(disk, offset + RECORD_HEADER as u64, len as usize)?;
+        let sum = checksum(Position { segment: self.number, offset }, &body);
+        Ok((sum == header[4..]).then_some(body))
+    }
+
+    fn read(&self, disk: &mut dyn Disk, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
+        disk.read(&self.file, offset, len).map_err(Error::disk(&self.file))
+    }
+}

@@ -1,0 +1,41 @@
+//! One checksummed value in one file, replaced atomically.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::Disk;
+
+use crate::{Error, check_preamble, preamble, replace};
+
+const MAGIC: &[u8; 4] = b"LWSN";
+const PREAMBLE: usize = 8;
+
+/// Durably replaces the file's value. After an error or a crash it holds the old or the new one.
+pub fn save<T: BorshSerialize + ?Sized>(
+    disk: &mut dyn Disk,
+    file: &str,
+    version: u16,
+    value: &T,
+) -> Result<(), Error> {
+    let mut bytes = preamble(MAGIC, version);
+    value.serialize(&mut bytes).map_err(Error::disk(file))?;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    replace(disk, file, &bytes)
+}
+
+/// Reads the file's value, or `None` if none was ever saved. Refuses a version above `version`.
+pub fn load<T: BorshDeserialize>(
+    disk: &mut dyn Disk,
+    file: &str,
+    version: u16,
+) -> Result<Option<T>, Error> {
+    let Some(len) = disk.size(file).map_err(Error::disk(file))? else { return Ok(None) };
+    let bytes = disk.read(file, 0, len as usize).map_err(Error::disk(file))?;
+    check_preamble(file, &bytes, MAGIC, version)?;
+    let value = bytes
+        .split_last_chunk()
+        .filter(|(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(**sum))
+        .and_then(|(body, _)| body.get(PREAMBLE..))
+        .ok_or_else(|| Error::damaged(file, 0, "its checksum is wrong"))?;
+    borsh::from_slice(value)
+        .map(Some)
+        .map_err(|_| Error::damaged(file, PREAMBLE as u64, "its value doesn't decode"))
+}
