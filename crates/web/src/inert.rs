@@ -1,0 +1,88 @@
+//! Keeps what people wrote from acting on a terminal or a spreadsheet.
+//!
+//! Every script, and joined emoji, pass unchanged. Only characters that command a display are
+//! replaced, by a visible escape such as `\u{1b}`.
+
+/// Text for a terminal. Line feeds and tabs stay.
+pub fn terminal(text: &str) -> String {
+    escape(&text.replace("\r\n", "\n"), |c| is_command(c) && !matches!(c, '\n' | '\t'))
+}
+
+/// At most `max` characters of text on one line, for a list. An ellipsis marks a cut.
+pub fn line(text: &str, max: usize) -> String {
+    let mut words =
+        text.split_whitespace().flat_map(|word| [" ", word]).skip(1).flat_map(str::chars);
+    let mut line: String = words.by_ref().take(max).collect();
+    if words.next().is_some() {
+        line.pop();
+        line.push('…');
+    }
+    escape(&line, is_command)
+}
+
+/// Serialised JSON for a terminal. JSON must escape only the first 32 controls; this escapes the
+/// other commands too, and the value that a parser reads is unchanged.
+pub fn json(json: &str) -> String {
+    let mut safe = String::with_capacity(json.len());
+    for c in json.chars() {
+        if is_command(c) && c > '\u{1f}' {
+            safe.push_str(&format!("\\u{:04x}", u32::from(c)));
+        } else {
+            safe.push(c);
+        }
+    }
+    safe
+}
+
+/// One quoted CSV field that no spreadsheet takes for a formula.
+pub fn csv_field(text: &str) -> String {
+    let formula = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+    let guard = if formula || text.starts_with(['\t', '\r', '\n']) { "'" } else { "" };
+    format!("\"{guard}{}\"", terminal(text).replace('"', "\"\""))
+}
+
+/// Controls, line separators, and the overrides that reorder the text around them.
+fn is_command(c: char) -> bool {
+    c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+fn escape(text: &str, unsafe_char: impl Fn(char) -> bool) -> String {
+    let mut safe = String::with_capacity(text.len());
+    for c in text.chars() {
+        if unsafe_char(c) {
+            safe.extend(c.escape_unicode());
+        } else {
+            safe.push(c);
+        }
+    }
+    safe
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scripts_and_joined_emoji_pass_unchanged() {
+        let text = "مرحبا 你好\n\t👩‍👩‍👧 <b>";
+        assert_eq!(terminal(text), text);
+    }
+
+    #[test]
+    fn terminal_commands_become_visible() {
+        assert_eq!(terminal("\x1b[2J\u{9b}\r\u{202e}"), r"\u{1b}[2J\u{9b}\u{d}\u{202e}");
+        assert_eq!(json("\"\u{9b}\u{202e}\"\n"), "\"\\u009b\\u202e\"\n");
+    }
+
+    #[test]
+    fn a_line_is_cut_between_characters() {
+        assert_eq!(line(" 你好\n 世界 ", 5), "你好 世界");
+        assert_eq!(line("你好\n世界!", 5), "你好 世…");
+    }
+
+    #[test]
+    fn formulas_are_disarmed_and_plain_fields_are_not() {
+        assert_eq!(csv_field(" =SUM(\"A1\")"), "\"' =SUM(\"\"A1\"\")\"");
+        assert_eq!(csv_field("1+1"), "\"1+1\"");
+    }
+}

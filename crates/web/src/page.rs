@@ -1,0 +1,42 @@
+//! The frame of every page, and the one way to put what a person wrote into it.
+
+use axum::http::header;
+use axum::routing::{MethodRouter, get};
+use maud::{DOCTYPE, Markup, html};
+
+/// A whole document. `assets` are paths of the page's own `.css` and `.js` files.
+pub fn page(title: &str, assets: &[&str], body: Markup) -> Markup {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (title) }
+                link rel="icon" href="/icon.svg";
+                link rel="stylesheet" href="/base.css";
+                @for path in assets {
+                    @if path.ends_with(".js") {
+                        script src=(path) defer {}
+                    } @else {
+                        link rel="stylesheet" href=(path);
+                    }
+                }
+            }
+            body { (body) }
+        }
+    }
+}
+
+/// A person's text: escaped, with its line breaks, and with its direction kept to itself.
+pub fn text(text: &str) -> Markup {
+    html! { div.text dir="auto" { (text) } }
+}
+
+/// A route for a file compiled into the program.
+pub fn asset<S>(media_type: &'static str, body: &'static str) -> MethodRouter<S>
+where
+    S: Clone + Send + Sync + 'static,
+{
+    get(async move || ([(header::CONTENT_TYPE, format!("{media_type}; charset=utf-8"))], body))
+}

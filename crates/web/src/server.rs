@@ -1,0 +1,115 @@
+//! Serving a private page on loopback, and the headers that every page carries.
+//!
+//! Loopback alone doesn't keep other sites out, since the user's browser reaches it. The `Host`
+//! check stops DNS rebinding, and the `Origin` check stops cross-site requests.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+
+use crate::asset;
+
+/// A bound loopback port that is not serving yet.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "{0} is not a loopback address, and this page is private; use 127.0.0.1:PORT, and an SSH \
+         tunnel to reach it from another machine"
+    )]
+    NotLoopback(SocketAddr),
+    #[error("can't listen on {0}: {1}; choose another port, or port 0 for any free one")]
+    Listen(SocketAddr, io::Error),
+}
+
+impl Server {
+    /// Binds a loopback address. Port 0 picks a free port.
+    pub fn bind(address: SocketAddr) -> Result<Self, Error> {
+        if !address.ip().is_loopback() {
+            return Err(Error::NotLoopback(address));
+        }
+        let bind = || {
+            let listener = TcpListener::bind(address)?;
+            listener.set_nonblocking(true)?;
+            Ok(Self { address: listener.local_addr()?, listener })
+        };
+        bind().map_err(|cause| Error::Listen(address, cause))
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}/", self.address)
+    }
+
+    /// Serves `routes`, guarded and [hardened](harden), on the caller's Tokio runtime.
+    pub async fn serve(self, routes: Router) -> io::Result<()> {
+        let guarded = harden(routes).layer(middleware::from_fn_with_state(self.address, guard));
+        axum::serve(tokio::net::TcpListener::from_std(self.listener)?, guarded).await
+    }
+
+    /// Like [`Server::serve`], on a small runtime of its own. Returns only on an error.
+    pub fn run(self, routes: Router) -> io::Result<()> {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(2).enable_all().build()?.block_on(self.serve(routes))
+    }
+}
+
+/// Adds `/base.css`, `/icon.svg` and the security headers. A public page needs only this.
+pub fn harden(routes: Router) -> Router {
+    routes
+        .route("/base.css", asset("text/css", include_str!("base.css")))
+        .route("/icon.svg", asset("image/svg+xml", include_str!("icon.svg")))
+        .layer(middleware::map_response(add_headers))
+}
+
+const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; \
+                      connect-src 'self'; form-action 'self'; base-uri 'none'; \
+                      frame-ancestors 'none'";
+
+async fn add_headers(mut response: Response) -> Response {
+    for (name, value) in [
+        ("content-security-policy", POLICY),
+        ("cache-control", "no-store"),
+        ("x-content-type-options", "nosniff"),
+        // `no-referrer` would make browsers send `Origin: null` with our own forms.
+        ("referrer-policy", "same-origin"),
+        ("cross-origin-resource-policy", "same-origin"),
+        ("cross-origin-opener-policy", "same-origin"),
+    ] {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+async fn guard(State(address): State<SocketAddr>, request: Request, next: Next) -> Response {
+    let field = |name| request.headers().get(name).map(HeaderValue::as_bytes);
+    let host = field(header::HOST).and_then(|host| str::from_utf8(host).ok()).unwrap_or_default();
+    if !names_loopback(host, address) {
+        let advice = format!("This page is served only as http://{address}/\n");
+        return (StatusCode::MISDIRECTED_REQUEST, advice).into_response();
+    }
+    let own_origin = field(header::ORIGIN) == Some(format!("http://{host}").as_bytes());
+    if !request.method().is_safe() && !own_origin {
+        let advice = "Changes are accepted only from this page itself. Reload it and try again.\n";
+        return (StatusCode::FORBIDDEN, advice).into_response();
+    }
+    next.run(request).await
+}
+
+/// Any port will do, since a tunnel may have changed it. It is the name that rebinding abuses.
+fn names_loopback(host: &str, address: SocketAddr) -> bool {
+    let name = host.rsplit_once(':').map_or(host, |(name, _port)| name).trim_matches(['[', ']']);
+    ["localhost", "127.0.0.1", "::1"].contains(&name) || name == address.ip().to_string()
+}
