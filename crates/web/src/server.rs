@@ -8,7 +8,7 @@ use std::net::{SocketAddr, TcpListener};
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 
@@ -94,18 +94,21 @@ async fn add_headers(mut response: Response) -> Response {
 }
 
 async fn guard(State(address): State<SocketAddr>, request: Request, next: Next) -> Response {
-    let field = |name| request.headers().get(name).map(HeaderValue::as_bytes);
-    let host = field(header::HOST).and_then(|host| str::from_utf8(host).ok()).unwrap_or_default();
+    let host = field(&request, header::HOST);
     if !names_loopback(host, address) {
         let advice = format!("This page is served only as http://{address}/\n");
         return (StatusCode::MISDIRECTED_REQUEST, advice).into_response();
     }
-    let own_origin = field(header::ORIGIN) == Some(format!("http://{host}").as_bytes());
+    let own_origin = field(&request, header::ORIGIN) == format!("http://{host}");
     if !request.method().is_safe() && !own_origin {
         let advice = "Changes are accepted only from this page itself. Reload it and try again.\n";
         return (StatusCode::FORBIDDEN, advice).into_response();
     }
     next.run(request).await
+}
+
+fn field(request: &Request, name: HeaderName) -> &str {
+    request.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
 /// Any port will do, since a tunnel may have changed it. It is the name that rebinding abuses.
