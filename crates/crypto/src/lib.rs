@@ -3,12 +3,20 @@
 pub mod aead;
 mod digest;
 mod hex32;
+pub mod hpke;
+mod hybrid;
 mod identity;
 pub mod merkle;
+mod mlkem;
+mod secret;
+mod x25519;
 
 pub use digest::Digest;
 pub use hex32::BadHex;
+pub use hybrid::{HYBRID_ENC_LEN, HybridKey, HybridSecret};
 pub use identity::{Identity, NodeId, Signature};
+pub use secret::Secret;
+pub use x25519::{MixKey, MixSecret, Offer};
 
 /// The source of all randomness. Drivers seed it from the operating system; only simulations
 /// choose seeds.
