@@ -1,0 +1,148 @@
+//! Complaints, proofs and verdicts as they travel. `evidence` builds and judges them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::Digest;
+use lanternwire_crypto::merkle::{Absence, Path};
+
+use crate::packet::LayerSecret;
+use crate::{
+    BatchId, Certified, Delivery, Hop, MailboxId, Notice, Receipt, Refusal, Return, Signed, Silence,
+};
+
+/// A claim that a relay signed a lie. Nothing else ever expels.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Proof {
+    Omission(Box<Omission>),
+    Garbling(Box<Garbling>),
+    /// Two different receipts with one context and one boot id.
+    ReceiptFork(Box<[Signed<Receipt>; 2]>),
+    ReturnFork(Box<[Signed<Return>; 2]>),
+}
+
+/// A packet in a receipt's input, and the secret that opens its outer layer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    pub receipt: Signed<Receipt>,
+    pub packet: Vec<u8>,
+    pub path: Path,
+    pub secret: LayerSecret,
+}
+
+/// The packet peels to something that is not in the output.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Omission {
+    pub opening: Opening,
+    pub absence: Absence,
+}
+
+/// The packet's answer out is not the sealing of its answer in.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Garbling {
+    pub opening: Opening,
+    /// Places the peeled packet in the receipt's output.
+    pub output: Path,
+    pub returned: Signed<Return>,
+    pub answer_in: (Digest, Path),
+    pub answer_out: (Vec<u8>, Path),
+}
+
+/// "Look at what this hop and the next did with my packet." It never holds the mailbox's layer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Complaint {
+    pub batch: BatchId,
+    pub hop: Hop,
+    /// The packet and its answer on the link into `hop`. The answer is empty if none came.
+    pub packet: Vec<u8>,
+    pub answer: Vec<u8>,
+    /// The secrets of this hop's layer and, before the exit, the next hop's.
+    pub secrets: Vec<LayerSecret>,
+}
+
+/// A witness's reply to a complaint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Finding {
+    /// A relay of the cascade is convicted.
+    Convicted,
+    /// These two hops did their job, or the complaint is false.
+    NoFault,
+    /// The witness has no record that reaches this far.
+    NoRecord,
+    /// The packet is not in the hop's input, so it was lost on an earlier link.
+    NeverArrived { receipt: Box<Signed<Receipt>>, absence: Absence },
+    /// The hop signed for another answer, so it was changed on an earlier link.
+    OtherAnswer(Box<OtherAnswer>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OtherAnswer {
+    pub receipt: Signed<Receipt>,
+    pub input: Path,
+    pub returned: Signed<Return>,
+    pub answer_out: (Digest, Path),
+}
+
+/// How the story of a packet, or of a whole batch, ended.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    Delivered(Box<Delivered>),
+    /// The whole batch came back: the entry's receipt and its return.
+    Returned(Box<(Signed<Receipt>, Signed<Return>)>),
+    Lie(Proof),
+    /// Two receipts for one round under two boot ids, as a restored disk could cause.
+    Doubled(Box<[Signed<Receipt>; 2]>),
+    /// A chain of receipts from the entry on, and why it ends.
+    Stalled {
+        receipts: Vec<Signed<Receipt>>,
+        stall: Box<Stall>,
+    },
+}
+
+/// One packet's whole way. It shows which mailbox the packet went to, so its sender keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delivered {
+    pub receipts: Vec<Signed<Receipt>>,
+    pub packet: Vec<u8>,
+    pub accepted: Path,
+    pub secrets: Vec<LayerSecret>,
+    pub delivery: Signed<Delivery>,
+    pub delivered: Path,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stall {
+    Notice(Signed<Notice>),
+    Refusal(Signed<Refusal>),
+    /// One report, from enough witnesses to include an honest one.
+    Silence(Vec<Signed<Silence>>),
+    /// The exit's return lists this slice as failed.
+    Slice(Signed<Return>, MailboxId),
+}
+
+/// What relays show witnesses, and witnesses show authorities.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    Proof(Proof),
+    Doubled(Box<[Signed<Receipt>; 2]>),
+    Notice(Signed<Notice>),
+    Refusal(Signed<Refusal>),
+    Silence(Signed<Silence>),
+    /// These three only ever clear a relay: they void reports of silence.
+    Receipt(Box<Signed<Receipt>>),
+    Return(Box<Signed<Return>>),
+    Delivery(Box<Signed<Delivery>>),
+}
+
+/// An entry's word that it took one packet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Acceptance {
+    pub receipt: Signed<Receipt>,
+    pub path: Path,
+}
+
+/// A file for `lanternwire verify`. With the genesis, it holds all that checking needs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Exhibit {
+    Receipt { directory: Box<Certified>, packet: Digest, acceptance: Box<Acceptance> },
+    Verdict { directory: Box<Certified>, verdict: Verdict },
+    Proof(Proof),
+}

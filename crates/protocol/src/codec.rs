@@ -1,0 +1,39 @@
+//! The one encoding: a version byte, then Borsh. Each value has exactly one encoding.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+/// The format version of every message and exported file.
+pub const VERSION: u8 = 1;
+
+/// Bytes that are not an encoded value.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("it is empty")]
+    Empty,
+    #[error("it has format version {0} and this program reads {VERSION}; upgrade the older side")]
+    Version(u8),
+    #[error("it is damaged or of another kind ({0})")]
+    Malformed(#[from] std::io::Error),
+}
+
+pub fn encode(value: &impl BorshSerialize) -> Bytes {
+    let len = borsh::object_length(value).expect("protocol values always encode");
+    let mut bytes = Vec::with_capacity(1 + len);
+    bytes.push(VERSION);
+    value.serialize(&mut bytes).expect("protocol values always encode");
+    bytes.into()
+}
+
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        None => Err(DecodeError::Empty),
+        Some((&VERSION, rest)) => Ok(borsh::from_slice(rest)?),
+        Some((&other, _)) => Err(DecodeError::Version(other)),
+    }
+}
+
+/// The encoding without its version byte, as it is hashed and signed.
+pub fn bare(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("protocol values always encode")
+}

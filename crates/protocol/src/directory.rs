@@ -1,0 +1,247 @@
+//! The compact form of an epoch's document, which is all that relays, mailboxes and phones read.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
+
+use crate::{
+    BadSignature, BatchId, ByRelay, Delivery, Endpoint, Epoch, HOPS, Hop, MailboxId, Network,
+    Newsroom, Params, Replica, Round, Seat, Signed, codec,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Directory {
+    pub network: Digest,
+    pub epoch: Epoch,
+    pub starts: Round,
+    /// The last epoch's directory.
+    pub previous: Digest,
+    /// The rest of the document: members, sanctions, and the reports that it was built from.
+    pub record: Digest,
+    pub seed: Digest,
+    pub params: Params,
+    pub seats: Vec<Signed<Seat>>,
+    /// Only ever appended to, so a newsroom keeps its [`MailboxId`].
+    pub newsrooms: Vec<Newsroom>,
+    pub cascades: Vec<Cascade>,
+}
+
+pub type Cascade = [RelayEntry; HOPS];
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayEntry {
+    pub id: NodeId,
+    pub mix_key: MixKey,
+    pub endpoint: Endpoint,
+}
+
+/// A directory, and signatures on its digest by the authority keys in its own seats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certified {
+    pub directory: Directory,
+    /// Each with its seat's index.
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+/// A directory whose certificate has been checked. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Roster {
+    certified: Arc<Certified>,
+    digest: Digest,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadDirectory {
+    #[error("the directory belongs to another network")]
+    Network,
+    #[error("the directory's seats are not signed by the authorities in the genesis")]
+    Seats,
+    #[error("the directory has {got} valid signatures and needs {want}")]
+    UnderSigned { got: usize, want: usize },
+    #[error(transparent)]
+    Param(#[from] crate::BadParam),
+}
+
+/// Why a statement doesn't belong to an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Foreign {
+    #[error("the directory of epoch {0} has no such batch")]
+    Batch(Epoch),
+    #[error("{} holds no such role in this epoch", .0.short())]
+    Role(NodeId),
+    #[error(transparent)]
+    Signature(#[from] BadSignature),
+}
+
+impl Directory {
+    pub fn digest(&self) -> Digest {
+        Digest::of("lanternwire/1/directory", &[&codec::bare(self)])
+    }
+
+    /// The round in which the next epoch is due.
+    pub fn due(&self) -> Round {
+        self.starts + self.params.epoch_rounds
+    }
+
+    pub fn mailbox_count(&self) -> u16 {
+        u16::try_from(self.seats.len() + self.newsrooms.len()).unwrap_or(u16::MAX)
+    }
+
+    pub fn mailbox_ids(&self) -> impl Iterator<Item = MailboxId> + use<> {
+        (0..self.mailbox_count()).map(MailboxId)
+    }
+
+    /// The newsrooms with their mailboxes.
+    pub fn newsroom_mailboxes(&self) -> impl Iterator<Item = (MailboxId, &Newsroom)> {
+        self.mailbox_ids().skip(self.seats.len()).zip(&self.newsrooms)
+    }
+
+    /// The newsroom behind a mailbox, unless it is a witness's.
+    pub fn newsroom(&self, mailbox: MailboxId) -> Option<&Newsroom> {
+        self.newsrooms.get(usize::from(mailbox.0).checked_sub(self.seats.len())?)
+    }
+
+    /// Who signs a mailbox's keys.
+    pub fn mailbox_owner(&self, mailbox: MailboxId) -> Option<NodeId> {
+        let witness = self.seats.get(usize::from(mailbox.0)).map(|seat| seat.body.witness);
+        witness.or_else(|| Some(self.newsroom(mailbox)?.root))
+    }
+
+    /// A mailbox's replicas. A witness's mailbox has one: the witness.
+    pub fn replicas(&self, mailbox: MailboxId) -> Vec<Replica> {
+        match self.seats.get(usize::from(mailbox.0)) {
+            Some(Signed { body, .. }) => {
+                vec![Replica { id: body.witness, address: body.witness_address.peers.clone() }]
+            }
+            None => self.newsroom(mailbox).map(|one| one.replicas.clone()).unwrap_or_default(),
+        }
+    }
+
+    pub fn witnesses(&self) -> impl Iterator<Item = NodeId> {
+        self.seats.iter().map(|seat| seat.body.witness)
+    }
+
+    pub fn is_witness(&self, id: NodeId) -> bool {
+        self.witnesses().any(|witness| witness == id)
+    }
+
+    /// A relay's cascade and position.
+    pub fn place_of(&self, id: NodeId) -> Option<(u16, Hop)> {
+        (0..).zip(&self.cascades).find_map(|(index, cascade)| {
+            Some((index, Hop::new(cascade.iter().position(|relay| relay.id == id)?)?))
+        })
+    }
+}
+
+impl Certified {
+    /// Needs only the genesis, so a phone that slept for days needs only the newest directory.
+    pub fn verify(self, network: &Network) -> Result<Roster, BadDirectory> {
+        let directory = &self.directory;
+        if directory.network != network.id() {
+            return Err(BadDirectory::Network);
+        }
+        if directory.epoch == Epoch(0) {
+            let founding = Roster::founding(network);
+            let same = *founding.certified == self;
+            return same.then_some(founding).ok_or(BadDirectory::Network);
+        }
+        let rooted = |(seat, first): (&Signed<Seat>, &Signed<Seat>)| {
+            seat == first
+                || seat.body.serial > first.body.serial && seat.check_from(first.signer).is_ok()
+        };
+        if directory.seats.len() != network.seats.len()
+            || !directory.seats.iter().zip(&network.seats).all(rooted)
+        {
+            return Err(BadDirectory::Seats);
+        }
+        let digest = directory.digest();
+        let want = network.quorum();
+        let mut keys = BTreeSet::new();
+        for (index, signature) in self.signatures.iter().take(directory.seats.len()) {
+            let key = directory.seats.get(usize::from(*index)).map(|seat| seat.body.authority);
+            if keys.len() < want && key.is_some_and(|key| key.signed(&digest, signature)) {
+                keys.insert(key);
+            }
+        }
+        if keys.len() < want {
+            return Err(BadDirectory::UnderSigned { got: keys.len(), want });
+        }
+        directory.params.check()?;
+        Ok(Roster { certified: Arc::new(self), digest })
+    }
+}
+
+impl Roster {
+    /// Epoch 0: the genesis's seats and newsrooms, and no cascades.
+    pub fn founding(network: &Network) -> Self {
+        let directory = Directory {
+            network: network.id(),
+            epoch: Epoch(0),
+            starts: Round(0),
+            previous: network.id(),
+            record: network.id(),
+            seed: network.id(),
+            params: network.params,
+            seats: network.seats.clone(),
+            newsrooms: network.newsrooms.clone(),
+            cascades: Vec::new(),
+        };
+        let digest = directory.digest();
+        Self { certified: Arc::new(Certified { directory, signatures: Vec::new() }), digest }
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn certified(&self) -> &Certified {
+        &self.certified
+    }
+
+    /// Whether a holder of `held` should move to this one: never back to an earlier epoch, and
+    /// never back to an authority key that has been replaced.
+    pub fn supersedes(&self, held: &Self) -> bool {
+        self.epoch > held.epoch
+            && self.seats.iter().zip(&held.seats).all(|(a, b)| a.body.serial >= b.body.serial)
+    }
+
+    pub fn batch(&self, cascade: u16, round: Round) -> BatchId {
+        BatchId { network: self.network, epoch: self.epoch, directory: self.digest, cascade, round }
+    }
+
+    /// The cascade that carries a batch of this epoch.
+    pub fn cascade(&self, batch: &BatchId) -> Result<&Cascade, Foreign> {
+        let ours = *batch == self.batch(batch.cascade, batch.round) && batch.round >= self.starts;
+        let cascade = self.cascades.get(usize::from(batch.cascade));
+        cascade.filter(|_| ours).ok_or(Foreign::Batch(self.epoch))
+    }
+
+    pub fn relay(&self, batch: &BatchId, hop: Hop) -> Result<&RelayEntry, Foreign> {
+        Ok(&self.cascade(batch)?[hop.index()])
+    }
+
+    /// Checks that a statement was signed by the relay in the place that it names.
+    pub fn check<'a, T: ByRelay>(&self, statement: &'a Signed<T>) -> Result<&'a T, Foreign> {
+        let (batch, hop) = statement.body.place();
+        Ok(statement.check_from(self.relay(batch, hop)?.id)?)
+    }
+
+    /// Checks that a delivery was signed by a replica of the mailbox that it names.
+    pub fn check_delivery<'a>(&self, one: &'a Signed<Delivery>) -> Result<&'a Delivery, Foreign> {
+        self.cascade(&one.body.batch)?;
+        if !self.replicas(one.body.mailbox).iter().any(|replica| replica.id == one.signer) {
+            return Err(Foreign::Role(one.signer));
+        }
+        Ok(one.check()?)
+    }
+}
+
+impl std::ops::Deref for Roster {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
+        &self.certified.directory
+    }
+}

@@ -1,0 +1,159 @@
+//! The signed genesis: the one thing that every node and phone is given, and trusts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, NodeId, Signature};
+
+use crate::{Address, BadParam, BadSignature, Member, Newsroom, Params, Signed, codec};
+
+crate::statements!(Seat => "seat");
+
+/// The most authorities, relays and mailboxes that a network may have.
+pub const MAX_AUTHORITIES: usize = 31;
+pub const MAX_RELAYS: usize = 5000;
+pub const MAX_MAILBOXES: usize = 512;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Genesis {
+    pub name: String,
+    /// When round 0 begins, in milliseconds since 1970.
+    pub start_ms: u64,
+    pub params: Params,
+    /// One for each authority. Its signer is that authority's offline root key, which never
+    /// changes.
+    pub seats: Vec<Signed<Seat>>,
+    /// The public part of the authorities' threshold key, which only they and auditors read.
+    pub beacon: Vec<u8>,
+    pub newsrooms: Vec<Newsroom>,
+    /// The founding relays. Others join by invitation.
+    pub relays: Vec<Member>,
+}
+
+/// An authority's online keys and addresses. A higher serial replaces a lower.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seat {
+    pub serial: u32,
+    pub name: String,
+    pub authority: NodeId,
+    pub authority_address: Address,
+    pub witness: NodeId,
+    pub witness_address: Endpoint,
+}
+
+/// A server that has both a port for other servers and a port for the public.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endpoint {
+    pub peers: Address,
+    pub public_port: u16,
+}
+
+impl Endpoint {
+    pub fn public(&self) -> Address {
+        Address { host: self.peers.host.clone(), port: self.public_port }
+    }
+}
+
+/// A genesis with every root's signature on its digest, in seat order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedGenesis {
+    pub genesis: Genesis,
+    pub signatures: Vec<Signature>,
+}
+
+/// A checked genesis. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Network {
+    signed: Arc<SignedGenesis>,
+    id: Digest,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadGenesis {
+    #[error(transparent)]
+    Param(#[from] BadParam),
+    #[error(
+        "it must list 1 to {MAX_AUTHORITIES} authorities, at most {MAX_RELAYS} relays and at \
+         most {MAX_MAILBOXES} mailboxes"
+    )]
+    Size,
+    #[error("the key {0} appears in more than one seat or role")]
+    Repeated(NodeId),
+    #[error("authority {0:?} has not signed it")]
+    Unsigned(String),
+    #[error(transparent)]
+    Seat(#[from] BadSignature),
+}
+
+impl Genesis {
+    /// The network's id.
+    pub fn digest(&self) -> Digest {
+        Digest::of("lanternwire/1/genesis", &[&codec::bare(self)])
+    }
+
+    /// How many lying authorities the network tolerates: 2 of 9.
+    pub fn liars(&self) -> usize {
+        self.seats.len().saturating_sub(1) / 3
+    }
+
+    /// The smallest majority that the liars can't split: 6 of 9.
+    pub fn quorum(&self) -> usize {
+        (self.seats.len() + self.liars()) / 2 + 1
+    }
+
+    /// The fewest authorities or witnesses that must include an honest one: 3 of 9.
+    pub fn some_honest(&self) -> usize {
+        self.liars() + 1
+    }
+
+    /// The reports of silence that suspend a relay: 4 of 9.
+    pub fn suspenders(&self) -> usize {
+        (self.liars() + 2).min(self.quorum())
+    }
+}
+
+impl SignedGenesis {
+    pub fn verify(self) -> Result<Network, BadGenesis> {
+        let genesis = &self.genesis;
+        genesis.params.check()?;
+        if !(1..=MAX_AUTHORITIES).contains(&genesis.seats.len())
+            || genesis.relays.len() > MAX_RELAYS
+            || genesis.seats.len() + genesis.newsrooms.len() > MAX_MAILBOXES
+        {
+            return Err(BadGenesis::Size);
+        }
+        let id = genesis.digest();
+        let mut keys = BTreeSet::new();
+        for (index, seat) in genesis.seats.iter().enumerate() {
+            let Seat { authority, witness, name, .. } = seat.check()?;
+            if let Some(key) =
+                [seat.signer, *authority, *witness].iter().find(|k| !keys.insert(**k))
+            {
+                return Err(BadGenesis::Repeated(*key));
+            }
+            if !self.signatures.get(index).is_some_and(|one| seat.signer.signed(&id, one)) {
+                return Err(BadGenesis::Unsigned(name.clone()));
+            }
+        }
+        Ok(Network { signed: Arc::new(self), id })
+    }
+}
+
+impl Network {
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    pub fn signed(&self) -> &SignedGenesis {
+        &self.signed
+    }
+}
+
+impl std::ops::Deref for Network {
+    type Target = Genesis;
+
+    fn deref(&self) -> &Genesis {
+        &self.signed.genesis
+    }
+}

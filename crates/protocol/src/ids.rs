@@ -1,0 +1,145 @@
+//! Names for rounds, epochs, positions and batches.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::Digest;
+
+/// Relays in a cascade. Link `h` is the input of hop `h`, and link `HOPS` leads to the mailboxes.
+pub const HOPS: usize = 5;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        /// Saturates, because the number may have come from an enemy.
+        impl Add<$int> for $name {
+            type Output = Self;
+            fn add(self, more: $int) -> Self {
+                Self(self.0.saturating_add(more))
+            }
+        }
+
+        /// Saturates at zero.
+        impl Sub<$int> for $name {
+            type Output = Self;
+            fn sub(self, less: $int) -> Self {
+                Self(self.0.saturating_sub(less))
+            }
+        }
+    };
+}
+
+number! {
+    /// Rounds since the genesis.
+    Round(u64)
+}
+number! {
+    /// A document's height. Epoch 0 is the genesis, and has no cascades.
+    Epoch(u64)
+}
+number! {
+    /// An index into a directory's mailboxes: first the witnesses', then the newsrooms'.
+    MailboxId(u16)
+}
+
+/// A position in a cascade. Decoding refuses any past the exit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct Hop(u8);
+
+impl Hop {
+    pub const ENTRY: Self = Self(0);
+    pub const EXIT: Self = Self(HOPS as u8 - 1);
+
+    pub fn new(index: usize) -> Option<Self> {
+        (index < HOPS).then_some(Self(index as u8))
+    }
+
+    /// Every hop, from the entry to the exit.
+    pub fn all() -> impl DoubleEndedIterator<Item = Self> + Clone {
+        (0..HOPS as u8).map(Self)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    pub fn next(self) -> Option<Self> {
+        Self::new(self.index() + 1)
+    }
+
+    pub fn previous(self) -> Option<Self> {
+        self.0.checked_sub(1).map(Self)
+    }
+}
+
+impl BorshDeserialize for Hop {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::new(u8::deserialize_reader(reader)?.into())
+            .ok_or_else(|| std::io::Error::new(std::io::ErrorKind::InvalidData, "no such hop"))
+    }
+}
+
+/// People count hops from 1.
+impl fmt::Display for Hop {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (self.0 + 1).fmt(f)
+    }
+}
+
+/// One cascade's batch for one round. With a hop, it is the context of a layer or a statement.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct BatchId {
+    pub network: Digest,
+    pub epoch: Epoch,
+    /// The digest of the epoch's [`Directory`](crate::Directory).
+    pub directory: Digest,
+    pub cascade: u16,
+    pub round: Round,
+}
+
+impl fmt::Display for BatchId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "round {} of cascade {} in epoch {}", self.round, self.cascade, self.epoch)
+    }
+}
+
+/// Drawn afresh at each start, so that a restored disk can't make an honest relay fork.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct BootId(pub [u8; 16]);

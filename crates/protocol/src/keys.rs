@@ -1,0 +1,125 @@
+//! Mailbox keys and newsroom cards. Their owners sign them and they travel outside agreement, so
+//! they go on rolling while an epoch runs over.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, HybridKey, MixKey, NodeId};
+
+use crate::{Directory, MailboxId, Round, Signed, Statement, codec};
+
+crate::statements! {
+    MailboxKey => "mailbox-key",
+    NewsroomCard => "newsroom-card",
+}
+
+/// The key of a mailbox's layer for one period. A higher serial replaces a lower.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MailboxKey {
+    pub network: Digest,
+    pub mailbox: MailboxId,
+    pub period: u64,
+    pub serial: u32,
+    pub key: HybridKey,
+}
+
+/// How to write to a newsroom's desk. A higher serial replaces a lower.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewsroomCard {
+    pub network: Digest,
+    pub mailbox: MailboxId,
+    pub serial: u32,
+    pub reading_key: MixKey,
+    pub lapses: Round,
+    /// A first contact costs its sender about 2 to this power hashes.
+    pub work_bits: u8,
+    /// The desks that may read the mailbox.
+    pub desks: Vec<NodeId>,
+}
+
+/// Keys and cards as they travel. A phone always fetches every newsroom's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    pub keys: Vec<Signed<MailboxKey>>,
+    pub cards: Vec<Signed<NewsroomCard>>,
+}
+
+/// Checked keys and cards: at most three keys and one card for each mailbox.
+#[derive(Clone, Debug, Default)]
+pub struct KeyRing {
+    keys: BTreeMap<(MailboxId, u64), Signed<MailboxKey>>,
+    cards: BTreeMap<MailboxId, Signed<NewsroomCard>>,
+}
+
+impl NewsroomCard {
+    pub const MAX_DESKS: usize = 16;
+}
+
+impl KeyRing {
+    /// Takes what is new, current in `now` and signed by its owner, and forgets what no longer is.
+    /// Returns whether anything changed.
+    pub fn merge(&mut self, bundle: Bundle, directory: &Directory, now: Round) -> bool {
+        let period = directory.params.key_period(now);
+        let owns = |signer, mailbox| directory.mailbox_owner(mailbox) == Some(signer);
+        let current = |key: &Signed<MailboxKey>| {
+            key.body.period.abs_diff(period) <= 1 && owns(key.signer, key.body.mailbox)
+        };
+        let before = self.keys.len();
+        self.keys.retain(|_, key| current(key));
+        let mut changed = self.keys.len() != before;
+        let mailboxes = usize::from(directory.mailbox_count());
+        for key in bundle.keys.into_iter().take(3 * mailboxes) {
+            if key.body.network == directory.network && current(&key) {
+                let slot = (key.body.mailbox, key.body.period);
+                changed |= offer(&mut self.keys, slot, key, |body| body.serial);
+            }
+        }
+        for card in bundle.cards.into_iter().take(mailboxes) {
+            if card.body.network == directory.network
+                && card.body.desks.len() <= NewsroomCard::MAX_DESKS
+                && owns(card.signer, card.body.mailbox)
+            {
+                changed |= offer(&mut self.cards, card.body.mailbox, card, |body| body.serial);
+            }
+        }
+        changed
+    }
+
+    pub fn key(&self, mailbox: MailboxId, period: u64) -> Option<&HybridKey> {
+        self.keys.get(&(mailbox, period)).map(|key| &key.body.key)
+    }
+
+    pub fn card(&self, mailbox: MailboxId) -> Option<&NewsroomCard> {
+        self.cards.get(&mailbox).map(|card| &card.body)
+    }
+
+    pub fn bundle(&self) -> Bundle {
+        Bundle {
+            keys: self.keys.values().cloned().collect(),
+            cards: self.cards.values().cloned().collect(),
+        }
+    }
+
+    /// Equal for two rings that hold the same.
+    pub fn digest(&self) -> Digest {
+        let keys = self.keys.values().map(|key| key.signature);
+        let all: Vec<_> = keys.chain(self.cards.values().map(|card| card.signature)).collect();
+        Digest::of("lanternwire/1/key-ring", &[&codec::bare(&all)])
+    }
+}
+
+/// Keeps the higher serial. Ties go to the higher signature, so that every ring converges on one
+/// key even if an owner signed two.
+fn offer<K: Ord, T: Statement>(
+    held: &mut BTreeMap<K, Signed<T>>,
+    slot: K,
+    new: Signed<T>,
+    serial: impl Fn(&T) -> u32,
+) -> bool {
+    let rank = |one: &Signed<T>| (serial(&one.body), one.signature);
+    let better = held.get(&slot).is_none_or(|old| rank(&new) > rank(old)) && new.check().is_ok();
+    if better {
+        held.insert(slot, new);
+    }
+    better
+}

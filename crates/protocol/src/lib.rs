@@ -1,0 +1,29 @@
+//! Ids, parameters, packets, signed statements and wire messages: everything that two roles must
+//! agree on, and no behaviour. `docs/spec/` describes the same formats for other implementations.
+
+mod claim;
+pub mod codec;
+mod directory;
+mod genesis;
+mod ids;
+mod keys;
+mod membership;
+pub mod packet;
+mod params;
+mod signed;
+mod statement;
+mod trail;
+pub mod wire;
+
+pub use claim::*;
+pub use directory::*;
+pub use genesis::*;
+pub use ids::*;
+pub use keys::*;
+pub use lanternwire_crypto::{Digest, Identity, NodeId};
+pub use lanternwire_machine::Address;
+pub use membership::*;
+pub use params::*;
+pub use signed::*;
+pub use statement::*;
+pub use trail::*;

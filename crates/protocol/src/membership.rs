@@ -1,0 +1,90 @@
+//! How relays and newsrooms join, and how a relay says that it is live.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, MixKey, NodeId};
+
+use crate::{Address, Endpoint, Epoch, Round, Seat, Signed};
+
+crate::statements! {
+    Descriptor => "descriptor",
+    Invitation => "invitation",
+    Redemption => "redemption",
+    Admission => "admission",
+}
+
+/// A relay that the coalition has let in. A cascade holds at most one of an operator's.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub operator: String,
+}
+
+/// A newsroom, and the replicas of its mailbox.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Newsroom {
+    pub name: String,
+    /// Signs the mailbox's dated keys and the newsroom's card.
+    pub root: NodeId,
+    pub replicas: Vec<Replica>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Replica {
+    pub id: NodeId,
+    pub address: Address,
+}
+
+/// A relay's offer to serve in an epoch. Of two for one epoch, the later `issued` counts.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Descriptor {
+    pub network: Digest,
+    pub epoch: Epoch,
+    pub issued: Round,
+    pub mix_key: MixKey,
+    pub endpoint: Endpoint,
+}
+
+/// An authority's "whoever holds this ticket's key may enrol one relay of this operator."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Invitation {
+    pub network: Digest,
+    pub ticket: NodeId,
+    pub operator: String,
+    pub expires: Round,
+}
+
+/// Signed with an invitation's ticket: "this is the relay."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Redemption {
+    pub network: Digest,
+    pub relay: NodeId,
+}
+
+/// An authority's "this newsroom may join, with these replicas."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Admission {
+    pub network: Digest,
+    pub newsroom: Newsroom,
+}
+
+/// A change to the coalition. It carries its own authority, so anyone may hand it to a witness.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Relay { invitations: Vec<Signed<Invitation>>, redemption: Signed<Redemption> },
+    Newsroom(Vec<Signed<Admission>>),
+    Seat(Signed<Seat>),
+}
+
+/// Where a relay stands in the current document, as a witness tells it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    #[default]
+    Unknown,
+    Good,
+    Suspended {
+        until: Epoch,
+    },
+    Expelled {
+        epoch: Epoch,
+    },
+}

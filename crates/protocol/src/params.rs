@@ -1,0 +1,141 @@
+//! The network's parameters, and everything derived from them.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Round;
+
+/// Set in the genesis and repeated in each directory. Every period is counted in rounds, because
+/// an epoch can run over for days.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(default, deny_unknown_fields)]
+pub struct Params {
+    /// The version of `peel` that relays and judges apply.
+    pub peel_version: u8,
+    pub round_ms: u64,
+    pub epoch_rounds: u64,
+    /// How long before an epoch is due the authorities report.
+    pub lead_rounds: u64,
+    /// A phone sends once in this many rounds.
+    pub slot_rounds: u64,
+    /// Cohorts that share a round.
+    pub lanes: u16,
+    /// Bytes that a packet carries to a mailbox.
+    pub room_in: u16,
+    /// Bytes that its answer carries back.
+    pub room_out: u16,
+    /// The most packets that an entry takes in a round.
+    pub max_batch: u32,
+    /// The most batches that a relay holds in one cascade before they return.
+    pub max_in_flight: u8,
+    /// The most loops that a hop adds to a batch.
+    pub relay_loops: u16,
+    /// Loops that each witness sends into each cascade in each round.
+    pub witness_loops: u16,
+    /// The life of a mailbox key.
+    pub key_rounds: u64,
+    /// How long relays keep digest lists.
+    pub list_rounds: u64,
+    /// How long signed statements, tips and replies are kept.
+    pub keep_rounds: u64,
+}
+
+impl Default for Params {
+    fn default() -> Self {
+        Self {
+            peel_version: Self::PEEL_VERSION,
+            round_ms: 4000,
+            epoch_rounds: 900,
+            lead_rounds: 6,
+            slot_rounds: 12,
+            lanes: 60,
+            room_in: 1000,
+            room_out: 500,
+            max_batch: 32_000,
+            max_in_flight: 8,
+            relay_loops: 4,
+            witness_loops: 8,
+            key_rounds: 21_600,
+            list_rounds: 1800,
+            keep_rounds: 648_000,
+        }
+    }
+}
+
+/// A parameter outside its range.
+#[derive(Debug, thiserror::Error)]
+#[error("{name} is {value}; set it between {least} and {most}")]
+pub struct BadParam {
+    pub name: &'static str,
+    pub value: u64,
+    pub least: u64,
+    pub most: u64,
+}
+
+impl Params {
+    /// The only version of `peel` that this program has.
+    pub const PEEL_VERSION: u8 = 1;
+
+    /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
+    pub const DELIVERY_ROUNDS: u64 = 10;
+
+    pub fn check(&self) -> Result<(), BadParam> {
+        let version = Self::PEEL_VERSION.into();
+        let ranges = [
+            ("peel_version", self.peel_version.into(), version, version),
+            ("round_ms", self.round_ms, 100, 600_000),
+            ("epoch_rounds", self.epoch_rounds, 10, 1_000_000),
+            ("lead_rounds", self.lead_rounds, 2, self.epoch_rounds / 2),
+            ("slot_rounds", self.slot_rounds, 1, 1_000_000),
+            ("lanes", self.lanes.into(), 1, 10_000),
+            ("room_in", self.room_in.into(), 400, 4000),
+            ("room_out", self.room_out.into(), 250, 4000),
+            ("max_batch", self.max_batch.into(), 16, 200_000),
+            ("max_in_flight", self.max_in_flight.into(), 2, 16),
+            ("relay_loops", self.relay_loops.into(), 0, 256),
+            ("witness_loops", self.witness_loops.into(), 0, 256),
+            ("key_rounds", self.key_rounds, 30, 100_000_000),
+            ("list_rounds", self.list_rounds, 3 * Self::DELIVERY_ROUNDS, 100_000_000),
+            ("keep_rounds", self.keep_rounds, self.list_rounds, 100_000_000),
+        ];
+        match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {
+            Some((name, value, least, most)) => Err(BadParam { name, value, least, most }),
+            None => Ok(()),
+        }
+    }
+
+    pub fn round(&self) -> Duration {
+        self.rounds(1)
+    }
+
+    pub fn rounds(&self, count: u64) -> Duration {
+        Duration::from_millis(self.round_ms.saturating_mul(count))
+    }
+
+    /// The last round in which the receiver on `link` takes the batch of `round`. Each link gets
+    /// one more than the link before, so what one honest hop took in time is in time for the next.
+    pub fn last_round(&self, round: Round, link: usize) -> Round {
+        round + (4 + link as u64)
+    }
+
+    /// The most packets that may cross `link` in one batch.
+    pub fn max_packets(&self, link: usize) -> usize {
+        self.max_batch as usize + link * usize::from(self.relay_loops)
+    }
+
+    /// Which of a mailbox's dated keys opens the packets of `round`.
+    pub fn key_period(&self, round: Round) -> u64 {
+        round.0 / self.key_rounds
+    }
+}

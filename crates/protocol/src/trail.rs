@@ -1,0 +1,68 @@
+//! What travels with a batch. None of it is believed until `evidence::Chain` has checked it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lanternwire_crypto::Digest;
+use lanternwire_crypto::merkle::Path;
+
+use crate::{BatchId, Delivery, MailboxId, Receipt, Return, Signed};
+
+/// All that is known of a batch's way out and back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Trail {
+    pub batch: BatchId,
+    /// From the entry on.
+    pub receipts: Vec<Signed<Receipt>>,
+    /// Packet digests on each link from 0 on: one more list than receipts, or none.
+    pub lists: Vec<Vec<Digest>>,
+    pub back: WayBack,
+}
+
+/// The part of a trail that comes back with the answers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WayBack {
+    /// In mailbox order.
+    pub deliveries: Vec<Signed<Delivery>>,
+    /// From the exit back.
+    pub returns: Vec<Signed<Return>>,
+    /// Answer digests on each link from 5 back: one more list than returns, or none.
+    pub lists: Vec<Vec<Digest>>,
+}
+
+/// A batch on its way to the next relay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// From the entry's to the sender's.
+    pub receipts: Vec<Signed<Receipt>>,
+    /// Each receipt's input list. The receiver computes the last output list from the packets.
+    pub lists: Vec<Vec<Digest>>,
+    /// An empty batch that tests a closed cascade. The next round's is not to be expected.
+    pub probe: bool,
+    /// Packets of equal length, in the order of their digests.
+    pub packets: Bytes,
+}
+
+/// Receipts of consecutive hops on their way upstream, each with its output list.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub receipts: Vec<(Signed<Receipt>, Vec<Digest>)>,
+}
+
+/// A batch's answers on their way to the previous relay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answers {
+    /// Ends with the sender's return, and lacks the last list: the receiver computes it.
+    pub back: WayBack,
+    /// Answers of equal length, in the order of the batch.
+    pub answers: Bytes,
+}
+
+/// One mailbox's run of the exit's output.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slice {
+    pub receipt: Signed<Receipt>,
+    pub mailbox: MailboxId,
+    /// Places the run in the receipt's output.
+    pub path: Path,
+    pub packets: Bytes,
+}

@@ -1,0 +1,152 @@
+//! Every message on a server link, and every request to a public port.
+//! New variants go at the end of their enum, so that old bytes keep their meaning.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use lanternwire_crypto::Digest;
+use lanternwire_crypto::merkle::Path;
+
+use crate::{
+    Acceptance, Answers, Batch, BatchId, Bundle, Certified, Change, Delivery, Descriptor, Drain,
+    Epoch, Evidence, Owed, Progress, Proof, Return, Round, Signed, Slice, Standing, Trail, Verdict,
+};
+
+/// One server to another, over a link that proves who sent it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// To each witness, once a round.
+    Ping(Box<Ping>),
+    Pong(Pong),
+    WantDirectory(Epoch),
+    Directory(Box<Certified>),
+    WantKeys,
+    Keys(Bundle),
+
+    Batch(Batch),
+    Progress(Progress),
+    Answers(Answers),
+    Slice(Box<Slice>),
+    /// A mailbox's reply to a slice, with the answers in the slice's order.
+    Delivery(Box<Signed<Delivery>>, Bytes),
+
+    /// Notices, refusals and proofs, along the cascade and to witnesses.
+    Evidence(Evidence),
+    Drain(Box<Signed<Drain>>),
+    /// "Send me what you owe for this batch, or the notice or refusal that stands for it."
+    Produce(BatchId, Owed),
+    /// "Send me all that you know of this batch": its notices and refusals, then its trail.
+    WantTrail(BatchId),
+    Trail(Box<Trail>),
+
+    /// A conversation within one role, or between an authority and a witness.
+    Private(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ping {
+    /// The sender's own clock, in microseconds, to be echoed.
+    pub sent: u64,
+    /// A relay's offer for the next epoch. A relay that leaves it out asks not to be placed.
+    pub descriptor: Option<Signed<Descriptor>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pong {
+    pub sent: u64,
+    /// The witness's own time, in microseconds since 1970.
+    pub time: u64,
+    /// Its newest directory, and the digest of its key ring.
+    pub epoch: Epoch,
+    pub keys: Digest,
+    /// The cascades that it sees as closed, in the epoch that is running.
+    pub closed: (Epoch, Vec<u16>),
+    /// The sender's standing, if it is a relay.
+    pub standing: Standing,
+}
+
+/// Anyone to a relay or a witness.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Answered by [`Response::Status`].
+    Status,
+    /// The newest directory, or one epoch's.
+    Directory(Option<Epoch>),
+    Keys,
+    /// To an entry. Answered by `Accepted` and then `Answered`, or by `Taken` or `Declined`. If
+    /// the batch fails, `Verdict` comes in place of `Answered`.
+    Submit {
+        epoch: Epoch,
+        round: Round,
+        packet: Bytes,
+    },
+    /// To an entry, after `Taken` or a broken connection. Answered like `Submit`.
+    Collect {
+        epoch: Epoch,
+        round: Round,
+        packet: Digest,
+    },
+    /// What became of a whole batch. It names no packet.
+    Verdict(BatchId),
+    /// A batch's whole trail, for a sender to search on its own.
+    Trail(BatchId),
+    /// To a witness.
+    Proof(Proof),
+    Change(Box<Change>),
+    /// To a witness: an epoch's full document, from the public archive.
+    Document(Epoch),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Status(Status),
+    Directory(Box<Certified>),
+    Keys(Bundle),
+    /// The entry has the packet but can't hold the connection. Collect after the round.
+    Taken,
+    Accepted(Box<Acceptance>),
+    Answered(Box<Answered>),
+    Verdict(Verdict),
+    Trail(Box<Trail>),
+    Document(Bytes),
+    Done,
+    /// With the server's status, so that the caller can put itself right.
+    Declined(Decline, Status),
+}
+
+/// A server's view of the present.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// Milliseconds since round 0 began.
+    pub time_ms: u64,
+    /// Its newest directory, which may not have started yet.
+    pub epoch: Epoch,
+    /// The first bytes of its key ring's digest.
+    pub keys: [u8; 8],
+}
+
+/// A packet's answer, placed in the entry's return.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answered {
+    pub returned: Signed<Return>,
+    pub path: Path,
+    pub answer: Bytes,
+    /// So that a phone hears of a new epoch or new keys without asking.
+    pub status: Status,
+}
+
+/// Why a request was turned down. Nothing was acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Decline {
+    /// The request, or its packet, doesn't decode, open or check.
+    Invalid,
+    /// That epoch doesn't run that round here.
+    WrongEpoch,
+    WrongRound,
+    /// The cascade takes no packets now, or this relay is not an entry.
+    Closed,
+    /// The batch, a queue or the caller's share is full.
+    Busy,
+    /// The inquiry is still open. Ask again in a round.
+    Pending,
+    Unknown,
+}
