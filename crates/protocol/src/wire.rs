@@ -8,7 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bundle, Certified, Change, Delivery, Descriptor, Drain,
-    Epoch, Evidence, Owed, Progress, Proof, Return, Round, Signed, Slice, Standing, Trail, Verdict,
+    Epoch, Evidence, Owed, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Trail,
+    Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -40,6 +41,9 @@ pub enum Message {
 
     /// A conversation within one role, or between an authority and a witness.
     Private(Bytes),
+    /// Like `WantTrail`, but the trail comes without its lists. A running relay always answers a
+    /// witness, with an empty trail if it knows nothing of the batch or of its epoch.
+    WantStatements(BatchId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,6 +98,9 @@ pub enum Request {
     Change(Box<Change>),
     /// To a witness: an epoch's full document, from the public archive.
     Document(Epoch),
+    /// To a witness: `Verdict`, with the entry's receipt to show that the batch exists. Everyone
+    /// in the batch holds the same receipt, so this names no packet either.
+    Inquire(Box<Signed<Receipt>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
