@@ -1,6 +1,6 @@
 //! AES-256-GCM. A key and nonce must seal one plaintext only.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, Algorithm, LessSafeKey, Nonce, UnboundKey};
 
 /// What sealing adds to a plaintext.
 pub const TAG_LEN: usize = 16;
@@ -16,7 +16,7 @@ pub fn seal(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], plain: &[u8]) -> Vec<u
 pub fn seal_into(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], plain: &[u8], sealed: &mut [u8]) {
     assert_eq!(sealed.len(), plain.len() + TAG_LEN);
     let (body, tag) = sealed.split_at_mut(plain.len());
-    cipher(key)
+    cipher(&AES_256_GCM, key)
         .seal_out_of_place_scatter(Nonce::from(nonce), Aad::from(aad), plain, body, &[], tag)
         .expect("the lengths agree");
 }
@@ -35,9 +35,39 @@ pub fn open_into(
     plain: &mut [u8],
 ) -> Option<()> {
     let (body, tag) = sealed.split_last_chunk::<TAG_LEN>()?;
-    cipher(key).open_separate_gather(Nonce::from(nonce), Aad::from(aad), body, tag, plain).ok()
+    cipher(&AES_256_GCM, key)
+        .open_separate_gather(Nonce::from(nonce), Aad::from(aad), body, tag, plain)
+        .ok()
 }
 
-fn cipher(key: &[u8; 32]) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key is 32 bytes"))
+fn cipher(algorithm: &'static Algorithm, key: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the key is 32 bytes"))
+}
+
+/// AES-256-GCM-SIV (RFC 8452) with an all-zero nonce. Two plaintexts sealed under one key show
+/// only whether they are equal, so a key may be used by several machines that can't coordinate.
+pub mod deterministic {
+    use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, Nonce};
+
+    use super::{TAG_LEN, cipher};
+
+    const NONCE: &[u8; 12] = &[0; 12];
+
+    /// # Panics
+    /// Unless `sealed` is [`TAG_LEN`] bytes longer than `plain`.
+    pub fn seal_into(key: &[u8; 32], plain: &[u8], sealed: &mut [u8]) {
+        assert_eq!(sealed.len(), plain.len() + TAG_LEN);
+        let (body, tag) = sealed.split_at_mut(plain.len());
+        cipher(&AES_256_GCM_SIV, key)
+            .seal_out_of_place_scatter(Nonce::from(NONCE), Aad::empty(), plain, body, &[], tag)
+            .expect("the lengths agree");
+    }
+
+    pub fn open(key: &[u8; 32], sealed: &[u8]) -> Option<Vec<u8>> {
+        let mut plain = sealed.to_vec();
+        let cipher = cipher(&AES_256_GCM_SIV, key);
+        let len = cipher.open_in_place(Nonce::from(NONCE), Aad::empty(), &mut plain).ok()?.len();
+        plain.truncate(len);
+        Some(plain)
+    }
 }

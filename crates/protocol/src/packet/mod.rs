@@ -1,8 +1,49 @@
 //! Packets: five relay layers around a mailbox's. See `docs/spec/packets.md`.
+//!
+//! Link `h` is the input of hop `h`, and link [`HOPS`] leads to the mailboxes. Answers travel the
+//! same links backwards. Every function that takes bytes from the network is total.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::Secret;
+mod answer;
+mod layer;
+mod sent;
 
-/// The ephemeral secret of one relay layer. Showing it opens that layer of that packet alone.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LayerSecret(pub Secret);
+use lanternwire_crypto::aead::TAG_LEN;
+use lanternwire_crypto::{HYBRID_ENC_LEN, hpke};
+
+pub use answer::AnswerKey;
+pub use layer::{Layer, LayerSecret, Peeled, open_all, peel_all, peel_revealed};
+pub use sent::{Damage, Route, Sent, build, build_all};
+
+use crate::{Digest, HOPS, MailboxId, Params};
+
+/// What stands before the mailbox layer's ciphertext: the mailbox id and the encapsulation.
+const MAILBOX_HEADER_LEN: usize = 2 + HYBRID_ENC_LEN;
+
+/// The length of every packet on `link`.
+pub fn packet_len(params: &Params, link: usize) -> usize {
+    MAILBOX_HEADER_LEN + usize::from(params.room_in) + TAG_LEN + (HOPS - link) * hpke::OVERHEAD
+}
+
+/// The length of every answer on `link`.
+pub fn answer_len(params: &Params, link: usize) -> usize {
+    usize::from(params.room_out) + (HOPS + 1 - link) * TAG_LEN
+}
+
+/// A packet's name in the lists of `link`. On the last link it starts with the mailbox id, so
+/// that one sorted list groups the slices and proves absence.
+pub fn packet_digest(link: usize, packet: &[u8]) -> Digest {
+    let mut digest = Digest::of("lanternwire/1/packet", &[packet]);
+    if let (HOPS, Some(mailbox)) = (link, packet.first_chunk::<2>()) {
+        digest.0[..2].copy_from_slice(mailbox);
+    }
+    digest
+}
+
+pub fn answer_digest(answer: &[u8]) -> Digest {
+    Digest::of("lanternwire/1/answer", &[answer])
+}
+
+/// Where the packet with this digest on the last link goes.
+pub fn mailbox_of(digest: &Digest) -> MailboxId {
+    MailboxId(u16::from_be_bytes([digest.0[0], digest.0[1]]))
+}

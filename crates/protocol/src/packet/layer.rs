@@ -1,0 +1,127 @@
+//! Taking a layer off: as a relay, as a judge, or as a mailbox.
+//!
+//! Whenever [`peel_revealed`] gives a packet, [`peel_all`] gives the same one. Both run one `peel`
+//! on the same bytes and context, and the judge goes on only if the packet's ephemeral value is,
+//! byte for byte, the public half of the revealed secret. That value is then a canonical point of
+//! prime order, so the two sides of the exchange agree.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::aead::TAG_LEN;
+use lanternwire_crypto::hpke::{self, Context, Kem, Schedule};
+use lanternwire_crypto::{HYBRID_ENC_LEN, HybridSecret, MixKey, MixSecret, Offer, Secret};
+
+use super::AnswerKey;
+use crate::{BatchId, Hop, MailboxId, Receipt, codec};
+
+/// All that peeling depends on, besides the packet and a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layer {
+    pub batch: BatchId,
+    pub hop: Hop,
+    pub mix_key: MixKey,
+    /// How many mailboxes the epoch has.
+    pub mailboxes: u16,
+}
+
+/// The ephemeral secret of one relay layer. Showing it opens that layer of that packet alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LayerSecret(pub Secret);
+
+/// What a layer held, and the key that seals its answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peeled {
+    pub packet: Vec<u8>,
+    pub key: AnswerKey,
+}
+
+/// Peels as a relay does. It is fastest with 64 packets or more.
+///
+/// # Panics
+/// If `secret` is not the layer's: the receipt for such a batch would be a lie.
+pub fn peel_all(layer: &Layer, secret: &MixSecret, packets: &[&[u8]]) -> Vec<Option<Peeled>> {
+    assert_eq!(secret.public(), layer.mix_key, "a relay peels with the key that it names");
+    let schedule = layer.schedule();
+    let peer = |packet: &[u8]| packet.first_chunk().copied().map(MixKey);
+    exchange_all(secret, packets, peer, |shared, packet| peel(layer, &schedule, shared, packet))
+}
+
+/// Peels as a judge does. `None` proves nothing: the secret may be another packet's.
+pub fn peel_revealed(layer: &Layer, secret: &LayerSecret, packet: &[u8]) -> Option<Peeled> {
+    let offer = Offer::new(&secret.0, &layer.mix_key);
+    if !packet.starts_with(&offer.public.0) {
+        return None;
+    }
+    peel(layer, &layer.schedule(), &offer.shared, packet)
+}
+
+/// Opens a slice's packets as a mailbox does. Each [`Peeled::packet`] is a padded payload.
+pub fn open_all(
+    batch: &BatchId,
+    mailbox: MailboxId,
+    secret: &HybridSecret,
+    packets: &[&[u8]],
+) -> Vec<Option<Peeled>> {
+    fn split(mailbox: MailboxId, packet: &[u8]) -> Option<(&[u8; HYBRID_ENC_LEN], &[u8])> {
+        packet.strip_prefix(&mailbox.0.to_be_bytes())?.split_first_chunk()
+    }
+    let schedule = mailbox_schedule(batch, mailbox);
+    let peer = |packet: &[u8]| split(mailbox, packet).map(|(enc, _)| HybridSecret::peer(enc));
+    exchange_all(secret.curve(), packets, peer, |shared, packet| {
+        let (enc, sealed) = split(mailbox, packet)?;
+        unseal(&schedule.context(&secret.decapsulate(enc, shared)), sealed)
+    })
+}
+
+/// Version 1 of `peel`. It alone decides whether a relay may leave a packet out.
+fn peel(layer: &Layer, schedule: &Schedule, shared: &Secret, packet: &[u8]) -> Option<Peeled> {
+    let (ephemeral, sealed) = packet.split_first_chunk()?;
+    // This tests the sender's point and not the shared secret. Otherwise a relay that published
+    // a key of low order could drop everything, and no judge could peel what it dropped.
+    let ephemeral = Some(MixKey(*ephemeral)).filter(|point| !point.has_low_order())?;
+    let kem_secret = hpke::x25519_secret(shared, &ephemeral, &layer.mix_key);
+    let peeled = unseal(&schedule.context(&kem_secret), sealed)?;
+    let deliverable = layer.hop != Hop::EXIT
+        || u16::from_be_bytes(*peeled.packet.first_chunk()?) < layer.mailboxes;
+    deliverable.then_some(peeled)
+}
+
+fn unseal(context: &Context, sealed: &[u8]) -> Option<Peeled> {
+    let mut packet = vec![0; sealed.len().checked_sub(TAG_LEN)?];
+    context.open_into(&[], sealed, &mut packet)?;
+    Some(Peeled { packet, key: AnswerKey::of(context) })
+}
+
+/// Runs `open` on each packet with the secret that it shares with `secret`. No packet is given
+/// up on the word of the batched arithmetic: a fault there must not become a signed omission.
+fn exchange_all(
+    secret: &MixSecret,
+    packets: &[&[u8]],
+    peer: impl Fn(&[u8]) -> Option<MixKey>,
+    open: impl Fn(&Secret, &[u8]) -> Option<Peeled>,
+) -> Vec<Option<Peeled>> {
+    let peers: Vec<MixKey> = packets.iter().map(|one| peer(one).unwrap_or_default()).collect();
+    let shared = secret.agree_all(&peers);
+    let each = packets.iter().zip(&peers).zip(&shared);
+    each.map(|((packet, peer), shared)| {
+        open(shared, packet).or_else(|| open(&secret.agree(peer), packet))
+    })
+    .collect()
+}
+
+impl Layer {
+    pub fn of(receipt: &Receipt) -> Self {
+        let Receipt { batch, hop, mix_key, mailboxes, .. } = *receipt;
+        Self { batch, hop, mix_key, mailboxes }
+    }
+
+    /// The mix key is not in `info`, because the KEM binds it.
+    pub(super) fn schedule(&self) -> Schedule {
+        let context = codec::bare(&(self.batch, self.hop, self.mailboxes));
+        Schedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &context].concat())
+    }
+}
+
+pub(super) fn mailbox_schedule(batch: &BatchId, mailbox: MailboxId) -> Schedule {
+    let context = codec::bare(&(batch, mailbox));
+    Schedule::new(Kem::XWing, &[&b"lanternwire/1/mailbox"[..], &context].concat())
+}

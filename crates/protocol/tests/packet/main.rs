@@ -1,0 +1,4 @@
+//! Packets from sender to mailbox and back, and the judge's agreement with the relay.
+
+mod fixture;
+mod journey;
