@@ -1,0 +1,4 @@
+//! Hostile nodes for the lab and the simulator. Each wraps the honest machine, so the
+//! `lanternwire` program has no switch that makes it cheat.
+
+pub mod relay;

@@ -1,0 +1,120 @@
+//! What a hostile relay is told to do.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use lanternwire_protocol::{NodeId, Round};
+
+/// One hostile relay's orders.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub behaviour: Behaviour,
+    /// Of packets, answers or batches, whichever the behaviour acts on.
+    pub share: f64,
+    /// The rounds whose batches it cheats on.
+    pub rounds: Range<Round>,
+    /// It harms one packet, answer or batch, and no more.
+    pub once: bool,
+    /// Every hostile relay and witness. It shields them all.
+    pub colluders: BTreeSet<NodeId>,
+}
+
+impl Plan {
+    /// Cheats on everything, always and alone.
+    pub fn new(behaviour: Behaviour) -> Self {
+        let rounds = Round(0)..Round(u64::MAX);
+        Self { behaviour, share: 1.0, rounds, once: false, colluders: BTreeSet::new() }
+    }
+}
+
+macro_rules! behaviours {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// A way to cheat, by its name in a scenario.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Behaviour {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl Behaviour {
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+behaviours! {
+    /// Leaves packets out of its output.
+    AckThenDrop = "ack_then_drop",
+    /// Moves packets to the next round's output.
+    AckThenDelay = "ack_then_delay",
+    /// Alters packets.
+    Corrupt = "corrupt",
+    /// Alters answers on the way back.
+    GarbleAnswer = "garble_answer",
+    /// Drops packets and answers no query.
+    Stonewall = "stonewall",
+    /// Drops what it can tie to chosen phones, which it can only as an entry.
+    TargetSource = "target_source",
+    /// Signs two receipts for a round under one boot id.
+    Equivocate = "equivocate",
+    /// Acknowledges a batch, then is silent about it.
+    Withhold = "withhold",
+    /// Ignores batches or, as an entry, phones.
+    DropNoAck = "drop_no_ack",
+    /// Sends batches just before or after a deadline.
+    LateForward = "late_forward",
+    /// Files a notice against a neighbour that answered.
+    FalseNotice = "false_notice",
+    /// Sends old packets and batches again.
+    Replay = "replay",
+    /// Harms nothing itself, but shields its colluders and answers no query.
+    Accomplice = "accomplice",
+}
+
+/// A name that is not a relay behaviour.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a relay behaviour; choose from {all}", all = names())]
+pub struct UnknownBehaviour(String);
+
+fn names() -> String {
+    Behaviour::ALL.iter().map(|one| one.name()).collect::<Vec<_>>().join(", ")
+}
+
+impl Behaviour {
+    /// Whether it signs one of the three lies, so that any harm must end in expulsion.
+    pub fn lies(self) -> bool {
+        use Behaviour::*;
+        matches!(
+            self,
+            AckThenDrop
+                | AckThenDelay
+                | Corrupt
+                | GarbleAnswer
+                | Stonewall
+                | TargetSource
+                | Equivocate
+        )
+    }
+}
+
+impl FromStr for Behaviour {
+    type Err = UnknownBehaviour;
+
+    fn from_str(text: &str) -> Result<Self, UnknownBehaviour> {
+        let found = Self::ALL.iter().find(|one| one.name() == text);
+        found.copied().ok_or_else(|| UnknownBehaviour(text.to_owned()))
+    }
+}
+
+impl fmt::Display for Behaviour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
