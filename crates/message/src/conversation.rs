@@ -1,0 +1,163 @@
+//! The phone's end of one thread with one newsroom.
+//!
+//! Everything follows from the restore secret, so a new phone finds every parcel that still waits.
+//! A reply is handed out once, provided that the caller stores the conversation before showing it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, Rng, Secret};
+use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
+use rand::Rng as _;
+
+use crate::{
+    Answer, Assembly, BadText, Era, Letter, MAX_WORK_BITS, MessageId, Payload, Poll, SealedTip,
+    Slot, Tag, ThreadId, ThreadKey, Tip, check_text,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Conversation {
+    mailbox: MailboxId,
+    key: ThreadKey,
+    /// The work's solution, or how far the search has come.
+    nonce: u64,
+    tips: u32,
+    /// The next slot's number, for each era that has yielded a parcel.
+    next: BTreeMap<Era, u32>,
+    /// The parcel being fetched: its tag's number, its name and its pieces so far.
+    partial: Option<(u8, MessageId, Assembly)>,
+    shown: BTreeMap<MessageId, Era>,
+    last_reply: Option<MessageId>,
+}
+
+/// What a poll's answer brought.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Polled {
+    /// Back off before the next poll.
+    Nothing,
+    /// Part of a parcel. Poll again.
+    Piece,
+    /// Authenticated, and without any reply that was handed out before. Another may wait.
+    Letter(Letter),
+}
+
+impl Conversation {
+    /// Conversation `number` of this restore secret with the newsroom at `mailbox`.
+    pub fn new(restore: &Secret, mailbox: MailboxId, number: u32) -> Self {
+        let parts: [&[u8]; 3] = [&restore.0, &mailbox.0.to_le_bytes(), &number.to_le_bytes()];
+        Self {
+            mailbox,
+            key: ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)),
+            nonce: 0,
+            tips: 0,
+            next: BTreeMap::new(),
+            partial: None,
+            shown: BTreeMap::new(),
+            last_reply: None,
+        }
+    }
+
+    pub fn mailbox(&self) -> MailboxId {
+        self.mailbox
+    }
+
+    /// The name that the desk has for this conversation.
+    pub fn thread(&self) -> ThreadId {
+        self.key.id()
+    }
+
+    /// Spends up to `hashes` more on the work that the card asks for, and says whether it is done.
+    /// It is done once for a conversation, and [`Conversation::write`] finishes what is left.
+    pub fn work(&mut self, card: &NewsroomCard, hashes: u64) -> bool {
+        let puzzle = self.key.puzzle(&card.network, self.mailbox);
+        let (wanted, end) = (card.work_bits.min(MAX_WORK_BITS), self.nonce.saturating_add(hashes));
+        let found = (self.nonce..=end).find(|nonce| puzzle.bits(*nonce) >= wanted);
+        self.nonce = found.unwrap_or(end);
+        found.is_some()
+    }
+
+    /// Seals a first tip or a follow-up. `now` is the network's round.
+    ///
+    /// # Panics
+    /// If the card is another newsroom's.
+    pub fn write(
+        &mut self,
+        params: &Params,
+        card: &NewsroomCard,
+        now: Round,
+        text: &str,
+        rng: &mut Rng,
+    ) -> Result<SealedTip, BadText> {
+        assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
+        check_text(text)?;
+        self.work(card, u64::MAX);
+        let tip = Tip {
+            thread: self.key.clone(),
+            nonce: self.nonce,
+            written: Era::of(params, now),
+            number: self.tips,
+            seen: self.last_reply,
+            text: text.to_owned(),
+        };
+        self.tips = self.tips.saturating_add(1);
+        Ok(tip.seal(params, card, rng))
+    }
+
+    /// The poll for a packet of round `now`. Two polls in one [`period`](crate::period) can be
+    /// linked by the mailbox, unless a parcel came between them.
+    pub fn poll(&self, params: &Params, now: Round, rng: &mut Rng) -> Payload {
+        let mut tags: [Tag; Poll::TAGS] = std::array::from_fn(|_| Tag(rng.random()));
+        let newest = Era::of(params, now).0;
+        // A tag that repeated from one poll to the next would link them, so an era that hasn't
+        // begun keeps its random tag.
+        for era in (newest.saturating_sub(Era::LIFE - 1)..=newest).map(Era) {
+            let slot = Slot { era, number: self.next_in(era) };
+            tags[era.0 as usize % Poll::TAGS] = self.key.ratchet(params, slot, now).tag();
+        }
+        let (which, piece) = match &self.partial {
+            Some((which, _, assembly)) => (*which, assembly.missing().unwrap_or(0)),
+            None => (0, 0),
+        };
+        Payload::Poll(Poll { tags, which, piece })
+    }
+
+    /// Takes a poll's answer. Late, repeated and forged answers do no harm.
+    pub fn take(&mut self, answer: Answer) -> Polled {
+        let Answer::Parcel { which, fragment } = answer else {
+            // The parcel may be missing from one replica only, so its pieces are kept.
+            return Polled::Nothing;
+        };
+        let mut assembly = match self.partial.take() {
+            Some((_, name, assembly)) if name == fragment.name => assembly,
+            _ => Assembly::default(),
+        };
+        let Some(sealed) = assembly.add(fragment.piece) else {
+            self.partial = Some((which, fragment.name, assembly));
+            return Polled::Piece;
+        };
+        match self.key.open(&sealed) {
+            Some((slot, letter)) if slot.number == self.next_in(slot.era) => {
+                self.accept(slot, letter)
+            }
+            _ => Polled::Nothing,
+        }
+    }
+
+    fn accept(&mut self, slot: Slot, mut letter: Letter) -> Polled {
+        // A desk may post a reply again long after the first time, so memory outlasts a parcel.
+        let forgotten = |era: Era| era.plus(Era::LIFE).has_expired(slot.era);
+        if self.next.last_key_value().is_some_and(|(newest, _)| slot.era.has_expired(*newest)) {
+            return Polled::Nothing;
+        }
+        self.next.retain(|era, _| !forgotten(*era));
+        self.shown.retain(|_, era| !forgotten(*era));
+        self.next.insert(slot.era, slot.number.saturating_add(1));
+        letter.reply = letter.reply.filter(|reply| self.shown.insert(reply.id, slot.era).is_none());
+        self.last_reply = letter.reply.as_ref().map(|reply| reply.id).or(self.last_reply);
+        Polled::Letter(letter)
+    }
+
+    fn next_in(&self, era: Era) -> u32 {
+        self.next.get(&era).copied().unwrap_or(0)
+    }
+}

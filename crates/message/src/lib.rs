@@ -1,0 +1,28 @@
+//! What rides in a packet and in its answer, and the end-to-end layer between a source and a desk.
+//! `docs/spec/messages.md` describes the same formats for other implementations.
+//!
+//! | Between | One end | The other |
+//! | --- | --- | --- |
+//! | Phone and mailbox | [`Payload`] | [`Answer`] |
+//! | Phone and desk | [`Conversation`], [`SealedTip`] | [`Tip`], [`ThreadKey`], [`Parcel`] |
+//! | Phone and witness | [`Filing`] | [`Docket`] |
+
+mod complaint;
+mod conversation;
+mod era;
+mod parcel;
+mod payload;
+mod pieces;
+mod tag;
+mod thread;
+mod tip;
+
+pub use complaint::{Docket, Filing, Progress};
+pub use conversation::{Conversation, Polled};
+pub use era::Era;
+pub use parcel::{Letter, Parcel, Reply, Slot};
+pub use payload::{Answer, Fragment, MessageId, Payload, Poll};
+pub use pieces::{Assembly, MAX_WHOLE, Piece};
+pub use tag::{PERIOD, Tag, TagRatchet, period};
+pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
+pub use tip::{BadText, MAX_TEXT, SealedTip, Tip, check_text};

@@ -1,0 +1,172 @@
+//! What a packet says to a mailbox, and what the mailbox answers. Both are padded with zeros.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, Rng};
+use lanternwire_protocol::{Params, codec};
+use rand::Rng as _;
+
+use crate::{Piece, Tag};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Payload {
+    /// A relay's or a witness's loop: all zeros. Phones send [`Payload::cover`].
+    Loop,
+    Tip(Fragment),
+    Poll(Poll),
+    /// To a witness.
+    Complaint(Fragment),
+    WantFinding {
+        complaint: MessageId,
+        piece: u16,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// To a loop, a poll that found nothing, or anything that this mailbox doesn't take.
+    Nothing,
+    /// The fragment is kept: at a newsroom, synced on two replicas.
+    Stored,
+    /// A piece of the parcel that waits under the poll's tag number `which`.
+    Parcel {
+        which: u8,
+        fragment: Fragment,
+    },
+    /// The witness has the whole complaint and no finding yet.
+    Pending,
+    Finding(Piece),
+}
+
+/// A piece of a whole that is named by its own bytes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fragment {
+    pub name: MessageId,
+    pub piece: Piece,
+}
+
+/// "If a parcel waits under tag number `which`, give me this piece of it. If not, give me the
+/// first piece of the next one that you find, going round the tags."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Poll {
+    pub tags: [Tag; Poll::TAGS],
+    pub which: u8,
+    pub piece: u16,
+}
+
+/// Names a tip, a reply or a complaint.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub struct MessageId(#[serde(with = "hex")] pub [u8; 16]);
+
+impl Payload {
+    /// What a phone sends when it has nothing to say: a poll for random tags. Even the mailbox
+    /// can't tell it from a real poll that finds nothing.
+    pub fn cover(rng: &mut Rng) -> Self {
+        let tags = std::array::from_fn(|_| Tag(rng.random()));
+        Self::Poll(Poll { tags, which: 0, piece: 0 })
+    }
+
+    /// Without its padding, which building a packet adds.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::bare(self)
+    }
+
+    pub fn decode(padded: &[u8]) -> Option<Self> {
+        unpad(padded)
+    }
+}
+
+impl Answer {
+    /// Fills `room`, which is `room_out` bytes long.
+    ///
+    /// # Panics
+    /// If a piece was cut for more room than that.
+    pub fn encode_into(&self, mut room: &mut [u8]) {
+        self.serialize(&mut room).expect("pieces are cut to fit an answer");
+        room.fill(0);
+    }
+
+    pub fn decode(padded: &[u8]) -> Option<Self> {
+        unpad(padded)
+    }
+}
+
+impl Fragment {
+    /// The bytes of a whole that one packet carries.
+    pub fn room_in(params: &Params) -> usize {
+        usize::from(params.room_in) - (1 + 16 + Piece::OVERHEAD)
+    }
+
+    /// The bytes of a whole that one answer carries.
+    pub fn room_out(params: &Params) -> usize {
+        usize::from(params.room_out) - (2 + 16 + Piece::OVERHEAD)
+    }
+}
+
+impl Poll {
+    /// One for each era that may hold parcels.
+    pub const TAGS: usize = crate::Era::LIFE as usize;
+
+    /// Each tag in the order in which a mailbox tries them, with its number and the piece wanted.
+    pub fn wants(&self) -> impl Iterator<Item = (u8, &Tag, u16)> {
+        (0..Self::TAGS).map(|step| {
+            let which = (usize::from(self.which) + step) % Self::TAGS;
+            (which as u8, &self.tags[which], if step == 0 { self.piece } else { 0 })
+        })
+    }
+}
+
+impl MessageId {
+    /// The name of these bytes.
+    pub fn of(whole: &[u8]) -> Self {
+        Self(short("lanternwire/1/name", &[whole]))
+    }
+
+    pub fn random(rng: &mut Rng) -> Self {
+        Self(rng.random())
+    }
+}
+
+impl fmt::Display for MessageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for MessageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// The first half of a labelled digest.
+pub(crate) fn short(label: &str, parts: &[&[u8]]) -> [u8; 16] {
+    *Digest::of(label, parts).0.first_chunk().expect("16 of 32")
+}
+
+/// Decodes a value that only zeros follow.
+pub(crate) fn unpad<T: BorshDeserialize>(mut padded: &[u8]) -> Option<T> {
+    let value = T::deserialize(&mut padded).ok()?;
+    (padded.iter().fold(0, |all, byte| all | byte) == 0).then_some(value)
+}
+
+/// Encodes a value, then adds zeros until `overhead` more bytes would fill whole pieces.
+pub(crate) fn pad(value: &impl BorshSerialize, overhead: usize, room: usize) -> Vec<u8> {
+    let mut bytes = codec::bare(value);
+    bytes.resize((bytes.len() + overhead).next_multiple_of(room) - overhead, 0);
+    bytes
+}
