@@ -1,0 +1,154 @@
+//! The round clock: a monotonic clock, steered by the median of the witnesses' times.
+//!
+//! The wall clock is read once, at the start, so a step in it moves no round. No reading is ever
+//! evidence.
+
+use std::collections::BTreeMap;
+
+use lanternwire_machine::{Duration, Now, Steady};
+use lanternwire_protocol::{Network, Round};
+
+/// The clock corrects itself by at most this fraction of the time that passes.
+const SLEW: i64 = 8;
+/// An [`OwnTime`] follows its wall clock by at most this fraction: 500 parts in a million.
+const OWN_SLEW: i64 = 2000;
+/// A sample counts for this many rounds.
+const FRESH_ROUNDS: i64 = 4;
+
+/// The network's time as one node knows it. Once locked, it never runs backwards.
+#[derive(Clone, Debug)]
+pub struct RoundClock {
+    /// All in microseconds.
+    start: i64,
+    round: i64,
+    /// Time since 1970, less the steady clock.
+    offset: i64,
+    /// The reading at the last correction.
+    floor: i64,
+    /// When the last correction was made, if any was.
+    steered: Option<i64>,
+    booted: i64,
+    majority: usize,
+    /// For each seat, the offset that it implies and when it was heard.
+    samples: BTreeMap<usize, (i64, i64)>,
+}
+
+/// The time that a witness tells. It depends on no other witness, so that liars can't lead the
+/// median away a little each round.
+#[derive(Clone, Debug)]
+pub struct OwnTime {
+    offset: i64,
+    read: i64,
+}
+
+fn micros(time: Duration) -> i64 {
+    i64::try_from(time.as_micros()).unwrap_or(i64::MAX).min(i64::MAX / 4)
+}
+
+fn duration(micros: i64) -> Duration {
+    Duration::from_micros(micros.max(0).unsigned_abs())
+}
+
+impl RoundClock {
+    pub fn new(network: &Network, now: Now) -> Self {
+        Self {
+            start: micros(Duration::from_millis(network.start_ms)),
+            round: micros(network.params.round()),
+            offset: micros(now.wall.0) - micros(now.steady.0),
+            floor: 0,
+            steered: None,
+            booted: micros(now.steady.0),
+            majority: network.seats.len() / 2 + 1,
+            samples: BTreeMap::new(),
+        }
+    }
+
+    /// Time since round 0 began.
+    pub fn time(&self, now: Now) -> Duration {
+        duration(self.reading(micros(now.steady.0)) - self.start)
+    }
+
+    pub fn round(&self, now: Now) -> Round {
+        self.round_of(self.time(now))
+    }
+
+    /// How long it is until `round` begins. Zero once it has.
+    pub fn until(&self, round: Round, now: Now) -> Duration {
+        let begins = i64::try_from(round.0).unwrap_or(i64::MAX).saturating_mul(self.round);
+        duration(begins.saturating_add(self.start) - self.reading(micros(now.steady.0)))
+    }
+
+    /// The round in which this process started, by the clock as it is now set.
+    pub fn round_at_start(&self) -> Round {
+        self.round_of(duration(self.booted + self.offset - self.start))
+    }
+
+    /// Whether a majority has ever told it the time. The first time they do, the clock steps.
+    pub fn is_locked(&self) -> bool {
+        self.steered.is_some()
+    }
+
+    /// Whether it is locked, or has waited two rounds for that and runs on the wall clock's word.
+    pub fn is_settled(&self, now: Now) -> bool {
+        self.is_locked() || micros(now.steady.0) - self.booted >= 2 * self.round
+    }
+
+    /// How far the wall clock is ahead of the network's time, in milliseconds.
+    pub fn wall_error_ms(&self, now: Now) -> i64 {
+        (micros(now.wall.0) - self.reading(micros(now.steady.0))) / 1000
+    }
+
+    /// Takes a seat's `time`, in microseconds since 1970, in answer to a question sent at `sent`.
+    pub fn hear(&mut self, seat: usize, sent: Steady, time: u64, now: Now) {
+        let (sent, at) = (micros(sent.0), micros(now.steady.0));
+        // A slow answer, or one read after a pause, says little about the present.
+        if !(0..=self.round.max(500_000) / 2).contains(&(at - sent)) {
+            return;
+        }
+        let told = micros(Duration::from_micros(time));
+        self.samples.insert(seat, (told - sent.midpoint(at), at));
+        self.samples.retain(|_, (_, heard)| at - *heard <= FRESH_ROUNDS * self.round);
+        if self.samples.len() >= self.majority {
+            let mut offsets: Vec<i64> = self.samples.values().map(|sample| sample.0).collect();
+            offsets.sort_unstable();
+            self.steer(offsets[offsets.len() / 2], at);
+        }
+    }
+
+    fn steer(&mut self, target: i64, at: i64) {
+        let error = target - self.offset;
+        match self.steered.replace(at) {
+            None => self.offset = target,
+            // The steady clock stood still, as it does in a suspended virtual machine.
+            Some(_) if error > 2 * self.round => self.offset = target,
+            Some(last) => {
+                self.floor = self.reading(at);
+                let most = (at - last).min(self.round) / SLEW;
+                self.offset += error.clamp(-most, most);
+            }
+        }
+    }
+
+    fn reading(&self, steady: i64) -> i64 {
+        (steady + self.offset).max(self.floor)
+    }
+
+    fn round_of(&self, time: Duration) -> Round {
+        Round((micros(time) / self.round).unsigned_abs())
+    }
+}
+
+impl OwnTime {
+    pub fn new(now: Now) -> Self {
+        Self { offset: micros(now.wall.0) - micros(now.steady.0), read: micros(now.steady.0) }
+    }
+
+    /// Microseconds since 1970.
+    pub fn read(&mut self, now: Now) -> u64 {
+        let steady = micros(now.steady.0);
+        let most = (steady - self.read) / OWN_SLEW;
+        self.read += most * OWN_SLEW;
+        self.offset += (micros(now.wall.0) - steady - self.offset).clamp(-most, most);
+        (steady + self.offset).max(0).unsigned_abs()
+    }
+}

@@ -1,0 +1,161 @@
+//! The messages by which a follower keeps up, and helps its peers to.
+
+use std::collections::BTreeSet;
+
+use lanternwire_machine::{Duration, Io, NodeId, Steady};
+use lanternwire_protocol::wire::{Message, Ping, Pong};
+use lanternwire_protocol::{Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
+use rand::seq::IteratorRandom;
+
+use crate::{Follower, Heard};
+
+/// Directories and key rings that one peer may send or ask for between two pings. The rest are
+/// dropped, and an honest peer asks again.
+const ALLOWANCE: u8 = 8;
+/// The longest gap between pings while a server has no time or no cascades.
+const EAGER: Duration = Duration::from_millis(500);
+
+impl Follower {
+    /// Takes pongs, directories, keys and requests for them. Gives back any other message.
+    pub fn handle(&mut self, from: NodeId, message: Message, io: &mut Io) -> Option<Message> {
+        match message {
+            Message::Pong(pong) => self.take_pong(from, pong, io),
+            Message::Directory(certified) => self.take_directory(from, *certified, io),
+            Message::WantDirectory(epoch) => {
+                if let Some(roster) = self.roster(epoch).cloned().filter(|_| self.allow(from)) {
+                    send_directory(&roster, [from], io);
+                }
+            }
+            Message::Keys(bundle) => {
+                if self.newest().place_of(from).is_none() && self.allow(from) {
+                    self.keys.merge(bundle, self.shelf.newest(), self.clock.round(io.now));
+                    if let Some(heard) = self.heard.get_mut(&from) {
+                        heard.fetched = Some(heard.pong.keys);
+                    }
+                }
+            }
+            Message::WantKeys => {
+                if self.allow(from) {
+                    io.send(from, self.keys.message());
+                }
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// Asks a peer that spoke of an epoch for its directory, unless that is held.
+    pub fn ask(&mut self, peer: NodeId, epoch: Epoch, io: &mut Io) {
+        if self.shelf.lacks(epoch) {
+            io.send(peer, codec::encode(&Message::WantDirectory(epoch)));
+        }
+    }
+
+    fn allow(&mut self, peer: NodeId) -> bool {
+        let spent = self.spent.entry(peer).or_default();
+        *spent = spent.saturating_add(1);
+        *spent <= ALLOWANCE
+    }
+
+    fn take_directory(&mut self, from: NodeId, certified: Certified, io: &mut Io) {
+        let epoch = certified.directory.epoch;
+        if self.shelf.lacks(epoch)
+            && self.allow(from)
+            && certified.verify(&self.network).is_ok_and(|roster| self.adopt(roster, io))
+            && epoch == self.newest().epoch
+        {
+            // The epoch before may still be running.
+            self.ask(from, epoch - 1, io);
+        }
+    }
+
+    fn take_pong(&mut self, from: NodeId, mut pong: Pong, io: &mut Io) {
+        let Some(seat) = self.newest().witnesses().position(|id| id == from) else { return };
+        let now = io.now;
+        self.clock.hear(seat, Steady(Duration::from_micros(pong.sent)), pong.time, now);
+        if pong.epoch > self.newest().epoch {
+            // The first witness to mention it is asked alone, and all are if that one fails.
+            let patience = self.network.params.round() / 2;
+            if self.behind_since.is_none_or(|since| now.steady - since >= patience) {
+                self.ask(from, pong.epoch, io);
+            }
+            self.behind_since.get_or_insert(now.steady);
+        } else {
+            self.ask(from, self.newest().epoch - 1, io);
+        }
+        pong.closed.1.truncate(MAX_RELAYS / HOPS);
+        let fetched = self.heard.get(&from).and_then(|heard| heard.fetched);
+        self.heard.insert(from, Heard { pong, at: now.steady, fetched });
+    }
+
+    pub(crate) fn ping(&mut self, io: &mut Io) {
+        let now = io.now;
+        let (params, round) = (self.network.params, self.round(now));
+        let starting = !self.clock.is_locked() || self.newest().cascades.is_empty();
+        let gap = if starting { params.round().min(EAGER) } else { params.round() };
+        self.next_ping = now.steady + gap;
+        self.spent.clear();
+        if std::mem::replace(&mut self.period, params.key_period(round)) != self.period {
+            self.merge_published(now);
+        }
+        self.shelf.save(io.disk);
+        self.keys.save(io.disk);
+
+        let sent = u64::try_from(now.steady.0.as_micros()).unwrap_or(u64::MAX);
+        let ping = Ping { sent, descriptor: self.descriptor.clone() };
+        self.tell_witnesses(&Message::Ping(Box::new(ping)), io);
+        let seat = self.newest().witnesses().position(|id| id == self.me);
+        if let Some(seat) = seat {
+            self.clock.hear(seat, now.steady, self.own_time.read(now), now);
+        }
+        self.hand_over_published(io);
+    }
+
+    fn hand_over_published(&self, io: &mut Io) {
+        let bundle = self.keys.current(self.newest(), self.round(io.now));
+        if bundle.keys.is_empty() && bundle.cards.is_empty() {
+            return;
+        }
+        let bytes = codec::encode(&Message::Keys(bundle));
+        for witness in self.newest().witnesses().filter(|id| *id != self.me) {
+            if self.heard.get(&witness).is_none_or(|heard| heard.pong.keys != self.keys.digest) {
+                io.send(witness, bytes.clone());
+            }
+        }
+    }
+
+    /// Fetches at most one ring a round. The witness is drawn at random, so a liar whose digest
+    /// always differs can't keep the others from being asked.
+    pub(crate) fn fetch_keys(&mut self, io: &mut Io) {
+        if io.now.steady < self.next_key_fetch {
+            return;
+        }
+        let differing = self.pongs(io.now).filter(|(id, pong)| {
+            pong.keys != self.keys.digest && self.heard[id].fetched != Some(pong.keys)
+        });
+        if let Some(witness) = differing.map(|(id, _)| id).choose(io.rng) {
+            io.send(witness, codec::encode(&Message::WantKeys));
+            self.next_key_fetch = io.now.steady + self.network.params.round();
+        }
+    }
+
+    /// So that a cascade stops and starts together even if some of it can't reach a witness.
+    pub(crate) fn tell_neighbours(&self, before: &Roster, io: &mut Io) {
+        let mut neighbours = BTreeSet::new();
+        for roster in [before, self.newest()] {
+            if let Some((index, hop)) = roster.place_of(self.me) {
+                let cascade = &roster.cascades[usize::from(index)];
+                let beside = hop.previous().into_iter().chain(hop.next());
+                neighbours.extend(beside.map(|hop| cascade[hop.index()].id));
+            }
+        }
+        if !neighbours.is_empty() {
+            send_directory(self.newest(), neighbours, io);
+        }
+    }
+}
+
+fn send_directory(roster: &Roster, to: impl IntoIterator<Item = NodeId>, io: &mut Io) {
+    let bytes = codec::encode(&Message::Directory(Box::new(roster.certified().clone())));
+    to.into_iter().for_each(|peer| io.send(peer, bytes.clone()));
+}

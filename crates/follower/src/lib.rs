@@ -1,0 +1,258 @@
+//! How a server keeps up with the time, the directory and the mailbox keys.
+//!
+//! Relays, mailboxes and witnesses each embed a [`Follower`]. It pings every witness once a round
+//! and believes only what is signed, or what enough witnesses say to include an honest one. With
+//! no witness in reach it goes on with what it holds.
+
+mod clock;
+mod exchange;
+mod keys;
+mod shelf;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_machine::{Action, Bytes, Duration, Io, NodeId, Now, Peer, Steady};
+use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
+use lanternwire_protocol::{
+    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Signed, Standing,
+    codec,
+};
+
+pub use clock::{OwnTime, RoundClock};
+use keys::Keys;
+use shelf::Shelf;
+
+/// A witness's word counts for this many rounds.
+const FRESH_ROUNDS: u64 = 3;
+
+pub struct Follower {
+    network: Network,
+    me: NodeId,
+    clock: RoundClock,
+    own_time: OwnTime,
+    shelf: Shelf,
+    keys: Keys,
+    descriptor: Option<Signed<Descriptor>>,
+    /// Peers that the role admits besides those in the directories.
+    others: Vec<Peer>,
+    heard: BTreeMap<NodeId, Heard>,
+    /// Costly messages taken from each peer since the last ping.
+    spent: BTreeMap<NodeId, u8>,
+    next_ping: Steady,
+    next_key_fetch: Steady,
+    /// When a witness first spoke of an epoch that is still not held.
+    behind_since: Option<Steady>,
+    /// The key period for which the ring was last checked.
+    period: u64,
+    moved: bool,
+}
+
+/// A witness's last pong.
+struct Heard {
+    pong: Pong,
+    at: Steady,
+    /// What its ring's digest was when that ring was last fetched.
+    fetched: Option<Digest>,
+}
+
+impl Follower {
+    /// Reads the files `directory-*` and `key-ring`, and admits the servers that they list.
+    pub fn open(network: Network, me: NodeId, io: &mut Io) -> Self {
+        let clock = RoundClock::new(&network, io.now);
+        let shelf = Shelf::open(&network, io.disk);
+        let round = clock.round(io.now);
+        let follower = Self {
+            keys: Keys::open(io.disk, shelf.newest(), round),
+            period: network.params.key_period(round),
+            own_time: OwnTime::new(io.now),
+            descriptor: None,
+            others: Vec::new(),
+            heard: BTreeMap::new(),
+            spent: BTreeMap::new(),
+            next_ping: io.now.steady,
+            next_key_fetch: io.now.steady,
+            behind_since: None,
+            moved: true,
+            network,
+            me,
+            clock,
+            shelf,
+        };
+        follower.admit(io);
+        follower
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    pub fn clock(&self) -> &RoundClock {
+        &self.clock
+    }
+
+    pub fn round(&self, now: Now) -> Round {
+        self.clock.round(now)
+    }
+
+    /// The newest directory, which may not have started yet.
+    pub fn newest(&self) -> &Roster {
+        self.shelf.newest()
+    }
+
+    /// The newest directory that has started by `round`.
+    pub fn running(&self, round: Round) -> &Roster {
+        self.shelf.running(round)
+    }
+
+    pub fn roster(&self, epoch: Epoch) -> Option<&Roster> {
+        self.shelf.get(epoch)
+    }
+
+    /// The directory that has this batch.
+    pub fn roster_of(&self, batch: &BatchId) -> Option<&Roster> {
+        self.roster(batch.epoch).filter(|roster| roster.cascade(batch).is_ok())
+    }
+
+    /// Every directory held, oldest first: the founding one and up to 16 of the newest.
+    pub fn rosters(&self) -> impl DoubleEndedIterator<Item = &Roster> {
+        self.shelf.all()
+    }
+
+    /// Whether a directory has been taken since this was last asked. True at the start.
+    pub fn take_moved(&mut self) -> bool {
+        std::mem::take(&mut self.moved)
+    }
+
+    pub fn keys(&self) -> &KeyRing {
+        &self.keys.ring
+    }
+
+    /// Sets this server's own keys and card. It hands them to witnesses as their periods near.
+    pub fn publish(&mut self, bundle: Bundle, io: &mut Io) {
+        self.keys.published = bundle;
+        self.merge_published(io.now);
+        self.next_ping = io.now.steady;
+    }
+
+    /// Sets the descriptor that goes with each ping.
+    pub fn offer(&mut self, descriptor: Option<Signed<Descriptor>>, io: &mut Io) {
+        if self.descriptor != descriptor {
+            self.descriptor = descriptor;
+            self.next_ping = io.now.steady;
+        }
+    }
+
+    /// Sets who may connect besides the witnesses, replicas and recently placed relays.
+    pub fn admit_also(&mut self, others: Vec<Peer>, io: &mut Io) {
+        if self.others != others {
+            self.others = others;
+            self.admit(io);
+        }
+    }
+
+    /// Takes a directory that came some other way. Returns whether it was new.
+    pub fn adopt(&mut self, roster: Roster, io: &mut Io) -> bool {
+        let before = self.newest().clone();
+        if !self.shelf.take(roster) {
+            return false;
+        }
+        (self.moved, self.behind_since) = (true, None);
+        self.shelf.save(io.disk);
+        self.admit(io);
+        if self.newest().epoch > before.epoch {
+            self.merge_published(io.now);
+            self.tell_neighbours(&before, io);
+        }
+        true
+    }
+
+    /// Sends to every witness but this server.
+    pub fn tell_witnesses(&self, message: &Message, io: &mut Io) {
+        let bytes = codec::encode(message);
+        for witness in self.newest().witnesses().filter(|id| *id != self.me) {
+            io.send(witness, bytes.clone());
+        }
+    }
+
+    /// Each witness's pong, if it came in the last three rounds.
+    pub fn pongs(&self, now: Now) -> impl Iterator<Item = (NodeId, &Pong)> {
+        let fresh = self.network.params.rounds(FRESH_ROUNDS);
+        let recent = self.heard.iter().filter(move |(_, heard)| now.steady - heard.at <= fresh);
+        recent.map(|(id, heard)| (*id, &heard.pong))
+    }
+
+    /// The cascades of `epoch` that at least one honest witness sees as closed.
+    pub fn closed(&self, epoch: Epoch, now: Now) -> BTreeSet<u16> {
+        let mut votes = BTreeMap::<u16, usize>::new();
+        for (_, pong) in self.pongs(now).filter(|(_, pong)| pong.closed.0 == epoch) {
+            for cascade in pong.closed.1.iter().collect::<BTreeSet<_>>() {
+                *votes.entry(*cascade).or_default() += 1;
+            }
+        }
+        let enough = self.network.some_honest();
+        votes.into_iter().filter(|(_, votes)| *votes >= enough).map(|(index, _)| index).collect()
+    }
+
+    /// This relay's standing, as at least one honest witness tells it.
+    pub fn standing(&self, now: Now) -> Standing {
+        let told: Vec<Standing> = self.pongs(now).map(|(_, pong)| pong.standing).collect();
+        let votes = |one: &Standing| told.iter().filter(|other| *other == one).count();
+        let believed = told.iter().copied().filter(|one| votes(one) >= self.network.some_honest());
+        believed.max_by_key(votes).unwrap_or_default()
+    }
+
+    /// A witness's reply to a ping, less `closed` and `standing`.
+    pub fn pong(&mut self, ping: &Ping, now: Now) -> Pong {
+        let (epoch, keys) = (self.newest().epoch, self.keys.digest);
+        Pong { sent: ping.sent, time: self.own_time.read(now), epoch, keys, ..Pong::default() }
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        Status {
+            time_ms: u64::try_from(self.clock.time(now).as_millis()).unwrap_or(u64::MAX),
+            epoch: self.newest().epoch,
+            keys: *self.keys.digest.0.first_chunk().expect("a digest is longer"),
+        }
+    }
+
+    /// An encoded [`Response::Declined`].
+    pub fn decline(&self, why: Decline, now: Now) -> Bytes {
+        codec::encode(&Response::Declined(why, self.status(now)))
+    }
+
+    /// The encoded response to `Status`, `Directory` or `Keys`, and `None` for any other request.
+    pub fn answer(&mut self, request: &Request, now: Now) -> Option<Bytes> {
+        Some(match request {
+            Request::Status => codec::encode(&Response::Status(self.status(now))),
+            Request::Directory(epoch) => {
+                let held = self.shelf.response(epoch.unwrap_or(self.newest().epoch));
+                held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
+            }
+            Request::Keys => self.keys.response(),
+            _ => return None,
+        })
+    }
+
+    /// Pings and fetches. Returns the time until it next has work, or the next round begins.
+    pub fn poll(&mut self, io: &mut Io) -> Duration {
+        if io.now.steady >= self.next_ping {
+            self.ping(io);
+        }
+        self.fetch_keys(io);
+        let next_round = self.clock.until(self.round(io.now) + 1, io.now);
+        next_round.min(self.next_ping - io.now.steady)
+    }
+
+    fn admit(&self, io: &mut Io) {
+        let all = self.others.iter().cloned().chain(self.shelf.servers());
+        let peers: BTreeMap<NodeId, Peer> = all.map(|peer| (peer.id, peer)).collect();
+        io.actions.push(Action::Admit(peers.into_values().filter(|p| p.id != self.me).collect()));
+    }
+
+    /// Also forgets what was fetched: a new epoch or period may admit keys that were dropped.
+    fn merge_published(&mut self, now: Now) {
+        let (roster, round) = (self.shelf.newest(), self.clock.round(now));
+        self.keys.merge(self.keys.current(roster, round), roster, round);
+        self.heard.values_mut().for_each(|heard| heard.fetched = None);
+    }
+}
