@@ -1,0 +1,203 @@
+//! Checking, offline, how the story of a packet or a batch ended.
+
+use std::collections::BTreeSet;
+
+use lanternwire_crypto::merkle::Path;
+use lanternwire_protocol::packet::{
+    Layer, answer_digest, mailbox_of, packet_digest, peel_revealed,
+};
+use lanternwire_protocol::{
+    Acceptance, BatchId, Delivered, Digest, HOPS, Hop, MailboxId, Network, NodeId, Receipt, Return,
+    Roster, Signed, Stall, Verdict,
+};
+
+use crate::chain::matches_directory;
+use crate::fact::{check_doubled, check_notice, check_refusal, check_silence};
+use crate::judge::{placed, require};
+use crate::{BadClaim, Blame, Chain, Conviction, judge};
+
+/// A verdict that has been checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The packet with this digest at the entry was stored by this mailbox.
+    Delivered {
+        batch: BatchId,
+        packet: Digest,
+        mailbox: MailboxId,
+    },
+    /// The entry says that the batch came back. It says nothing of any one packet.
+    Returned {
+        batch: BatchId,
+        failed: Vec<MailboxId>,
+    },
+    Lie(Box<Conviction>),
+    Doubled {
+        batch: BatchId,
+        relay: NodeId,
+    },
+    Stalled {
+        batch: BatchId,
+        blame: Blame,
+    },
+}
+
+impl Outcome {
+    /// The caller must check that this is the batch that it asked about.
+    pub fn batch(&self) -> &BatchId {
+        match self {
+            Self::Lie(conviction) => conviction.batch(),
+            Self::Delivered { batch, .. }
+            | Self::Returned { batch, .. }
+            | Self::Doubled { batch, .. }
+            | Self::Stalled { batch, .. } => batch,
+        }
+    }
+}
+
+impl Chain {
+    /// The batch's verdict, if it has come back to the entry.
+    pub fn verdict(&self) -> Option<Verdict> {
+        let (receipt, returned) = (self.receipt(Hop::ENTRY)?, self.returned(Hop::ENTRY)?);
+        Some(Verdict::Returned(Box::new((receipt.clone(), returned.clone()))))
+    }
+
+    /// This chain's receipts, ended by `stall`. [`check_verdict`] says whether they reach it.
+    pub fn stalled(&self, stall: Stall) -> Verdict {
+        Verdict::Stalled { receipts: self.receipts().to_vec(), stall: Box::new(stall) }
+    }
+}
+
+/// Checks that an entry took the packet with this digest. A holder of many acceptances under one
+/// receipt needs this once, and then only each one's path.
+pub fn check_acceptance(
+    roster: &Roster,
+    packet: Digest,
+    Acceptance { receipt, path }: &Acceptance,
+) -> Result<(), BadClaim> {
+    placed(path, &receipt.body.input, packet, "the packet is in the entry's input")?;
+    check_receipts(roster, &receipt.body.batch, std::slice::from_ref(receipt))
+}
+
+/// Checks that `answer` is the one that the entry signed for an accepted packet.
+pub fn check_answered(
+    roster: &Roster,
+    acceptance: &Acceptance,
+    (returned, path, answer): (&Signed<Return>, &Path, &[u8]),
+) -> Result<(), BadClaim> {
+    require(path.first == acceptance.path.first, BadClaim::Unrelated)?;
+    placed(path, &returned.body.answers_out, answer_digest(answer), "the entry gave that answer")?;
+    check_return(roster, &acceptance.receipt, returned)
+}
+
+/// `roster` is the directory of the verdict's batch.
+pub fn check_verdict(
+    network: &Network,
+    roster: &Roster,
+    verdict: &Verdict,
+) -> Result<Outcome, BadClaim> {
+    match verdict {
+        Verdict::Delivered(delivered) => check_delivered(roster, delivered),
+        Verdict::Returned(both) => {
+            let (receipt, returned) = &**both;
+            let batch = receipt.body.batch;
+            check_receipts(roster, &batch, std::slice::from_ref(receipt))?;
+            check_return(roster, receipt, returned)?;
+            Ok(Outcome::Returned { batch, failed: returned.body.failed.clone() })
+        }
+        Verdict::Lie(proof) => Ok(Outcome::Lie(Box::new(judge(network.id(), proof)?))),
+        Verdict::Doubled(both) => {
+            Ok(Outcome::Doubled { batch: both[0].body.batch, relay: check_doubled(roster, both)? })
+        }
+        Verdict::Stalled { receipts, stall } => {
+            let (batch, first_named, blame) = check_stall(network, roster, stall)?;
+            let reaches = receipts.len() >= first_named.index();
+            require(reaches, BadClaim::NotShown("the batch came as far as that link"))?;
+            check_receipts(roster, &batch, receipts)?;
+            Ok(Outcome::Stalled { batch, blame })
+        }
+    }
+}
+
+/// Gives the batch, the first hop that the stall names, and the blame.
+fn check_stall(
+    network: &Network,
+    roster: &Roster,
+    stall: &Stall,
+) -> Result<(BatchId, Hop, Blame), BadClaim> {
+    match stall {
+        Stall::Notice(one) => {
+            let first = one.body.against().unwrap_or(Hop::EXIT).min(one.body.hop);
+            Ok((one.body.batch, first, check_notice(roster, one)?))
+        }
+        Stall::Refusal(one) => {
+            let first = one.body.hop.previous().unwrap_or(Hop::ENTRY);
+            Ok((one.body.batch, first, check_refusal(roster, one)?))
+        }
+        Stall::Silence(reports) => {
+            let witnesses: BTreeSet<NodeId> = reports.iter().map(|one| one.signer).collect();
+            let enough = witnesses.len() == reports.len() && reports.len() >= network.some_honest();
+            require(enough, BadClaim::NotShown("an honest witness found the relay silent"))?;
+            let first = &reports[0];
+            for report in reports {
+                require(report.body == first.body, BadClaim::Unrelated)?;
+                check_silence(roster, report)?;
+            }
+            let relay = roster.relay(&first.body.batch, first.body.hop)?.id;
+            Ok((first.body.batch, first.body.hop, Blame::Relay(relay)))
+        }
+        Stall::Slice(returned, mailbox) => {
+            let Return { batch, hop, failed, .. } = roster.check(returned)?;
+            let listed = *hop == Hop::EXIT && failed.contains(mailbox);
+            require(listed, BadClaim::NotShown("the exit gave up on that mailbox"))?;
+            Ok((*batch, *hop, Blame::Slice { exit: returned.signer, mailbox: *mailbox }))
+        }
+    }
+}
+
+fn check_delivered(roster: &Roster, delivered: &Delivered) -> Result<Outcome, BadClaim> {
+    let Delivered { receipts, secrets, delivery, .. } = delivered;
+    let batch = delivery.body.batch;
+    require(receipts.len() == HOPS && secrets.len() == HOPS, BadClaim::Unrelated)?;
+    require(delivery.body.receipt == receipts[HOPS - 1].digest(), BadClaim::Unrelated)?;
+    let entered = packet_digest(0, &delivered.packet);
+    placed(&delivered.accepted, &receipts[0].body.input, entered, "the entry took the packet")?;
+    check_receipts(roster, &batch, receipts)?;
+    let mailbox = roster.check_delivery(delivery)?.mailbox;
+    let mut packet = delivered.packet.clone();
+    for (receipt, secret) in receipts.iter().zip(secrets) {
+        let peeled = peel_revealed(&Layer::of(&receipt.body), secret, &packet);
+        packet = peeled.ok_or(BadClaim::NotShown("the packet opens"))?.packet;
+    }
+    let arrived = packet_digest(HOPS, &packet);
+    require(mailbox_of(&arrived) == mailbox, BadClaim::Unrelated)?;
+    placed(&delivered.delivered, &delivery.body.packets, arrived, "the mailbox stored the packet")?;
+    Ok(Outcome::Delivered { batch, packet: entered, mailbox })
+}
+
+/// The receipts run from the entry on, each taking what the last one made.
+fn check_receipts(
+    roster: &Roster,
+    batch: &BatchId,
+    receipts: &[Signed<Receipt>],
+) -> Result<(), BadClaim> {
+    for (index, receipt) in receipts.iter().enumerate() {
+        let Receipt { hop, input, .. } = receipt.body;
+        let linked = index.checked_sub(1).is_none_or(|last| receipts[last].body.output == input);
+        let in_place = receipt.body.batch == *batch && hop.index() == index;
+        require(linked && in_place, BadClaim::Unrelated)?;
+        require(matches_directory(roster, roster.check(receipt)?), BadClaim::Unrelated)?;
+    }
+    Ok(())
+}
+
+fn check_return(
+    roster: &Roster,
+    receipt: &Signed<Receipt>,
+    returned: &Signed<Return>,
+) -> Result<(), BadClaim> {
+    let Return { batch, hop, .. } = returned.body;
+    let same = (batch, hop) == (receipt.body.batch, receipt.body.hop);
+    require(same && returned.body.receipt == receipt.digest(), BadClaim::Unrelated)?;
+    roster.check(returned)?;
+    Ok(())
+}
