@@ -1,0 +1,212 @@
+//! Requests to other nodes' public ports, each on a connection of its own unless they are shared.
+//!
+//! Every call that is not hung up ends in exactly one [`Input::Ended`].
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use bytes::Bytes;
+use lanternwire_machine::{Address, CallId, Input};
+use mio::event::Event;
+use mio::net::TcpStream;
+use slab::Slab;
+use socket2::{Domain, Socket, Type};
+
+use crate::frame::{LAST, ONLY, Outbox, Reader};
+use crate::names::Lookup;
+use crate::net::{Net, Source};
+
+#[derive(Default)]
+pub struct Calls {
+    lines: Slab<Line>,
+    /// Each open call's line and tag.
+    calls: HashMap<CallId, (usize, u32)>,
+    shared: HashMap<Address, usize>,
+    ready: Vec<usize>,
+    /// Lines whose host is being looked up, or that the bandwidth cap holds back.
+    waiting: Vec<usize>,
+}
+
+/// A connection, and the calls on it.
+struct Line {
+    to: Address,
+    stream: Option<TcpStream>,
+    reader: Reader,
+    outbox: Outbox,
+    calls: BTreeMap<u32, CallId>,
+    last_tag: u32,
+    answered: bool,
+    readable: bool,
+    hung_up: bool,
+    listed: bool,
+}
+
+impl Calls {
+    pub fn is_busy(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.lines.iter().any(|(_, line)| !line.outbox.is_empty())
+    }
+
+    pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes, net: &mut Net) {
+        self.hang_up(call);
+        if bytes.len() > net.options.limits.request {
+            return net.inputs.push(Input::Ended { call });
+        }
+        let (slot, tag) = if net.options.share_calls {
+            let new = |to: &Address| self.lines.insert(Line::new(to.clone()));
+            let slot = *self.shared.entry(to).or_insert_with_key(new);
+            let line = &mut self.lines[slot];
+            line.last_tag = line.last_tag % (LAST - 1) + 1;
+            (slot, line.last_tag)
+        } else {
+            (self.lines.insert(Line::new(to)), ONLY)
+        };
+        self.lines[slot].calls.insert(tag, call);
+        self.lines[slot].outbox.push(tag, bytes);
+        self.calls.insert(call, (slot, tag));
+        self.list(slot);
+    }
+
+    pub fn hang_up(&mut self, call: CallId) {
+        match self.calls.remove(&call) {
+            Some((slot, ONLY)) => drop(self.lines.remove(slot)),
+            Some((slot, tag)) => drop(self.lines[slot].calls.remove(&tag)),
+            None => {}
+        }
+    }
+
+    pub fn event(&mut self, slot: usize, event: &Event) {
+        if let Some(line) = self.lines.get_mut(slot) {
+            line.hung_up |= event.is_read_closed() || event.is_error();
+            line.readable |= event.is_readable() || line.hung_up;
+            if line.readable || !line.outbox.is_empty() {
+                self.list(slot);
+            }
+        }
+    }
+
+    fn list(&mut self, slot: usize) {
+        if !std::mem::replace(&mut self.lines[slot].listed, true) {
+            self.ready.push(slot);
+        }
+    }
+
+    pub fn turn(&mut self, net: &mut Net) {
+        let mut slots = std::mem::take(&mut self.ready);
+        slots.append(&mut self.waiting);
+        for slot in slots {
+            if !self.lines.get_mut(slot).is_some_and(|line| std::mem::take(&mut line.listed)) {
+                continue;
+            }
+            let served = self.serve(slot, net);
+            let line = &mut self.lines[slot];
+            if served.is_err() || line.last_tag == ONLY && line.calls.is_empty() {
+                self.close(slot, net);
+            } else if line.readable {
+                self.list(slot);
+            } else if line.stream.is_none() || !line.outbox.is_empty() && !net.may_send() {
+                line.listed = true;
+                self.waiting.push(slot);
+            }
+        }
+    }
+
+    fn serve(&mut self, slot: usize, net: &mut Net) -> io::Result<()> {
+        let line = &mut self.lines[slot];
+        let stream = match &line.stream {
+            Some(stream) => stream,
+            None => match net.names.lookup(&line.to) {
+                Lookup::Pending => return Ok(()),
+                Lookup::Missing => return Err(io::ErrorKind::NotFound.into()),
+                Lookup::Found(address) => {
+                    let stream = line.stream.insert(connect(address, net)?);
+                    net.watch(stream, Source::Call(slot))?;
+                    stream
+                }
+            },
+        };
+        net.write(stream, &mut line.outbox, false)?;
+        if !line.readable {
+            return Ok(());
+        }
+        let len = net.read(stream)?;
+        line.readable = len == net.scratch.len() || len > 0 && line.hung_up;
+        line.answered |= len > 0;
+        net.traffic.public_bytes_received += len as u64;
+        let (mut input, limit) = (&net.scratch[..len], net.options.limits.message);
+        while let Some((tag, bytes)) =
+            line.reader.next(&mut input, limit).map_err(io::Error::other)?
+        {
+            let Some(&call) = line.calls.get(&(tag & !LAST)) else { continue };
+            net.inputs.push(Input::Reply { call, bytes });
+            if tag & LAST != 0 {
+                line.calls.remove(&(tag & !LAST));
+                self.calls.remove(&call);
+                net.inputs.push(Input::Ended { call });
+            }
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, slot: usize, net: &mut Net) {
+        let line = self.lines.remove(slot);
+        if line.last_tag != ONLY {
+            self.shared.remove(&line.to);
+        }
+        if !line.answered {
+            net.names.failed(&line.to);
+        }
+        for call in line.calls.into_values() {
+            self.calls.remove(&call);
+            net.inputs.push(Input::Ended { call });
+        }
+    }
+}
+
+impl Line {
+    fn new(to: Address) -> Self {
+        Self {
+            to,
+            stream: None,
+            reader: Reader::default(),
+            outbox: Outbox::default(),
+            calls: BTreeMap::new(),
+            last_tag: ONLY,
+            answered: false,
+            readable: false,
+            hung_up: false,
+            listed: false,
+        }
+    }
+}
+
+fn connect(to: SocketAddr, net: &Net) -> io::Result<TcpStream> {
+    let sources = net.options.spread_sources.min(1 << 23);
+    let stream = if sources > 0 && to.is_ipv4() && to.ip().is_loopback() {
+        let first = Ipv4Addr::new(127, 1, 0, 0).to_bits();
+        connect_from(Ipv4Addr::from_bits(first + rand::random_range(0..sources)), to)?
+    } else {
+        TcpStream::connect(to)?
+    };
+    if net.options.share_calls {
+        stream.set_nodelay(true)?;
+    }
+    Ok(stream)
+}
+
+fn connect_from(source: Ipv4Addr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    // Leaves the choice of a port to `connect`, which can use one for many destinations.
+    #[cfg(target_os = "linux")]
+    nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    match socket.connect(&to.into()) {
+        Err(error) if error.raw_os_error() != Some(nix::libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}

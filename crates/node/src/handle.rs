@@ -1,0 +1,146 @@
+//! How other threads reach a running machine.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use lanternwire_machine::{Io, Machine};
+use mio::Waker;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::{Error, Traffic};
+
+/// Jobs that may wait for the node. Past this their senders block.
+pub const MAX_JOBS: usize = 1024;
+
+type Work<M> = Box<dyn FnOnce(&mut M, &mut Io) + Send>;
+
+pub enum Job<M> {
+    Run(Work<M>),
+    Count(mpsc::SyncSender<Traffic>),
+    Stop,
+}
+
+/// The addresses that a node listens on, with the ports that it really got.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Listening {
+    pub peers: Option<SocketAddr>,
+    pub public: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
+}
+
+/// A way to a node from any other thread. Cheap to clone. Calls that wait for the node must not
+/// be made from the node's own thread.
+pub struct Handle<M> {
+    pub(crate) jobs: mpsc::SyncSender<Job<M>>,
+    pub(crate) waker: Arc<Waker>,
+    pub listening: Listening,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node has stopped")]
+pub struct Stopped;
+
+impl<M> Clone for Handle<M> {
+    fn clone(&self) -> Self {
+        Self { jobs: self.jobs.clone(), waker: self.waker.clone(), listening: self.listening }
+    }
+}
+
+impl<M: Machine + 'static> Handle<M> {
+    /// Runs a closure on the machine and waits for its result. The machine is polled afterwards.
+    pub fn with<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut M, &mut Io) -> R + Send + 'static,
+    ) -> Result<R, Stopped> {
+        let (answer, result) = mpsc::sync_channel(1);
+        self.post(move |machine, io| drop(answer.send(work(machine, io))))?;
+        result.recv().map_err(|_| Stopped)
+    }
+
+    /// Like [`Handle::with`], without waiting.
+    pub fn post(&self, work: impl FnOnce(&mut M, &mut Io) + Send + 'static) -> Result<(), Stopped> {
+        self.send(Job::Run(Box::new(work)))
+    }
+
+    pub fn traffic(&self) -> Result<Traffic, Stopped> {
+        let (answer, result) = mpsc::sync_channel(1);
+        self.send(Job::Count(answer))?;
+        result.recv().map_err(|_| Stopped)
+    }
+
+    /// The machine's status, with the driver's [`Traffic`] under `"driver"`.
+    pub fn status(&self) -> Result<serde_json::Value, Stopped> {
+        let mut status = self.with(|machine, _| machine.status())?;
+        if let Some(fields) = status.as_object_mut() {
+            fields.insert("driver".into(), serde_json::json!(self.traffic()?));
+        }
+        Ok(status)
+    }
+
+    /// Asks the node to send what it has queued, for up to a second, and stop.
+    pub fn stop(&self) {
+        self.send(Job::Stop).ok();
+    }
+
+    /// On SIGINT or SIGTERM, runs `prepare` on another thread and then stops the node. A second
+    /// signal stops it without waiting for that.
+    pub fn stop_on_signal(
+        &self,
+        prepare: impl FnOnce(&Self) + Send + 'static,
+    ) -> Result<(), Error> {
+        let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?;
+        let (patient, hasty) = (self.clone(), self.clone());
+        std::thread::Builder::new().name("signals".into()).spawn(move || {
+            let mut signals = signals.forever();
+            signals.next();
+            std::thread::spawn(move || {
+                prepare(&patient);
+                patient.stop();
+            });
+            signals.next();
+            hasty.stop();
+        })?;
+        Ok(())
+    }
+
+    fn send(&self, job: Job<M>) -> Result<(), Stopped> {
+        self.jobs.send(job).map_err(|_| Stopped)?;
+        self.waker.wake().map_err(|_| Stopped)
+    }
+}
+
+/// A node on a thread of its own. Dropping this stops the node and waits for it.
+pub struct Running<M: Machine + 'static> {
+    pub(crate) handle: Handle<M>,
+    pub(crate) thread: Option<JoinHandle<()>>,
+}
+
+impl<M: Machine + 'static> Running<M> {
+    pub fn handle(&self) -> Handle<M> {
+        self.handle.clone()
+    }
+
+    /// Waits until something else stops the node.
+    pub fn wait(mut self) {
+        if let Some(Err(panic)) = self.thread.take().map(JoinHandle::join) {
+            std::panic::resume_unwind(panic);
+        }
+    }
+}
+
+impl<M: Machine + 'static> std::ops::Deref for Running<M> {
+    type Target = Handle<M>;
+
+    fn deref(&self) -> &Handle<M> {
+        &self.handle
+    }
+}
+
+impl<M: Machine + 'static> Drop for Running<M> {
+    fn drop(&mut self) {
+        self.handle.stop();
+        // A panic on the node's thread has already been printed.
+        self.thread.take().map(JoinHandle::join);
+    }
+}

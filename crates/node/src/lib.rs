@@ -1,0 +1,46 @@
+//! The one driver that runs any [`Machine`](lanternwire_machine::Machine) on real sockets, clocks
+//! and disks. `docs/spec/wire.md` describes what it puts on the wire.
+//!
+//! A node is one thread. Each turn serves server links first, then a bounded amount of public
+//! work, then the machine's timers. Other threads reach the machine through a [`Handle`].
+
+mod ask;
+mod calls;
+mod clock;
+mod frame;
+mod handle;
+mod links;
+pub mod logs;
+mod meter;
+mod metrics;
+mod names;
+mod net;
+mod node;
+mod options;
+mod public;
+
+pub use ask::{ask, connect};
+pub use handle::{Handle, Listening, Running, Stopped};
+pub use meter::Traffic;
+pub use net::raise_descriptor_limit;
+pub use node::Node;
+pub use options::{Limits, Options};
+
+use std::net::SocketAddr;
+
+/// Why a node could not start or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "can't listen on {address}: {cause}; stop the program that has that port, or choose \
+         another"
+    )]
+    Listen { address: SocketAddr, cause: std::io::Error },
+    #[error("can't serve metrics: {0}")]
+    Metrics(#[from] lanternwire_web::Error),
+    #[error("the operating system refused the node something that it needs: {0}")]
+    System(#[from] std::io::Error),
+    /// The machine could not be built.
+    #[error(transparent)]
+    Open(Box<dyn std::error::Error + Send + Sync>),
+}

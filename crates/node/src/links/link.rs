@@ -1,0 +1,166 @@
+//! One TLS connection to another server.
+
+use std::io::{self, BufRead, Write};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternwire_machine::{Awake, NodeId, Origin};
+use mio::net::TcpStream;
+use rustls::Connection;
+use socket2::{SockRef, TcpKeepalive};
+
+use super::tls::peer_of;
+use crate::frame::{Outbox, Oversize, Reader};
+use crate::net::{Net, would_block};
+
+/// The most that one link reads or writes in a turn, so that a long batch delays no other link.
+const TURN_BYTES: usize = 2 << 20;
+
+/// The most that a stranger may send before it is admitted, give or take one read.
+const STRANGER_BYTES: usize = 16 << 10;
+
+pub struct Link {
+    pub stream: TcpStream,
+    tls: Connection,
+    pub state: State,
+    pub since: Awake,
+    pub reader: Reader,
+    pub outbox: Outbox,
+    /// Whether the socket may have bytes to read.
+    pub readable: bool,
+    /// Whether the other end has closed, so that a short read is not the last.
+    pub hung_up: bool,
+    /// Whether it is in the list of links to serve.
+    pub listed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum State {
+    /// We called, and the handshake must show this identity.
+    Dialling(NodeId),
+    /// It called, and has not shown an admitted identity.
+    Stranger(Origin),
+    Open {
+        peer: NodeId,
+        dialled: bool,
+    },
+}
+
+/// Why a link ends.
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Frame(#[from] Oversize),
+    #[error("the server at its address has the key {}; check the address", .0.short())]
+    WrongKey(NodeId),
+    #[error("{0}")]
+    Other(&'static str),
+}
+
+impl Link {
+    pub fn new(stream: TcpStream, tls: Connection, state: State, net: &Net) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        let socket = SockRef::from(&stream);
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+        // TCP backs off for minutes across a partition. A new connection recovers at once.
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_user_timeout(Some(net.options.patience()))?;
+        Ok(Self {
+            stream,
+            tls,
+            state,
+            since: net.now.awake,
+            reader: Reader::default(),
+            outbox: Outbox::default(),
+            readable: true,
+            hung_up: false,
+            listed: false,
+        })
+    }
+
+    /// Advances the handshake, and reads nothing past it. Returns the identity that it proved.
+    pub fn shake(&mut self, net: &mut Net) -> Result<Option<NodeId>, Broken> {
+        let mut budget = STRANGER_BYTES;
+        while self.tls.is_handshaking() && self.readable {
+            match self.tls.read_tls(&mut self.stream) {
+                Ok(0) => return Err(Broken::Other("it hung up during the handshake")),
+                Ok(len) => {
+                    net.traffic.link_bytes_received += len as u64;
+                    budget = budget.checked_sub(len).ok_or(Broken::Other("a long handshake"))?;
+                    self.tls.process_new_packets()?;
+                }
+                Err(error) if would_block(&error) => self.readable = false,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.write_tls(net)?;
+        Ok(peer_of(&self.tls))
+    }
+
+    /// Reads a turn's worth, and hands on each whole message.
+    pub fn read(&mut self, net: &mut Net, messages: &mut Vec<Bytes>) -> Result<(), Broken> {
+        let limit = net.options.limits.message;
+        self.take_plaintext(limit, messages)?;
+        let mut total = 0;
+        while self.readable && total < TURN_BYTES {
+            // rustls would read the socket four kilobytes at a time.
+            let len = net.read(&self.stream)?;
+            self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
+            total += len;
+            net.traffic.link_bytes_received += len as u64;
+            let mut input = &net.scratch[..len];
+            while !input.is_empty() {
+                if self.tls.read_tls(&mut input)? == 0 {
+                    return Err(Broken::Other("it closed the link"));
+                }
+                self.tls.process_new_packets()?;
+                self.take_plaintext(limit, messages)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_plaintext(&mut self, limit: usize, messages: &mut Vec<Bytes>) -> Result<(), Broken> {
+        let mut plaintext = self.tls.reader();
+        while let Ok(mut input @ [_, ..]) = plaintext.fill_buf() {
+            let len = input.len();
+            while let Some((_, message)) = self.reader.next(&mut input, limit)? {
+                messages.push(message);
+            }
+            plaintext.consume(len);
+        }
+        Ok(())
+    }
+
+    /// Writes a turn's worth. Returns whether the socket would take more that is waiting.
+    pub fn write(&mut self, net: &mut Net) -> Result<bool, Broken> {
+        let mut total = 0;
+        while self.write_tls(net)? && !self.outbox.is_empty() {
+            if total >= TURN_BYTES || !net.may_send() {
+                return Ok(true);
+            }
+            total += self.outbox.write(|slices| self.tls.writer().write_vectored(slices))?;
+        }
+        Ok(false)
+    }
+
+    /// Returns whether all ciphertext has gone.
+    fn write_tls(&mut self, net: &mut Net) -> io::Result<bool> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.stream) {
+                Ok(len) => net.traffic.link_bytes_sent += len as u64,
+                Err(error) if would_block(&error) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.outbox.is_empty() || self.tls.wants_write()
+    }
+}

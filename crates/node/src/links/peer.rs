@@ -1,0 +1,72 @@
+//! An admitted server: its connections, and the messages that wait for one.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternwire_machine::{Address, Awake, NodeId};
+
+use crate::frame::HEADER;
+use crate::net::Net;
+
+const FIRST_REDIAL: Duration = Duration::from_millis(20);
+
+/// Servers start in any order, so the first few failures are not news.
+const FAILURES_TO_LOG: u32 = 10;
+
+#[derive(Default)]
+pub struct Admitted {
+    pub address: Option<Address>,
+    /// Its open connections. We send on the first.
+    pub links: Vec<usize>,
+    pub dialling: Option<usize>,
+    pub dial_at: Awake,
+    failures: u32,
+    waiting: VecDeque<(Awake, Bytes)>,
+    pub waiting_len: usize,
+}
+
+impl Admitted {
+    pub fn wait(&mut self, message: Bytes, now: Awake) {
+        self.waiting_len += HEADER + message.len();
+        self.waiting.push_back((now, message));
+    }
+
+    pub fn needs_dialling(&self) -> bool {
+        self.dialling.is_none() && !self.waiting.is_empty()
+    }
+
+    /// A connection has opened. Returns the messages that were waiting for it.
+    pub fn reached(&mut self, slot: usize) -> impl Iterator<Item = Bytes> + use<> {
+        self.dialling.take_if(|dialling| *dialling == slot);
+        (self.failures, self.waiting_len) = (0, 0);
+        std::mem::take(&mut self.waiting).into_iter().map(|(_, message)| message)
+    }
+
+    /// A peer that only dials in is answered on the connection that it last used.
+    pub fn heard_on(&mut self, slot: usize) {
+        if self.address.is_none() {
+            self.links.sort_by_key(|one| *one != slot);
+        }
+    }
+
+    /// A call has failed. Messages wait through a quick restart, but for no more than a round.
+    pub fn unreachable(&mut self, id: NodeId, why: &dyn Display, net: &mut Net) {
+        let (now, round) = (net.now.awake, net.options.round);
+        self.dialling = None;
+        self.dial_at = now + (FIRST_REDIAL * (1 << self.failures.min(10))).min(round / 4);
+        self.failures = self.failures.saturating_add(1);
+        if self.failures == FAILURES_TO_LOG {
+            tracing::warn!(peer = id.short(), "can't reach a server: {why}");
+        }
+        if let Some(address) = &self.address {
+            net.names.failed(address);
+        }
+        while let Some((_, message)) = self.waiting.pop_front_if(|(since, _)| now - *since > round)
+        {
+            self.waiting_len -= HEADER + message.len();
+            net.traffic.messages_dropped += 1;
+        }
+    }
+}

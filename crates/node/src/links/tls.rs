@@ -1,0 +1,159 @@
+//! TLS 1.3 with X25519MLKEM768 and raw Ed25519 public keys (RFC 7250), on both sides.
+//!
+//! A handshake proves only that the other end holds the key that it shows. [`peer_of`] names that
+//! key, and the link checks it against the admitted set before any message goes either way.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use lanternwire_crypto::{Identity, NodeId};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
+    DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+};
+use zeroize::Zeroizing;
+
+const ALPN: &[u8] = b"lanternwire/1";
+
+/// What precedes an Ed25519 key's 32 bytes in its DER forms (RFC 8410).
+const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// How much ciphertext a link may have ready for one write.
+const SEND_BUFFER: usize = 256 << 10;
+
+pub struct Tls {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn new(identity: &Identity) -> Result<Self, Error> {
+        let provider = Arc::new(CryptoProvider {
+            kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
+            ..aws_lc_rs::default_provider()
+        });
+        let secret = Zeroizing::new([SECRET_PREFIX, identity.seed()].concat());
+        let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&secret[..]))?;
+        let public = [PUBLIC_PREFIX, &identity.id().0].concat();
+        let key = Arc::new(CertifiedKey::new(vec![public.into()], signer));
+        let verifier = Arc::new(RawKey(provider.signature_verification_algorithms));
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                key.clone(),
+            )));
+        client.resumption = Resumption::disabled();
+        client.alpn_protocols = vec![ALPN.to_vec()];
+
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+        server.send_tls13_tickets = 0;
+        server.alpn_protocols = vec![ALPN.to_vec()];
+        Ok(Self { client: client.into(), server: server.into() })
+    }
+
+    pub fn connection(&self, dialling: bool) -> Result<Connection, Error> {
+        let mut connection: Connection = if dialling {
+            // Naming an address, not a host, keeps any name out of the hello.
+            let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+            ClientConnection::new(self.client.clone(), name)?.into()
+        } else {
+            ServerConnection::new(self.server.clone())?.into()
+        };
+        connection.set_buffer_limit(Some(SEND_BUFFER));
+        Ok(connection)
+    }
+}
+
+/// The identity that the other end has proved, once the handshake is over.
+pub fn peer_of(connection: &Connection) -> Option<NodeId> {
+    let key = connection.peer_certificates().filter(|_| !connection.is_handshaking())?.first()?;
+    id_in(key).ok()
+}
+
+fn id_in(key: &CertificateDer) -> Result<NodeId, Error> {
+    let id = key.strip_prefix(PUBLIC_PREFIX).and_then(|id| id.try_into().ok());
+    id.map(NodeId).ok_or(CertificateError::BadEncoding.into())
+}
+
+/// Accepts any Ed25519 key whose holder signs the handshake.
+#[derive(Debug)]
+struct RawKey(WebPkiSupportedAlgorithms);
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key = key.as_ref().into();
+            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &self.0)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for RawKey {
+    signature_checks!();
+
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        id_in(key).map(|_| ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for RawKey {
+    signature_checks!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        id_in(key).map(|_| ClientCertVerified::assertion())
+    }
+}

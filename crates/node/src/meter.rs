@@ -1,0 +1,68 @@
+//! Byte counters and the bandwidth cap.
+
+use std::time::Duration;
+
+use lanternwire_machine::Steady;
+
+/// Totals since the node started. Bytes are those of TCP's payload, so they include TLS.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Traffic {
+    pub link_bytes_sent: u64,
+    pub link_bytes_received: u64,
+    /// Responses and calls.
+    pub public_bytes_sent: u64,
+    pub public_bytes_received: u64,
+    pub requests: u64,
+    /// Frames that were too long, and failed handshakes.
+    pub bad_frames: u64,
+    /// Public connections closed to make room, or for being slow.
+    pub connections_shed: u64,
+    /// Messages for a server that was unknown, unreachable or too far behind.
+    pub messages_dropped: u64,
+    /// Time that the awake clock has left out.
+    pub paused_ms: u64,
+    /// Present values, not totals.
+    pub open_links: u64,
+    pub open_connections: u64,
+}
+
+impl Traffic {
+    pub fn bytes_sent(&self) -> u64 {
+        self.link_bytes_sent + self.public_bytes_sent
+    }
+}
+
+/// A token bucket over everything sent. A write may overdraw it, and then all wait.
+pub struct Cap {
+    per_second: u64,
+    burst: u64,
+    /// The value that [`Traffic::bytes_sent`] may reach.
+    allowed: u64,
+    filled: Steady,
+}
+
+impl Cap {
+    pub fn new(per_second: Option<u64>, round: Duration) -> Self {
+        let per_second = per_second.unwrap_or(u64::MAX);
+        // A relay sends a round's bytes all at once, and must not be slowed while under its cap.
+        let burst = bytes_in(round * 2, per_second);
+        Self { per_second, burst, allowed: burst, filled: Steady::default() }
+    }
+
+    pub fn refill(&mut self, now: Steady, traffic: &Traffic) {
+        let earned = bytes_in(now - self.filled, self.per_second);
+        if earned > 0 {
+            let full = traffic.bytes_sent().saturating_add(self.burst);
+            self.allowed = self.allowed.saturating_add(earned).min(full);
+            self.filled = now;
+        }
+    }
+
+    pub fn allows(&self, traffic: &Traffic) -> bool {
+        traffic.bytes_sent() < self.allowed
+    }
+}
+
+fn bytes_in(time: Duration, per_second: u64) -> u64 {
+    (time.as_micros() * u128::from(per_second) / 1_000_000).try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,140 @@
+//! What links, the public port and calls share: the poller's registry, counters and socket calls.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind, Read};
+use std::net::{IpAddr, SocketAddr};
+
+use lanternwire_machine::{Input, Now, Origin};
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::frame::Outbox;
+use crate::meter::{Cap, Traffic};
+use crate::names::Names;
+use crate::{Error, Options};
+
+pub struct Net {
+    pub options: Options,
+    pub registry: Registry,
+    pub names: Names,
+    pub traffic: Traffic,
+    pub cap: Cap,
+    pub now: Now,
+    /// For the machine, in order.
+    pub inputs: Vec<Input>,
+    /// One read's worth of bytes.
+    pub scratch: Box<[u8]>,
+    pub origin_key: RandomState,
+}
+
+/// Whose socket an event is about.
+#[derive(Clone, Copy)]
+pub enum Source {
+    Waker,
+    LinkPort,
+    PublicPort,
+    Link(usize),
+    Client(usize),
+    Call(usize),
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        Self(match source {
+            Source::Waker => 0,
+            Source::LinkPort => 1,
+            Source::PublicPort => 2,
+            Source::Link(slot) => slot << 3 | 3,
+            Source::Client(slot) => slot << 3 | 4,
+            Source::Call(slot) => slot << 3 | 5,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        match token & 7 {
+            1 => Self::LinkPort,
+            2 => Self::PublicPort,
+            3 => Self::Link(token >> 3),
+            4 => Self::Client(token >> 3),
+            5 => Self::Call(token >> 3),
+            _ => Self::Waker,
+        }
+    }
+}
+
+impl Net {
+    /// Whether the bandwidth cap leaves anything to send with.
+    pub fn may_send(&self) -> bool {
+        self.cap.allows(&self.traffic)
+    }
+
+    pub fn watch(&self, stream: &mut TcpStream, source: Source) -> io::Result<()> {
+        self.registry.register(stream, source.into(), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// An IPv6 caller is known by its /56, since one subscriber commonly has all of it.
+    pub fn origin(&self, caller: SocketAddr) -> Origin {
+        Origin(match caller.ip().to_canonical() {
+            IpAddr::V4(ip) => self.origin_key.hash_one(ip),
+            IpAddr::V6(ip) => self.origin_key.hash_one(ip.to_bits() >> 72),
+        })
+    }
+
+    /// Reads once into the scratch buffer. Zero bytes means "not now"; the end is an error.
+    pub fn read(&mut self, mut stream: &TcpStream) -> io::Result<usize> {
+        match stream.read(&mut self.scratch) {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if would_block(&error) => Ok(0),
+            other => other,
+        }
+    }
+
+    /// Writes public frames until the socket is full or the cap is reached. With `closing`, the
+    /// kernel holds the last segment for the close, and sends one packet instead of two.
+    pub fn write(&mut self, stream: &TcpStream, out: &mut Outbox, closing: bool) -> io::Result<()> {
+        let flags = nix::libc::MSG_NOSIGNAL | if closing { MORE } else { 0 };
+        while !out.is_empty() && self.may_send() {
+            match out.write(|slices| SockRef::from(stream).send_vectored_with_flags(slices, flags))
+            {
+                Ok(len) => self.traffic.public_bytes_sent += len as u64,
+                Err(error) if would_block(&error) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(target_os = "linux")]
+const MORE: i32 = nix::libc::MSG_MORE;
+#[cfg(not(target_os = "linux"))]
+const MORE: i32 = 0;
+
+/// Some systems say "not connected" of a socket that is still connecting.
+pub fn would_block(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected)
+}
+
+/// Connections that it accepts inherit `TCP_NODELAY`, which saves a system call on each.
+pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+    let open = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(i32::MAX)?;
+        Ok(TcpListener::from_std(socket.into()))
+    };
+    open().map_err(|cause| Error::Listen { address, cause })
+}
+
+/// Raises the limit on open files as far as it may go, and returns it.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard).map_or(soft, |()| hard))
+}

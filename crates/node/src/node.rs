@@ -1,0 +1,285 @@
+//! The loop that drives one machine.
+//!
+//! Actions are performed only after the call that queued them has returned. After a pause, what
+//! arrived meanwhile is handed to the machine before any of its timers run.
+
+use std::io::ErrorKind;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use lanternwire_machine::{Action, Disk, Io, Machine, Rng, Steady};
+use mio::{Events, Poll, Waker};
+use rand::SeedableRng;
+
+use crate::calls::Calls;
+use crate::clock::Clock;
+use crate::handle::{Job, MAX_JOBS};
+use crate::links::Links;
+use crate::meter::{Cap, Traffic};
+use crate::names::Names;
+use crate::net::{Net, Source};
+use crate::public::Public;
+use crate::{Error, Handle, Listening, Options, Running, metrics};
+
+const SWEEP: Duration = Duration::from_secs(1);
+
+/// How long a stopping node goes on sending.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// The most turns spent reading after a pause. A flood must not keep timers from ever running.
+const CATCH_UP_TURNS: usize = 32;
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+/// A machine with its sockets, clocks and disk.
+pub struct Node<M> {
+    machine: M,
+    lent: Lent,
+    poller: Poll,
+    events: Events,
+    net: Net,
+    links: Option<Links>,
+    public: Option<Public>,
+    calls: Calls,
+    jobs: mpsc::Receiver<Job<M>>,
+    handle: Handle<M>,
+    /// When the machine is to be polled next.
+    poll_at: Steady,
+    sweep_at: Steady,
+    stopping: bool,
+    _metrics: Option<metrics::Serving>,
+}
+
+/// What the machine borrows during each call.
+struct Lent {
+    clock: Clock,
+    disk: Box<dyn Disk>,
+    rng: Rng,
+    actions: Vec<Action>,
+}
+
+impl Lent {
+    fn io(&mut self) -> Io<'_> {
+        let now = self.clock.read();
+        Io { now, disk: &mut *self.disk, rng: &mut self.rng, actions: &mut self.actions }
+    }
+}
+
+impl<M: Machine + 'static> Node<M> {
+    /// Takes the ports, then builds the machine, as in `|io| Relay::open(config, io)`.
+    pub fn open<E: Into<Cause>>(
+        options: Options,
+        disk: impl Disk + 'static,
+        build: impl FnOnce(&mut Io) -> Result<M, E>,
+    ) -> Result<Self, Error> {
+        crate::raise_descriptor_limit()?;
+        let poller = Poll::new()?;
+        let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
+        let mut clock = Clock::new(options.tick());
+        let net = Net {
+            registry: poller.registry().try_clone()?,
+            names: Names::new(waker.clone()),
+            traffic: Traffic::default(),
+            cap: Cap::new(options.bandwidth, options.round),
+            now: clock.read(),
+            inputs: Vec::new(),
+            scratch: vec![0; 128 << 10].into(),
+            origin_key: Default::default(),
+            options,
+        };
+        let links = net.options.identity.as_ref().map(|me| Links::new(me, &net)).transpose()?;
+        let public = net.options.public.map(|address| Public::new(address, &net)).transpose()?;
+        let page = net.options.metrics.map(lanternwire_web::Server::bind).transpose()?;
+        let listening = Listening {
+            peers: links.as_ref().and_then(Links::address),
+            public: public.as_ref().and_then(Public::address),
+            metrics: page.as_ref().map(lanternwire_web::Server::address),
+        };
+        let mut lent =
+            Lent { clock, disk: Box::new(disk), rng: Rng::from_os_rng(), actions: Vec::new() };
+        let machine = build(&mut lent.io()).map_err(|cause| Error::Open(cause.into()))?;
+        let (sender, jobs) = mpsc::sync_channel(MAX_JOBS);
+        let handle = Handle { jobs: sender, waker, listening };
+        Ok(Self {
+            _metrics: page.map(|page| metrics::serve(page, handle.clone())).transpose()?,
+            machine,
+            lent,
+            poller,
+            events: Events::with_capacity(1024),
+            net,
+            links,
+            public,
+            calls: Calls::default(),
+            jobs,
+            handle,
+            poll_at: Steady::default(),
+            sweep_at: Steady::default(),
+            stopping: false,
+        })
+    }
+
+    /// Opens a node and runs it on a new thread.
+    pub fn spawn<E: Into<Cause>>(
+        options: Options,
+        disk: impl Disk + Send + 'static,
+        build: impl FnOnce(&mut Io) -> Result<M, E> + Send + 'static,
+    ) -> Result<Running<M>, Error> {
+        let (report, opened) = mpsc::sync_channel(1);
+        let thread = std::thread::Builder::new().name("node".into()).spawn(move || {
+            let node = match Self::open(options, disk, build) {
+                Ok(node) => node,
+                Err(error) => return drop(report.send(Err(error))),
+            };
+            report.send(Ok(node.handle())).ok();
+            if let Err(error) = node.run() {
+                tracing::error!("{error}");
+            }
+        })?;
+        let handle = opened.recv().map_err(|_| Error::Open(crate::Stopped.into()))??;
+        Ok(Running { handle, thread: Some(thread) })
+    }
+
+    pub fn handle(&self) -> Handle<M> {
+        self.handle.clone()
+    }
+
+    /// Runs on this thread until [`Handle::stop`], and gives the machine back.
+    pub fn run(mut self) -> Result<M, Error> {
+        self.perform();
+        while !self.stopping {
+            self.listen(self.idle_for())?;
+            self.run_jobs();
+            self.catch_up()?;
+            if self.net.now.steady >= self.poll_at {
+                let mut io = self.lent.io();
+                self.poll_at = io.now.steady + self.machine.poll(&mut io);
+                self.perform();
+            }
+        }
+        let deadline = Instant::now() + LINGER;
+        while self.has_unsent() && Instant::now() < deadline {
+            self.listen(Duration::from_millis(5))?;
+        }
+        Ok(self.machine)
+    }
+
+    fn idle_for(&self) -> Duration {
+        let links = self.links.as_ref().is_some_and(|links| links.is_busy(&self.net));
+        if links || self.calls.is_busy() || !self.net.inputs.is_empty() {
+            return Duration::ZERO;
+        }
+        let public = self.public.as_ref().map_or(Duration::MAX, |one| one.idle_for(&self.net));
+        let capped = if self.net.may_send() { Duration::MAX } else { self.net.options.gather() };
+        (self.poll_at - self.net.now.steady).min(self.net.options.tick()).min(public).min(capped)
+    }
+
+    /// Waits for sockets, and gives the machine one turn's worth of what they bring.
+    fn listen(&mut self, timeout: Duration) -> Result<(), Error> {
+        match self.poller.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+            _ => self.read_clock(),
+        }
+        for event in &self.events {
+            match (event.token().into(), &mut self.links, &mut self.public) {
+                (Source::LinkPort, Some(links), _) => links.knock(),
+                (Source::Link(slot), Some(links), _) => links.event(slot, event),
+                (Source::PublicPort, _, Some(public)) => public.knock(&self.net),
+                (Source::Client(slot), _, Some(public)) => public.event(slot, event),
+                (Source::Call(slot), _, _) => self.calls.event(slot, event),
+                _ => {}
+            }
+        }
+        if self.net.now.steady >= self.sweep_at {
+            self.sweep_at = self.net.now.steady + SWEEP;
+            self.links.iter_mut().for_each(|links| links.sweep(&mut self.net));
+            self.public.iter_mut().for_each(|public| public.sweep(&mut self.net));
+        }
+        self.links.iter_mut().for_each(|links| links.turn(&mut self.net));
+        self.calls.turn(&mut self.net);
+        self.deliver();
+        self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
+        self.deliver();
+        Ok(())
+    }
+
+    fn catch_up(&mut self) -> Result<(), Error> {
+        self.read_clock();
+        if self.lent.clock.take_pause() {
+            for _ in 0..CATCH_UP_TURNS {
+                self.listen(Duration::ZERO)?;
+                if self.events.is_empty() && !self.links.as_ref().is_some_and(Links::has_unread) {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_clock(&mut self) {
+        self.net.now = self.lent.clock.read();
+        self.net.cap.refill(self.net.now.steady, &self.net.traffic);
+    }
+
+    fn deliver(&mut self) {
+        if self.net.inputs.is_empty() {
+            return;
+        }
+        for input in self.net.inputs.drain(..) {
+            self.machine.handle(input, &mut self.lent.io());
+        }
+        self.poll_at = Steady::default();
+        self.perform();
+    }
+
+    fn run_jobs(&mut self) {
+        for _ in 0..MAX_JOBS {
+            match self.jobs.try_recv() {
+                Ok(Job::Run(work)) => work(&mut self.machine, &mut self.lent.io()),
+                Ok(Job::Count(answer)) => drop(answer.send(self.traffic())),
+                Ok(Job::Stop) => self.stopping = true,
+                Err(_) => return,
+            }
+            self.poll_at = Steady::default();
+        }
+    }
+
+    /// Starts the machine's actions. Links are written at once, ahead of any long public work.
+    fn perform(&mut self) {
+        self.read_clock();
+        let (net, mut sent) = (&mut self.net, false);
+        for action in self.lent.actions.drain(..) {
+            match (action, &mut self.links, &mut self.public) {
+                (Action::Admit(peers), Some(links), _) => links.admit(peers, net),
+                (Action::Send { to, bytes }, Some(links), _) => {
+                    links.send(to, bytes, net);
+                    sent = true;
+                }
+                (Action::Respond { request, bytes, last }, _, Some(public)) => {
+                    public.respond(request, bytes, last, net);
+                }
+                (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
+                (Action::HangUp(call), _, _) => self.calls.hang_up(call),
+                (Action::Admit(_) | Action::Send { .. } | Action::Respond { .. }, _, _) => {}
+            }
+        }
+        if let Some(links) = self.links.as_mut().filter(|_| sent) {
+            links.turn(net);
+        }
+    }
+
+    fn has_unsent(&self) -> bool {
+        self.links.as_ref().is_some_and(Links::has_unsent)
+            || self.public.as_ref().is_some_and(Public::has_unsent)
+            || self.calls.has_unsent()
+    }
+
+    fn traffic(&self) -> Traffic {
+        let now = self.net.now;
+        Traffic {
+            paused_ms: now.steady.0.saturating_sub(now.awake.0).as_millis() as u64,
+            open_links: self.links.as_ref().map_or(0, Links::open_count) as u64,
+            open_connections: self.public.as_ref().map_or(0, Public::open_count) as u64,
+            ..self.net.traffic
+        }
+    }
+}

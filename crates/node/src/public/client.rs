@@ -1,0 +1,151 @@
+//! One connection to the public port.
+
+use std::time::Duration;
+
+use lanternwire_machine::{Awake, Input, Origin, RequestId};
+use mio::net::TcpStream;
+
+use super::share::Load;
+use crate::frame::{LAST, ONLY, Outbox, Reader};
+use crate::net::Net;
+
+/// The longest that a client may take over one request, or leave its responses unread.
+const SLOW: Duration = Duration::from_secs(20);
+
+/// How long a shared connection may have nothing open.
+const IDLE: Duration = Duration::from_secs(120);
+
+/// A request's id is a serial number, then its connection's slot in this many bits.
+pub const SLOT_BITS: u32 = 20;
+
+pub struct Client {
+    pub stream: TcpStream,
+    pub origin: Origin,
+    reader: Reader,
+    pub outbox: Outbox,
+    pub requests: Requests,
+    /// When it last sent a whole request or took some of a response.
+    pub active: Awake,
+    /// Whether the poller knows it. Most connections never need that.
+    pub watched: bool,
+    pub readable: bool,
+    pub hung_up: bool,
+    pub listed: bool,
+}
+
+/// The requests that the machine has not finished, with when each came.
+pub enum Requests {
+    None,
+    /// Its one request, after which it closes.
+    Only(Option<(RequestId, Awake)>),
+    Shared(std::collections::BTreeMap<RequestId, (u32, Awake)>),
+}
+
+/// The connection is of no more use.
+pub struct Over;
+
+impl Client {
+    pub fn new(stream: TcpStream, origin: Origin, now: Awake) -> Self {
+        Self {
+            stream,
+            origin,
+            reader: Reader::default(),
+            outbox: Outbox::default(),
+            requests: Requests::None,
+            active: now,
+            watched: false,
+            readable: true,
+            hung_up: false,
+            listed: false,
+        }
+    }
+
+    pub fn load(&self) -> Load {
+        let requests = match &self.requests {
+            Requests::None => 0,
+            Requests::Only(open) => open.iter().len(),
+            Requests::Shared(open) => open.len(),
+        };
+        Load { connections: 1, requests, bytes: self.reader.held() + self.outbox.len() }
+    }
+
+    pub fn wants_requests(&self) -> bool {
+        !matches!(self.requests, Requests::Only(_))
+    }
+
+    /// Reads once, and passes each whole request to the machine.
+    pub fn read(
+        &mut self,
+        mut next_id: impl FnMut() -> RequestId,
+        crowded: bool,
+        net: &mut Net,
+    ) -> Result<(), Over> {
+        let len = net.read(&self.stream).map_err(|_| Over)?;
+        self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
+        net.traffic.public_bytes_received += len as u64;
+        let mut input = &net.scratch[..len];
+        while self.wants_requests() {
+            let frame = self.reader.next(&mut input, net.options.limits.request);
+            let (tag, bytes) = match frame {
+                Ok(None) => break,
+                Ok(Some((tag, bytes))) if tag < LAST => (tag, bytes),
+                _ => {
+                    net.traffic.bad_frames += 1;
+                    tracing::info!("closed a public connection that sent a bad frame");
+                    return Err(Over);
+                }
+            };
+            let (request, now) = (next_id(), net.now.awake);
+            match &mut self.requests {
+                Requests::Shared(open) => drop(open.insert(request, (tag, now))),
+                first if tag == ONLY => *first = Requests::Only(Some((request, now))),
+                first => *first = Requests::Shared([(request, (tag, now))].into()),
+            }
+            self.active = now;
+            net.traffic.requests += 1;
+            net.inputs.push(Input::Request { request, origin: self.origin, crowded, bytes });
+        }
+        Ok(())
+    }
+
+    /// The tag for a response to this request, if it is still open. `last` closes it.
+    pub fn tag_for(&mut self, request: RequestId, last: bool) -> Option<u32> {
+        match &mut self.requests {
+            Requests::Only(open @ Some(_)) if open.is_some_and(|(id, _)| id == request) => {
+                open.take_if(|_| last);
+                Some(if last { ONLY | LAST } else { ONLY })
+            }
+            Requests::Shared(open) if last => Some(open.remove(&request)?.0 | LAST),
+            Requests::Shared(open) => Some(open.get(&request)?.0),
+            _ => None,
+        }
+    }
+
+    pub fn write(&mut self, net: &mut Net) -> Result<(), Over> {
+        let closing = matches!(self.requests, Requests::Only(None));
+        let before = self.outbox.len();
+        net.write(&self.stream, &mut self.outbox, closing).map_err(|_| Over)?;
+        if self.outbox.len() < before {
+            self.active = net.now.awake;
+        }
+        if closing && self.outbox.is_empty() { Err(Over) } else { Ok(()) }
+    }
+
+    /// Forgets requests that the machine has held too long, and says whether to hang up.
+    pub fn has_expired(&mut self, net: &Net) -> bool {
+        let (now, life) = (net.now.awake, net.options.request_life());
+        let owes_us = self.load().bytes > 0 || matches!(self.requests, Requests::None);
+        let quiet = now - self.active;
+        let forgotten = match &mut self.requests {
+            Requests::None => false,
+            Requests::Only(open) => open.is_some_and(|(_, since)| now - since > life),
+            Requests::Shared(open) => {
+                while open.first_key_value().is_some_and(|(_, (_, since))| now - *since > life) {
+                    open.pop_first();
+                }
+                open.is_empty() && quiet > IDLE
+            }
+        };
+        forgotten || owes_us && quiet > SLOW
+    }
+}

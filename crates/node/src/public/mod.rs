@@ -1,0 +1,231 @@
+//! The public port: plain TCP frames from anyone.
+//!
+//! A phone's connection costs five system calls: accept, read, two writes and close. It is
+//! accepted together with others after a short wait, by when its request has usually arrived, so
+//! the poller never hears of it. Every turn's work is bounded, so links are never kept waiting.
+
+mod client;
+mod share;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternwire_machine::{RequestId, Steady};
+use mio::Interest;
+use mio::event::Event;
+use mio::net::TcpListener;
+use slab::Slab;
+
+use self::client::{Client, Over, SLOT_BITS};
+use self::share::{Holder, Load, shedding_order};
+use crate::Error;
+use crate::net::{Net, Source, listen, raise_descriptor_limit, would_block};
+
+/// Connections accepted, and connections served, in one turn.
+const TURN_CLIENTS: usize = 256;
+
+/// A turn stops reading once this many requests wait for the machine.
+const TURN_REQUESTS: usize = 1024;
+
+pub struct Public {
+    listener: TcpListener,
+    /// When to accept next. While this is set the poller is not watching the listener.
+    accept_at: Option<Steady>,
+    clients: Slab<Client>,
+    ready: VecDeque<usize>,
+    load: Load,
+    limit: Load,
+    serial: u64,
+}
+
+impl Public {
+    pub fn new(address: SocketAddr, net: &Net) -> Result<Self, Error> {
+        let limits = net.options.limits;
+        // The rest are for links, calls and files.
+        let descriptors = usize::try_from(raise_descriptor_limit()?).unwrap_or(usize::MAX);
+        let spare = descriptors - (descriptors / 2).min(4000);
+        let connections = limits.connections.min(spare).min(1 << (SLOT_BITS - 1));
+        Ok(Self {
+            listener: listen(address)?,
+            accept_at: Some(Steady::default()),
+            clients: Slab::new(),
+            ready: VecDeque::new(),
+            load: Load::default(),
+            limit: Load { connections, requests: limits.open_requests, bytes: limits.public_bytes },
+            serial: 0,
+        })
+    }
+
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.listener.local_addr().ok()
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.clients.iter().any(|(_, client)| !client.outbox.is_empty())
+    }
+
+    /// How long until it has work that no event will announce.
+    pub fn idle_for(&self, net: &Net) -> Duration {
+        match self.accept_at {
+            _ if !net.may_send() => Duration::MAX,
+            _ if !self.ready.is_empty() => Duration::ZERO,
+            Some(at) => at - net.now.steady,
+            None => Duration::MAX,
+        }
+    }
+
+    pub fn knock(&mut self, net: &Net) {
+        if self.accept_at.is_none() && net.registry.deregister(&mut self.listener).is_ok() {
+            self.accept_at = Some(net.now.steady + Duration::from_millis(1));
+        }
+    }
+
+    pub fn event(&mut self, slot: usize, event: &Event) {
+        if let Some(client) = self.clients.get_mut(slot) {
+            client.hung_up |= event.is_read_closed() || event.is_error();
+            client.readable |= event.is_readable() || client.hung_up;
+            self.list(slot);
+        }
+    }
+
+    fn list(&mut self, slot: usize) {
+        if !std::mem::replace(&mut self.clients[slot].listed, true) {
+            self.ready.push_back(slot);
+        }
+    }
+
+    pub fn respond(&mut self, request: RequestId, bytes: Bytes, last: bool, net: &Net) {
+        let slot = (request.0 % (1 << SLOT_BITS)) as usize;
+        let Some(client) = self.clients.get_mut(slot) else { return };
+        self.load -= client.load();
+        if let Some(tag) = client.tag_for(request, last) {
+            if client.outbox.is_empty() {
+                client.active = net.now.awake;
+            }
+            client.outbox.push(tag, bytes);
+        }
+        self.load += client.load();
+        self.list(slot);
+    }
+
+    /// Over the bandwidth cap nothing is accepted or read, so nothing more comes to be owed.
+    pub fn turn(&mut self, net: &mut Net) {
+        if net.may_send() && self.accept_at.is_some_and(|at| at <= net.now.steady) {
+            self.accept(net);
+        }
+        self.serve_ready(net);
+        if self.load.share_of(&self.limit) > Load::FULL {
+            self.shed(net);
+        }
+    }
+
+    pub fn serve_ready(&mut self, net: &mut Net) {
+        for _ in 0..self.ready.len().min(TURN_CLIENTS) {
+            if !net.may_send() || net.inputs.len() >= TURN_REQUESTS {
+                break;
+            }
+            let slot = self.ready.pop_front().expect("the loop is no longer than the list");
+            if self.clients.get_mut(slot).is_some_and(|one| std::mem::take(&mut one.listed)) {
+                self.serve(slot, net);
+            }
+        }
+    }
+
+    fn accept(&mut self, net: &mut Net) {
+        for count in 0..TURN_CLIENTS {
+            let error = match self.listener.accept() {
+                Ok((stream, caller)) => {
+                    let client = Client::new(stream, net.origin(caller), net.now.awake);
+                    self.load += client.load();
+                    let slot = self.clients.insert(client);
+                    self.list(slot);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            self.accept_at = Some(net.now.steady + net.options.gather());
+            let token = Source::PublicPort.into();
+            if !would_block(&error) {
+                tracing::warn!("can't accept a public connection: {error}");
+            } else if count == 0
+                && net.registry.register(&mut self.listener, token, Interest::READABLE).is_ok()
+            {
+                self.accept_at = None;
+            }
+            return;
+        }
+    }
+
+    fn serve(&mut self, slot: usize, net: &mut Net) {
+        let crowded = self.load.share_of(&self.limit) > Load::FULL * 3 / 4;
+        let client = &mut self.clients[slot];
+        let next_id = || {
+            self.serial += 1;
+            RequestId(self.serial << SLOT_BITS | slot as u64)
+        };
+        self.load -= client.load();
+        let served = (|| {
+            client.write(net)?;
+            // A client that isn't taking its responses gets to ask for no more.
+            if client.readable && client.wants_requests() && client.outbox.is_empty() {
+                client.read(next_id, crowded, net)?;
+            }
+            if !client.watched && (client.wants_requests() || !client.outbox.is_empty()) {
+                net.watch(&mut client.stream, Source::Client(slot)).map_err(|_| Over)?;
+                client.watched = true;
+            }
+            Ok::<_, Over>(match client.outbox.is_empty() {
+                true => client.readable && client.wants_requests(),
+                false => !net.may_send(),
+            })
+        })();
+        self.load += client.load();
+        match served {
+            Ok(true) => self.list(slot),
+            Ok(false) => {}
+            Err(Over) => self.close(slot),
+        }
+    }
+
+    fn close(&mut self, slot: usize) {
+        self.load -= self.clients.remove(slot).load();
+    }
+
+    /// Frees a sixteenth of the room at once, so that the ranking is seldom needed.
+    fn shed(&mut self, net: &mut Net) {
+        let holders = self.clients.iter().map(|(slot, client)| Holder {
+            slot,
+            origin: client.origin,
+            load: client.load(),
+            since: client.active,
+        });
+        for slot in shedding_order(holders.collect(), &self.limit) {
+            if self.load.share_of(&self.limit) <= Load::FULL * 15 / 16 {
+                break;
+            }
+            self.close(slot);
+            net.traffic.connections_shed += 1;
+        }
+        tracing::warn!("the public port is full; closing connections of the heaviest users");
+    }
+
+    /// Closes slow and forgotten connections. Called about once a second.
+    pub fn sweep(&mut self, net: &mut Net) {
+        self.load = Load::default();
+        self.clients.retain(|_, client| {
+            let expired = client.has_expired(net);
+            if expired {
+                net.traffic.connections_shed += 1;
+            } else {
+                self.load += client.load();
+            }
+            !expired
+        });
+    }
+}
