@@ -1,0 +1,49 @@
+//! The command line. Each group of commands is a module with a `clap` type and its `run`.
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// An anonymous tip line on an accountable mix network.
+#[derive(Parser)]
+#[command(name = "lanternwire", version, after_help = AFTER_HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+const AFTER_HELP: &str = "\
+New here? `lanternwire demo` runs a small network on this machine and sends a tip through it.
+
+Exit codes: 0 done, 1 failed or a check did not pass, 2 wrong arguments.
+Logs go to standard error. Set LANTERNWIRE_LOG to error, warn, info or debug.";
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Completions { shell } => print_completions(shell),
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "lanternwire", &mut script);
+    Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+}
+
+fn main() -> ExitCode {
+    let Cli { command } = Cli::parse();
+    lanternwire_node::logs::init("info");
+    match run(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("lanternwire: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
