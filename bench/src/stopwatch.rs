@@ -1,0 +1,42 @@
+//! Named timings, in microseconds a packet.
+
+use std::hint::black_box;
+use std::time::Instant;
+
+/// Each step's samples, in the order in which the steps first ran.
+#[derive(Default)]
+pub struct Stopwatch(Vec<(&'static str, Vec<f64>)>);
+
+impl Stopwatch {
+    /// Times `work` on `count` packets. It may time its own parts.
+    pub fn time<T>(
+        &mut self,
+        name: &'static str,
+        count: usize,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let row = self.0.iter().position(|row| row.0 == name).unwrap_or_else(|| {
+            self.0.push((name, Vec::new()));
+            self.0.len() - 1
+        });
+        let start = Instant::now();
+        let result = black_box(work(self));
+        let samples = &mut self.0[row].1;
+        samples.push(start.elapsed().as_secs_f64() * 1e6 / count as f64);
+        samples.sort_by(f64::total_cmp);
+        result
+    }
+
+    pub fn median(&self, name: &str) -> f64 {
+        let (_, samples) = self.0.iter().find(|row| row.0 == name).expect("the step has run");
+        samples[samples.len() / 2]
+    }
+
+    pub fn print(&self) {
+        println!("{:32} {:>8} {:>8} {:>8}", "µs a packet", "median", "best", "worst");
+        for (name, samples) in &self.0 {
+            let (median, best, worst) = (self.median(name), samples[0], samples[samples.len() - 1]);
+            println!("{name:32} {median:8.2} {best:8.2} {worst:8.2}");
+        }
+    }
+}
