@@ -1,0 +1,100 @@
+//! Starting, stopping, pausing and cutting off nodes, and setting their clocks wrong.
+
+use lanternwire_machine::Duration;
+
+use crate::host::Process;
+use crate::{Node, World};
+
+impl World {
+    /// Starts a node that is down, on its disk as it stands. Fails with the machine's own words.
+    pub fn start(&mut self, node: impl Into<Node>) -> Result<(), String> {
+        let node = node.into();
+        let server = &mut self.servers[node.0];
+        if server.process.is_some() {
+            return Ok(());
+        }
+        (server.started, server.paused) = (server.tick(self.now), Duration::ZERO);
+        server.life += 1;
+        let now = server.read_clocks(self.now, self.began);
+        let mut open = std::mem::replace(&mut server.open, Box::new(|_| Err(String::new())));
+        let (opened, actions) = server.lend(now, &mut open);
+        server.open = open;
+        server.process = Some(Process {
+            machine: opened?,
+            inputs: Vec::new(),
+            paused_until: Duration::ZERO,
+            admitted: Default::default(),
+            dialled: Default::default(),
+        });
+        self.wake(node, self.now);
+        self.perform_all(node, actions);
+        Ok(())
+    }
+
+    /// Ends a node's process. What it wrote stays, synced or not.
+    pub fn kill(&mut self, node: impl Into<Node>) {
+        let node = node.into();
+        let server = &mut self.servers[node.0];
+        (server.process, server.fuse, server.wakes) = (None, None, Duration::MAX);
+        server.life += 1;
+        self.drop_calls(node);
+    }
+
+    /// Cuts a node's power: each unsynced write is kept, lost or torn.
+    pub fn crash(&mut self, node: impl Into<Node>) {
+        let node = node.into();
+        self.kill(node);
+        self.servers[node.0].disk.crash(&mut self.rng);
+    }
+
+    /// The disk changes and actions that a node has made.
+    pub fn steps(&self, node: impl Into<Node>) -> u64 {
+        self.server(node).steps
+    }
+
+    /// Cuts a node's power once it has made this many more steps, even in the middle of a call.
+    pub fn crash_after(&mut self, node: impl Into<Node>, steps: u64) {
+        let server = &mut self.servers[node.into().0];
+        server.fuse = Some(server.steps + steps);
+    }
+
+    /// Freezes a node. Its inputs wait, and its awake clock stands still.
+    pub fn pause(&mut self, node: impl Into<Node>, time: Duration) {
+        let (node, until) = (node.into(), self.tick_after(self.now + time));
+        let server = &mut self.servers[node.0];
+        let Some(process) = server.process.as_mut().filter(|up| up.paused_until < until) else {
+            return;
+        };
+        server.paused += until - process.paused_until.max(self.now);
+        (process.paused_until, server.wakes) = (until, Duration::MAX);
+        self.wake(node, until);
+    }
+
+    /// Cuts these nodes off from the rest, as one group. What crosses is lost without a word.
+    pub fn partition(&mut self, nodes: impl IntoIterator<Item = Node>) {
+        let side = self.servers.iter().map(|server| server.side).max().unwrap_or(0) + 1;
+        nodes.into_iter().for_each(|node| self.servers[node.0].side = side);
+    }
+
+    /// Puts one node back with the rest.
+    pub fn rejoin(&mut self, node: impl Into<Node>) {
+        self.servers[node.into().0].side = 0;
+    }
+
+    /// Ends every partition.
+    pub fn heal(&mut self) {
+        self.servers.iter_mut().for_each(|server| server.side = 0);
+    }
+
+    /// Steps a node's wall clock.
+    pub fn skew(&mut self, node: impl Into<Node>, ms: i64) {
+        self.servers[node.into().0].skew_ms += ms;
+    }
+
+    /// Makes all of a node's clocks run fast or slow, by less than half.
+    pub fn drift(&mut self, node: impl Into<Node>, ppm: i64) {
+        let server = &mut self.servers[node.into().0];
+        server.tick(self.now);
+        server.ppm = ppm.clamp(-500_000, 500_000);
+    }
+}

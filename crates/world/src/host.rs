@@ -1,0 +1,163 @@
+//! One simulated server: its clocks, its disk, and the process that runs on it.
+
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Error, Result};
+
+use lanternwire_machine::{
+    Action, Awake, Disk, Duration, Input, Io, Machine, NodeId, Now, Rng, Steady, Wall,
+};
+use lanternwire_store::MemoryDisk;
+
+pub trait Hosted: Machine + Any {}
+impl<M: Machine + Any> Hosted for M {}
+
+pub type Open = Box<dyn FnMut(&mut Io) -> std::result::Result<Box<dyn Hosted>, String>>;
+
+pub struct Server {
+    pub id: Option<NodeId>,
+    pub open: Open,
+    pub process: Option<Process>,
+    /// Counts starts and stops, so that what was sent to one process never reaches the next.
+    pub life: u64,
+    pub wakes: Duration,
+    pub disk: MemoryDisk,
+    pub rng: Rng,
+    /// Disk changes and actions so far, and the count at which the power fails.
+    pub steps: u64,
+    pub fuse: Option<u64>,
+    /// The side of a partition that it is on.
+    pub side: u32,
+    pub ppm: i64,
+    pub skew_ms: i64,
+    /// Its monotonic clock, and the true time at which that was read.
+    ticked: (Duration, Duration),
+    /// Its monotonic clock when the process started, and the time since spent paused.
+    pub started: Duration,
+    pub paused: Duration,
+}
+
+pub struct Process {
+    pub machine: Box<dyn Hosted>,
+    pub inputs: Vec<Input>,
+    pub paused_until: Duration,
+    /// Who may connect, and whether there is an address to dial.
+    pub admitted: BTreeMap<NodeId, bool>,
+    /// Who has dialled in, and in which life.
+    pub dialled: BTreeSet<(NodeId, u64)>,
+}
+
+impl Server {
+    pub fn new(id: Option<NodeId>, open: Open, rng: Rng) -> Self {
+        Self {
+            id,
+            open,
+            rng,
+            process: None,
+            life: 0,
+            wakes: Duration::MAX,
+            disk: MemoryDisk::new(),
+            steps: 0,
+            fuse: None,
+            side: 0,
+            ppm: 0,
+            skew_ms: 0,
+            ticked: Default::default(),
+            started: Duration::ZERO,
+            paused: Duration::ZERO,
+        }
+    }
+
+    /// Brings its monotonic clock up to the true time `now`.
+    pub fn tick(&mut self, now: Duration) -> Duration {
+        let (clock, read) = self.ticked;
+        self.ticked = (clock + scale(now - read, MILLION + self.ppm, MILLION), now);
+        self.ticked.0
+    }
+
+    pub fn read_clocks(&mut self, now: Duration, began: Duration) -> Now {
+        let clock = self.tick(now);
+        let (steady, skew) =
+            (clock - self.started, Duration::from_millis(self.skew_ms.unsigned_abs()));
+        let wall = began + clock;
+        Now {
+            steady: Steady(steady),
+            awake: Awake(steady.saturating_sub(self.paused)),
+            wall: Wall(if self.skew_ms < 0 { wall.saturating_sub(skew) } else { wall + skew }),
+        }
+    }
+
+    pub fn in_true_time(&self, own: Duration) -> Duration {
+        scale(own, MILLION, MILLION + self.ppm)
+    }
+
+    pub fn lend<T>(&mut self, now: Now, work: impl FnOnce(&mut Io) -> T) -> (T, Vec<Action>) {
+        let mut actions = Vec::new();
+        let Self { disk, steps, fuse, rng, .. } = self;
+        let mut disk = FusedDisk { disk, steps, fuse: *fuse };
+        let done = work(&mut Io { now, disk: &mut disk, rng, actions: &mut actions });
+        (done, actions)
+    }
+
+    pub fn has_blown(&self) -> bool {
+        self.fuse.is_some_and(|fuse| self.steps >= fuse)
+    }
+}
+
+const MILLION: i64 = 1_000_000;
+
+fn scale(time: Duration, by: i64, over: i64) -> Duration {
+    let nanos = time.as_nanos() * u128::from(by.unsigned_abs()) / u128::from(over.unsigned_abs());
+    Duration::from_nanos(u64::try_from(nanos).expect("a world lasts under 49 days"))
+}
+
+/// Counts changes, and makes none once the power has failed.
+struct FusedDisk<'a> {
+    disk: &'a mut MemoryDisk,
+    steps: &'a mut u64,
+    fuse: Option<u64>,
+}
+
+impl FusedDisk<'_> {
+    fn powered(&mut self) -> Result<&mut MemoryDisk> {
+        if self.fuse.is_some_and(|fuse| *self.steps >= fuse) {
+            return Err(Error::other("the power has failed"));
+        }
+        *self.steps += 1;
+        Ok(self.disk)
+    }
+}
+
+impl Disk for FusedDisk<'_> {
+    fn list(&mut self) -> Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        self.disk.size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        self.disk.read(name, offset, len)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.powered()?.write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        self.powered()?.truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        self.powered()?.sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        self.powered()?.rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        self.powered()?.remove(name)
+    }
+}

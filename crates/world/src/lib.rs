@@ -1,0 +1,237 @@
+//! Seeded clocks, links and disks that run any machines in one thread.
+//!
+//! The world keeps the promises of [`lanternwire_machine`] and no more. Given one seed and one
+//! sequence of calls, every run is the same.
+
+mod faults;
+mod host;
+mod traffic;
+
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
+use std::marker::PhantomData;
+
+use lanternwire_machine::{Address, Duration, Io, Machine, NodeId, Rng};
+use lanternwire_store::MemoryDisk;
+use rand::SeedableRng;
+
+use host::{Hosted, Server};
+use traffic::{Arrival, Traffic};
+pub use traffic::{Fate, Passing, Via};
+
+/// Time moves in steps of this size. Inputs that arrive in one step make one burst.
+const TICK: Duration = Duration::from_millis(1);
+
+pub struct World {
+    /// What a right wall clock read when the world began.
+    began: Duration,
+    now: Duration,
+    rng: Rng,
+    servers: Vec<Server>,
+    traffic: Traffic,
+    /// By the time at which each is due. An arrival of `None` only wakes the node.
+    due: BTreeMap<Duration, Vec<(Node, Option<Arrival>)>>,
+}
+
+/// Any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(pub usize);
+
+/// A node whose machine has a known type.
+#[derive(Debug)]
+pub struct Handle<M>(pub Node, PhantomData<fn() -> M>);
+
+/// How a node is reached. The default, for a phone, is not at all.
+#[derive(Clone, Debug, Default)]
+pub struct Place {
+    /// Its identity on server links.
+    pub id: Option<NodeId>,
+    pub public: Option<Address>,
+}
+
+impl World {
+    /// A world whose wall clocks begin at `wall_ms`, with 1 to 5 ms of delay on each message.
+    pub fn new(seed: u64, wall_ms: u64) -> Self {
+        Self {
+            began: Duration::from_millis(wall_ms),
+            now: Duration::ZERO,
+            rng: Rng::seed_from_u64(seed),
+            servers: Vec::new(),
+            traffic: Traffic::new(),
+            due: BTreeMap::new(),
+        }
+    }
+
+    /// Adds a node and starts it. `open` runs again at each later start.
+    ///
+    /// # Panics
+    /// If `open` fails on the empty disk.
+    pub fn add<M: Machine + 'static, E: std::fmt::Display>(
+        &mut self,
+        place: Place,
+        mut open: impl FnMut(&mut Io) -> Result<M, E> + 'static,
+    ) -> Handle<M> {
+        let node = Node(self.servers.len());
+        self.traffic.register(node, &place);
+        let open = move |io: &mut Io| match open(io) {
+            Ok(machine) => Ok(Box::new(machine) as Box<dyn Hosted>),
+            Err(error) => Err(error.to_string()),
+        };
+        self.servers.push(Server::new(place.id, Box::new(open), Rng::from_rng(&mut self.rng)));
+        self.start(node).expect("a machine opens an empty disk");
+        Handle(node, PhantomData)
+    }
+
+    /// Time since the world began.
+    pub fn elapsed(&self) -> Duration {
+        self.now
+    }
+
+    /// The world's own randomness, for a test's choices.
+    pub fn rng(&mut self) -> &mut Rng {
+        &mut self.rng
+    }
+
+    pub fn node_of(&self, id: NodeId) -> Option<Node> {
+        self.traffic.node_of(id)
+    }
+
+    pub fn is_up(&self, node: impl Into<Node>) -> bool {
+        self.server(node).process.is_some()
+    }
+
+    /// A node's machine, unless it is down.
+    pub fn get<M: 'static>(&self, handle: Handle<M>) -> Option<&M> {
+        let machine: &dyn Any = &*self.server(handle).process.as_ref()?.machine;
+        machine.downcast_ref()
+    }
+
+    /// Calls into a node's machine, and then polls it, as its driver would. `None` if it is down.
+    pub fn with<M: 'static, T>(
+        &mut self,
+        handle: Handle<M>,
+        work: impl FnOnce(&mut M, &mut Io) -> T,
+    ) -> Option<T> {
+        let done = self.lend(handle.0, |machine, io| {
+            let machine: &mut dyn Any = machine;
+            work(machine.downcast_mut().expect("the handle has the machine's type"), io)
+        });
+        self.wake(handle.0, self.now);
+        done
+    }
+
+    /// A node's status, or null if it is down.
+    pub fn status(&self, node: impl Into<Node>) -> serde_json::Value {
+        self.server(node).process.as_ref().map(|up| up.machine.status()).unwrap_or_default()
+    }
+
+    /// A node's disk: fill it, copy it, or replace it while the node is down.
+    pub fn disk(&mut self, node: impl Into<Node>) -> &mut MemoryDisk {
+        &mut self.servers[node.into().0].disk
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while let Some(entry) = self.due.first_entry().filter(|entry| *entry.key() <= end) {
+            let (at, events) = entry.remove_entry();
+            self.now = at;
+            let mut woken = BTreeSet::new();
+            for (node, arrival) in events {
+                let arrived = arrival.is_some_and(|arrival| self.arrive(node, arrival));
+                if arrived || self.servers[node.0].wakes <= at {
+                    woken.insert(node);
+                }
+            }
+            woken.into_iter().for_each(|node| self.step(node));
+        }
+        self.now = end;
+    }
+
+    /// Runs until `done` holds, looking every 10 ms. Returns whether it did within `limit`.
+    #[must_use]
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&mut Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !done(self) {
+            if self.now >= end {
+                return false;
+            }
+            self.run_for(10 * TICK);
+        }
+        true
+    }
+
+    fn server(&self, node: impl Into<Node>) -> &Server {
+        &self.servers[node.into().0]
+    }
+
+    /// One burst of inputs, then a poll.
+    fn step(&mut self, node: Node) {
+        let server = &mut self.servers[node.0];
+        let Some(process) = server.process.as_mut() else { return };
+        if process.paused_until > self.now {
+            return;
+        }
+        let inputs = std::mem::take(&mut process.inputs);
+        server.wakes = Duration::MAX;
+        for input in inputs {
+            self.lend(node, |machine, io| machine.handle(input, io));
+        }
+        if let Some(wait) = self.lend(node, |machine, io| machine.poll(io)) {
+            let wait = self.server(node).in_true_time(wait.min(Duration::from_secs(86_400)));
+            self.wake(node, self.now + wait);
+        }
+    }
+
+    fn lend<T>(
+        &mut self,
+        node: Node,
+        work: impl FnOnce(&mut dyn Hosted, &mut Io) -> T,
+    ) -> Option<T> {
+        let server = &mut self.servers[node.0];
+        let now = server.read_clocks(self.now, self.began);
+        let mut process = server.process.take()?;
+        let (done, actions) = server.lend(now, |io| work(&mut *process.machine, io));
+        server.process = Some(process);
+        self.perform_all(node, actions);
+        Some(done)
+    }
+
+    fn wake(&mut self, node: Node, at: Duration) {
+        let at = self.tick_after(at);
+        if at < self.servers[node.0].wakes {
+            self.servers[node.0].wakes = at;
+            self.due.entry(at).or_default().push((node, None));
+        }
+    }
+
+    /// The first tick that is not before `at`, and is after the present.
+    fn tick_after(&self, at: Duration) -> Duration {
+        let ticks = at.max(self.now + TICK).as_nanos().div_ceil(TICK.as_nanos());
+        TICK * u32::try_from(ticks).expect("a world lasts under 49 days")
+    }
+}
+
+impl Place {
+    /// A server with no public port.
+    pub fn server(id: NodeId) -> Self {
+        Self { id: Some(id), public: None }
+    }
+
+    pub fn public(id: NodeId, address: Address) -> Self {
+        Self { id: Some(id), public: Some(address) }
+    }
+}
+
+impl<M> Clone for Handle<M> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<M> Copy for Handle<M> {}
+
+impl<M> From<Handle<M>> for Node {
+    fn from(handle: Handle<M>) -> Self {
+        handle.0
+    }
+}

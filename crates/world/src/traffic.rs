@@ -1,0 +1,246 @@
+//! Server links and public calls. Between two nodes, what arrives does so in order.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use lanternwire_machine::{
+    Action, Address, Bytes, CallId, Duration, Input, NodeId, Origin, RequestId,
+};
+use rand::Rng as _;
+
+use crate::{Node, Place, World};
+
+/// A message that is about to leave, as a watcher sees it.
+pub struct Passing<'a> {
+    pub at: Duration,
+    pub from: Node,
+    pub to: Node,
+    pub via: Via,
+    pub bytes: &'a Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Via {
+    /// A server link.
+    Link,
+    /// A request and its responses carry one number.
+    Request(RequestId),
+    Response(RequestId),
+}
+
+/// What a watcher decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Pass,
+    Lose,
+    /// Also holds up what follows it between the same two nodes.
+    Delay(Duration),
+}
+
+type Watcher = Box<dyn FnMut(&Passing) -> Fate>;
+
+pub struct Traffic {
+    by_id: BTreeMap<NodeId, Node>,
+    by_address: BTreeMap<Address, Node>,
+    delay: RangeInclusive<Duration>,
+    watcher: Option<Watcher>,
+    last_arrival: BTreeMap<(Node, Node), Duration>,
+    /// The open calls, from the server's side and from the caller's.
+    requests: BTreeMap<RequestId, Call>,
+    calls: BTreeMap<(Node, CallId), RequestId>,
+    next_request: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    caller: Node,
+    call: CallId,
+    server: Option<Node>,
+}
+
+/// An input on its way.
+pub struct Arrival {
+    from: Node,
+    /// The sender's life and the receiver's, when it was sent.
+    lives: (u64, u64),
+    /// For a reply or an ending, the call that it belongs to.
+    request: Option<RequestId>,
+    input: Input,
+}
+
+impl Traffic {
+    pub fn new() -> Self {
+        Self {
+            by_id: BTreeMap::new(),
+            by_address: BTreeMap::new(),
+            delay: Duration::from_millis(1)..=Duration::from_millis(5),
+            watcher: None,
+            last_arrival: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            next_request: 0,
+        }
+    }
+
+    pub fn register(&mut self, node: Node, place: &Place) {
+        self.by_id.extend(place.id.map(|id| (id, node)));
+        self.by_address.extend(place.public.clone().map(|address| (address, node)));
+    }
+
+    pub fn node_of(&self, id: NodeId) -> Option<Node> {
+        self.by_id.get(&id).copied()
+    }
+}
+
+impl World {
+    /// Sets the range from which each message's delay is drawn.
+    pub fn set_delay(&mut self, delay: RangeInclusive<Duration>) {
+        self.traffic.delay = delay;
+    }
+
+    /// Shows every message to `watcher` as it leaves its sender, in place of any earlier watcher.
+    pub fn watch(&mut self, watcher: impl FnMut(&Passing) -> Fate + 'static) {
+        self.traffic.watcher = Some(Box::new(watcher));
+    }
+
+    pub(crate) fn perform_all(&mut self, node: Node, actions: Vec<Action>) {
+        for action in actions {
+            if self.servers[node.0].has_blown() {
+                break;
+            }
+            self.servers[node.0].steps += 1;
+            self.perform(node, action);
+        }
+        if self.servers[node.0].has_blown() {
+            self.crash(node);
+        }
+    }
+
+    fn perform(&mut self, node: Node, action: Action) {
+        match action {
+            Action::Admit(peers) => {
+                let process = self.servers[node.0].process.as_mut().expect("it has just acted");
+                process.admitted = peers.iter().map(|p| (p.id, p.address.is_some())).collect();
+            }
+            Action::Send { to, bytes } => self.send(node, to, bytes),
+            Action::Call { call, to, bytes } => self.call(node, call, &to, bytes),
+            Action::Respond { request, bytes, last } => {
+                let open = self.traffic.requests.get(&request).filter(|c| c.server == Some(node));
+                let Some(&Call { caller, call, .. }) = open else { return };
+                let Some(extra) = self.ask_watcher(node, caller, Via::Response(request), &bytes)
+                else {
+                    return;
+                };
+                self.post(node, caller, extra, Some(request), Input::Reply { call, bytes });
+                if last {
+                    self.end_call(request);
+                }
+            }
+            Action::HangUp(call) => {
+                if let Some(request) = self.traffic.calls.remove(&(node, call)) {
+                    self.traffic.requests.remove(&request);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, node: Node, to: NodeId, bytes: Bytes) {
+        let server = self.server(node);
+        let (Some(from), Some(peer), Some(up)) = (server.id, self.node_of(to), &server.process)
+        else {
+            return;
+        };
+        let dialled_in = up.dialled.contains(&(to, self.server(peer).life));
+        if up.admitted.get(&to).is_some_and(|has_address| *has_address || dialled_in)
+            && let Some(extra) = self.ask_watcher(node, peer, Via::Link, &bytes)
+        {
+            self.post(node, peer, extra, None, Input::Peer { from, bytes });
+        }
+    }
+
+    fn call(&mut self, caller: Node, call: CallId, to: &Address, bytes: Bytes) {
+        let request = RequestId(self.traffic.next_request);
+        self.traffic.next_request += 1;
+        let server = self.traffic.by_address.get(to).copied();
+        self.traffic.calls.insert((caller, call), request);
+        self.traffic.requests.insert(request, Call { caller, call, server });
+        let Some(server) = server.filter(|server| self.is_up(*server)) else {
+            return self.end_call(request);
+        };
+        if let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) {
+            let origin = Origin(caller.0 as u64);
+            let input = Input::Request { request, origin, crowded: false, bytes };
+            self.post(caller, server, extra, None, input);
+        }
+    }
+
+    fn end_call(&mut self, request: RequestId) {
+        if let Some(Call { caller, call, server }) = self.traffic.requests.remove(&request) {
+            let from = server.unwrap_or(caller);
+            self.post(from, caller, Duration::ZERO, Some(request), Input::Ended { call });
+        }
+    }
+
+    /// Forgets the calls that a stopped node made, and ends those that it was serving.
+    pub(crate) fn drop_calls(&mut self, node: Node) {
+        self.traffic.calls.retain(|(caller, _), _| *caller != node);
+        self.traffic.requests.retain(|_, call| call.caller != node);
+        let served = self.traffic.requests.iter().filter(|(_, call)| call.server == Some(node));
+        let served: Vec<RequestId> = served.map(|(request, _)| *request).collect();
+        served.into_iter().for_each(|request| self.end_call(request));
+    }
+
+    /// The extra delay, or `None` if the message is lost.
+    fn ask_watcher(&mut self, from: Node, to: Node, via: Via, bytes: &Bytes) -> Option<Duration> {
+        let passing = Passing { at: self.now, from, to, via, bytes };
+        match self.traffic.watcher.as_mut().map_or(Fate::Pass, |watcher| watcher(&passing)) {
+            Fate::Pass => Some(Duration::ZERO),
+            Fate::Delay(extra) => Some(extra),
+            Fate::Lose => None,
+        }
+    }
+
+    fn post(
+        &mut self,
+        from: Node,
+        to: Node,
+        extra: Duration,
+        request: Option<RequestId>,
+        input: Input,
+    ) {
+        if self.server(from).side != self.server(to).side {
+            return;
+        }
+        let delay = self.rng.random_range(self.traffic.delay.clone());
+        let at = self.tick_after(self.now + delay + extra);
+        let last = self.traffic.last_arrival.entry((from, to)).or_default();
+        *last = at.max(*last);
+        let lives = (self.servers[from.0].life, self.servers[to.0].life);
+        let arrival = Arrival { from, lives, request, input };
+        self.due.entry(*last).or_default().push((to, Some(arrival)));
+    }
+
+    /// Queues an input for its node, if that still takes it.
+    pub(crate) fn arrive(&mut self, node: Node, arrival: Arrival) -> bool {
+        let Arrival { from, lives, request, input } = arrival;
+        let reachable = self.server(from).side == self.server(node).side;
+        let server = &mut self.servers[node.0];
+        let same = reachable && server.life == lives.1;
+        let Some(process) = server.process.as_mut().filter(|_| same) else { return false };
+        match input {
+            Input::Peer { from, .. } if !process.admitted.contains_key(&from) => return false,
+            Input::Peer { from, .. } => _ = process.dialled.insert((from, lives.0)),
+            Input::Request { .. } => {}
+            Input::Reply { call, .. } | Input::Ended { call } => {
+                if self.traffic.calls.get(&(node, call)).copied() != request {
+                    return false;
+                }
+                if matches!(input, Input::Ended { .. }) {
+                    self.traffic.calls.remove(&(node, call));
+                }
+            }
+        }
+        process.inputs.push(input);
+        true
+    }
+}
