@@ -1,0 +1,175 @@
+//! The faults that need no help from outside a process: partitions, full disks and wrong clocks.
+//!
+//! The driver's wall clock is taken as true. Kills, pauses and lost disks are the driver's job.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{ErrorKind, Result};
+use std::time::Duration;
+
+use lanternwire_machine::{Action, Disk, Input, Io, Machine, NodeId, Now};
+
+use crate::{Cue, Fault, FaultKind};
+
+/// A machine that suffers its share of a plan's faults.
+pub struct Afflicted<M> {
+    inner: M,
+    afflictions: Afflictions,
+}
+
+/// One node's faults, since one of its starts.
+pub struct Afflictions {
+    cue: Cue,
+    /// Each with the ids of the nodes that it falls on.
+    faults: Vec<(Fault, BTreeSet<NodeId>)>,
+    /// The drift from before this start, which a monotonic clock doesn't remember.
+    drift_at_start: f64,
+}
+
+impl Afflictions {
+    pub fn new<'a>(
+        faults: impl Iterator<Item = &'a Fault>,
+        ids: &BTreeMap<crate::Node, NodeId>,
+        cue: Cue,
+        now: Now,
+    ) -> Self {
+        let group =
+            |fault: &Fault| fault.nodes.iter().filter_map(|n| ids.get(n)).copied().collect();
+        let faults = faults
+            .filter(|fault| !fault.kind.stops() && fault.kind != FaultKind::Pause)
+            .map(|fault| (fault.clone(), group(fault)))
+            .collect();
+        let mut new = Self { cue, faults, drift_at_start: 0.0 };
+        new.drift_at_start = new.drift(now);
+        new
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.faults.is_empty()
+    }
+
+    pub fn on<M>(self, inner: M) -> Afflicted<M> {
+        Afflicted { inner, afflictions: self }
+    }
+
+    /// Makes a call with the clocks, disk and links as the faults leave them.
+    pub fn during<T>(&self, io: &mut Io, call: impl FnOnce(&mut Io) -> T) -> T {
+        let full = self.active(FaultKind::FullDisk, io.now).next().is_some();
+        let mut disk = MaybeFull { disk: io.disk, full };
+        let mut actions = Vec::new();
+        let now = self.clocks(io.now);
+        let result = call(&mut Io { now, disk: &mut disk, rng: io.rng, actions: &mut actions });
+        actions.retain(|action| match action {
+            Action::Send { to, .. } => self.reaches(Some(*to), io.now),
+            Action::Respond { .. } | Action::Call { .. } => self.reaches(None, io.now),
+            Action::Admit(_) | Action::HangUp(_) => true,
+        });
+        io.actions.append(&mut actions);
+        result
+    }
+
+    fn active(
+        &self,
+        kind: FaultKind,
+        now: Now,
+    ) -> impl Iterator<Item = &(Fault, BTreeSet<NodeId>)> {
+        let time = self.cue.time(now.wall);
+        let in_force = move |fault: &Fault| time.is_some_and(|time| fault.covers(time));
+        self.faults.iter().filter(move |(fault, _)| fault.kind == kind && in_force(fault))
+    }
+
+    /// Whether a server, or else the public, is on this side of every partition.
+    fn reaches(&self, other: Option<NodeId>, now: Now) -> bool {
+        self.active(FaultKind::Partition, now)
+            .all(|(_, group)| other.is_some_and(|id| group.contains(&id)))
+    }
+
+    /// The seconds that drift has added so far.
+    fn drift(&self, now: Now) -> f64 {
+        let time = self.cue.time(now.wall).unwrap_or_default();
+        let added = |(fault, _): &(Fault, _)| {
+            let lasted = fault.end.map_or(time, |end| end.min(time)).saturating_sub(fault.start);
+            lasted.as_secs_f64() * fault.ppm / 1e6
+        };
+        self.faults.iter().filter(|one| one.0.kind == FaultKind::ClockDrift).map(added).sum()
+    }
+
+    fn clocks(&self, mut now: Now) -> Now {
+        let drift = self.drift(now);
+        let skew: f64 = self.active(FaultKind::ClockSkew, now).map(|one| one.0.ms / 1000.0).sum();
+        now.steady.0 = shifted(now.steady.0, drift - self.drift_at_start);
+        now.awake.0 = shifted(now.awake.0, drift - self.drift_at_start);
+        now.wall.0 = shifted(now.wall.0, drift + skew);
+        now
+    }
+}
+
+fn shifted(reading: Duration, seconds: f64) -> Duration {
+    let by = Duration::from_secs_f64(seconds.abs());
+    if seconds < 0.0 { reading.saturating_sub(by) } else { reading + by }
+}
+
+impl<M: Machine> Machine for Afflicted<M> {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        let arrives = match &input {
+            Input::Peer { from, .. } => self.afflictions.reaches(Some(*from), io.now),
+            Input::Request { .. } | Input::Reply { .. } => self.afflictions.reaches(None, io.now),
+            Input::Ended { .. } => true,
+        };
+        if arrives {
+            self.afflictions.during(io, |io| self.inner.handle(input, io));
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let wait = self.afflictions.during(io, |io| self.inner.poll(io));
+        let drifts = self.afflictions.active(FaultKind::ClockDrift, io.now);
+        let speed = 1.0 + drifts.map(|one| one.0.ppm.max(0.0) / 1e6).sum::<f64>();
+        if speed > 1.0 { wait.div_f64(speed) } else { wait }
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.inner.status()
+    }
+}
+
+struct MaybeFull<'a> {
+    disk: &'a mut dyn Disk,
+    full: bool,
+}
+
+impl Disk for MaybeFull<'_> {
+    fn list(&mut self) -> Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        self.disk.size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        self.disk.read(name, offset, len)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        if self.full {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        self.disk.write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        self.disk.truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        self.disk.sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        self.disk.remove(name)
+    }
+}

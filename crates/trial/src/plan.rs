@@ -1,0 +1,152 @@
+//! Everything that follows from a scenario and its seed. Two hosts, or two runs, that are given
+//! the same scenario derive the same plan. Times are counted from time 0.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanternwire_crypto::{Digest, Rng};
+use lanternwire_protocol::{HOPS, Params};
+use rand::SeedableRng as _;
+use rand::seq::SliceRandom as _;
+
+use crate::{
+    Adversary, BadScenario, Fault, FaultKind, HostileRole, Node, REPLICAS, Role, Scenario, timeline,
+};
+
+/// What one process of phones sends at most. A packet holds a connection for a round or two, and
+/// for ten when a cascade stalls, and a process may have 20,000 descriptors.
+const PROCESS_PACKETS_A_ROUND: f64 = 4000.0;
+const PROCESS_PACKETS_A_SECOND: f64 = 2000.0;
+
+/// A batch has room for this many lanes at the peak, because closed cascades' lanes move over.
+const LANES_IN_A_BATCH: f64 = 4.0;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub params: Params,
+    /// How many machines share the honest phones.
+    pub phone_nodes: u32,
+    /// Each hostile node's block in the scenario. A hostile authority's witness is here too.
+    pub hostile: BTreeMap<Node, Adversary>,
+    /// In the order of their starts.
+    pub faults: Vec<Fault>,
+}
+
+impl Plan {
+    pub fn new(scenario: Scenario) -> Result<Self, BadScenario> {
+        scenario.check()?;
+        let params = params(&scenario)?;
+        let peak = scenario.peak_rate();
+        let by_round = peak * params.round().as_secs_f64() / PROCESS_PACKETS_A_ROUND;
+        let needed = by_round.max(peak / PROCESS_PACKETS_A_SECOND).ceil() as u32;
+        let phone_nodes = needed.clamp(1, scenario.traffic.phones);
+        let mut plan =
+            Self { scenario, params, phone_nodes, hostile: BTreeMap::new(), faults: Vec::new() };
+        plan.hostile = plan.draw_hostile();
+        plan.faults = timeline::draw(&plan)?;
+        Ok(plan)
+    }
+
+    /// A stream of randomness for one purpose.
+    pub fn rng(&self, purpose: &str) -> Rng {
+        let seed = self.scenario.seed.to_le_bytes();
+        Rng::from_seed(Digest::of("lanternwire/trial", &[&seed, purpose.as_bytes()]).0)
+    }
+
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs_f64(self.scenario.duration_s)
+    }
+
+    pub fn count(&self, role: Role) -> u32 {
+        let sizes = &self.scenario.network;
+        match role {
+            Role::Relay => sizes.relays,
+            Role::Authority | Role::Witness => sizes.authorities,
+            Role::Mailbox => sizes.newsrooms * REPLICAS,
+            Role::Desk => sizes.newsrooms,
+            Role::Phones => self.phone_nodes,
+            Role::Mob => self.hostile.keys().filter(|node| node.role == Role::Mob).count() as u32,
+            Role::Observer => 1,
+        }
+    }
+
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = Node> + use<> {
+        (0..self.count(role)).map(move |index| role.node(index))
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Node> {
+        Role::ALL.iter().flat_map(|role| self.nodes_of(*role))
+    }
+
+    pub fn is_honest(&self, node: Node) -> bool {
+        !self.hostile.contains_key(&node)
+    }
+
+    pub fn faults_of(&self, node: Node) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| fault.nodes.contains(&node))
+    }
+
+    /// Whether a node is killed and never comes back.
+    pub fn stays_dead(&self, node: Node) -> bool {
+        self.faults_of(node).any(|fault| fault.kind == FaultKind::Kill && fault.end.is_none())
+    }
+
+    /// The time between two slots of a phone.
+    pub fn slot_period(&self) -> Duration {
+        self.params.rounds(self.params.slot_rounds)
+    }
+
+    /// How many phones must be awake to give a rate. There may be too few to give it.
+    pub fn awake_for(&self, rate: f64) -> u32 {
+        ((rate * self.slot_period().as_secs_f64()).round() as u32).min(self.scenario.traffic.phones)
+    }
+
+    fn draw_hostile(&self) -> BTreeMap<Node, Adversary> {
+        let mut rng = self.rng("hostile");
+        let [mut relays, mut seats] = [Role::Relay, Role::Authority].map(|role| {
+            let mut nodes: Vec<_> = self.nodes_of(role).collect();
+            nodes.shuffle(&mut rng);
+            nodes.into_iter()
+        });
+        let mut mobs = (0..).map(|index| Role::Mob.node(index));
+        let mut hostile = BTreeMap::new();
+        for block in &self.scenario.adversaries {
+            let count = block.count as usize;
+            let nodes: Vec<_> = match block.role {
+                HostileRole::Relay => relays.by_ref().take(count).collect(),
+                HostileRole::Authority => (seats.by_ref().take(count))
+                    .flat_map(|seat| [seat, Role::Witness.node(seat.index)])
+                    .collect(),
+                HostileRole::Client => mobs.by_ref().take(count.min(1)).collect(),
+            };
+            hostile.extend(nodes.into_iter().map(|node| (node, block.clone())));
+        }
+        hostile
+    }
+}
+
+/// The defaults, with the slot period, lanes and batch limit that suit the scenario's load.
+fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
+    let (sizes, usual) = (&scenario.network, Params::default());
+    let lanes = sizes.relays / HOPS as u32;
+    let peak_round = scenario.peak_rate() * sizes.round_ms as f64 / 1000.0;
+    let longest_period = (f64::from(scenario.traffic.phones) / peak_round) as u64;
+    let loops = sizes.authorities * u32::from(usual.witness_loops);
+    let batch = (LANES_IN_A_BATCH * peak_round / f64::from(lanes)).clamp(2000.0, 190_000.0);
+    let chosen = Params {
+        round_ms: sizes.round_ms,
+        epoch_rounds: sizes.epoch_rounds,
+        lead_rounds: usual.lead_rounds.min(sizes.epoch_rounds / 3),
+        slot_rounds: longest_period.clamp(1, usual.slot_rounds),
+        lanes: lanes as u16,
+        max_batch: batch as u32 + loops,
+        ..usual
+    };
+    chosen.check()?;
+    let mut table = toml::Table::try_from(chosen).expect("checked parameters are small numbers");
+    table.extend(scenario.params.clone());
+    let params: Params = table.try_into()?;
+    params.check()?;
+    Ok(params)
+}

@@ -1,0 +1,271 @@
+//! What a run's machines saw. Records merge in any order, and their size grows with rounds,
+//! messages and failed batches, never with the number of packets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::{
+    BatchId, Certified, Digest, Epoch, Hop, MailboxId, NodeId, Round, Verdict,
+};
+use sha2::{Digest as _, Sha256};
+
+use crate::{FaultKind, Histogram, Node};
+
+/// All times in a record are milliseconds since 1970, by the true wall clock.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// Packets, by the round of the slot that they were offered in.
+    pub slots: BTreeMap<Round, Slots>,
+    /// Tries, by the batch that they were meant for.
+    pub batches: BTreeMap<BatchKey, Tries>,
+    /// Accepted tries that were not delivered, by what their verdicts name.
+    pub verdicts: BTreeMap<(BatchKey, Blame), Named>,
+    pub messages: BTreeMap<MessageId, Message>,
+    /// One entry for each time that a message was shown as new.
+    pub shown: Vec<(MessageId, Digest)>,
+    pub documents: BTreeMap<Digest, Document>,
+    /// Every document that each seat served for each epoch.
+    pub served: BTreeSet<(Epoch, u32, Digest)>,
+    /// By epoch and seat.
+    pub agreement_ms: BTreeMap<(Epoch, u32), u64>,
+    /// What each hostile relay says that it did.
+    pub cheats: BTreeMap<Node, Cheat>,
+    /// When each fault really began and ended, by node, kind and start.
+    pub outages: BTreeMap<(Node, FaultKind, u64), u64>,
+    /// By the second, since 1970, in which it was used.
+    pub usage: BTreeMap<(Node, u64), Usage>,
+    pub peak_kib: BTreeMap<Node, u64>,
+    /// Each machine's latest word on what it still has to do.
+    pub backlog: BTreeMap<Node, Backlog>,
+    /// Processes that ended unasked: when, and how.
+    pub crashes: Vec<(Node, u64, String)>,
+    /// Totals that explain a run, such as declines by their reason.
+    pub counts: BTreeMap<String, u64>,
+}
+
+macro_rules! plain {
+    ($($item:item)*) => {
+        $(#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(BorshSerialize, BorshDeserialize)]
+        $item)*
+    };
+}
+
+plain! {
+    pub struct BatchKey {
+        pub epoch: Epoch,
+        pub cascade: u16,
+        pub round: Round,
+    }
+
+    /// Who a verdict names.
+    pub enum Blame {
+        /// A relay that signed a lie, or two receipts.
+        Relay(Hop),
+        /// The link from this hop to the next.
+        Link(Hop),
+        /// The link from the exit to a mailbox.
+        Slice(MailboxId),
+    }
+
+    /// A reply has the number of the tip that it answers.
+    pub enum MessageId {
+        Tip(u64),
+        Reply(u64),
+    }
+
+    #[derive(Default)]
+    pub struct Message {
+        pub sha256: Digest,
+        /// Every piece has been sent at least once.
+        pub left: bool,
+        /// Its sender was told that it is stored whole.
+        pub confirmed: bool,
+    }
+
+    #[derive(Default)]
+    pub struct Tries {
+        /// All packets in the entry's signed input, witnesses' loops included.
+        pub size: u64,
+        pub accepted: u64,
+        /// Accepted, and shown to have reached a mailbox in time.
+        pub delivered: u64,
+    }
+
+    #[derive(Default)]
+    pub struct Cheat {
+        /// Honest packets and answers that it dropped, delayed or altered after acknowledging them.
+        pub harmed: u64,
+        /// Lies and silences that it acted out.
+        pub offences: u64,
+        pub first: Option<Round>,
+    }
+
+    #[derive(Default)]
+    pub struct Usage {
+        pub cpu_us: u64,
+        pub bytes_sent: u64,
+    }
+
+    #[derive(Default)]
+    pub struct Backlog {
+        pub at_ms: u64,
+        /// Packets and inquiries that have not ended.
+        pub in_flight: u64,
+        /// Messages that are not yet stored whole, and complaints that have not been heard.
+        pub unsent: u64,
+    }
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Slots {
+    pub offered: u64,
+    /// For each packet whose answer came back, its wait in milliseconds.
+    pub waits: Histogram,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Named {
+    pub tries: u64,
+    /// Each try's verdict was checked. This one of them is kept, for the checker and the reader.
+    pub verdict: Verdict,
+}
+
+/// What the checker needs of an epoch's document.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Document {
+    pub certified: Certified,
+    pub expelled: BTreeSet<NodeId>,
+    pub suspended: BTreeSet<NodeId>,
+    pub cuts: BTreeSet<[NodeId; 2]>,
+}
+
+impl Record {
+    pub fn merge(&mut self, other: Self) {
+        merge(&mut self.slots, other.slots, |held, new| {
+            held.offered += new.offered;
+            held.waits.merge(&new.waits);
+        });
+        merge(&mut self.batches, other.batches, |held, new| {
+            held.size = held.size.max(new.size);
+            held.accepted += new.accepted;
+            held.delivered += new.delivered;
+        });
+        merge(&mut self.verdicts, other.verdicts, |held, new| held.tries += new.tries);
+        merge(&mut self.messages, other.messages, Message::merge);
+        merge(&mut self.cheats, other.cheats, Cheat::merge);
+        merge(&mut self.outages, other.outages, |held, new| *held = new.min(*held));
+        merge(&mut self.usage, other.usage, |held, new| {
+            held.cpu_us += new.cpu_us;
+            held.bytes_sent += new.bytes_sent;
+        });
+        merge(&mut self.peak_kib, other.peak_kib, |held, new| *held = new.max(*held));
+        merge(&mut self.backlog, other.backlog, |held, new| *held = new.max(*held));
+        merge(&mut self.counts, other.counts, |held, new| *held += new);
+        self.shown.extend(other.shown);
+        self.documents.extend(other.documents);
+        self.served.extend(other.served);
+        self.agreement_ms.extend(other.agreement_ms);
+        self.crashes.extend(other.crashes);
+    }
+
+    pub fn count(&mut self, what: &str, more: u64) {
+        *self.counts.entry(what.to_owned()).or_default() += more;
+    }
+
+    /// Adds to what is known of a message.
+    pub fn note(&mut self, id: MessageId, news: Message) {
+        self.messages.entry(id).or_default().merge(news);
+    }
+
+    /// Notes that a fault has begun or, given its end, that it is over.
+    pub fn outage(&mut self, node: Node, kind: FaultKind, from_ms: u64, to_ms: Option<u64>) {
+        self.outages.insert((node, kind, from_ms), to_ms.unwrap_or(u64::MAX));
+    }
+
+    /// One document for each epoch. The checker reports any epoch that has two.
+    pub fn epochs(&self) -> BTreeMap<Epoch, &Document> {
+        self.documents.values().map(|one| (one.certified.directory.epoch, one)).collect()
+    }
+}
+
+fn merge<K: Ord, V>(held: &mut BTreeMap<K, V>, new: BTreeMap<K, V>, join: impl Fn(&mut V, V)) {
+    for (key, value) in new {
+        match held.get_mut(&key) {
+            Some(old) => join(old, value),
+            None => drop(held.insert(key, value)),
+        }
+    }
+}
+
+impl Message {
+    pub fn of(text: &str) -> Self {
+        Self { sha256: Digest(Sha256::digest(text).into()), ..Self::default() }
+    }
+
+    fn merge(&mut self, news: Self) {
+        self.sha256 = self.sha256.max(news.sha256);
+        self.left |= news.left || news.confirmed;
+        self.confirmed |= news.confirmed;
+    }
+}
+
+impl Cheat {
+    pub(crate) fn merge(&mut self, more: Self) {
+        self.harmed += more.harmed;
+        self.offences += more.offences;
+        self.first = self.first.into_iter().chain(more.first).min();
+    }
+}
+
+impl From<&BatchId> for BatchKey {
+    fn from(batch: &BatchId) -> Self {
+        Self { epoch: batch.epoch, cascade: batch.cascade, round: batch.round }
+    }
+}
+
+impl MessageId {
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::Tip(_) => "tip",
+            Self::Reply(_) => "reply",
+        }
+    }
+
+    /// Reads the id with which each message's text begins.
+    pub fn in_text(text: &str) -> Option<Self> {
+        let (kind, number) = text.split(' ').next()?.split_at_checked(1)?;
+        let number = u64::from_str_radix(number, 16).ok()?;
+        match kind {
+            "t" => Some(Self::Tip(number)),
+            "r" => Some(Self::Reply(number)),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for MessageId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Tip(number) => write!(f, "t{number:x}"),
+            Self::Reply(number) => write!(f, "r{number:x}"),
+        }
+    }
+}
+
+/// Where machines put what they see. Clones share one record.
+#[derive(Clone, Debug, Default)]
+pub struct Recorder(Arc<Mutex<Record>>);
+
+impl Recorder {
+    pub fn with<T>(&self, write: impl FnOnce(&mut Record) -> T) -> T {
+        write(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Takes all that has been recorded since the last call.
+    pub fn take(&self) -> Record {
+        self.with(std::mem::take)
+    }
+}

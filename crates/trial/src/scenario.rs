@@ -1,0 +1,317 @@
+//! The scenario file. `docs/lab.md` describes each key. A parsed scenario is within its limits.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::{HOPS, MAX_AUTHORITIES, MAX_MAILBOXES, MAX_RELAYS};
+use serde::{Deserialize, Serialize};
+
+/// The longest time that a scenario may name, in seconds.
+const MAX_SECONDS: f64 = 604_800.0;
+const MAX_RATE: f64 = 10_000_000.0;
+const MAX_PHONES: f64 = 100_000_000.0;
+const MAX_TIP_BYTES: f64 = 65_536.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    pub network: Sizes,
+    pub traffic: Traffic,
+    #[serde(default, rename = "spike")]
+    pub spikes: Vec<Spike>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<FaultBlock>,
+    #[serde(default, rename = "adversary")]
+    pub adversaries: Vec<Adversary>,
+    /// Genesis parameters that replace the plan's own choices.
+    #[serde(default)]
+    pub params: toml::Table,
+    /// Bounds on figures of the report, such as `"wait_rounds.p99"`, that the run must also meet.
+    #[serde(default)]
+    pub at_least: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub at_most: BTreeMap<String, f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sizes {
+    pub relays: u32,
+    pub authorities: u32,
+    pub newsrooms: u32,
+    pub round_ms: u64,
+    pub epoch_rounds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    pub phones: u32,
+    pub rate: f64,
+    #[serde(default)]
+    pub tip_share: f64,
+    #[serde(default)]
+    pub reply_share: f64,
+    #[serde(default)]
+    pub newsroom_zipf: f64,
+    #[serde(default)]
+    pub source_zipf: f64,
+    #[serde(default = "usual_tip_bytes")]
+    pub tip_bytes: [u32; 2],
+    /// Whether a process's phones share connections, where real ones make one for each packet.
+    #[serde(default)]
+    pub share_connections: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Spike {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub rate: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultBlock {
+    pub at_s: f64,
+    pub kind: FaultKind,
+    pub role: FaultRole,
+    pub count: u32,
+    pub for_s: Option<f64>,
+    pub every_s: Option<f64>,
+    pub ms: Option<f64>,
+    pub ppm: Option<f64>,
+    /// Repeats take the nodes that this block has hit least, so that each has its turn.
+    #[serde(default)]
+    pub in_turn: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Adversary {
+    pub role: HostileRole,
+    pub behaviour: Behaviour,
+    pub count: u32,
+    #[serde(default)]
+    pub from_s: f64,
+    #[serde(default = "whole")]
+    pub share: f64,
+    pub per_epoch: Option<u32>,
+    /// A hostile relay turns honest once it has harmed this many packets.
+    pub limit: Option<u64>,
+}
+
+fn whole() -> f64 {
+    1.0
+}
+
+fn usual_tip_bytes() -> [u32; 2] {
+    [100, 1000]
+}
+
+/// An enum whose variants are written in snake case, in files and in messages.
+macro_rules! words {
+    ($(#[$doc:meta])* $name:ident { $($(#[$each:meta])* $variant:ident),* $(,)? }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum $name {
+            $($(#[$each])* $variant),*
+        }
+
+        impl $name {
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                Serialize::serialize(self, f)
+            }
+        }
+    };
+}
+pub(crate) use words;
+
+words! {
+    FaultKind {
+        Kill,
+        Restart,
+        Pause,
+        WipeDisk,
+        OldDisk,
+        FullDisk,
+        Partition,
+        ClockSkew,
+        ClockDrift,
+        /// A relay signs a drain, stops when it has finished, and starts again.
+        Drain,
+    }
+}
+
+words! {
+    FaultRole {
+        Relay,
+        Authority,
+        Mailbox,
+        Newsroom,
+        /// All four roles, in proportion.
+        Any,
+    }
+}
+
+words! {
+    HostileRole { Relay, Authority, Client }
+}
+
+words! {
+    Behaviour {
+        AckThenDrop,
+        AckThenDelay,
+        Corrupt,
+        GarbleAnswer,
+        Stonewall,
+        TargetSource,
+        Equivocate,
+        Withhold,
+        DropNoAck,
+        LateForward,
+        FalseNotice,
+        Replay,
+        Silent,
+        Censor,
+        FalseIsolation,
+        Malformed,
+    }
+}
+
+impl HostileRole {
+    pub fn behaviours(self) -> &'static [Behaviour] {
+        use Behaviour::*;
+        match self {
+            Self::Relay => &Behaviour::ALL[..=Replay as usize],
+            Self::Authority => &[Silent, Equivocate, Censor],
+            Self::Client => &[FalseIsolation, Malformed, Replay],
+        }
+    }
+}
+
+/// Why a scenario can't be run.
+#[derive(Debug, thiserror::Error)]
+pub enum BadScenario {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("{key} is {value}; set it between {least} and {most}")]
+    Range { key: String, value: f64, least: f64, most: f64 },
+    #[error(transparent)]
+    Param(#[from] lanternwire_protocol::BadParam),
+    #[error("{0}")]
+    Conflict(String),
+}
+
+impl Scenario {
+    pub fn parse(text: &str) -> Result<Self, BadScenario> {
+        let scenario: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+        scenario.check()?;
+        Ok(scenario)
+    }
+
+    /// The highest rate that any part of the run asks for.
+    pub fn peak_rate(&self) -> f64 {
+        self.spikes.iter().map(|spike| spike.rate).fold(self.traffic.rate, f64::max)
+    }
+
+    /// The rate at a time. Of spikes that overlap, the last in the file counts.
+    pub fn rate_at(&self, seconds: f64) -> f64 {
+        let covers = |spike: &&Spike| (spike.at_s..spike.at_s + spike.for_s).contains(&seconds);
+        self.spikes.iter().rfind(covers).map_or(self.traffic.rate, |spike| spike.rate)
+    }
+
+    pub(crate) fn check(&self) -> Result<(), BadScenario> {
+        let Self { network, traffic, .. } = self;
+        let [shortest, longest] = traffic.tip_bytes;
+        within("duration_s", self.duration_s, 0.1, MAX_SECONDS)?;
+        within("network.relays", network.relays, HOPS as f64, MAX_RELAYS as f64)?;
+        within("network.authorities", network.authorities, 1.0, MAX_AUTHORITIES as f64)?;
+        let mailboxes_left = MAX_MAILBOXES as f64 - f64::from(network.authorities);
+        within("network.newsrooms", network.newsrooms, 1.0, mailboxes_left)?;
+        within("traffic.phones", traffic.phones, 1.0, MAX_PHONES)?;
+        within("traffic.rate", traffic.rate, 0.0, MAX_RATE)?;
+        within("traffic.tip_share", traffic.tip_share, 0.0, 1.0)?;
+        within("traffic.reply_share", traffic.reply_share, 0.0, 1.0)?;
+        within("traffic.newsroom_zipf", traffic.newsroom_zipf, 0.0, 20.0)?;
+        within("traffic.source_zipf", traffic.source_zipf, 0.0, 20.0)?;
+        within("the first of traffic.tip_bytes", shortest, 0.0, MAX_TIP_BYTES)?;
+        within("the second of traffic.tip_bytes", longest, shortest.into(), MAX_TIP_BYTES)?;
+        for (number, spike) in (1..).zip(&self.spikes) {
+            within(&format!("at_s of spike {number}"), spike.at_s, 0.0, MAX_SECONDS)?;
+            within(&format!("for_s of spike {number}"), spike.for_s, 0.0, MAX_SECONDS)?;
+            within(&format!("rate of spike {number}"), spike.rate, 0.0, MAX_RATE)?;
+        }
+        (1..).zip(&self.faults).try_for_each(|(number, fault)| fault.check(number))?;
+        (1..).zip(&self.adversaries).try_for_each(|(number, block)| block.check(number))?;
+        self.check_hostile_count(HostileRole::Relay, network.relays)?;
+        self.check_hostile_count(HostileRole::Authority, network.authorities)
+    }
+
+    fn check_hostile_count(&self, role: HostileRole, nodes: u32) -> Result<(), BadScenario> {
+        let blocks = self.adversaries.iter().filter(|block| block.role == role);
+        let hostile: f64 = blocks.map(|block| f64::from(block.count)).sum();
+        within(&format!("the sum of the {role} adversaries' counts"), hostile, 0.0, nodes.into())
+    }
+}
+
+impl FaultBlock {
+    fn check(&self, number: usize) -> Result<(), BadScenario> {
+        let ranges = [
+            ("at_s", Some(self.at_s), 0.0, MAX_SECONDS),
+            ("for_s", self.for_s, 0.0, MAX_SECONDS),
+            ("every_s", self.every_s, 0.05, MAX_SECONDS),
+            ("ms", self.ms, -1e12, 1e12),
+            ("ppm", self.ppm, -500_000.0, 500_000.0),
+        ];
+        for (key, value, least, most) in ranges {
+            let key = format!("{key} of fault {number}");
+            value.map_or(Ok(()), |value| within(&key, value, least, most))?;
+        }
+        let lacks = match self.kind {
+            FaultKind::ClockSkew if self.ms.is_none() => "`ms`, the size of the step",
+            FaultKind::ClockDrift if self.ppm.is_none() => "`ppm`, the rate of the drift",
+            FaultKind::Drain if self.role != FaultRole::Relay => "role = \"relay\"",
+            _ => return Ok(()),
+        };
+        Err(BadScenario::Conflict(format!("fault {number} is a {} and needs {lacks}", self.kind)))
+    }
+}
+
+impl Adversary {
+    fn check(&self, number: usize) -> Result<(), BadScenario> {
+        within(&format!("from_s of adversary {number}"), self.from_s, 0.0, MAX_SECONDS)?;
+        within(&format!("share of adversary {number}"), self.share, 0.0, 1.0)?;
+        within(&format!("count of adversary {number}"), self.count, 0.0, MAX_PHONES)?;
+        let known = self.role.behaviours();
+        if known.contains(&self.behaviour) {
+            return Ok(());
+        }
+        let known: Vec<_> = known.iter().map(Behaviour::to_string).collect();
+        Err(BadScenario::Conflict(format!(
+            "adversary {number}: the role {} has no behaviour {}; use one of {}",
+            self.role,
+            self.behaviour,
+            known.join(", ")
+        )))
+    }
+}
+
+fn within(key: &str, value: impl Into<f64>, least: f64, most: f64) -> Result<(), BadScenario> {
+    let value = value.into();
+    if (least..=most).contains(&value) {
+        return Ok(());
+    }
+    Err(BadScenario::Range { key: key.to_owned(), value, least, most })
+}

@@ -1,0 +1,170 @@
+//! Draws which honest nodes each fault falls on, and when it ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lanternwire_crypto::Rng;
+use rand::Rng as _;
+use rand::seq::SliceRandom as _;
+
+use crate::{BadScenario, FaultBlock, FaultKind, FaultRole, Node, Plan, REPLICAS, Role};
+
+const MAX_FAULTS: usize = 20_000;
+
+/// One occurrence of a fault.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub nodes: BTreeSet<Node>,
+    pub start: Duration,
+    /// Never later than the scenario's duration. Only a kill or a clock's fault may have no end.
+    pub end: Option<Duration>,
+    /// For an old disk, when its copy is taken.
+    pub copied: Option<Duration>,
+    pub ms: f64,
+    pub ppm: f64,
+}
+
+impl Fault {
+    pub fn covers(&self, time: Duration) -> bool {
+        self.start <= time && self.end.is_none_or(|end| time < end)
+    }
+}
+
+impl FaultKind {
+    /// Whether the fault ends the node's process.
+    pub fn stops(self) -> bool {
+        matches!(self, Self::Kill | Self::Restart | Self::Drain) || self.loses_disk()
+    }
+
+    pub fn loses_disk(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::OldDisk)
+    }
+
+    pub fn is_of_clock(self) -> bool {
+        matches!(self, Self::ClockSkew | Self::ClockDrift)
+    }
+}
+
+pub(crate) fn draw(plan: &Plan) -> Result<Vec<Fault>, BadScenario> {
+    let blocks = &plan.scenario.faults;
+    let mut starts: Vec<_> = (blocks.iter().enumerate())
+        .flat_map(|(index, block)| starts(block, plan.duration()).map(move |at| (at, index)))
+        .take(MAX_FAULTS + 1)
+        .collect();
+    if starts.len() > MAX_FAULTS {
+        let cause = format!("the faults occur over {MAX_FAULTS} times; raise their `every_s`");
+        return Err(BadScenario::Conflict(cause));
+    }
+    starts.sort();
+    let mut rng = plan.rng("faults");
+    let mut turns = vec![BTreeMap::new(); blocks.len()];
+    let mut faults = Vec::new();
+    for (start, index) in starts {
+        let block = &blocks[index];
+        let nodes = victims(plan, block, start, &faults, &mut turns[index], &mut rng);
+        let age = start.min(plan.params.rounds(plan.params.epoch_rounds));
+        let copied = start - age.mul_f64(rng.random_range(0.3..1.0));
+        faults.push(Fault {
+            kind: block.kind,
+            nodes,
+            start,
+            end: end(block, start, plan.duration()),
+            copied: (block.kind == FaultKind::OldDisk).then_some(copied),
+            ms: block.ms.unwrap_or(0.0),
+            ppm: block.ppm.unwrap_or(0.0),
+        });
+    }
+    revive_readers(plan, &mut faults);
+    Ok(faults)
+}
+
+fn starts(block: &FaultBlock, duration: Duration) -> impl Iterator<Item = Duration> {
+    let every = block.every_s.map(Duration::from_secs_f64);
+    std::iter::successors(Some(Duration::from_secs_f64(block.at_s)), move |at| Some(*at + every?))
+        .take_while(move |at| *at < duration)
+}
+
+fn end(block: &FaultBlock, start: Duration, duration: Duration) -> Option<Duration> {
+    let given = block.for_s.map(Duration::from_secs_f64);
+    let length = match block.kind {
+        FaultKind::Kill | FaultKind::ClockSkew | FaultKind::ClockDrift => given?,
+        FaultKind::Pause | FaultKind::FullDisk | FaultKind::Partition => {
+            let in_ms = block.ms.map(|ms| Duration::from_secs_f64(ms.abs() / 1000.0));
+            given.or(in_ms).unwrap_or(duration)
+        }
+        _ => given.unwrap_or_default(),
+    };
+    Some(duration.min(start + length))
+}
+
+/// Draws at random, but prefers nodes on which the fault will have an effect of its own.
+fn victims(
+    plan: &Plan,
+    block: &FaultBlock,
+    start: Duration,
+    earlier: &[Fault],
+    turns: &mut BTreeMap<Node, u32>,
+    rng: &mut Rng,
+) -> BTreeSet<Node> {
+    let masks = |fault: &&Fault| {
+        let both_real = !fault.kind.is_of_clock() && !block.kind.is_of_clock();
+        fault.covers(start) && (both_real || fault.kind == block.kind)
+    };
+    let taken: BTreeSet<_> = earlier.iter().filter(masks).flat_map(|fault| &fault.nodes).collect();
+    let mut order = shuffled(plan, block, rng);
+    order.sort_by_key(|node| (taken.contains(node), turns.get(node).filter(|_| block.in_turn)));
+    order.truncate(block.count as usize);
+    order.iter().for_each(|node| *turns.entry(*node).or_default() += 1);
+    let seats = order.iter().filter(|node| node.role == Role::Authority);
+    seats.map(|seat| Role::Witness.node(seat.index)).chain(order.iter().copied()).collect()
+}
+
+/// The honest nodes that a block may hit, with its roles evenly spread through the order.
+fn shuffled(plan: &Plan, block: &FaultBlock, rng: &mut Rng) -> Vec<Node> {
+    let roles: &[Role] = match block.role {
+        FaultRole::Relay => &[Role::Relay],
+        FaultRole::Authority => &[Role::Authority],
+        FaultRole::Mailbox => &[Role::Mailbox],
+        FaultRole::Newsroom => &[Role::Desk],
+        FaultRole::Any => &[Role::Relay, Role::Authority, Role::Mailbox, Role::Desk],
+    };
+    let mut placed = Vec::new();
+    for role in roles {
+        let mut nodes: Vec<_> = plan.nodes_of(*role).filter(|node| plan.is_honest(*node)).collect();
+        nodes.shuffle(rng);
+        if *role == Role::Mailbox && block.kind.loses_disk() {
+            // A write is on two disks, so nothing could survive the loss of two at one moment.
+            let mut drawn = BTreeMap::<u32, u32>::new();
+            nodes.sort_by_cached_key(|node| {
+                *drawn.entry(node.index / REPLICAS).and_modify(|count| *count += 1).or_default()
+            });
+        }
+        let (offset, count) = (rng.random::<f64>(), nodes.len() as f64);
+        placed.extend((0..).zip(nodes).map(|(at, node)| ((f64::from(at) + offset) / count, node)));
+    }
+    placed.sort_by(|a, b| a.0.total_cmp(&b.0));
+    placed.into_iter().map(|(_, node)| node).collect()
+}
+
+/// Confirmed messages can be looked for only through a desk and two replicas, so those that were
+/// killed for good come back, with their disks, when the run settles.
+fn revive_readers(plan: &Plan, faults: &mut Vec<Fault>) {
+    let for_good = |fault: &Fault| fault.kind == FaultKind::Kill && fault.end.is_none();
+    let dead: BTreeSet<_> =
+        faults.iter().filter(|fault| for_good(fault)).flat_map(|one| one.nodes.clone()).collect();
+    let needed = |node: &Node| {
+        let siblings = dead.iter().filter(|other| {
+            other.role == Role::Mailbox && other.index / REPLICAS == node.index / REPLICAS
+        });
+        node.role == Role::Desk || node.role == Role::Mailbox && siblings.count() > 1
+    };
+    let mut revived = Vec::new();
+    for fault in faults.iter_mut().filter(|fault| for_good(fault)) {
+        let nodes = fault.nodes.extract_if(.., needed).collect();
+        revived.push(Fault { nodes, end: Some(plan.duration()), ..fault.clone() });
+    }
+    faults.extend(revived);
+    faults.retain(|fault| !fault.nodes.is_empty());
+    faults.sort_by_key(|fault| fault.start);
+}
