@@ -8,7 +8,7 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bundle, Certified, Change, Delivery, Descriptor, Drain,
-    Epoch, Evidence, Owed, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Trail,
+    Epoch, Evidence, Hop, Owed, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Trail,
     Verdict,
 };
 
@@ -44,6 +44,8 @@ pub enum Message {
     /// Like `WantTrail`, but the trail comes without its lists. A running relay always answers a
     /// witness, with an empty trail if it knows nothing of the batch or of its epoch.
     WantStatements(BatchId),
+    /// One witness to the others: "this hop gave me what it owed, and I have passed it on."
+    Carried(BatchId, Hop, Owed),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
