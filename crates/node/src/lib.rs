@@ -7,9 +7,13 @@
 mod ask;
 mod calls;
 mod clock;
+pub mod files;
 mod frame;
 mod handle;
+mod home;
 mod links;
+#[cfg(feature = "coalition")]
+mod local;
 pub mod logs;
 mod meter;
 mod metrics;
@@ -17,14 +21,19 @@ mod names;
 mod net;
 mod node;
 mod options;
+mod ports;
 mod public;
 
 pub use ask::{ask, connect};
 pub use handle::{Handle, Listening, Running, Stopped};
+pub use home::{Home, Role, Settings};
+#[cfg(feature = "coalition")]
+pub use local::{LocalCoalition, LocalError};
 pub use meter::Traffic;
 pub use net::raise_descriptor_limit;
 pub use node::Node;
 pub use options::{Limits, Options};
+pub use ports::free_ports;
 
 use std::net::SocketAddr;
 

@@ -1,0 +1,125 @@
+//! The files that people handle: text, settings, keys and the genesis.
+//!
+//! Every error names its file. None quotes a key file's contents.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use lanternwire_crypto::{Identity, NodeId};
+use lanternwire_protocol::{Network, SignedGenesis, codec};
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+/// The longest file read. The largest genesis is under a megabyte.
+const MAX_FILE: u64 = 64 << 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub problem: String,
+}
+
+impl FileError {
+    pub fn new(path: &Path, problem: impl ToString) -> Self {
+        Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+pub fn read(path: &Path) -> Result<Vec<u8>, FileError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE + 1).read_to_end(&mut bytes))
+        .map_err(|cause| FileError::new(path, format!("can't read it: {cause}")))?;
+    if bytes.len() as u64 > MAX_FILE {
+        return Err(FileError::new(path, "it is over 64 MiB; check that it is the right file"));
+    }
+    Ok(bytes)
+}
+
+/// Reads UTF-8, or UTF-16 with a byte order mark. The mark is dropped.
+pub fn read_text(path: &Path) -> Result<String, FileError> {
+    let bytes = Zeroizing::new(read(path)?);
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) if !text.contains('\0') => Ok(text.into_owned()),
+        _ => Err(FileError::new(path, "it is not UTF-8 text; save it as UTF-8")),
+    }
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    toml::from_str(&read_text(path)?).map_err(|cause| FileError::new(path, cause))
+}
+
+/// Replaces a file, so that a crash leaves either the old contents or the new.
+pub fn write(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    put(path, bytes, 0o644, |draft| draft.persist(path))
+}
+
+/// Writes a new file that only its owner can read. It never overwrites one.
+pub fn write_secret(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    put(path, bytes, 0o600, |draft| draft.persist_noclobber(path))
+}
+
+fn put(
+    path: &Path,
+    bytes: &[u8],
+    mode: u32,
+    name: impl FnOnce(tempfile::NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> Result<(), FileError> {
+    let folder = path.parent().filter(|one| !one.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let write = || {
+        let permissions = Permissions::from_mode(mode);
+        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
+        draft.write_all(bytes)?;
+        draft.as_file().sync_all()?;
+        name(draft)?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(|cause: io::Error| match cause.kind() {
+        io::ErrorKind::AlreadyExists => {
+            FileError::new(path, "it already exists; move it away or choose another name")
+        }
+        kind => FileError::new(path, format!("can't write it: {kind}")),
+    })
+}
+
+pub fn read_genesis(path: &Path) -> Result<Network, FileError> {
+    let bad = |cause: &dyn std::fmt::Display| {
+        let advice = "get a fresh copy from the coalition";
+        FileError::new(path, format!("this is not a valid genesis: {cause}; {advice}"))
+    };
+    let signed: SignedGenesis = codec::decode(&read(path)?).map_err(|cause| bad(&cause))?;
+    signed.verify().map_err(|cause| bad(&cause))
+}
+
+pub fn write_genesis(path: &Path, network: &Network) -> Result<(), FileError> {
+    write(path, &codec::encode(network.signed()))
+}
+
+/// The public half is there as a check, so that a damaged file never makes a new identity.
+#[derive(serde::Deserialize)]
+struct KeyFile {
+    id: NodeId,
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+}
+
+pub fn read_identity(path: &Path) -> Result<Identity, FileError> {
+    let key = toml::from_str::<KeyFile>(&Zeroizing::new(read_text(path)?)).ok();
+    key.and_then(|key| Some(Identity::from_seed(key.secret)).filter(|one| one.id() == key.id))
+        .ok_or_else(|| {
+            FileError::new(path, "this is not a key file, or it is damaged; restore your backup")
+        })
+}
+
+pub fn write_identity(path: &Path, identity: &Identity) -> Result<(), FileError> {
+    let text = Zeroizing::new(format!(
+        "# A Lanternwire identity. Whoever reads this file can act as its owner.\n\
+         id = \"{}\"\nsecret = \"{}\"\n",
+        identity.id(),
+        *Zeroizing::new(hex::encode(identity.seed())),
+    ));
+    write_secret(path, text.as_bytes())
+}
