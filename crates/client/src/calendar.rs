@@ -1,0 +1,77 @@
+//! Hands out each phone's slots as they come due.
+//!
+//! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. No round's
+//! slots are given twice, and a phone that was asleep misses its slots.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternwire_machine::{Rng, Steady};
+use lanternwire_protocol::Round;
+use rand::Rng as _;
+
+use crate::clock::Clock;
+use crate::cohort::Cohort;
+use crate::{PhoneId, Slot};
+
+/// The part of a round, in percent, in which slots fall. The margins absorb clock error, and
+/// leave time to walk past closed cascades.
+const WINDOW: std::ops::Range<u32> = 20..80;
+
+/// A host that falls further behind than this many rounds has been asleep.
+const CATCH_UP: u64 = 2;
+
+pub struct Calendar {
+    pub cohorts: Vec<Cohort>,
+    slot_rounds: u64,
+    by_phase: BTreeMap<u64, Vec<PhoneId>>,
+    next_round: Option<Round>,
+    due: VecDeque<(Steady, Slot)>,
+}
+
+impl Calendar {
+    pub fn new(cohorts: Vec<Cohort>) -> Self {
+        let (by_phase, due) = Default::default();
+        Self { cohorts, slot_rounds: 0, by_phase, next_round: None, due }
+    }
+
+    /// Lays out the slots of every round that has begun.
+    pub fn advance(&mut self, clock: &Clock, slot_rounds: u64, now: Steady, rng: &mut Rng) {
+        if self.slot_rounds != slot_rounds {
+            self.slot_rounds = slot_rounds;
+            self.by_phase.clear();
+            for (phone, cohort) in (0..).map(PhoneId).zip(&self.cohorts) {
+                self.by_phase.entry(u64::from(cohort.phase) % slot_rounds).or_default().push(phone);
+            }
+        }
+        let current = clock.round(now);
+        let mut round = match self.next_round {
+            Some(next) if next.0.abs_diff(current.0) <= CATCH_UP => next,
+            _ => {
+                self.due.clear();
+                current + u64::from(now > clock.at(current, WINDOW.start))
+            }
+        };
+        while round <= current {
+            let opens = clock.at(round, WINDOW.start);
+            let width = clock.at(round, WINDOW.end) - opens;
+            let phones = self.by_phase.get(&(round.0 % slot_rounds)).into_iter().flatten();
+            let mut slots: Vec<_> = phones
+                .map(|&phone| (opens + width.mul_f32(rng.random()), Slot { round, phone }))
+                .collect();
+            slots.sort_unstable();
+            self.due.extend(slots);
+            round = round + 1;
+        }
+        self.next_round = Some(round);
+    }
+
+    /// The next slot that is due, and when it was.
+    pub fn pop(&mut self, now: Steady) -> Option<(Steady, Slot)> {
+        self.due.pop_front_if(|(due, _)| *due <= now)
+    }
+
+    pub fn wake(&self, clock: &Clock) -> Option<Steady> {
+        let next_round = self.next_round.map(|round| clock.at(round, 1));
+        self.due.front().map(|(due, _)| *due).or(next_round)
+    }
+}

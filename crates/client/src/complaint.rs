@@ -1,0 +1,182 @@
+//! Complaining about a damaged packet, in the ordinary packets of later slots.
+//!
+//! A phone complains alike whatever the packet held. Each witness gets a complaint at most once,
+//! and no single witness can end one: its word is checked, or must be repeated by enough others to
+//! include an honest one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use lanternwire_machine::{Bytes, Rng};
+use lanternwire_message::{Answer, Filing, Progress};
+use lanternwire_protocol::packet::{Sent, answer_digest};
+use lanternwire_protocol::{ByRelay, Complaint, Finding, Hop, MailboxId, Roster, Round, Signed};
+use rand::seq::SliceRandom;
+
+use crate::Event;
+use crate::cargo::{Cargo, Purpose};
+use crate::mail::Context;
+
+/// The complaints that one phone holds. Past this, newer damage goes unreported.
+const MAX_HELD: usize = 4;
+
+/// Slots spent on one witness that bring the complaint no further.
+const IDLE_SLOTS: u8 = 24;
+
+#[derive(Default)]
+pub struct Complaints {
+    queue: VecDeque<Case>,
+    /// A packet of the first case is in flight.
+    out: bool,
+    /// Cases that a witness says are won, each with the round by which a directory will show it.
+    resting: Vec<(Round, Case)>,
+}
+
+struct Case {
+    sent: Arc<Sent>,
+    /// The answer as it reached the phone, or nothing.
+    answer: Bytes,
+    roster: Roster,
+    complaint: Complaint,
+    filing: Filing,
+    /// The witness in hand is the last.
+    witnesses: Vec<MailboxId>,
+    idle: u8,
+    /// Witnesses that have called the matter closed, either way.
+    closings: usize,
+}
+
+impl Complaints {
+    pub fn active(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.resting.is_empty()
+    }
+
+    pub fn file(
+        &mut self,
+        sent: Arc<Sent>,
+        answer: Bytes,
+        hop: Hop,
+        roster: Roster,
+        rng: &mut Rng,
+    ) {
+        if self.queue.len() + self.resting.len() < MAX_HELD {
+            self.queue.push_back(Case::new(sent, answer, hop, roster, rng));
+        }
+    }
+
+    pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+        let newest = cx.view.newest();
+        let due = self.resting.extract_if(.., |(by, _)| newest.starts >= *by);
+        self.queue.extend(due.map(|(_, case)| case).filter(|case| case.all_still_serve(newest)));
+        while !self.out {
+            let case = self.queue.front_mut()?;
+            let forgotten = cx.round > case.sent.batch.round + case.roster.params.list_rounds;
+            match case.witnesses.last().filter(|_| !forgotten) {
+                Some(witness) if cx.view.reachable().contains(witness) => {
+                    self.out = true;
+                    let payload = case.filing.payload(cx.view.params());
+                    return Some(Cargo::new(*witness, Purpose::Complaint, &payload, cx.rng));
+                }
+                Some(_) => case.next_witness(),
+                None => {
+                    case.report(None, cx);
+                    self.queue.pop_front();
+                }
+            }
+        }
+        None
+    }
+
+    /// Takes the answer to the packet in flight. `accepted` says whether an entry signed for it.
+    pub fn settle(&mut self, answer: Option<Answer>, accepted: bool, cx: &mut Context) {
+        self.out = false;
+        let Some(case) = self.queue.front_mut() else { return };
+        let params = cx.view.params();
+        let progress = match answer {
+            Some(answer) => case.filing.take(params, answer),
+            None if accepted && !case.filing.is_filed(params) => Progress::Lost,
+            None => Progress::Pending,
+        };
+        match progress {
+            Progress::Going => {}
+            Progress::Pending if case.idle < IDLE_SLOTS => case.idle += 1,
+            Progress::Pending | Progress::Lost => case.next_witness(),
+            Progress::Found(finding) => self.found(finding, cx),
+        }
+    }
+
+    fn found(&mut self, finding: Finding, cx: &mut Context) {
+        let Some(mut case) = self.queue.pop_front() else { return };
+        let earlier = case.complaint.hop.previous().filter(|_| case.lies_earlier(&finding));
+        let convicted = finding == Finding::Convicted;
+        case.closings += usize::from(convicted || finding == Finding::NoFault);
+        case.next_witness();
+        case.report(Some(finding), cx);
+        if let Some(hop) = earlier {
+            self.queue.push_front(Case::new(case.sent, case.answer, hop, case.roster, cx.rng));
+        } else if case.closings < cx.view.network.some_honest() {
+            if convicted {
+                self.resting.push((cx.round + (2 * cx.view.params().lead_rounds), case));
+            } else {
+                self.queue.push_front(case);
+            }
+        }
+    }
+}
+
+impl Case {
+    fn new(sent: Arc<Sent>, answer: Bytes, hop: Hop, roster: Roster, rng: &mut Rng) -> Self {
+        let complaint = sent.complaint(hop, &answer);
+        let mut witnesses: Vec<_> = roster.mailbox_ids().take(roster.seats.len()).collect();
+        witnesses.shuffle(rng);
+        let filing = Filing::new(&complaint);
+        Self { sent, answer, roster, complaint, filing, witnesses, idle: 0, closings: 0 }
+    }
+
+    fn next_witness(&mut self) {
+        self.witnesses.pop();
+        self.filing = Filing::new(&self.complaint);
+        self.idle = 0;
+    }
+
+    fn report(&self, finding: Option<Finding>, cx: &mut Context) {
+        cx.events.push(Event::Complained { phone: cx.phone, batch: self.sent.batch, finding });
+    }
+
+    /// Whether a later directory gives the lie to a witness that spoke of a conviction.
+    fn all_still_serve(&self, later: &Roster) -> bool {
+        let relays = self.roster.cascade(&self.sent.batch);
+        relays.is_ok_and(|relays| relays.iter().all(|relay| later.place_of(relay.id).is_some()))
+    }
+
+    /// Whether the hop's own signature shows that the harm was done before it. Walking back gives
+    /// away another layer's secret, so a witness's word is not enough.
+    fn lies_earlier(&self, finding: &Finding) -> bool {
+        let digest = self.sent.digest(self.complaint.hop.index());
+        match finding {
+            Finding::NeverArrived { receipt, absence } => {
+                self.is_by_hop(receipt) && absence.proves(&receipt.body.input, &digest)
+            }
+            Finding::OtherAnswer(other) => {
+                let (signed, path) = &other.answer_out;
+                self.is_by_hop(&other.receipt)
+                    && self.is_by_hop(&other.returned)
+                    && other.returned.body.receipt == other.receipt.digest()
+                    && other.input.proves(&other.receipt.body.input, &[digest])
+                    && path.first == other.input.first
+                    && path.proves(&other.returned.body.answers_out, &[*signed])
+                    && *signed != answer_digest(&self.complaint.answer)
+            }
+            Finding::Convicted | Finding::NoFault | Finding::NoRecord => false,
+        }
+    }
+
+    fn is_by_hop<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
+        statement.body.place() == (&self.sent.batch, self.complaint.hop)
+            && self.roster.check(statement).is_ok()
+    }
+}

@@ -1,0 +1,168 @@
+//! What phones tell the program that hosts them. Events name packets and texts, so they stay
+//! inside that program and never go to a log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::packet::{Damage, Sent};
+use lanternwire_protocol::{Acceptance, BatchId, Finding, MailboxId, Roster, Round, Verdict};
+
+/// An index into the phones of one [`Phones`](crate::Phones).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PhoneId(pub u32);
+
+/// One phone's slot. It carries one packet, however often that is tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot {
+    pub round: Round,
+    pub phone: PhoneId,
+}
+
+/// One offer of a slot's packet to one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TryId {
+    pub slot: Slot,
+    /// From 0.
+    pub number: u16,
+}
+
+/// A phone's conversations, counted from 0.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct ThreadId(pub u32);
+
+/// One of a source's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MessageId {
+    pub phone: PhoneId,
+    pub thread: ThreadId,
+    /// 0 for a first contact.
+    pub number: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A newer directory was checked. It comes before any event that names its batches.
+    Directory(Roster),
+    /// An awake phone's slot came due. One `Confirmed` or `Unconfirmed` follows.
+    Offered(Slot),
+    /// The slot just offered carries a fragment of this message.
+    Carries(Slot, MessageId),
+    /// An entry signed for a try. One `Ended` follows, perhaps after the slot is confirmed.
+    Accepted {
+        id: TryId,
+        sent: Arc<Sent>,
+        acceptance: Box<Acceptance>,
+    },
+    /// An accepted try is over, in round `at`.
+    Ended {
+        id: TryId,
+        sent: Arc<Sent>,
+        ending: Ending,
+        at: Round,
+    },
+    /// The mailbox's answer came, `wait` after the slot was due.
+    Confirmed {
+        slot: Slot,
+        wait: Duration,
+    },
+    /// Every try is over, and none brought the mailbox's answer.
+    Unconfirmed(Slot),
+    /// A witness answered a complaint about a packet of `batch`, or every witness was tried.
+    Complained {
+        phone: PhoneId,
+        batch: BatchId,
+        finding: Option<Finding>,
+    },
+    /// The result of [`Phones::trace`](crate::Phones::trace), checked. `None` if nobody had one.
+    Traced {
+        sent: Arc<Sent>,
+        verdict: Option<Verdict>,
+        roster: Option<Roster>,
+    },
+    Message {
+        id: MessageId,
+        state: State,
+    },
+    /// A reply that this phone has not shown before.
+    Reply {
+        phone: PhoneId,
+        thread: ThreadId,
+        mailbox: MailboxId,
+        text: String,
+    },
+}
+
+/// How an accepted try ended.
+#[derive(Clone, Debug)]
+pub enum Ending {
+    /// The mailbox's answer opened.
+    Answered,
+    /// The mailbox was down: the entry's return lists the packet's slice as failed.
+    SliceFailed,
+    /// An answer came under the entry's return, and doesn't open. The phone complains.
+    Damaged(Damage),
+    /// No answer came, and this is the whole batch's checked verdict. If it is `Returned`, the
+    /// phone complains.
+    Batch(Arc<Verdict>),
+    /// No answer came, and neither the entry nor any witness gave a verdict.
+    Unexplained,
+}
+
+/// What a phone knows of a message. Each state rests on a checked signature or sealed answer.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Queued,
+    /// An entry has signed for one of its fragments.
+    Accepted,
+    /// The mailbox has confirmed every fragment.
+    Stored,
+    /// A journalist has opened it, so the phone keeps its fragments no longer.
+    Read,
+    /// It expired before the mailbox had all of it.
+    Failed,
+}
+
+/// Why a message was not queued. Nothing was changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    #[error(transparent)]
+    Text(#[from] lanternwire_message::BadText),
+    #[error("{0} messages are still on their way; wait until one is stored")]
+    OutboxFull(usize),
+    #[error("this phone has {0} conversations, which is the limit; delete one first")]
+    TooManyThreads(usize),
+    #[error("there is no such newsroom; list the newsrooms and pick one")]
+    UnknownNewsroom,
+    #[error("there is no such conversation")]
+    UnknownThread,
+    #[error("the newsroom's current key has not been fetched yet; try again shortly")]
+    NoKey,
+    #[error("the newsroom's key has lapsed, so it can't be written to until it publishes another")]
+    Lapsed,
+}

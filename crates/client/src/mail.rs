@@ -1,0 +1,317 @@
+//! One phone's conversations: which fragment or poll takes the next slot, and what answers mean.
+//!
+//! A fragment is sent until the mailbox confirms it, and a message is kept until the desk has read
+//! it. A mailbox can link a resend to the first copy, so every repeat waits a long random time.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::Rng;
+use lanternwire_message::{Answer, Conversation, Era, Polled, SealedTip};
+use lanternwire_protocol::{MailboxId, Params, Round};
+use rand::Rng as _;
+
+use crate::cargo::{Cargo, Purpose};
+use crate::view::View;
+use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
+
+/// A delay doubles at most this often.
+const DOUBLINGS: u8 = 6;
+
+/// Rounds after which a packet whose outcome was never heard, as after a crash, counts as lost.
+const FORGOTTEN: u64 = 5 * Params::DELIVERY_ROUNDS;
+
+/// All that a phone must store to resume its conversations. It holds their keys, and no text.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Mail {
+    threads: BTreeMap<ThreadId, Thread>,
+    opened: u32,
+    /// Set by a host that has no room for another reply.
+    #[borsh(skip)]
+    pub hold_polls: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Thread {
+    mailbox: MailboxId,
+    /// `None` while the phone is locked.
+    conversation: Option<Conversation>,
+    written: u32,
+    kept: BTreeMap<u32, Kept>,
+    /// `None` until the newsroom has something to answer.
+    poll: Option<Turn>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Kept {
+    tip: SealedTip,
+    state: State,
+    unconfirmed: BTreeMap<u16, Turn>,
+    /// When an unread tip is sent again, in case the mailbox has lost it.
+    again: Round,
+}
+
+/// When something may next take a slot.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Turn {
+    due: Round,
+    misses: u8,
+    /// The source asked, so a packet that gets no answer is repeated without delay.
+    hurried: bool,
+    #[borsh(skip)]
+    out: bool,
+}
+
+/// What one call on a phone's mail needs.
+pub(crate) struct Context<'a> {
+    pub phone: PhoneId,
+    pub view: &'a View,
+    pub round: Round,
+    pub backoff_slots: u64,
+    pub rng: &'a mut Rng,
+    pub events: &'a mut Vec<Event>,
+}
+
+impl Turn {
+    fn at(due: Round) -> Self {
+        Self { due, misses: 0, hurried: false, out: false }
+    }
+
+    fn hurry(&mut self, round: Round) {
+        self.hurried = true;
+        self.due = if self.out { self.due } else { self.due.min(round) };
+    }
+
+    fn back_off(&mut self, cx: &mut Context) {
+        let least = (cx.backoff_slots * cx.view.params().slot_rounds) << self.misses;
+        let delay = if self.hurried { 0 } else { cx.rng.random_range(least..=2 * least) };
+        *self = Self { due: cx.round + delay, out: false, ..*self };
+        self.misses = DOUBLINGS.min(self.misses + 1);
+    }
+}
+
+impl Kept {
+    fn queue(&mut self, params: &Params, round: Round) {
+        self.unconfirmed = (0..self.tip.fragments(params)).map(|n| (n, Turn::at(round))).collect();
+        self.again = Round(u64::MAX);
+    }
+
+    fn reach(&mut self, state: State, thread: ThreadId, number: u32, cx: &mut Context) {
+        if self.state < state {
+            self.state = state;
+            let id = MessageId { phone: cx.phone, thread, number };
+            cx.events.push(Event::Message { id, state });
+        }
+    }
+}
+
+impl Mail {
+    pub(crate) fn threads(&self) -> usize {
+        self.threads.len()
+    }
+
+    /// Messages that the mailbox doesn't yet have whole.
+    pub(crate) fn unstored(&self) -> usize {
+        self.kept().filter(|kept| kept.state < State::Stored).count()
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        self.kept().any(|kept| !kept.unconfirmed.is_empty())
+            || self.threads.values().any(|thread| thread.poll.is_some_and(|poll| poll.hurried))
+    }
+
+    fn kept(&self) -> impl Iterator<Item = &Kept> {
+        self.threads.values().flat_map(|thread| thread.kept.values())
+    }
+
+    pub(crate) fn open(&mut self, conversation: Conversation) -> ThreadId {
+        let id = ThreadId(self.opened);
+        self.opened += 1;
+        let mailbox = conversation.mailbox();
+        let conversation = Some(conversation);
+        let thread =
+            Thread { mailbox, conversation, written: 0, kept: BTreeMap::new(), poll: None };
+        self.threads.insert(id, thread);
+        id
+    }
+
+    /// Forgets a conversation, and sends no more of it.
+    pub fn remove(&mut self, thread: ThreadId) {
+        self.threads.remove(&thread);
+    }
+
+    /// Forgets every key. Sealed fragments go on leaving, and polls stop.
+    pub fn lock(&mut self) {
+        for thread in self.threads.values_mut() {
+            thread.conversation = None;
+            thread.poll = None;
+        }
+    }
+
+    /// Takes the keys back from a copy made before [`Mail::lock`], or the whole of a copy made
+    /// before the program started.
+    pub fn unlock(&mut self, stored: Self) {
+        let mut live = std::mem::replace(self, stored).threads;
+        for (id, thread) in &mut self.threads {
+            thread.kept = live.remove(id).map_or(std::mem::take(&mut thread.kept), |one| one.kept);
+        }
+    }
+
+    /// The state of a message that the desk has not read.
+    pub fn state(&self, thread: ThreadId, number: u32) -> Option<State> {
+        Some(self.threads.get(&thread)?.kept.get(&number)?.state)
+    }
+
+    pub(crate) fn write(
+        &mut self,
+        id: ThreadId,
+        text: &str,
+        cx: &mut Context,
+    ) -> Result<MessageId, Refused> {
+        let thread = self.threads.get_mut(&id).ok_or(Refused::UnknownThread)?;
+        let conversation = thread.conversation.as_mut().ok_or(Refused::UnknownThread)?;
+        let card = cx.view.card(thread.mailbox, cx.round)?;
+        let tip = conversation.write(cx.view.params(), card, cx.round, text, cx.rng)?;
+        let mut kept =
+            Kept { tip, state: State::Queued, unconfirmed: BTreeMap::new(), again: cx.round };
+        kept.queue(cx.view.params(), cx.round);
+        let id = MessageId { phone: cx.phone, thread: id, number: thread.written };
+        thread.kept.insert(id.number, kept);
+        thread.written += 1;
+        cx.events.push(Event::Message { id, state: State::Queued });
+        Ok(id)
+    }
+
+    pub(crate) fn hurry(&mut self, round: Round) {
+        for thread in self.threads.values_mut() {
+            let fragments = thread.kept.values_mut().flat_map(|kept| kept.unconfirmed.values_mut());
+            fragments.for_each(|turn| turn.hurry(round));
+            if thread.conversation.is_some() {
+                thread.poll.get_or_insert(Turn::at(round)).hurry(round);
+            }
+        }
+    }
+
+    /// The fragment or poll that has been due longest, if its mailbox has a key.
+    pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+        self.age(cx);
+        let (view, round, polling) = (cx.view, cx.round, !self.hold_polls);
+        let keyed =
+            self.threads.iter_mut().filter(|(_, one)| view.reachable().contains(&one.mailbox));
+        let turns = keyed.flat_map(|(&thread, Thread { kept, poll, .. })| {
+            let fragments = kept.iter_mut().flat_map(move |(&number, kept)| {
+                let purpose = move |index| Purpose::Fragment { thread, number, index };
+                kept.unconfirmed
+                    .iter_mut()
+                    .map(move |(index, turn)| (thread, purpose(*index), turn))
+            });
+            let poll = poll.iter_mut().filter(move |_| polling);
+            fragments.chain(poll.map(move |turn| (thread, Purpose::Poll(thread), turn)))
+        });
+        let (id, purpose, turn) =
+            turns.filter(|(.., turn)| turn.due <= round).min_by_key(|(.., turn)| turn.due)?;
+        (turn.due, turn.out) = (round + FORGOTTEN, true);
+        let thread = &self.threads[&id];
+        let payload = match purpose {
+            Purpose::Fragment { number, index, .. } => {
+                thread.kept[&number].tip.fragment(view.params(), index)?
+            }
+            _ => thread.conversation.as_ref()?.poll(view.params(), round, cx.rng),
+        };
+        Some(Cargo::new(thread.mailbox, purpose, &payload, cx.rng))
+    }
+
+    /// Gives up on tips that have expired, and queues again those left unread for an era.
+    fn age(&mut self, cx: &mut Context) {
+        for (id, thread) in &mut self.threads {
+            for (number, kept) in &mut thread.kept {
+                if cx.round >= kept.tip.send_by {
+                    kept.unconfirmed.clear();
+                    kept.tip.bytes = Vec::new();
+                    if kept.state < State::Stored {
+                        kept.reach(State::Failed, *id, *number, cx);
+                    }
+                } else if cx.round >= kept.again {
+                    kept.queue(cx.view.params(), cx.round);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn accepted(&mut self, purpose: Purpose, cx: &mut Context) {
+        if let Purpose::Fragment { thread, number, .. } = purpose
+            && let Some(kept) = self.threads.get_mut(&thread).and_then(|t| t.kept.get_mut(&number))
+        {
+            kept.reach(State::Accepted, thread, number, cx);
+        }
+    }
+
+    /// Takes the answer to a packet from [`Mail::load`], or the news that none came.
+    pub(crate) fn settle(&mut self, purpose: Purpose, answer: Option<Answer>, cx: &mut Context) {
+        match purpose {
+            Purpose::Fragment { thread: id, number, index } => {
+                if let Some(thread) = self.threads.get_mut(&id) {
+                    thread.settle_fragment(id, number, index, answer == Some(Answer::Stored), cx);
+                }
+            }
+            Purpose::Poll(id) => {
+                if let Some(thread) = self.threads.get_mut(&id) {
+                    thread.settle_poll(id, answer, cx);
+                }
+            }
+            Purpose::Cover | Purpose::Complaint => {}
+        }
+    }
+}
+
+impl Thread {
+    fn settle_fragment(
+        &mut self,
+        id: ThreadId,
+        number: u32,
+        index: u16,
+        stored: bool,
+        cx: &mut Context,
+    ) {
+        let Some(kept) = self.kept.get_mut(&number) else { return };
+        if !stored {
+            return kept.unconfirmed.get_mut(&index).into_iter().for_each(|turn| turn.back_off(cx));
+        }
+        if kept.unconfirmed.remove(&index).is_none() || !kept.unconfirmed.is_empty() {
+            return;
+        }
+        let era = Era(1).start(cx.view.params()).0;
+        kept.again = cx.round + cx.rng.random_range(era..=2 * era);
+        kept.reach(State::Stored, id, number, cx);
+        if self.conversation.is_some() && self.poll.is_none_or(|poll| !poll.hurried && !poll.out) {
+            self.poll.insert(Turn::at(cx.round)).back_off(cx);
+        }
+    }
+
+    fn settle_poll(&mut self, id: ThreadId, answer: Option<Answer>, cx: &mut Context) {
+        let (Some(conversation), Some(turn)) = (&mut self.conversation, &mut self.poll) else {
+            return;
+        };
+        let letter = match answer.map(|answer| conversation.take(answer)) {
+            None => return turn.back_off(cx),
+            Some(Polled::Nothing) => {
+                turn.hurried = false;
+                return turn.back_off(cx);
+            }
+            Some(Polled::Piece) => None,
+            Some(Polled::Letter(letter)) => Some(letter),
+        };
+        *turn = Turn { hurried: turn.hurried, ..Turn::at(cx.round) };
+        let Some(letter) = letter else { return };
+        for (number, mut kept) in self.kept.extract_if(.., |_, k| letter.read.contains(&k.tip.id)) {
+            // The desk has it, so it was stored even if that answer never came.
+            kept.state = if kept.state == State::Failed { State::Accepted } else { kept.state };
+            kept.reach(State::Stored, id, number, cx);
+            kept.reach(State::Read, id, number, cx);
+        }
+        if let Some(reply) = letter.reply {
+            let (phone, mailbox) = (cx.phone, self.mailbox);
+            cx.events.push(Event::Reply { phone, thread: id, mailbox, text: reply.text });
+        }
+    }
+}

@@ -1,0 +1,388 @@
+//! The machine that joins a phone's public half to its private one.
+
+use std::sync::Arc;
+
+use lanternwire_crypto::Secret;
+use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng};
+use lanternwire_message::{Conversation, check_text, period};
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::wire::Response;
+use lanternwire_protocol::{
+    HOPS, Hop, MailboxId, Network, NewsroomCard, Roster, Round, Verdict, codec,
+};
+use lanternwire_store::snapshot;
+use rand::Rng as _;
+
+use crate::calendar::Calendar;
+use crate::cargo::Purpose;
+use crate::clock::Clock;
+use crate::flight::{Flight, Flights};
+use crate::inquiry::Inquiries;
+use crate::mail::Context;
+use crate::post::Post;
+use crate::tries::{Outcome, Report, Tries};
+use crate::view::View;
+use crate::{Cohort, Ending, Event, Mail, MessageId, PhoneId, Refused, Slot, ThreadId, TryId};
+
+const COHORTS_FILE: &str = "cohorts";
+
+/// Where each part's call ids begin. All stay below 2^63, so that a host may use the rest.
+const VIEW_CALLS: u64 = 1 << 61;
+const INQUIRY_CALLS: u64 = 1 << 62;
+
+/// Waking no oftener than this lets packets share their key exchanges.
+const TICK: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub network: Network,
+    pub phones: u32,
+    /// The shortest delay, in slots, before a poll or a resend. It doubles up to 64-fold.
+    pub backoff_slots: u64,
+    /// The most messages that one phone may have on their way.
+    pub outbox: usize,
+    /// The most conversations that one phone may have.
+    pub threads: usize,
+}
+
+impl Config {
+    /// One phone. At 12 rounds a slot, no two of its idle polls share a tag.
+    pub fn new(network: Network) -> Self {
+        Self { network, phones: 1, backoff_slots: 6, outbox: 8, threads: 32 }
+    }
+}
+
+/// Any number of phones. The host drains [`Phones::events`] after each call.
+pub struct Phones {
+    config: Config,
+    view: View,
+    calendar: Calendar,
+    flights: Flights,
+    tries: Tries,
+    inquiries: Inquiries,
+    post: Post,
+    awake: Box<dyn FnMut(Slot, bool) -> bool + Send>,
+    events: Vec<Event>,
+    round: Round,
+    totals: Totals,
+}
+
+#[derive(Default, serde::Serialize)]
+struct Totals {
+    offered: u64,
+    tries: u64,
+    accepted: u64,
+    confirmed: u64,
+    bytes_received: u64,
+}
+
+/// Borrows what a phone's private half may use, and leaves `post` and `flights` free.
+macro_rules! context {
+    ($phones:ident, $phone:expr, $rng:expr) => {
+        &mut Context {
+            phone: $phone,
+            view: &$phones.view,
+            round: $phones.round,
+            backoff_slots: $phones.config.backoff_slots,
+            rng: $rng,
+            events: &mut $phones.events,
+        }
+    };
+}
+
+impl Phones {
+    /// The disk holds each phone's cohort, and the newest directory and keys. It holds nothing
+    /// that depends on a message: the host stores [`Phones::mail`].
+    pub fn open(config: Config, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
+        let mut cohorts: Vec<Cohort> =
+            snapshot::load(io.disk, COHORTS_FILE, 1)?.unwrap_or_default();
+        if cohorts.len() != config.phones as usize {
+            cohorts.resize_with(config.phones as usize, || Cohort::draw(io.rng));
+            snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts)?;
+        }
+        let view = View::open(config.network.clone(), VIEW_CALLS, io)?;
+        Ok(Self {
+            events: view.rosters().cloned().map(Event::Directory).collect(),
+            config,
+            view,
+            calendar: Calendar::new(cohorts),
+            flights: Flights::default(),
+            tries: Tries::new(0),
+            inquiries: Inquiries::new(INQUIRY_CALLS),
+            post: Post::default(),
+            awake: Box::new(|_, _| true),
+            round: Round(0),
+            totals: Totals::default(),
+        })
+    }
+
+    /// Decides, as each slot comes due, whether its phone is awake, given [`Phones::is_busy`].
+    /// That is for the end of a test: a real phone that woke because it was busy would stand out.
+    pub fn set_awake(&mut self, awake: impl FnMut(Slot, bool) -> bool + Send + 'static) {
+        self.awake = Box::new(awake);
+    }
+
+    pub fn events(&mut self) -> std::vec::Drain<'_, Event> {
+        self.events.drain(..)
+    }
+
+    /// Whether it has the time, a running epoch and some mailbox's key.
+    pub fn ready(&self) -> bool {
+        self.view.running(self.round).is_some() && !self.view.reachable().is_empty()
+    }
+
+    pub fn round(&self, now: Now) -> Option<Round> {
+        self.view.clock.map(|clock| clock.round(now.steady))
+    }
+
+    /// The newest directory, which may not have started yet.
+    pub fn roster(&self) -> Option<&Roster> {
+        Some(self.view.newest()).filter(|roster| roster.epoch.0 > 0)
+    }
+
+    /// A newsroom's checked card, if it can be written to now.
+    pub fn card(&self, mailbox: MailboxId) -> Result<&NewsroomCard, Refused> {
+        self.view.card(mailbox, self.round)
+    }
+
+    /// Slots and traces that are not over.
+    pub fn in_flight(&self) -> usize {
+        self.flights.len() + self.inquiries.traces()
+    }
+
+    /// Complaints that still await a finding.
+    pub fn complaints(&self) -> usize {
+        self.post.complaints()
+    }
+
+    /// Whether a phone has an unconfirmed fragment, a poll that was asked for, or a complaint.
+    pub fn is_busy(&self, phone: PhoneId) -> bool {
+        self.post.is_busy(phone)
+    }
+
+    pub fn mail(&mut self, phone: PhoneId) -> &mut Mail {
+        self.post.mail.entry(phone).or_default()
+    }
+
+    /// Starts a conversation under a random key. This does the newsroom's work, which may take
+    /// seconds: a host that minds does it first, and calls [`Phones::open_thread`].
+    pub fn send_tip(
+        &mut self,
+        phone: PhoneId,
+        mailbox: MailboxId,
+        text: &str,
+        io: &mut Io,
+    ) -> Result<MessageId, Refused> {
+        self.check_room(phone, text)?;
+        self.card(mailbox)?;
+        let conversation = Conversation::new(&Secret(io.rng.random()), mailbox, 0);
+        let thread = self.open_thread(phone, conversation)?;
+        self.follow_up(phone, thread, text, io)
+    }
+
+    pub fn open_thread(
+        &mut self,
+        phone: PhoneId,
+        conversation: Conversation,
+    ) -> Result<ThreadId, Refused> {
+        let most = self.config.threads;
+        let mail = self.mail(phone);
+        if mail.threads() >= most {
+            return Err(Refused::TooManyThreads(most));
+        }
+        Ok(mail.open(conversation))
+    }
+
+    pub fn follow_up(
+        &mut self,
+        phone: PhoneId,
+        thread: ThreadId,
+        text: &str,
+        io: &mut Io,
+    ) -> Result<MessageId, Refused> {
+        self.check_room(phone, text)?;
+        let mail = self.post.mail.get_mut(&phone).ok_or(Refused::UnknownThread)?;
+        mail.write(thread, text, context!(self, phone, io.rng))
+    }
+
+    fn check_room(&self, phone: PhoneId, text: &str) -> Result<(), Refused> {
+        check_text(text)?;
+        match self.post.mail.get(&phone).map_or(0, Mail::unstored) {
+            waiting if waiting >= self.config.outbox => Err(Refused::OutboxFull(waiting)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Drops a phone's back-off: its next slots resend what is unconfirmed, and poll each
+    /// conversation until a poll finds nothing. It gets no extra slot.
+    pub fn poll_now(&mut self, phone: PhoneId) {
+        if let Some(mail) = self.post.mail.get_mut(&phone) {
+            mail.hurry(self.round);
+        }
+    }
+
+    /// Fetches a packet's whole batch and searches it here. The request is visible, and shows that
+    /// this phone cares about that batch.
+    pub fn trace(&mut self, sent: Arc<Sent>) {
+        self.inquiries.trace(sent);
+    }
+
+    fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+        if call.0 >= INQUIRY_CALLS {
+            self.inquiries.reply(call, response, &self.view, &mut self.events, io);
+        } else if call.0 >= VIEW_CALLS {
+            self.view.reply(call, response, &mut self.events, io);
+        } else {
+            self.tries.reply(call, response, &mut self.view, &mut self.inquiries, io);
+        }
+        self.take_reports(io);
+    }
+
+    fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
+        let now = io.now.steady;
+        self.calendar.advance(clock, self.view.params().slot_rounds, now, io.rng);
+        while let Some((due, slot)) = self.calendar.pop(now) {
+            if !(self.awake)(slot, self.post.is_busy(slot.phone)) {
+                continue;
+            }
+            self.view.freshen(slot.round, false, now);
+            if self.view.running(slot.round).is_none() {
+                continue;
+            }
+            let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };
+            self.totals.offered += 1;
+            self.events.push(Event::Offered(slot));
+            if let Purpose::Fragment { thread, number, .. } = cargo.purpose {
+                let message = MessageId { phone: slot.phone, thread, number };
+                self.events.push(Event::Carries(slot, message));
+            }
+            self.flights.begin(slot, self.calendar.cohorts[slot.phone.0 as usize].lane, due, cargo);
+        }
+    }
+
+    fn take_reports(&mut self, io: &mut Io) {
+        let Some(clock) = self.view.clock else { return };
+        self.round = clock.round(io.now.steady);
+        for (batch, verdict) in std::mem::take(&mut self.inquiries.decided) {
+            self.tries.verdict(&batch, verdict, io);
+        }
+        while let Some(report) = self.tries.reports.pop_front() {
+            match report {
+                Report::Accepted(id, sent, acceptance) => {
+                    self.totals.accepted += 1;
+                    self.flights.accepted(id, sent.batch.round, &clock);
+                    self.events.push(Event::Accepted { id, sent, acceptance });
+                    let phone = id.slot.phone;
+                    if let Some(mail) = self.post.mail.get_mut(&phone)
+                        && let Some(flight) = self.flights.get(id.slot)
+                    {
+                        mail.accepted(flight.cargo.purpose, context!(self, phone, io.rng));
+                    }
+                }
+                Report::Setback(id, why) => self.flights.setback(id, why, &clock, io.now.steady),
+                Report::Over(id, sent, roster, outcome) => {
+                    self.totals.tries += 1;
+                    if let Some(ending) = self.conclude(id, (sent.clone(), roster), outcome, io) {
+                        self.events.push(Event::Ended { id, sent, ending, at: self.round });
+                    }
+                    if let Some(flight) = self.flights.try_over(id.slot) {
+                        self.close(id.slot, flight, io.rng);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Acts on how a try ended. `None` if it was never accepted.
+    fn conclude(
+        &mut self,
+        id: TryId,
+        packet: (Arc<Sent>, Roster),
+        outcome: Outcome,
+        io: &mut Io,
+    ) -> Option<Ending> {
+        let phone = id.slot.phone;
+        let (answer, slice_failed) = match outcome {
+            Outcome::NotAccepted => return None,
+            Outcome::Verdict(None) => return Some(Ending::Unexplained),
+            Outcome::Verdict(Some(verdict)) => {
+                if let Verdict::Returned(_) = *verdict {
+                    self.post.complain(phone, packet, Bytes::new(), Hop::ENTRY, io.rng);
+                }
+                return Some(Ending::Batch(verdict));
+            }
+            Outcome::Answer { answer, slice_failed } => (answer, slice_failed),
+        };
+        let flight = self.flights.get(id.slot).expect("a flight outlives its tries");
+        flight.landed = true;
+        match packet.0.open(&answer) {
+            Ok(plain) => {
+                if !std::mem::replace(&mut flight.confirmed, true) {
+                    self.totals.confirmed += 1;
+                    let wait = io.now.steady - flight.due;
+                    self.events.push(Event::Confirmed { slot: id.slot, wait });
+                }
+                // A poll that was retried into the next period asked for tags that had changed.
+                let stale = matches!(flight.cargo.purpose, Purpose::Poll(_))
+                    && period(packet.0.batch.round) != period(id.slot.round);
+                if flight.cargo.rides_try(id.number) && !stale {
+                    self.post.settle(flight, Some(&plain), context!(self, phone, io.rng));
+                }
+                Some(Ending::Answered)
+            }
+            Err(damage) if slice_failed && damage.layer == HOPS => Some(Ending::SliceFailed),
+            Err(damage) => {
+                let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
+                self.post.complain(phone, packet, answer, hop, io.rng);
+                Some(Ending::Damaged(damage))
+            }
+        }
+    }
+
+    fn close(&mut self, slot: Slot, mut flight: Flight, rng: &mut Rng) {
+        self.post.settle(&mut flight, None, context!(self, slot.phone, rng));
+        if !flight.confirmed {
+            self.events.push(Event::Unconfirmed(slot));
+        }
+    }
+}
+
+impl Machine for Phones {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        match input {
+            Input::Reply { call, bytes } => {
+                self.totals.bytes_received += bytes.len() as u64;
+                // What doesn't decode counts as a response that nobody was waiting for.
+                self.reply(call, Some(codec::decode(&bytes).unwrap_or(Response::Done)), io);
+            }
+            Input::Ended { call } => self.reply(call, None, io),
+            Input::Peer { .. } | Input::Request { .. } => {}
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let mut wakes = vec![self.view.poll(io)];
+        if let Some(clock) = self.view.clock {
+            self.tries.poll(&self.view, &clock, &mut self.inquiries, io);
+            wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
+            self.take_reports(io);
+            self.begin_slots(&clock, io);
+            for (slot, flight) in self.flights.poll(&mut self.view, &clock, &mut self.tries, io) {
+                self.close(slot, flight, io.rng);
+            }
+            wakes.extend([self.calendar.wake(&clock), self.flights.wake(), self.tries.wake()]);
+        }
+        let longest = self.view.params().round() / 2;
+        match wakes.into_iter().flatten().min().map(|wake| wake - io.now.steady) {
+            Some(Duration::ZERO) => Duration::ZERO,
+            wait => wait.unwrap_or(longest).clamp(TICK, longest),
+        }
+    }
+
+    fn status(&self) -> serde_json::Value {
+        let mut status = serde_json::json!(self.totals);
+        status["round"] = self.round.0.into();
+        status["epoch"] = self.view.newest().epoch.0.into();
+        status
+    }
+}

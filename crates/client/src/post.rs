@@ -1,0 +1,85 @@
+//! The private half of every phone: what fills a slot, and what an answer changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lanternwire_machine::{Bytes, Rng};
+use lanternwire_message::{Answer, Payload};
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::{Hop, Roster};
+use rand::seq::IndexedRandom;
+
+use crate::PhoneId;
+use crate::cargo::{Cargo, Purpose};
+use crate::complaint::Complaints;
+use crate::flight::Flight;
+use crate::mail::{Context, Mail};
+
+/// Only phones that have written or been harmed have an entry.
+#[derive(Default)]
+pub struct Post {
+    pub mail: BTreeMap<PhoneId, Mail>,
+    complaints: BTreeMap<PhoneId, Complaints>,
+}
+
+impl Post {
+    pub fn is_busy(&self, phone: PhoneId) -> bool {
+        self.mail.get(&phone).is_some_and(Mail::is_busy)
+            || self.complaints.get(&phone).is_some_and(|held| held.active() > 0)
+    }
+
+    pub fn complaints(&self) -> usize {
+        self.complaints.values().map(Complaints::active).sum()
+    }
+
+    /// Fills a slot. Complaints go first, since relays keep their lists for hours only. `None` if
+    /// no mailbox has a key.
+    pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+        let anywhere = *cx.view.reachable().choose(cx.rng)?;
+        let complaint = self.with_complaints(cx.phone, |held| held.load(cx));
+        let cargo = complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(cx));
+        cargo
+            .or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng), cx.rng)))
+    }
+
+    /// Hands over a flight's answer, or the lack of one. Only the first call counts.
+    pub fn settle(&mut self, flight: &mut Flight, answer: Option<&[u8]>, cx: &mut Context) {
+        let answer = || answer.and_then(Answer::decode);
+        match std::mem::replace(&mut flight.cargo.purpose, Purpose::Cover) {
+            Purpose::Cover => {}
+            Purpose::Complaint => {
+                let accepted = flight.first_accepted;
+                self.with_complaints(cx.phone, |held| held.settle(answer(), accepted, cx));
+            }
+            purpose => {
+                if let Some(mail) = self.mail.get_mut(&cx.phone) {
+                    mail.settle(purpose, answer(), cx);
+                }
+            }
+        }
+    }
+
+    pub fn complain(
+        &mut self,
+        phone: PhoneId,
+        (sent, roster): (Arc<Sent>, Roster),
+        answer: Bytes,
+        hop: Hop,
+        rng: &mut Rng,
+    ) {
+        self.complaints.entry(phone).or_default().file(sent, answer, hop, roster, rng);
+    }
+
+    fn with_complaints<T>(
+        &mut self,
+        phone: PhoneId,
+        act: impl FnOnce(&mut Complaints) -> T,
+    ) -> Option<T> {
+        let held = self.complaints.get_mut(&phone)?;
+        let result = act(held);
+        if held.is_empty() {
+            self.complaints.remove(&phone);
+        }
+        Some(result)
+    }
+}

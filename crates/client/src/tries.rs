@@ -1,0 +1,317 @@
+//! One try's exchange with its entry: the packet, the acceptance and the answer.
+//!
+//! Nothing an entry says is believed without its signature and a Merkle path, and each signature
+//! is checked once however many packets it covers. Every accepted try ends in a report.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+
+use lanternwire_machine::{Address, Bytes, CallId, Io, Steady};
+use lanternwire_protocol::packet::{Sent, answer_digest};
+use lanternwire_protocol::wire::{Answered, Decline, Request, Response, Status};
+use lanternwire_protocol::{
+    Acceptance, BatchId, ByRelay, Digest, Hop, Receipt, Return, Roster, Round, Signed, Verdict,
+    codec,
+};
+use rand::Rng as _;
+
+use crate::TryId;
+use crate::clock::Clock;
+use crate::inquiry::Inquiries;
+use crate::timers::Timers;
+use crate::view::View;
+
+/// Rounds from the start of a try's own until the phone stops waiting on the entry alone.
+const ENTRY_ROUNDS: u64 = 4;
+
+/// Connections that a try may make to collect its answer.
+const COLLECTS: u8 = 6;
+
+/// Rounds for which checked signatures are remembered.
+const CHECKED_ROUNDS: u64 = 2 * ENTRY_ROUNDS;
+
+pub enum Report {
+    Accepted(TryId, Arc<Sent>, Box<Acceptance>),
+    /// The packet should be tried again. The try itself may still be open.
+    Setback(TryId, Setback),
+    Over(TryId, Arc<Sent>, Roster, Outcome),
+}
+
+#[derive(Clone, Copy)]
+pub enum Setback {
+    Elsewhere,
+    /// The round had closed.
+    Missed,
+    NewEpoch,
+}
+
+pub enum Outcome {
+    NotAccepted,
+    Answer { answer: Bytes, slice_failed: bool },
+    Verdict(Option<Arc<Verdict>>),
+}
+
+pub struct Tries {
+    next_call: u64,
+    /// By their latest call. Never iterated.
+    open: HashMap<CallId, Try>,
+    timers: Timers<(CallId, Timer)>,
+    /// Tries whose answer is overdue, until their batch's verdict comes.
+    overdue: BTreeMap<BatchId, Vec<CallId>>,
+    checked: BTreeMap<(Round, BatchId), Checked>,
+    pub reports: VecDeque<Report>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Collect,
+    Overdue,
+}
+
+struct Try {
+    id: TryId,
+    sent: Arc<Sent>,
+    roster: Roster,
+    /// The entry's receipt and the packet's place in its input.
+    accepted: Option<(Arc<Receipted>, u32)>,
+    /// The entry has said that the answer will be there to collect.
+    promised: bool,
+    collects: u8,
+    overdue: bool,
+}
+
+struct Receipted {
+    receipt: Signed<Receipt>,
+    digest: Digest,
+}
+
+#[derive(Default)]
+struct Checked {
+    receipt: Option<Arc<Receipted>>,
+    returned: Option<Signed<Return>>,
+}
+
+impl Try {
+    fn entry(&self) -> Address {
+        self.roster.cascades[usize::from(self.sent.batch.cascade)][0].endpoint.public()
+    }
+
+    fn is_by_entry<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
+        statement.body.place() == (&self.sent.batch, Hop::ENTRY)
+            && self.roster.check(statement).is_ok()
+    }
+}
+
+impl Tries {
+    /// Numbers its calls from `first_call` up.
+    pub fn new(first_call: u64) -> Self {
+        let (open, timers, overdue, checked, reports) = Default::default();
+        Self { next_call: first_call, open, timers, overdue, checked, reports }
+    }
+
+    pub fn wake(&self) -> Option<Steady> {
+        self.timers.wake()
+    }
+
+    pub fn submit(
+        &mut self,
+        id: TryId,
+        mut sent: Sent,
+        roster: &Roster,
+        clock: &Clock,
+        io: &mut Io,
+    ) {
+        let BatchId { epoch, round, .. } = sent.batch;
+        let request = Request::Submit { epoch, round, packet: sent.take_packet().into() };
+        let one = Try {
+            id,
+            sent: Arc::new(sent),
+            roster: roster.clone(),
+            accepted: None,
+            promised: false,
+            collects: 0,
+            overdue: false,
+        };
+        self.call(one, &request, clock, io);
+    }
+
+    fn call(&mut self, one: Try, request: &Request, clock: &Clock, io: &mut Io) {
+        let call = CallId(self.next_call);
+        self.next_call += 1;
+        io.call(call, one.entry(), codec::encode(request));
+        self.timers.set(clock.at(one.sent.batch.round + ENTRY_ROUNDS, 0), (call, Timer::Overdue));
+        self.open.insert(call, one);
+    }
+
+    /// Takes one response to a call, or `None` when the call has ended.
+    pub fn reply(
+        &mut self,
+        call: CallId,
+        response: Option<Response>,
+        view: &mut View,
+        inquiries: &mut Inquiries,
+        io: &mut Io,
+    ) {
+        let (Some(one), Some(clock)) = (self.open.get_mut(&call), view.clock) else { return };
+        match response {
+            None => self.ended(call, &clock, io),
+            Some(Response::Taken) => one.promised = true,
+            Some(Response::Accepted(acceptance)) => self.accept(call, acceptance),
+            Some(Response::Answered(answered)) => {
+                view.hear(&answered.status, || Some(one.entry()), io);
+                self.answer(call, *answered, io);
+            }
+            Some(Response::Verdict(verdict)) => {
+                let batch = one.sent.batch;
+                match inquiries.offer(batch, verdict, &one.roster, view, io) {
+                    Some(verdict) => self.judged(call, Some(verdict), io),
+                    None => one.promised = false,
+                }
+            }
+            Some(Response::Declined(decline, status)) => {
+                view.hear(&status, || Some(one.entry()), io);
+                self.declined(call, decline, &status, view, io);
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn accept(&mut self, call: CallId, acceptance: Box<Acceptance>) {
+        let Some(one) = self.open.get_mut(&call) else { return };
+        let Acceptance { receipt, path } = &*acceptance;
+        if one.accepted.is_some() || !path.proves(&receipt.body.input, &[one.sent.digest(0)]) {
+            return;
+        }
+        let batch = one.sent.batch;
+        let checked = &mut self.checked.entry((batch.round, batch)).or_default().receipt;
+        if checked.as_ref().is_none_or(|checked| checked.receipt != *receipt) {
+            if !one.is_by_entry(receipt) {
+                return;
+            }
+            let digest = receipt.digest();
+            *checked = Some(Arc::new(Receipted { receipt: receipt.clone(), digest }));
+        }
+        one.accepted = checked.clone().map(|receipted| (receipted, path.first));
+        one.promised = true;
+        self.reports.push_back(Report::Accepted(one.id, one.sent.clone(), acceptance));
+    }
+
+    fn answer(&mut self, call: CallId, answered: Answered, io: &mut Io) {
+        let Answered { returned, path, answer, .. } = answered;
+        let Some(one) = self.open.get_mut(&call) else { return };
+        one.promised = false;
+        let Some((receipted, place)) = &one.accepted else { return };
+        let placed = returned.body.receipt == receipted.digest
+            && path.first == *place
+            && path.proves(&returned.body.answers_out, &[answer_digest(&answer)]);
+        let batch = one.sent.batch;
+        let checked = &mut self.checked.entry((batch.round, batch)).or_default().returned;
+        if placed && (checked.as_ref() == Some(&returned) || one.is_by_entry(&returned)) {
+            let slice_failed = returned.body.failed.contains(&one.sent.mailbox);
+            *checked = Some(returned);
+            self.finish(call, Outcome::Answer { answer, slice_failed }, io);
+        }
+    }
+
+    fn declined(
+        &mut self,
+        call: CallId,
+        decline: Decline,
+        status: &Status,
+        view: &mut View,
+        io: &mut Io,
+    ) {
+        let Some(one) = self.open.get_mut(&call) else { return };
+        if one.collects > 0 || one.accepted.is_some() {
+            one.promised = matches!(decline, Decline::Pending | Decline::Busy);
+            return;
+        }
+        let batch = one.sent.batch;
+        let setback = match decline {
+            Decline::WrongRound => {
+                view.doubt_clock();
+                let missed = status.time_ms / one.roster.params.round_ms > batch.round.0;
+                if missed { Setback::Missed } else { Setback::Elsewhere }
+            }
+            Decline::WrongEpoch if status.epoch > batch.epoch => Setback::NewEpoch,
+            _ => Setback::Elsewhere,
+        };
+        self.reports.push_back(Report::Setback(one.id, setback));
+        self.finish(call, Outcome::NotAccepted, io);
+    }
+
+    /// The connection is over, and no answer came on it.
+    fn ended(&mut self, call: CallId, clock: &Clock, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&call).filter(|one| !one.overdue) else { return };
+        if std::mem::take(&mut one.promised) && one.collects < COLLECTS {
+            let closed = clock.at(one.sent.batch.round + 1, io.rng.random_range(20..40));
+            let pause = one.roster.params.round() / 8 * (1 + u32::from(one.collects));
+            self.timers.set(closed.max(io.now.steady + pause), (call, Timer::Collect));
+        } else {
+            self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
+            self.timers.set(io.now.steady, (call, Timer::Overdue));
+        }
+    }
+
+    fn judged(&mut self, call: CallId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
+        let Some(one) = self.open.get(&call) else { return };
+        self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
+        let accepted = one.accepted.is_some();
+        self.finish(
+            call,
+            if accepted { Outcome::Verdict(verdict) } else { Outcome::NotAccepted },
+            io,
+        );
+    }
+
+    /// Ends every try that waits for this batch's verdict.
+    pub fn verdict(&mut self, batch: &BatchId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
+        for call in self.overdue.remove(batch).unwrap_or_default() {
+            self.judged(call, verdict.clone(), io);
+        }
+    }
+
+    fn finish(&mut self, call: CallId, outcome: Outcome, io: &mut Io) {
+        if let Some(one) = self.open.remove(&call) {
+            io.hang_up(call);
+            self.reports.push_back(Report::Over(one.id, one.sent, one.roster, outcome));
+        }
+    }
+
+    pub fn poll(&mut self, view: &View, clock: &Clock, inquiries: &mut Inquiries, io: &mut Io) {
+        while let Some((call, timer)) = self.timers.pop(io.now.steady) {
+            match timer {
+                Timer::Collect => self.collect(call, clock, io),
+                Timer::Overdue => self.inquire(call, view, inquiries, io),
+            }
+        }
+        let round = clock.round(io.now.steady);
+        while let Some(oldest) = self.checked.first_entry()
+            && oldest.key().0 + CHECKED_ROUNDS < round
+        {
+            oldest.remove();
+        }
+    }
+
+    fn collect(&mut self, call: CallId, clock: &Clock, io: &mut Io) {
+        if self.open.get(&call).is_some_and(|one| !one.overdue)
+            && let Some(mut one) = self.open.remove(&call)
+        {
+            let BatchId { epoch, round, .. } = one.sent.batch;
+            one.collects += 1;
+            let request = Request::Collect { epoch, round, packet: one.sent.digest(0) };
+            self.call(one, &request, clock, io);
+        }
+    }
+
+    /// Asks what became of the whole batch. The call stays open, since the answer may yet come.
+    fn inquire(&mut self, call: CallId, view: &View, inquiries: &mut Inquiries, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&call).filter(|one| !one.overdue) else { return };
+        one.overdue = true;
+        let Some((receipted, _)) = &one.accepted else { return self.judged(call, None, io) };
+        match inquiries.ask(&receipted.receipt, &one.roster, view, io) {
+            Some(verdict) => self.judged(call, Some(verdict), io),
+            None => self.overdue.entry(one.sent.batch).or_default().push(call),
+        }
+    }
+}

@@ -1,0 +1,358 @@
+//! What every phone knows alike: the time, the directories and the mailboxes' keys.
+//!
+//! All of it is public, and is fetched on a schedule that no message affects. Relays are asked
+//! first, and witnesses only when no relay is known or none answers. A directory is replaced
+//! only by one that supersedes it, also across restarts.
+
+use std::collections::VecDeque;
+
+use lanternwire_machine::{Address, CallId, Duration, Io, Rng, Steady};
+use lanternwire_protocol::wire::{Request, Response, Status};
+use lanternwire_protocol::{
+    Bundle, Certified, Epoch, HOPS, KeyRing, MailboxId, Network, NewsroomCard, Params, Roster,
+    Round,
+};
+use lanternwire_store::snapshot;
+use rand::seq::{SliceRandom, index};
+
+use crate::clock::{Clock, SleepWatch, Survey};
+use crate::errand::Errands;
+use crate::{Event, Refused};
+
+const DIRECTORY_FILE: &str = "directory";
+const KEYS_FILE: &str = "keys";
+const VERSION: u16 = 1;
+
+/// Relays asked for the time at once, and for a directory or keys in turn.
+const SURVEYED: usize = 7;
+const FETCHED_FROM: usize = 4;
+
+/// A clock that drifts by 200 parts a million is a twentieth of a round out after this many.
+const SURVEY_ROUNDS: u64 = 250;
+
+/// The least time for which a server is waited for, however short the rounds are.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct View {
+    pub network: Network,
+    pub clock: Option<Clock>,
+    pub keys: KeyRing,
+    /// The newest directory last, after the one before it if that is known.
+    rosters: VecDeque<Roster>,
+    /// The mailboxes that a loop may go to, and the key period for which that holds.
+    reachable: (Option<u64>, Vec<MailboxId>),
+    stored_keys: Option<Bundle>,
+    keys_digest: [u8; 8],
+    errands: Errands<Need>,
+    survey: Option<Survey>,
+    sleep: SleepWatch,
+    time: Pace,
+    directory: Pace,
+    keys_pace: Pace,
+    /// A server that claimed to hold a newer directory.
+    tipped_off_by: Option<Address>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Time(usize),
+    Directory,
+    Keys,
+}
+
+/// Spaces out one kind of fetch, doubling the gap while it brings nothing.
+#[derive(Default)]
+struct Pace {
+    wanted: bool,
+    last: Option<Steady>,
+    misses: u32,
+}
+
+impl Pace {
+    fn start(&mut self, gap: Duration, most_doublings: u32, now: Steady) -> bool {
+        let gap = gap * (1 << self.misses.saturating_sub(1).min(most_doublings));
+        let due = self.wanted && self.last.is_none_or(|last| now >= last + gap);
+        if due {
+            *self = Self { wanted: false, last: Some(now), misses: self.misses.saturating_add(1) };
+        }
+        due
+    }
+}
+
+impl View {
+    pub fn open(
+        network: Network,
+        first_call: u64,
+        io: &mut Io,
+    ) -> Result<Self, lanternwire_store::Error> {
+        let stored: Vec<Certified> =
+            snapshot::load(io.disk, DIRECTORY_FILE, VERSION)?.unwrap_or_default();
+        let mut rosters: VecDeque<_> =
+            stored.into_iter().filter_map(|one| one.verify(&network).ok()).collect();
+        if rosters.is_empty() {
+            rosters.push_back(Roster::founding(&network));
+        }
+        Ok(Self {
+            network,
+            clock: None,
+            keys: KeyRing::default(),
+            rosters,
+            reachable: (None, Vec::new()),
+            stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION)?,
+            keys_digest: [0; 8],
+            errands: Errands::new(first_call),
+            survey: None,
+            sleep: SleepWatch::default(),
+            time: Pace::default(),
+            directory: Pace::default(),
+            keys_pace: Pace::default(),
+            tipped_off_by: None,
+        })
+    }
+
+    pub fn rosters(&self) -> impl Iterator<Item = &Roster> {
+        self.rosters.iter()
+    }
+
+    pub fn newest(&self) -> &Roster {
+        self.rosters.back().expect("the founding roster is held until another replaces it")
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.newest().params
+    }
+
+    /// The directory whose cascades carry `round`, as far as this phone knows.
+    pub fn running(&self, round: Round) -> Option<&Roster> {
+        let started = self.rosters.iter().rev().find(|roster| roster.starts <= round);
+        started.filter(|roster| !roster.cascades.is_empty())
+    }
+
+    /// A newsroom's card, if it may be written to in `round`.
+    pub fn card(&self, mailbox: MailboxId, round: Round) -> Result<&NewsroomCard, Refused> {
+        self.newest().newsroom(mailbox).ok_or(Refused::UnknownNewsroom)?;
+        let card = self.keys.card(mailbox).ok_or(Refused::NoKey)?;
+        if card.lapses > round { Ok(card) } else { Err(Refused::Lapsed) }
+    }
+
+    pub fn reachable(&self) -> &[MailboxId] {
+        &self.reachable.1
+    }
+
+    /// Whether a fetch has only just begun, so that a retry would do well to wait for it.
+    pub fn expects_directory(&self, now: Steady) -> bool {
+        let recent = |last| now - last < self.params().round() / 8;
+        self.is_fetching_directory() && self.directory.last.is_some_and(recent)
+    }
+
+    fn is_fetching_directory(&self) -> bool {
+        self.errands.is_open(Need::Directory)
+    }
+
+    pub fn patience(&self) -> Duration {
+        (self.params().round() / 2).max(LEAST_PATIENCE)
+    }
+
+    pub fn witnesses(&self, rng: &mut Rng) -> Vec<Address> {
+        let seats = self.newest().seats.iter();
+        let mut all: Vec<_> = seats.map(|seat| seat.body.witness_address.public()).collect();
+        all.shuffle(rng);
+        all
+    }
+
+    fn relays(&self, count: usize, rng: &mut Rng) -> Vec<Address> {
+        let cascades = &self.newest().cascades;
+        let all = cascades.len() * HOPS;
+        let address = |at: usize| cascades[at / HOPS][at % HOPS].endpoint.public();
+        index::sample(rng, all, count.min(all)).into_iter().map(address).collect()
+    }
+
+    /// Takes a server's status as a reason to ask others, and as nothing more.
+    pub fn hear(&mut self, status: &Status, from: impl FnOnce() -> Option<Address>, io: &mut Io) {
+        self.time.wanted |= self.clock.is_some_and(|c| c.is_behind(status.time_ms, io.now.steady));
+        self.keys_pace.wanted |= status.keys != self.keys_digest;
+        if status.epoch > self.newest().epoch && !self.is_fetching_directory() {
+            self.directory.wanted = true;
+            self.tipped_off_by = from();
+            self.fetch_directory(io);
+        }
+    }
+
+    pub fn doubt_clock(&mut self) {
+        self.time.wanted = true;
+    }
+
+    /// Notes that a slot has come, or that nobody would take its packet. An idle phone fetches
+    /// nothing.
+    pub fn freshen(&mut self, round: Round, stuck: bool, now: Steady) {
+        let stale = self.params().rounds(SURVEY_ROUNDS);
+        self.time.wanted |= self.time.last.is_none_or(|last| now - last > stale);
+        // While an epoch runs over, answers say when the next one comes.
+        let quiet = self.params().rounds(self.params().epoch_rounds);
+        let unasked = self.directory.last.is_none_or(|last| now - last > quiet);
+        self.directory.wanted |= stuck || unasked && round >= self.newest().due();
+    }
+
+    /// Takes the response to one of its calls, or `None` if the call failed.
+    pub fn reply(
+        &mut self,
+        call: CallId,
+        response: Option<Response>,
+        events: &mut Vec<Event>,
+        io: &mut Io,
+    ) {
+        match (self.errands.take(call, |_| Duration::ZERO, io), response) {
+            (Some(need @ Need::Time(_)), response) => {
+                self.errands.finish(need, io);
+                let Some(Response::Status(status)) = response else {
+                    return self.note_time(None, io);
+                };
+                self.note_time(Some(status.time_ms), io);
+                self.hear(&status, || None, io);
+            }
+            (Some(Need::Directory), Some(Response::Directory(certified))) => {
+                self.take_directory(*certified, events, io);
+            }
+            (Some(Need::Keys), Some(Response::Keys(bundle))) => {
+                let changed = self.take_keys(bundle, io.now.steady);
+                if changed {
+                    // The cache only saves a download, so a full disk is no reason to stop.
+                    let _ = snapshot::save(io.disk, KEYS_FILE, VERSION, &self.keys.bundle());
+                    self.keys_pace.misses = 0;
+                }
+                if changed || self.has_every_key() {
+                    self.errands.finish(Need::Keys, io);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note_time(&mut self, time_ms: Option<u64>, io: &mut Io) {
+        let Some(survey) = &mut self.survey else { return };
+        survey.note(time_ms, self.clock, io.now.steady);
+        let result = survey.result();
+        if result.is_some() {
+            self.clock = result;
+            self.time.misses = 0;
+            self.time.wanted = false;
+        } else if survey.is_over() {
+            self.time.wanted = true;
+        } else {
+            return;
+        }
+        self.survey = None;
+        let most = SURVEYED.max(self.network.seats.len());
+        (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
+    }
+
+    fn take_directory(&mut self, certified: Certified, events: &mut Vec<Event>, io: &mut Io) {
+        if certified.directory.epoch <= self.newest().epoch {
+            return;
+        }
+        let Ok(roster) = certified.verify(&self.network) else { return };
+        if !roster.supersedes(self.newest()) {
+            return;
+        }
+        self.rosters.retain(|held| held.epoch + 1 == roster.epoch);
+        self.rosters.push_back(roster.clone());
+        self.reachable.0 = None;
+        self.directory.misses = 0;
+        self.errands.finish(Need::Directory, io);
+        let held: Vec<_> = self.rosters.iter().map(Roster::certified).collect();
+        // On a full disk the phone goes on, and catches up again after its next start.
+        let _ = snapshot::save(io.disk, DIRECTORY_FILE, VERSION, &held);
+        events.push(Event::Directory(roster));
+    }
+
+    fn take_keys(&mut self, bundle: Bundle, now: Steady) -> bool {
+        let Some(round) = self.clock.map(|clock| clock.round(now)) else { return false };
+        let roster = self.newest().clone();
+        let changed = self.keys.merge(bundle, &roster, round);
+        self.keys_digest.copy_from_slice(&self.keys.digest().0[..8]);
+        let period = roster.params.key_period(round);
+        let keyed = roster.mailbox_ids().filter(|id| self.keys.key(*id, period).is_some());
+        self.reachable = (Some(period), keyed.collect());
+        changed
+    }
+
+    fn has_every_key(&self) -> bool {
+        let roster = self.newest();
+        self.reachable().len() == usize::from(roster.mailbox_count())
+            && roster.newsroom_mailboxes().all(|(id, _)| self.keys.card(id).is_some())
+    }
+
+    /// Starts what is wanted and due, and says when a call next needs attention.
+    pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
+        let params = *self.params();
+        let now = io.now.steady;
+        self.time.wanted |= self.sleep.jumped(io.now, &params) || self.clock.is_none();
+        self.survey_time(io);
+        self.directory.wanted |= self.newest().cascades.is_empty();
+        self.fetch_directory(io);
+        if let Some(clock) = self.clock {
+            if self.reachable.0 != Some(params.key_period(clock.round(now))) {
+                let stored = self.stored_keys.take().unwrap_or_default();
+                self.take_keys(stored, now);
+            }
+            self.fetch_keys(io);
+        }
+        for failed in self.errands.poll(io) {
+            if let Need::Time(_) = failed {
+                self.note_time(None, io);
+            }
+        }
+        self.errands.wake()
+    }
+
+    fn survey_time(&mut self, io: &mut Io) {
+        // Relays and witnesses take turns while surveys fail.
+        let from_relays = self.time.misses.is_multiple_of(2) && !self.newest().cascades.is_empty();
+        let gap = if self.clock.is_some() { self.params().rounds(2) } else { self.patience() };
+        if self.survey.is_some() || !self.time.start(gap, 3, io.now.steady) {
+            return;
+        }
+        let servers =
+            if from_relays { self.relays(SURVEYED, io.rng) } else { self.witnesses(io.rng) };
+        self.survey = Some(Survey::new(servers.len(), self.params(), io.now.steady));
+        for (index, server) in servers.into_iter().enumerate() {
+            self.errands.start(Need::Time(index), &Request::Status, vec![server], self.patience());
+        }
+    }
+
+    fn fetch_directory(&mut self, io: &mut Io) {
+        let doublings = if self.newest().epoch == Epoch(0) { 1 } else { 4 };
+        let gap = self.params().round() / 2;
+        if !self.is_fetching_directory() && self.directory.start(gap, doublings, io.now.steady) {
+            let first = self.tipped_off_by.take();
+            let servers = first.into_iter().chain(self.sources(io.rng)).collect();
+            let request = Request::Directory(None);
+            self.errands.start(Need::Directory, &request, servers, self.patience());
+        }
+    }
+
+    fn fetch_keys(&mut self, io: &mut Io) {
+        let params = self.params();
+        let (gap, doublings) = if self.reachable().is_empty() {
+            (params.round() / 2, 2)
+        } else if self.has_every_key() {
+            (params.rounds(params.key_rounds / 4), 0)
+        } else {
+            (params.round(), 10)
+        };
+        self.keys_pace.wanted |= self.reachable().is_empty();
+        if !self.errands.is_open(Need::Keys) && self.keys_pace.start(gap, doublings, io.now.steady)
+        {
+            let servers = self.sources(io.rng);
+            self.errands.start(Need::Keys, &Request::Keys, servers, 4 * self.patience());
+        }
+    }
+
+    /// Some relays, then enough witnesses to include an honest one. With no relays, every witness.
+    fn sources(&self, rng: &mut Rng) -> Vec<Address> {
+        let mut servers = self.relays(FETCHED_FROM, rng);
+        let witnesses = if servers.is_empty() { usize::MAX } else { self.network.some_honest() };
+        servers.extend(self.witnesses(rng).into_iter().take(witnesses));
+        servers
+    }
+}
