@@ -90,6 +90,7 @@ impl Links {
 
     pub fn has_unsent(&self) -> bool {
         self.links.iter().any(|(_, link)| link.has_unsent())
+            || self.peers.values().any(|peer| peer.dialling.is_some())
     }
 
     pub fn admit(&mut self, admitted: Vec<Peer>, net: &mut Net) {

@@ -1,0 +1,84 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use lanternwire_crypto::{Identity, Rng};
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_node::{Home, Role, Settings};
+use lanternwire_protocol::Params;
+use rand::SeedableRng;
+use tempfile::TempDir;
+
+fn home() -> (TempDir, Home) {
+    let spec = Spec::named(Params::default(), 1, 1, 0);
+    let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+    let settings = Settings {
+        listen_public: "0.0.0.0:7401".parse().ok(),
+        address: "relay.example.org:7400".parse().ok(),
+        ..Settings::new(Role::Relay, "0.0.0.0:7400".parse().unwrap())
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let home = Home::create(folder.path(), settings, &coalition.network, &coalition.relays[0]);
+    (folder, home.unwrap())
+}
+
+#[test]
+fn settings_and_keys_saved_by_windows_editors_read_the_same() {
+    let utf16 = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
+    for save in [utf16, |text: &str| text.into()] {
+        let (_folder, home) = home();
+        for file in [Home::SETTINGS, Home::IDENTITY].map(|name| home.path.join(name)) {
+            let text = fs::read_to_string(&file).unwrap().replace('\n', "\r\n");
+            fs::write(file, save(&format!("\u{feff}{text}"))).unwrap();
+        }
+        let read = Home::open(&home.path).unwrap();
+        assert_eq!((read.settings, read.identity.id()), (home.settings, home.identity.id()));
+    }
+}
+
+#[test]
+fn a_typing_error_in_the_settings_is_named() {
+    let (_folder, home) = home();
+    let file = home.path.join(Home::SETTINGS);
+    let good = fs::read_to_string(&file).unwrap();
+    for (from, to, named) in [
+        ("listen_public", "listen_pubilc", "unknown field `listen_pubilc`"),
+        ("\"relay\"", "\"rleay\"", "expected one of `relay`"),
+        ("example.org:7400", "example.org", "write HOST:PORT"),
+        ("0.0.0.0:7401", "0.0.0.0:7400", "different ports"),
+        ("address", "# address", "needs a line like address ="),
+        ("role", "metrics = \"0.0.0.0:9\"\nrole", "loopback"),
+    ] {
+        fs::write(&file, good.replace(from, to)).unwrap();
+        let error = Home::open(&home.path).unwrap_err().to_string();
+        assert!(error.contains(named) && error.contains("node.toml"), "{error}");
+    }
+}
+
+#[test]
+fn a_torn_or_altered_key_or_genesis_is_refused_and_never_quoted() {
+    let (_folder, home) = home();
+    let secret = hex::encode(home.identity.seed());
+    for name in [Home::IDENTITY, Home::GENESIS] {
+        let file = home.path.join(name);
+        let good = fs::read(&file).unwrap();
+        let mut altered = good.clone();
+        altered[good.len() - 5] = if good[good.len() - 5] == b'0' { b'1' } else { b'0' };
+        for bad in [&[][..], &good[..good.len() / 2], &good[..good.len() - 3], &altered] {
+            fs::write(&file, bad).unwrap();
+            let error = Home::open(&home.path).unwrap_err().to_string();
+            assert!(error.contains(name) && !error.contains(&secret[..8]), "{error}");
+        }
+        fs::write(&file, good).unwrap();
+    }
+    assert!(Home::open(&home.path).is_ok());
+}
+
+#[test]
+fn a_key_is_private_and_never_overwritten() {
+    let (_folder, home) = home();
+    let mode = fs::metadata(home.path.join(Home::IDENTITY)).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o600);
+    let other = Identity::from_seed([1; 32]);
+    assert!(Home::create(&home.path, home.settings.clone(), &home.network, &other).is_err());
+    assert_eq!(Home::open(&home.path).unwrap().identity.id(), home.identity.id());
+}

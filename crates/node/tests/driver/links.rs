@@ -1,0 +1,184 @@
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::mpsc;
+use std::time::Instant;
+
+use lanternwire_crypto::Identity;
+use lanternwire_machine::{Action, Address, Bytes, Duration, Input, NodeId, Peer};
+use lanternwire_node::Options;
+
+use crate::{Probe, address, any_port, options};
+
+fn id(seed: u8) -> NodeId {
+    Identity::from_seed([seed; 32]).id()
+}
+
+fn server(seed: u8) -> Options {
+    Options { identity: Some(Identity::from_seed([seed; 32])), peers: any_port(), ..options() }
+}
+
+impl Probe {
+    fn admit(&self, seed: u8, at: Option<&Probe>) {
+        let address = at.map(|other| address(other.node.listening.peers));
+        self.act(Action::Admit(vec![Peer { id: id(seed), address }]));
+    }
+
+    fn send(&self, seed: u8, bytes: impl Into<Bytes>) {
+        self.act(Action::Send { to: id(seed), bytes: bytes.into() });
+    }
+
+    fn message(&self, seed: u8) -> Bytes {
+        match self.next() {
+            Input::Peer { from, bytes } if from == id(seed) => bytes,
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+}
+
+fn pair(first: Options, second: Options) -> (Probe, Probe) {
+    let (one, two) = (Probe::start(first), Probe::start(second));
+    one.admit(2, Some(&two));
+    two.admit(1, Some(&one));
+    (one, two)
+}
+
+#[test]
+fn messages_keep_their_order_when_both_ends_dial_at_once() {
+    let (one, two) = pair(server(1), server(2));
+    for n in 0..500 {
+        one.send(2, vec![n as u8; n]);
+        two.send(1, vec![n as u8; n]);
+    }
+    for n in 0..500 {
+        assert_eq!(two.message(1), vec![n as u8; n]);
+        assert_eq!(one.message(2), vec![n as u8; n]);
+    }
+}
+
+#[test]
+fn the_largest_batch_crosses_a_link_whole() {
+    let (one, two) = pair(server(1), server(2));
+    let batch: Bytes = (0..options().limits.message).map(|n| (n % 251) as u8).collect();
+    one.send(2, batch.clone());
+    assert!(two.message(1) == batch);
+}
+
+#[test]
+fn a_server_with_the_wrong_key_is_sent_nothing() {
+    let (one, impostor) = pair(server(1), server(3));
+    one.send(2, "secret");
+    one.until(|traffic| traffic.bad_frames > 0 && traffic.messages_dropped == 1);
+    assert!(impostor.seen.try_recv().is_err());
+}
+
+#[test]
+fn a_caller_is_heard_only_once_it_is_admitted() {
+    let (one, two) = (Probe::start(server(1)), Probe::start(server(2)));
+    one.admit(2, Some(&two));
+    one.send(2, "early");
+    one.until(|traffic| traffic.open_links == 1);
+    assert!(two.seen.recv_timeout(Duration::from_millis(300)).is_err());
+    two.admit(1, None);
+    assert_eq!(two.message(1), "early");
+
+    two.act(Action::Admit(Vec::new()));
+    one.until(|traffic| traffic.open_links == 0);
+    one.send(2, "late");
+    assert!(two.seen.recv_timeout(Duration::from_millis(300)).is_err());
+}
+
+#[test]
+fn a_peer_without_an_address_is_answered_on_its_own_link() {
+    let mailbox = Probe::start(server(2));
+    mailbox.admit(1, None);
+    let desks = [(); 2].map(|()| Probe::start(Options { peers: None, ..server(1) }));
+    for desk in desks.iter().chain(&desks) {
+        desk.admit(2, Some(&mailbox));
+        desk.send(2, "any news?");
+        assert_eq!(mailbox.message(1), "any news?");
+        mailbox.send(1, "none");
+        assert_eq!(desk.message(2), "none");
+    }
+}
+
+#[test]
+fn a_link_comes_back_after_a_restart_and_finds_its_host_by_name() {
+    let port = lanternwire_node::free_ports(1).unwrap()[0];
+    let one = Probe::start(Options { round: crate::PATIENCE, ..server(1) });
+    let address = Some(Address { host: "localhost".into(), port });
+    one.act(Action::Admit(vec![Peer { id: id(2), address }]));
+    for life in ["first", "second"] {
+        one.until(|traffic| traffic.open_links == 0);
+        one.send(2, life);
+        let two = Probe::start(Options { peers: Some(([127, 0, 0, 1], port).into()), ..server(2) });
+        two.admit(1, None);
+        assert_eq!(two.message(1), life);
+    }
+}
+
+#[test]
+fn an_oversize_message_closes_its_link_and_the_next_gets_through() {
+    let mut strict = server(2);
+    strict.limits.message = 1000;
+    let (one, two) = pair(server(1), strict);
+    one.send(2, vec![0; 1001]);
+    two.until(|traffic| traffic.bad_frames == 1);
+    one.until(|traffic| traffic.open_links == 0);
+    one.send(2, vec![1; 1000]);
+    assert_eq!(two.message(1), vec![1; 1000]);
+}
+
+#[test]
+fn silent_and_babbling_strangers_keep_no_server_out() {
+    let mut small = server(2);
+    small.limits.strangers = 8;
+    let (one, two) = pair(server(1), small);
+    let connect = |_| TcpStream::connect(two.node.listening.peers.unwrap()).unwrap();
+    let mut strangers: Vec<_> = (0..50).map(connect).collect();
+    strangers[49].write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    two.until(|traffic| traffic.bad_frames == 1);
+    one.send(2, "through");
+    assert_eq!(two.message(1), "through");
+}
+
+#[test]
+fn a_stall_is_left_out_of_the_awake_clock_and_input_is_read_before_timers() {
+    let (one, two) = pair(server(1), server(2));
+    one.send(2, "hello");
+    two.message(1);
+    let ((stalled, has_stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel());
+    let stall = move |echo: &mut crate::Echo, io: &mut lanternwire_machine::Io| {
+        stalled.send(io.now).unwrap();
+        resumed.recv().unwrap_or(());
+        echo.polls.clear();
+    };
+    two.node.post(stall).unwrap();
+    let before = has_stalled.recv().unwrap();
+    one.send(2, "the receipt");
+    std::thread::sleep(Duration::from_secs(2));
+    resume.send(()).unwrap();
+    assert_eq!(two.message(1), "the receipt");
+
+    let after = two.node.with(|_, io| io.now).unwrap();
+    let left_out = (after.steady - before.steady) - (after.awake - before.awake);
+    assert!(left_out > Duration::from_millis(1900), "{left_out:?}");
+    assert_eq!(two.node.with(|echo, _| echo.polls[0]).unwrap(), 2);
+}
+
+#[test]
+fn the_bandwidth_cap_holds_and_loses_nothing() {
+    let (one, two) = pair(Options { bandwidth: Some(2_000_000), ..server(1) }, server(2));
+    let start = Instant::now();
+    one.send(2, vec![7; 4_000_000]);
+    assert_eq!(two.message(1).len(), 4_000_000);
+    // Two rounds' worth may go at once, and one write may overdraw.
+    assert!(start.elapsed() > Duration::from_millis(1200));
+}
+
+#[test]
+fn a_stopping_node_sends_what_it_had_queued() {
+    let (one, two) = pair(server(1), server(2));
+    one.send(2, "goodbye");
+    drop(one);
+    assert_eq!(two.message(1), "goodbye");
+}
