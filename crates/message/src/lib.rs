@@ -21,7 +21,7 @@ pub use complaint::{Docket, Filing, Progress};
 pub use conversation::{Conversation, Polled};
 pub use era::Era;
 pub use parcel::{Letter, Parcel, Reply, Slot};
-pub use payload::{Answer, Fragment, MessageId, Payload, Poll};
+pub use payload::{Answer, Fragment, MessageId, Payload, Poll, unpad};
 pub use pieces::{Assembly, MAX_WHOLE, Piece};
 pub use tag::{PERIOD, Tag, TagRatchet, period};
 pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};

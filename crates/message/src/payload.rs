@@ -9,6 +9,8 @@ use rand::Rng as _;
 
 use crate::{Piece, Tag};
 
+const SALT_LEN: usize = 8;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Payload {
     /// A relay's or a witness's loop: all zeros. Phones send [`Payload::cover`].
@@ -93,15 +95,19 @@ impl Payload {
 impl Answer {
     /// Fills `room`, which is `room_out` bytes long.
     ///
+    /// It starts with random bytes. Sealing is deterministic, so without them an exit that showed
+    /// one slice to two replicas would see which answers differ, and those are never cover.
+    ///
     /// # Panics
     /// If a piece was cut for more room than that.
-    pub fn encode_into(&self, mut room: &mut [u8]) {
-        self.serialize(&mut room).expect("pieces are cut to fit an answer");
+    pub fn encode_into(&self, mut room: &mut [u8], rng: &mut Rng) {
+        let salt: [u8; SALT_LEN] = rng.random();
+        (salt, self).serialize(&mut room).expect("pieces are cut to fit an answer");
         room.fill(0);
     }
 
     pub fn decode(padded: &[u8]) -> Option<Self> {
-        unpad(padded)
+        unpad(padded.get(SALT_LEN..)?)
     }
 }
 
@@ -113,7 +119,7 @@ impl Fragment {
 
     /// The bytes of a whole that one answer carries.
     pub fn room_out(params: &Params) -> usize {
-        usize::from(params.room_out) - (2 + 16 + Piece::OVERHEAD)
+        usize::from(params.room_out) - (SALT_LEN + 2 + 16 + Piece::OVERHEAD)
     }
 }
 
@@ -159,7 +165,7 @@ pub(crate) fn short(label: &str, parts: &[&[u8]]) -> [u8; 16] {
 }
 
 /// Decodes a value that only zeros follow.
-pub(crate) fn unpad<T: BorshDeserialize>(mut padded: &[u8]) -> Option<T> {
+pub fn unpad<T: BorshDeserialize>(mut padded: &[u8]) -> Option<T> {
     let value = T::deserialize(&mut padded).ok()?;
     (padded.iter().fold(0, |all, byte| all | byte) == 0).then_some(value)
 }

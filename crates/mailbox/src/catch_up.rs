@@ -1,0 +1,107 @@
+//! Copying what the other replicas hold, at a start and every few rounds after.
+//!
+//! Each pass lists a peer's keys from a cursor, then fetches the missing records. The fetch is
+//! made even when nothing is missing. A cursor moves only once its records are synced here.
+
+use lanternwire_machine::{Io, NodeId, Steady};
+use lanternwire_protocol::{Digest, Params};
+use rand::Rng as _;
+
+use crate::record::Key;
+use crate::shelf::Shelf;
+use crate::talk::{Cursor, Listing, MAX_WANTED, Talk};
+
+/// The rounds between passes.
+const PASS_ROUNDS: u64 = 2;
+
+/// A peer that has said nothing for this many rounds is no longer waited for.
+const SILENT_ROUNDS: u64 = 3;
+
+pub(crate) struct CatchUp {
+    pub(crate) peer: NodeId,
+    /// Whether a pass has reached the end of the peer's records since this replica started.
+    pub(crate) done: bool,
+    /// The request that is out.
+    asked: u64,
+    due: Steady,
+    heard: Steady,
+    page: Option<Page>,
+}
+
+struct Page {
+    missing: Vec<Key>,
+    next: Cursor,
+    more: bool,
+}
+
+impl CatchUp {
+    pub(crate) fn new(peer: NodeId, now: Steady) -> Self {
+        Self { peer, done: false, asked: 0, due: now, heard: now, page: None }
+    }
+
+    pub(crate) fn is_silent(&self, params: &Params, now: Steady) -> bool {
+        now - self.heard > params.rounds(SILENT_ROUNDS)
+    }
+
+    /// Sends the next request, or the last one again, and returns when to be called next.
+    pub(crate) fn poll(
+        &mut self,
+        params: &Params,
+        shelf: &mut Shelf,
+        keys: &Digest,
+        io: &mut Io,
+    ) -> Steady {
+        if io.now.steady >= self.due {
+            // A repeat keeps its id, so that a slow answer to the first still counts.
+            if self.asked == 0 {
+                self.asked = io.rng.random_range(1..=u64::MAX);
+            }
+            let id = self.asked;
+            let request = match &self.page {
+                Some(page) => Talk::Fetch {
+                    id,
+                    wanted: page.missing.iter().take(MAX_WANTED).copied().collect(),
+                },
+                None => Talk::List { id, after: *shelf.copied(self.peer), keys: Some(*keys) },
+            };
+            io.send(self.peer, request.encode(params, 1));
+            self.due = io.now.steady + params.round() / if self.page.is_some() { 1 } else { 4 };
+        }
+        self.due
+    }
+
+    pub(crate) fn listed(&mut self, listing: Listing, shelf: &Shelf, now: Steady) {
+        if listing.id == self.asked && self.page.is_none() {
+            let missing =
+                listing.rows.into_iter().map(|(key, _)| key).filter(|key| !shelf.holds(key));
+            self.page =
+                Some(Page { missing: missing.collect(), next: listing.next, more: listing.more });
+            (self.asked, self.due, self.heard) = (0, now, now);
+        }
+    }
+
+    pub(crate) fn expects(&self, id: u64) -> bool {
+        id == self.asked && self.page.is_some()
+    }
+
+    /// Call once the records that answered fetch `id` are synced.
+    pub(crate) fn stored(
+        &mut self,
+        (id, answered): (u64, u32),
+        params: &Params,
+        shelf: &mut Shelf,
+        now: Steady,
+    ) {
+        let Some(page) = self.page.as_mut().filter(|_| id == self.asked) else { return };
+        page.missing.drain(..page.missing.len().min(answered.max(1) as usize));
+        page.missing.retain(|key| !shelf.holds(key));
+        (self.asked, self.due, self.heard) = (0, now, now);
+        if let Some(page) = self.page.take_if(|page| page.missing.is_empty()) {
+            *shelf.copied(self.peer) = page.next;
+            if !page.more {
+                self.done = true;
+                self.due = now + params.rounds(PASS_ROUNDS);
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The keys of the mailbox's layer: one for each period, random, and erased once its last slice
+//! is out of time. A seized mailbox can't open the recorded traffic of earlier periods.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{HybridSecret, Rng, Secret};
+use lanternwire_machine::Io;
+use lanternwire_protocol::{
+    Digest, Identity, MailboxId, MailboxKey, Network, NodeId, Params, Round, Signed, codec,
+};
+use lanternwire_store::{Error, snapshot};
+use rand::Rng as _;
+
+use crate::intake::SLICE_ROUNDS;
+
+/// How many periods ahead a newsroom signs, and so how long its desk may stay away.
+pub const PERIODS_AHEAD: u64 = 60;
+
+/// Two desks, or one that lost its disk, can each sign a key for one period. Phones may hold either.
+const KEYS_A_PERIOD: usize = 3;
+
+const FILE: &str = "dated-keys";
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct DatedKey {
+    pub signed: Signed<MailboxKey>,
+    seed: Secret,
+}
+
+/// One mailbox's keys, kept in the file `dated-keys`.
+pub struct DatedKeys {
+    network: Network,
+    mailbox: MailboxId,
+    /// Within a period, in the order that key rings prefer.
+    held: BTreeMap<u64, Vec<(DatedKey, HybridSecret)>>,
+    unsaved: bool,
+}
+
+impl DatedKey {
+    /// Its serial is the round, so it replaces any key that its owner has lost.
+    pub fn generate(
+        network: &Network,
+        owner: &Identity,
+        (mailbox, period): (MailboxId, u64),
+        now: Round,
+        rng: &mut Rng,
+    ) -> Self {
+        let seed = Secret(rng.random());
+        let key = HybridSecret::from_seed(seed.0).public();
+        let serial = u32::try_from(now.0).unwrap_or(u32::MAX);
+        let body = MailboxKey { network: network.id(), mailbox, period, serial, key };
+        Self { signed: Signed::new(body, owner), seed }
+    }
+}
+
+impl DatedKeys {
+    pub fn open(network: &Network, mailbox: MailboxId, io: &mut Io) -> Result<Self, Error> {
+        let mut keys =
+            Self { network: network.clone(), mailbox, held: BTreeMap::new(), unsaved: false };
+        let stored: Option<Vec<DatedKey>> = snapshot::load(io.disk, FILE, 1)?;
+        stored.into_iter().flatten().for_each(|key| keys.insert(key));
+        keys.unsaved = false;
+        Ok(keys)
+    }
+
+    /// For a mailbox that signs its own keys, as a witness's does: makes this period's and the
+    /// next's, and erases old ones. Returns whether there is anything new to publish.
+    pub fn roll(&mut self, owner: &Identity, now: Round, io: &mut Io) -> bool {
+        let period = self.network.params.key_period(now);
+        let mut changed = false;
+        for period in period..=period + 1 {
+            if self.held.get(&period).is_none_or(|keys| keys[0].0.signed.signer != owner.id()) {
+                let slot = (self.mailbox, period);
+                self.insert(DatedKey::generate(&self.network, owner, slot, now, io.rng));
+                changed = true;
+            }
+        }
+        self.erase(now);
+        self.save(io);
+        changed
+    }
+
+    /// Takes the keys that `owner` signed for periods still to come.
+    pub(crate) fn merge(&mut self, keys: Vec<DatedKey>, owner: NodeId, now: Round) {
+        let params = &self.network.params;
+        let wanted = oldest_period(params, now)..=params.key_period(now) + 2 * PERIODS_AHEAD;
+        for key in keys.into_iter().take(KEYS_A_PERIOD * 2 * PERIODS_AHEAD as usize) {
+            let body = &key.signed.body;
+            let held = self.held.get(&body.period).map_or(&[][..], Vec::as_slice);
+            if (body.network, body.mailbox) == (self.network.id(), self.mailbox)
+                && wanted.contains(&body.period)
+                && !held.iter().any(|(held, _)| held.signed == key.signed)
+                && key.signed.check_from(owner).is_ok()
+            {
+                self.insert(key);
+            }
+        }
+    }
+
+    fn insert(&mut self, key: DatedKey) {
+        let secret = HybridSecret::from_seed(key.seed.0);
+        if secret.public() == key.signed.body.key {
+            let keys = self.held.entry(key.signed.body.period).or_default();
+            keys.push((key, secret));
+            keys.sort_by_key(|(key, _)| {
+                std::cmp::Reverse((key.signed.body.serial, key.signed.signature))
+            });
+            keys.truncate(KEYS_A_PERIOD);
+            self.unsaved = true;
+        }
+    }
+
+    pub(crate) fn erase(&mut self, now: Round) {
+        let (before, oldest) = (self.held.len(), oldest_period(&self.network.params, now));
+        self.held.retain(|period, _| *period >= oldest);
+        self.unsaved |= self.held.len() != before;
+    }
+
+    /// Stores any change. On a full disk the keys serve from memory, and the next call tries again.
+    pub(crate) fn save(&mut self, io: &mut Io) {
+        if self.unsaved {
+            self.unsaved = snapshot::save(io.disk, FILE, 1, &self.all()).is_err();
+        }
+    }
+
+    /// The public halves, for `Follower::publish`.
+    pub fn signed(&self) -> Vec<Signed<MailboxKey>> {
+        self.held.values().map(|keys| keys[0].0.signed.clone()).collect()
+    }
+
+    pub(crate) fn all(&self) -> Vec<DatedKey> {
+        self.held.values().flatten().map(|(key, _)| key.clone()).collect()
+    }
+
+    pub(crate) fn periods(&self) -> Vec<u64> {
+        self.held.keys().copied().collect()
+    }
+
+    pub(crate) fn secrets(&self, round: Round) -> impl Iterator<Item = &HybridSecret> {
+        let keys = self.held.get(&self.network.params.key_period(round));
+        keys.into_iter().flatten().map(|(_, secret)| secret)
+    }
+
+    pub(crate) fn mailbox(&self) -> MailboxId {
+        self.mailbox
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        let all: Vec<_> =
+            self.held.values().flatten().map(|(key, _)| key.signed.signature).collect();
+        Digest::of("lanternwire/1/dated-keys", &[&codec::bare(&all)])
+    }
+}
+
+fn oldest_period(params: &Params, now: Round) -> u64 {
+    params.key_period(now - SLICE_ROUNDS)
+}

@@ -1,0 +1,172 @@
+//! From a slice to its signed delivery, for a newsroom's replica and a witness alike.
+//!
+//! A slice is opened only if the exit's receipt proves it. A repeated slice gets the same bytes
+//! again, and its payloads don't reach the owner twice.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternwire_crypto::merkle::Commitment;
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Bytes, Io};
+use lanternwire_message::{Answer, Payload};
+use lanternwire_protocol::packet::{self, Peeled};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Params, Round, Signed, Slice, codec,
+};
+
+use crate::dated::DatedKeys;
+
+/// How far a slice's round may be from the mailbox's. It is twice what any relay allows, because
+/// a late slice does no harm here, and a refused one costs a link.
+pub const SLICE_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
+
+/// The memory for deliveries that may be asked for again. Past it, the oldest are forgotten.
+const MAX_REMEMBERED: usize = 64 << 20;
+
+pub struct Intake {
+    identity: Identity,
+    deliveries: BTreeMap<SliceId, Bytes>,
+    by_age: VecDeque<SliceId>,
+    remembered: usize,
+}
+
+/// A batch, and a digest of the exit's receipt and the run of packets.
+pub type SliceId = (BatchId, Digest);
+
+pub struct Taken {
+    pub id: SliceId,
+    /// An encoded `Message::Delivery`, for whoever sent the slice.
+    pub message: Bytes,
+    /// The packets opened just now: none for a repeated slice.
+    pub packets: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSlice {
+    /// These two may mend, so the slice is worth offering again.
+    #[error("its epoch's directory is not held")]
+    UnknownEpoch,
+    #[error("no key is held for its round; start the newsroom's desk, which signs new ones")]
+    NoKey,
+    #[error("its round is too far from the present")]
+    OutOfTime,
+    #[error("it is not a run for this mailbox in a receipt of its cascade's exit")]
+    Invalid,
+}
+
+impl Intake {
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, deliveries: BTreeMap::new(), by_age: VecDeque::new(), remembered: 0 }
+    }
+
+    /// Checks and opens a slice from its exit or a witness, has `answer` answer each payload, and
+    /// signs for the answers. The caller sends the message once what it promised is true.
+    pub fn take(
+        &mut self,
+        (from, slice): (NodeId, &Slice),
+        follower: &Follower,
+        keys: &DatedKeys,
+        io: &mut Io,
+        mut answer: impl FnMut(Payload, &mut Io) -> Answer,
+    ) -> Result<Taken, BadSlice> {
+        let (params, batch) = (&follower.network().params, slice.receipt.body.batch);
+        let now = follower.round(io.now);
+        let packets: Vec<&[u8]> = slice.packets.chunks(packet::packet_len(params, HOPS)).collect();
+        let listed = check(from, slice, &packets, follower, keys, now)?;
+        let receipt = slice.receipt.digest();
+        let id = (batch, Digest::of("lanternwire/1/slice", &[&receipt.0, &listed.root.0]));
+        if let Some(message) = self.deliveries.get(&id) {
+            return Ok(Taken { id, message: message.clone(), packets: 0 });
+        }
+
+        let len = packet::answer_len(params, HOPS);
+        let (mut answers, mut plain) =
+            (vec![0; len * packets.len()], vec![0; params.room_out.into()]);
+        for (opened, sealed) in
+            open(&batch, keys, &packets).into_iter().zip(answers.chunks_mut(len))
+        {
+            if let Some(Peeled { packet, key }) = opened {
+                let said = Payload::decode(&packet).map_or(Answer::Nothing, |one| answer(one, io));
+                said.encode_into(&mut plain, io.rng);
+                key.seal_into(&plain, sealed);
+            }
+        }
+        let digests: Vec<Digest> = answers.chunks(len).map(packet::answer_digest).collect();
+        let (mailbox, answered) = (slice.mailbox, Commitment::of(&digests));
+        let delivery = Delivery { batch, mailbox, receipt, packets: listed, answers: answered };
+        let signed = Box::new(Signed::new(delivery, &self.identity));
+        let message = codec::encode(&Message::Delivery(signed, answers.into()));
+        self.remember(id, message.clone(), now);
+        Ok(Taken { id, message, packets: packets.len() })
+    }
+
+    /// The deliveries signed lately for a batch, in reply to `Produce`.
+    pub fn deliveries(&self, batch: BatchId) -> impl Iterator<Item = (&SliceId, &Bytes)> {
+        self.deliveries.range((batch, Digest([0; 32]))..=(batch, Digest([0xff; 32])))
+    }
+
+    /// Drops a delivery whose promise could not be kept, so that the slice is taken afresh.
+    pub fn forget(&mut self, id: &SliceId) {
+        self.remembered -= self.deliveries.remove(id).map_or(0, |message| message.len());
+    }
+
+    fn remember(&mut self, id: SliceId, message: Bytes, now: Round) {
+        while let Some(&oldest) = self.by_age.front()
+            && (oldest.0.round + SLICE_ROUNDS < now || self.remembered > MAX_REMEMBERED)
+        {
+            self.by_age.pop_front();
+            self.forget(&oldest);
+        }
+        self.remembered += message.len();
+        self.by_age.push_back(id);
+        self.deliveries.insert(id, message);
+    }
+}
+
+/// Returns the commitment to the slice's own digests. Cheap checks come first.
+fn check(
+    from: NodeId,
+    slice: &Slice,
+    packets: &[&[u8]],
+    follower: &Follower,
+    keys: &DatedKeys,
+    now: Round,
+) -> Result<Commitment, BadSlice> {
+    let (params, receipt) = (&follower.network().params, &slice.receipt.body);
+    if receipt.batch.round.0.abs_diff(now.0) > SLICE_ROUNDS {
+        return Err(BadSlice::OutOfTime);
+    }
+    let roster = follower.roster(receipt.batch.epoch).ok_or(BadSlice::UnknownEpoch)?;
+    let shaped = receipt.hop == Hop::EXIT
+        && slice.mailbox == keys.mailbox()
+        && (from == slice.receipt.signer || follower.newest().is_witness(from))
+        && packets.len() <= params.max_packets(HOPS)
+        && slice.packets.len().is_multiple_of(packet::packet_len(params, HOPS));
+    if !shaped || roster.check(&slice.receipt).is_err() {
+        return Err(BadSlice::Invalid);
+    }
+    keys.secrets(receipt.batch.round).next().ok_or(BadSlice::NoKey)?;
+    let digests: Vec<Digest> = packets.iter().map(|one| packet::packet_digest(HOPS, one)).collect();
+    let proved = digests.iter().all(|digest| packet::mailbox_of(digest) == slice.mailbox)
+        && slice.path.proves(&receipt.output, &digests);
+    proved.then(|| Commitment::of(&digests)).ok_or(BadSlice::Invalid)
+}
+
+/// Tries the period's keys in turn on the packets that are still shut.
+fn open(batch: &BatchId, keys: &DatedKeys, packets: &[&[u8]]) -> Vec<Option<Peeled>> {
+    let mut opened: Vec<Option<Peeled>> = packets.iter().map(|_| None).collect();
+    for secret in keys.secrets(batch.round) {
+        let (slots, shut): (Vec<_>, Vec<&[u8]>) = opened
+            .iter_mut()
+            .zip(packets.iter().copied())
+            .filter(|(slot, _)| slot.is_none())
+            .unzip();
+        for (slot, peeled) in
+            slots.into_iter().zip(packet::open_all(batch, keys.mailbox(), secret, &shut))
+        {
+            *slot = peeled;
+        }
+    }
+    opened
+}

@@ -1,0 +1,341 @@
+//! One replica of a newsroom's mailbox. It opens the last layer of each packet, stores tips and
+//! hands out replies, and can read neither.
+//!
+//! Replicas have no leader. Their data is a set, so a write to two of three and a regular
+//! catch-up suffice. Invariants:
+//! - No delivery leaves until two replicas have synced the slice's fragments.
+//! - A slice with a few tips costs the same writes, syncs and messages as one with none.
+//! - After any start, no slice is answered until a peer has been caught up with.
+
+mod catch_up;
+mod commit;
+pub mod dated;
+pub mod intake;
+mod private;
+mod receipts;
+pub mod record;
+mod shelf;
+mod slices;
+mod tags;
+pub mod talk;
+
+use std::collections::VecDeque;
+
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
+use lanternwire_message::{Era, period};
+use lanternwire_protocol::wire::{Decline, Message};
+use lanternwire_protocol::{
+    Bundle, Digest, Identity, MailboxId, Network, NewsroomCard, Params, Roster, Round, Signed,
+    Slice, codec,
+};
+use lanternwire_store::Error;
+use rand::Rng as _;
+
+use catch_up::CatchUp;
+use commit::Commits;
+use dated::DatedKeys;
+use intake::{Intake, SLICE_ROUNDS};
+use receipts::Receipts;
+use record::Record;
+use shelf::Shelf;
+use talk::Talk;
+
+/// The rounds between checkpoints, after which nothing on disk dates a tip within its era.
+const CHECKPOINT_ROUNDS: u64 = 16;
+
+pub struct Config {
+    pub network: Network,
+    pub identity: Identity,
+}
+
+pub struct Mailbox {
+    follower: Follower,
+    identity: Identity,
+    /// Empty until a directory names this replica, as for a newsroom that joins after the genesis.
+    replica: Option<Replica>,
+}
+
+struct Replica {
+    params: Params,
+    me: NodeId,
+    mailbox: MailboxId,
+    root: NodeId,
+    keys: DatedKeys,
+    keys_digest: Digest,
+    card: Option<Signed<NewsroomCard>>,
+    intake: Intake,
+    shelf: Shelf,
+    receipts: Receipts,
+    commits: Commits,
+    peers: Vec<CatchUp>,
+    caught_up: bool,
+    slices: VecDeque<(NodeId, Box<Slice>, Steady)>,
+    write: Write,
+    next_checkpoint: Round,
+    /// The era and the tag period in which expiry last ran.
+    expired: (Option<Era>, Option<u64>),
+    totals: Totals,
+}
+
+/// The next write to disk, and who is waiting for it.
+#[derive(Default)]
+struct Write {
+    records: Vec<Record>,
+    len: usize,
+    waiting: Vec<Waiter>,
+}
+
+enum Waiter {
+    Commit(u64),
+    Put { from: NodeId, id: u64 },
+    Fetch { peer: usize, id: u64, answered: u32 },
+}
+
+#[derive(Default)]
+struct Totals {
+    round: Round,
+    packets: u64,
+    slices: u64,
+    refused_slices: u64,
+    disk_failing: bool,
+}
+
+impl Mailbox {
+    pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
+        let follower = Follower::open(network, identity.id(), io);
+        let mut mailbox = Self { follower, identity, replica: None };
+        mailbox.find_place(io)?;
+        Ok(mailbox)
+    }
+
+    /// Whether it has caught up and holds a key for the present.
+    pub fn is_ready(&self) -> bool {
+        self.replica.as_ref().is_some_and(|one| {
+            one.may_answer() && one.keys.secrets(one.totals.round).next().is_some()
+        })
+    }
+
+    fn find_place(&mut self, io: &mut Io) -> Result<(), Error> {
+        if self.replica.is_none() && self.follower.take_moved() {
+            let roster = self.follower.newest().clone();
+            self.replica = Replica::open(&self.follower, &roster, &self.identity, io)?;
+            if let Some(replica) = &mut self.replica {
+                replica.publish(&mut self.follower, io);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Machine for Mailbox {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        match input {
+            Input::Peer { from, bytes } => {
+                let message =
+                    codec::decode(&bytes).ok().and_then(|one| self.follower.handle(from, one, io));
+                let (Some(replica), Some(message)) = (&mut self.replica, message) else { return };
+                match message {
+                    Message::Slice(slice) => replica.queue(from, slice, io),
+                    Message::Produce(batch, _) if self.follower.newest().is_witness(from) => {
+                        replica.produce(from, batch, io);
+                    }
+                    Message::Private(private) => {
+                        replica.hear(from, &private, &mut self.follower, io)
+                    }
+                    _ => {}
+                }
+            }
+            Input::Request { request, .. } => {
+                io.finish(request, self.follower.decline(Decline::Closed, io.now))
+            }
+            Input::Reply { .. } | Input::Ended { .. } => {}
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let wait = self.follower.poll(io);
+        if let Err(error) = self.find_place(io) {
+            tracing::error!(%error, "the mailbox can't open its store");
+        }
+        self.replica.as_mut().map_or(wait, |replica| wait.min(replica.poll(&self.follower, io)))
+    }
+
+    fn status(&self) -> serde_json::Value {
+        let Some(replica) = &self.replica else {
+            return serde_json::json!({ "role": "mailbox", "ready": false, "problem": "no directory lists this replica yet" });
+        };
+        let Totals { round, packets, slices, refused_slices, disk_failing } = replica.totals;
+        // The number of records is left out: read each round, it would date every tip.
+        serde_json::json!({
+            "role": "mailbox",
+            "mailbox": replica.mailbox,
+            "round": round,
+            "epoch": self.follower.newest().epoch,
+            "ready": self.is_ready(),
+            "caught_up": replica.caught_up,
+            "disk_failing": disk_failing,
+            "key_periods": replica.keys.periods().len(),
+            "packets": packets,
+            "slices": slices,
+            "refused_slices": refused_slices,
+            "open_commits": replica.commits.len(),
+        })
+    }
+}
+
+impl Replica {
+    fn open(
+        follower: &Follower,
+        roster: &Roster,
+        identity: &Identity,
+        io: &mut Io,
+    ) -> Result<Option<Self>, Error> {
+        let (me, round) = (identity.id(), follower.round(io.now));
+        let mine = roster
+            .newsroom_mailboxes()
+            .find(|(_, one)| one.replicas.iter().any(|replica| replica.id == me));
+        let Some((mailbox, newsroom)) = mine else { return Ok(None) };
+        let peers: Vec<NodeId> =
+            newsroom.replicas.iter().map(|one| one.id).filter(|id| *id != me).collect();
+        Ok(Some(Self {
+            params: roster.params,
+            me,
+            mailbox,
+            root: newsroom.root,
+            keys: DatedKeys::open(follower.network(), mailbox, io)?,
+            keys_digest: Digest::default(),
+            card: None,
+            intake: Intake::new(identity.clone()),
+            shelf: Shelf::open(io.disk, io.rng.random())?,
+            receipts: Receipts::open(io.disk, round)?,
+            peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
+            commits: Commits::new(peers),
+            caught_up: false,
+            slices: VecDeque::new(),
+            write: Write::default(),
+            next_checkpoint: round + CHECKPOINT_ROUNDS,
+            expired: (None, None),
+            totals: Totals::default(),
+        }))
+    }
+
+    /// Hands the keys and the card to the follower, which stores the card, and admits the desks.
+    fn publish(&mut self, follower: &mut Follower, io: &mut Io) {
+        let known = follower
+            .keys()
+            .bundle()
+            .cards
+            .into_iter()
+            .filter(|card| card.body.mailbox == self.mailbox);
+        self.card = self
+            .card
+            .take()
+            .into_iter()
+            .chain(known)
+            .max_by_key(|card| (card.body.serial, card.signature));
+        let card = codec::bare(&self.card);
+        self.keys_digest =
+            Digest::of("lanternwire/1/replica-keys", &[&self.keys.digest().0, &card]);
+        follower.admit_also(self.desks().map(|id| Peer { id, address: None }).collect(), io);
+        follower.publish(
+            Bundle { keys: self.keys.signed(), cards: self.card.iter().cloned().collect() },
+            io,
+        );
+    }
+
+    fn desks(&self) -> impl Iterator<Item = NodeId> {
+        self.card.iter().flat_map(|card| card.body.desks.iter().copied()).chain([self.root])
+    }
+
+    fn may_answer(&self) -> bool {
+        self.peers.is_empty() || self.peers.iter().any(|peer| peer.done)
+    }
+
+    fn poll(&mut self, follower: &Follower, io: &mut Io) -> Duration {
+        let (now, params) = (io.now.steady, self.params);
+        self.totals.round = follower.round(io.now);
+        self.flush(io);
+        self.caught_up |= self.may_answer()
+            && self.peers.iter().all(|peer| peer.done || peer.is_silent(&params, now));
+        let mut wait = params.round() / 4;
+        for peer in &mut self.peers {
+            wait = wait.min(peer.poll(&params, &mut self.shelf, &self.keys_digest, io) - now);
+        }
+        for slice in
+            self.commits.retry(params.round() / 2, params.rounds(Params::DELIVERY_ROUNDS), io)
+        {
+            self.intake.forget(&slice);
+        }
+        self.open_slices(follower, io);
+        if !self.write.waiting.is_empty() {
+            // Returning first lets the copies leave, so that the peers sync while this one does.
+            return Duration::ZERO;
+        }
+        self.keep_house(follower, io);
+        wait
+    }
+
+    /// One write and one sync for everything that came since the last.
+    fn flush(&mut self, io: &mut Io) {
+        let Write { records, len, waiting } = std::mem::take(&mut self.write);
+        if waiting.is_empty() {
+            return;
+        }
+        let result = self.shelf.write(io.disk, records, len);
+        if !self.note(result) {
+            return;
+        }
+        for waiter in waiting {
+            match waiter {
+                Waiter::Commit(id) => self.commits.synced(id, self.me, io),
+                Waiter::Put { from, id } => io.send(from, Talk::Synced(id).encode(&self.params, 0)),
+                Waiter::Fetch { peer, id, answered } => {
+                    self.peers[peer].stored(
+                        (id, answered),
+                        &self.params,
+                        &mut self.shelf,
+                        io.now.steady,
+                    );
+                }
+            }
+        }
+    }
+
+    fn keep_house(&mut self, follower: &Follower, io: &mut Io) {
+        let round = self.totals.round;
+        let (era, oldest_period) = (Era::of(&self.params, round), period(round - SLICE_ROUNDS));
+        // Erasing can't be undone, so it waits until most witnesses have had their say on the time.
+        let timed = 2 * follower.pongs(io.now).count() > follower.network().seats.len();
+        if timed && self.expired.0 != Some(era) && self.shelf.expire(io.disk, era).is_ok() {
+            self.expired.0 = Some(era);
+        }
+        if timed && self.expired.1.replace(oldest_period) != Some(oldest_period) {
+            self.shelf.tags().advance(oldest_period);
+        }
+        let due = round.0.abs_diff(self.next_checkpoint.0) > CHECKPOINT_ROUNDS
+            || round >= self.next_checkpoint;
+        if due || (self.shelf.ring_is_full() && !self.totals.disk_failing) {
+            self.next_checkpoint = round + CHECKPOINT_ROUNDS;
+            if timed {
+                self.keys.erase(round);
+            }
+            self.keys.save(io);
+            let tidied = self.receipts.tidy(io.disk, &self.params, round);
+            let result = self.shelf.checkpoint(io.disk, era).and(tidied);
+            self.note(result);
+        }
+    }
+
+    /// Logs a failing disk once, not once a write. Returns whether the step worked.
+    fn note(&mut self, result: Result<(), Error>) -> bool {
+        let was_failing = std::mem::replace(&mut self.totals.disk_failing, result.is_err());
+        match &result {
+            Err(error) if !was_failing => {
+                tracing::error!(%error, "the mailbox confirms nothing that it can't store")
+            }
+            _ => {}
+        }
+        result.is_ok()
+    }
+}

@@ -1,0 +1,126 @@
+//! A replica's dealings with its peers and its desks. Nobody else is heard.
+
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Io, NodeId};
+use lanternwire_message::Era;
+use lanternwire_protocol::{NewsroomCard, Signed};
+
+use crate::dated::DatedKey;
+use crate::record::{Key, Record};
+use crate::talk::{Listing, MAX_WANTED, PAGE_BYTES, Talk};
+use crate::{Replica, Waiter};
+
+/// The bytes that may wait for the next write. Past this, senders must try again.
+const MAX_STAGED: usize = 256 << 20;
+
+impl Replica {
+    pub(crate) fn hear(
+        &mut self,
+        from: NodeId,
+        private: &[u8],
+        follower: &mut Follower,
+        io: &mut Io,
+    ) {
+        let peer = self.peers.iter().position(|one| one.peer == from);
+        if peer.is_none() && !self.desks().any(|desk| desk == from) {
+            return;
+        }
+        self.totals.round = follower.round(io.now);
+        let params = self.params;
+        match (Talk::decode(private), peer) {
+            (Some(Talk::Put { id, records }), _) => {
+                self.stage(records, private.len(), Waiter::Put { from, id })
+            }
+            (Some(Talk::Synced(id)), Some(_)) => self.commits.synced(id, from, io),
+            (Some(Talk::List { id, after, keys }), _) => {
+                if peer.is_some() && keys != Some(self.keys_digest) {
+                    let keys = Talk::Keys { dated: self.keys.all(), card: self.card.clone() };
+                    io.send(from, keys.encode(&params, 1));
+                }
+                let (rows, next, more) = self.shelf.list(after, peer.is_none());
+                let (caught_up, now) = (self.caught_up, self.totals.round);
+                let (periods, card) = (self.keys.periods(), self.card.clone());
+                let listing = Listing { id, rows, next, more, caught_up, now, periods, card };
+                io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
+            }
+            (Some(Talk::Listing(listing)), Some(peer)) => {
+                self.peers[peer].listed(*listing, &self.shelf, io.now.steady)
+            }
+            (Some(Talk::Fetch { id, wanted }), _) => {
+                let fetched = self.fetch(id, wanted, peer.is_none(), io);
+                io.send(from, fetched.encode(&params, 2));
+            }
+            (Some(Talk::Fetched { id, answered, records }), Some(peer))
+                if self.peers[peer].expects(id) =>
+            {
+                if records.is_empty() {
+                    self.peers[peer].stored(
+                        (id, answered),
+                        &params,
+                        &mut self.shelf,
+                        io.now.steady,
+                    );
+                } else {
+                    self.stage(records, private.len(), Waiter::Fetch { peer, id, answered });
+                }
+            }
+            (Some(Talk::Keys { dated, card }), _) => self.take_keys(dated, card, follower, io),
+            _ => {}
+        }
+    }
+
+    /// Adds records to the next write, which grows by the size of the message that carried them.
+    pub(crate) fn stage(&mut self, mut records: Vec<Record>, len: usize, waiter: Waiter) {
+        let (era, offered) = (Era::of(&self.params, self.totals.round), records.len());
+        records.retain(|record| record.is_acceptable(&self.params, era));
+        // A put that lost a record here, say to a wrong clock, must not be called synced.
+        let whole = records.len() == offered || matches!(waiter, Waiter::Fetch { .. });
+        if whole && self.write.len < MAX_STAGED {
+            self.write.records.append(&mut records);
+            // On disk each record also has its number, which the margin covers for a few.
+            self.write.len += len + len / 64;
+            self.write.waiting.push(waiter);
+        }
+    }
+
+    fn fetch(&self, id: u64, wanted: Vec<Key>, for_desk: bool, io: &mut Io) -> Talk {
+        let (mut records, mut bytes, mut answered) = (Vec::new(), 0, 0);
+        for key in wanted.into_iter().take(MAX_WANTED) {
+            let keys = match key {
+                Key::Fragment { tip, .. } if for_desk && self.shelf.holds(&key) => {
+                    tip.fragments().collect()
+                }
+                _ => vec![key],
+            };
+            for record in keys.iter().filter_map(|key| self.shelf.read(io.disk, key)) {
+                bytes += borsh::object_length(&record).expect("records always encode");
+                records.push(record);
+            }
+            answered += 1;
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        Talk::Fetched { id, answered, records }
+    }
+
+    fn take_keys(
+        &mut self,
+        dated: Vec<DatedKey>,
+        card: Option<Signed<NewsroomCard>>,
+        follower: &mut Follower,
+        io: &mut Io,
+    ) {
+        let rank = |card: &Signed<NewsroomCard>| (card.body.serial, card.signature);
+        let card = card.filter(|card| {
+            (card.body.network, card.body.mailbox) == (follower.network().id(), self.mailbox)
+                && card.body.desks.len() <= NewsroomCard::MAX_DESKS
+                && Some(rank(card)) > self.card.as_ref().map(rank)
+                && card.check_from(self.root).is_ok()
+        });
+        self.keys.merge(dated, self.root, self.totals.round);
+        self.keys.save(io);
+        self.card = card.or(self.card.take());
+        self.publish(follower, io);
+    }
+}

@@ -1,0 +1,81 @@
+//! What a mailbox holds: a set of records that only grows and expires. No record says which
+//! route or round it came by.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_message::{Era, Fragment, MAX_WHOLE, MessageId, Parcel, period};
+use lanternwire_protocol::Params;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub era: Era,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// From a phone.
+    Fragment(Fragment),
+    /// From the desk, for a phone.
+    Parcel { slot: MessageId, parcel: Box<Parcel> },
+    /// From the desk, for its future self. Only the desk knows what it means.
+    Mark(MessageId),
+}
+
+/// Names a record. A record whose key is already held is a duplicate.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Key {
+    Fragment { tip: TipKey, index: u16 },
+    Parcel { slot: MessageId, version: u32 },
+    Mark(MessageId),
+}
+
+/// Names all the fragments of one tip.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct TipKey {
+    pub name: MessageId,
+    pub count: u16,
+}
+
+impl Record {
+    pub fn key(&self) -> Key {
+        match &self.body {
+            Body::Fragment(Fragment { name, piece }) => Key::Fragment {
+                tip: TipKey { name: *name, count: piece.count },
+                index: piece.index,
+            },
+            Body::Parcel { slot, parcel } => {
+                let [a, b, c, d, ..] = MessageId::of(&parcel.sealed).0;
+                Key::Parcel { slot: *slot, version: u32::from_le_bytes([a, b, c, d]) }
+            }
+            Body::Mark(name) => Key::Mark(*name),
+        }
+    }
+
+    /// Whether it is within every bound, and its time has come and not passed.
+    pub(crate) fn is_acceptable(&self, params: &Params, now: Era) -> bool {
+        self.era.is_live(now)
+            && match &self.body {
+                Body::Fragment(Fragment { piece, .. }) => {
+                    let room = Fragment::room_in(params);
+                    piece.index < piece.count
+                        && piece.bytes.len() == room
+                        && usize::from(piece.count) * room <= MAX_WHOLE
+                }
+                Body::Parcel { parcel, .. } => {
+                    parcel.sealed.len() <= MAX_WHOLE
+                        && parcel.ratchet.period() >= period(self.era.start(params))
+                }
+                Body::Mark(_) => true,
+            }
+    }
+}
+
+impl TipKey {
+    pub fn fragments(self) -> impl Iterator<Item = Key> {
+        (0..self.count).map(move |index| Key::Fragment { tip: self, index })
+    }
+}

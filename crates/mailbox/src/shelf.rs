@@ -1,0 +1,256 @@
+//! A replica's records on disk, in two journals.
+//!
+//! Every write goes to `recent`, padded to a size that its caller fixes, and costs one sync
+//! whether or not it holds a tip. A checkpoint moves the real records to `kept` and drops the
+//! padding, so `recent` is a ring. Only synced records are listed or served.
+
+use std::collections::{BTreeMap, HashMap};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::{Disk, NodeId};
+use lanternwire_message::Era;
+use lanternwire_store::{Error, Journal, Position};
+
+use crate::record::{Body, Key, Record, TipKey};
+use crate::tags::Tags;
+use crate::talk::{Cursor, MAX_ROWS};
+
+/// Past these sizes, `recent` is due a checkpoint and `kept` starts a new segment.
+const RING_BYTES: u64 = 16 << 20;
+const SEGMENT_BYTES: u64 = 256 << 20;
+
+/// The starts that are remembered. A cursor from an earlier one lists everything again.
+const MAX_RUNS: usize = 64;
+
+pub(crate) struct Shelf {
+    recent: Journal<Block>,
+    kept: Journal<Entry>,
+    set: Set,
+    state: State,
+    /// The records in `recent`, with their numbers. Those from `synced` on are not yet durable.
+    fresh: Vec<(u64, Record)>,
+    synced: usize,
+    /// The newest era in each segment of `kept`.
+    segments: BTreeMap<u64, Era>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Block {
+    /// The run that wrote it, and the first number of that run.
+    run: Cursor,
+    records: Vec<(u64, Record)>,
+    padding: Vec<u8>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Entry {
+    Record(u64, Record),
+    State(State),
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct State {
+    next: u64,
+    /// Each start that this disk has seen, with its first number. The last is the present one.
+    runs: Vec<Cursor>,
+    /// How far each peer has been copied. It is stored after the copies, so it is true of any disk.
+    peers: BTreeMap<NodeId, Cursor>,
+}
+
+/// The index of all synced records.
+#[derive(Default)]
+struct Set {
+    rows: Vec<Row>,
+    places: HashMap<Key, Place>,
+    fragments: HashMap<TipKey, u16>,
+    tags: Tags,
+}
+
+struct Row {
+    number: u64,
+    key: Key,
+    era: Era,
+    /// False for a fragment, unless it made its tip whole.
+    for_desk: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Place {
+    Fresh(usize),
+    Kept(Position),
+}
+
+impl Set {
+    fn add(&mut self, number: u64, record: &Record, place: Place) {
+        let key = record.key();
+        if self.places.contains_key(&key) {
+            return;
+        }
+        self.places.insert(key, place);
+        let mut for_desk = true;
+        if let Key::Fragment { tip, .. } = key {
+            let held = self.fragments.entry(tip).or_default();
+            *held += 1;
+            for_desk = *held == tip.count;
+        }
+        if let Body::Parcel { parcel, .. } = &record.body {
+            self.tags.add(key, parcel.ratchet.clone());
+        }
+        self.rows.push(Row { number, key, era: record.era, for_desk });
+    }
+
+    fn expire(&mut self, now: Era) {
+        for Row { key, .. } in self.rows.extract_if(.., |row| row.era.has_expired(now)) {
+            self.places.remove(&key);
+            if let Key::Fragment { tip, .. } = key
+                && let Some(held @ 2..) = self.fragments.remove(&tip)
+            {
+                self.fragments.insert(tip, held - 1);
+            }
+        }
+        self.tags.retain(|key| self.places.contains_key(key));
+    }
+}
+
+impl Shelf {
+    pub(crate) fn open(disk: &mut dyn Disk, run: u64) -> Result<Self, Error> {
+        let (mut set, mut state) = (Set::default(), State::default());
+        let (mut segments, mut fresh) = (BTreeMap::new(), Vec::new());
+        let kept = Journal::open(disk, "kept", 1, |at, entry| match entry {
+            Entry::Record(number, record) if number >= state.next => {
+                let newest: &mut Era = segments.entry(at.segment).or_default();
+                *newest = record.era.max(*newest);
+                set.add(number, &record, Place::Kept(at));
+                state.next = number + 1;
+            }
+            // A checkpoint that failed half way wrote it before.
+            Entry::Record(..) => {}
+            Entry::State(stored) => state = stored,
+        })?;
+        let recent = Journal::open(disk, "recent", 1, |_, block: Block| {
+            if !state.runs.contains(&block.run) {
+                state.runs.push(block.run);
+            }
+            for (number, record) in block.records {
+                if number >= state.next {
+                    set.add(number, &record, Place::Fresh(fresh.len()));
+                    fresh.push((number, record));
+                    state.next = number + 1;
+                }
+            }
+        })?;
+        state.runs.push(Cursor { run, next: state.next });
+        state.runs.drain(..state.runs.len().saturating_sub(MAX_RUNS));
+        Ok(Self { recent, kept, set, state, synced: fresh.len(), fresh, segments })
+    }
+
+    /// Writes the records that are new, padded to `len` bytes, and syncs.
+    pub(crate) fn write(
+        &mut self,
+        disk: &mut dyn Disk,
+        records: Vec<Record>,
+        len: usize,
+    ) -> Result<(), Error> {
+        let new = records.into_iter().filter(|record| !self.holds(&record.key()));
+        let records: Vec<(u64, Record)> = (self.state.next..).zip(new).collect();
+        let used = borsh::object_length(&records).expect("records always encode");
+        let block = Block { run: self.run(), records, padding: vec![0; len.saturating_sub(used)] };
+        self.recent.append(disk, &block)?;
+        // Should the sync fail, the journal makes these durable with the next that succeeds.
+        self.state.next += block.records.len() as u64;
+        self.fresh.extend(block.records);
+        self.sync(disk)
+    }
+
+    fn sync(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        self.recent.sync(disk)?;
+        for (index, (number, record)) in self.fresh.iter().enumerate().skip(self.synced) {
+            self.set.add(*number, record, Place::Fresh(index));
+        }
+        self.synced = self.fresh.len();
+        Ok(())
+    }
+
+    pub(crate) fn ring_is_full(&self) -> bool {
+        self.recent.end().offset > RING_BYTES
+    }
+
+    pub(crate) fn checkpoint(&mut self, disk: &mut dyn Disk, now: Era) -> Result<(), Error> {
+        self.sync(disk)?;
+        let end = self.kept.end();
+        // The state goes in the last segment each time, so no older one is needed for it.
+        let aged = self.segments.get(&end.segment).is_some_and(|newest| *newest < now);
+        if aged || end.offset > SEGMENT_BYTES {
+            self.kept.roll(disk)?;
+        }
+        let mut moved = Vec::with_capacity(self.fresh.len());
+        for (number, record) in &self.fresh {
+            moved.push(self.kept.append(disk, &Entry::Record(*number, record.clone()))?);
+        }
+        self.kept.append(disk, &Entry::State(self.state.clone()))?;
+        self.kept.sync(disk)?;
+        let newest = self.segments.entry(self.kept.end().segment).or_insert(now);
+        for ((_, record), at) in self.fresh.drain(..).zip(moved) {
+            *newest = record.era.max(*newest);
+            if let Some(place @ Place::Fresh(_)) = self.set.places.get_mut(&record.key()) {
+                *place = Place::Kept(at);
+            }
+        }
+        self.synced = 0;
+        let ring = self.recent.roll(disk)?;
+        self.recent.drop_before(disk, ring)
+    }
+
+    /// Forgets what has expired, and deletes the segments that hold nothing else.
+    pub(crate) fn expire(&mut self, disk: &mut dyn Disk, now: Era) -> Result<(), Error> {
+        self.set.expire(now);
+        self.segments.retain(|_, newest| !newest.has_expired(now));
+        self.kept.drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))
+    }
+
+    pub(crate) fn holds(&self, key: &Key) -> bool {
+        self.set.places.contains_key(key)
+    }
+
+    pub(crate) fn read(&self, disk: &mut dyn Disk, key: &Key) -> Option<Record> {
+        match *self.set.places.get(key)? {
+            Place::Fresh(index) => Some(self.fresh[index].1.clone()),
+            Place::Kept(at) => match self.kept.read(disk, at) {
+                Ok(Entry::Record(_, record)) => Some(record),
+                _ => None,
+            },
+        }
+    }
+
+    /// The rows from `after` on, where they end, and whether more follow.
+    pub(crate) fn list(&self, after: Cursor, for_desk: bool) -> (Vec<(Key, Era)>, Cursor, bool) {
+        let runs = &self.state.runs;
+        let from = runs.iter().position(|run| run.run == after.run).map_or(0, |index| {
+            // An old disk may have lost the end of that run, and given its numbers out again.
+            runs.get(index + 1).map_or(after.next, |following| after.next.min(following.next))
+        });
+        let rest = &self.set.rows[self.set.rows.partition_point(|row| row.number < from)..];
+        let page = &rest[..rest.len().min(MAX_ROWS)];
+        let rows =
+            page.iter().filter(|row| row.for_desk || !for_desk).map(|row| (row.key, row.era));
+        let next =
+            Cursor { run: self.run().run, next: page.last().map_or(from, |row| row.number + 1) };
+        (rows.collect(), next, page.len() < rest.len())
+    }
+
+    pub(crate) fn copied(&mut self, peer: NodeId) -> &mut Cursor {
+        self.state.peers.entry(peer).or_default()
+    }
+
+    pub(crate) fn tags(&mut self) -> &mut Tags {
+        &mut self.set.tags
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.set.rows.len()
+    }
+
+    fn run(&self) -> Cursor {
+        *self.state.runs.last().expect("opening adds a run")
+    }
+}
