@@ -3,7 +3,7 @@
 //! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. No round's
 //! slots are given twice, and a phone that was asleep misses its slots.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_machine::{Rng, Steady};
 use lanternwire_protocol::Round;
@@ -22,6 +22,8 @@ const CATCH_UP: u64 = 2;
 
 pub struct Calendar {
     pub cohorts: Vec<Cohort>,
+    /// Phones that are given a slot in every round.
+    pub hurried: BTreeSet<PhoneId>,
     slot_rounds: u64,
     by_phase: BTreeMap<u64, Vec<PhoneId>>,
     next_round: Option<Round>,
@@ -30,8 +32,8 @@ pub struct Calendar {
 
 impl Calendar {
     pub fn new(cohorts: Vec<Cohort>) -> Self {
-        let (by_phase, due) = Default::default();
-        Self { cohorts, slot_rounds: 0, by_phase, next_round: None, due }
+        let (hurried, by_phase, due) = Default::default();
+        Self { cohorts, hurried, slot_rounds: 0, by_phase, next_round: None, due }
     }
 
     /// Lays out the slots of every round that has begun.
@@ -55,7 +57,9 @@ impl Calendar {
             let opens = clock.at(round, WINDOW.start);
             let width = clock.at(round, WINDOW.end) - opens;
             let phones = self.by_phase.get(&(round.0 % slot_rounds)).into_iter().flatten();
+            let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
             let mut slots: Vec<_> = phones
+                .chain(extra)
                 .map(|&phone| (opens + width.mul_f32(rng.random()), Slot { round, phone }))
                 .collect();
             slots.sort_unstable();
@@ -63,6 +67,12 @@ impl Calendar {
             round = round + 1;
         }
         self.next_round = Some(round);
+    }
+
+    /// Whether a slot is out of its phone's phase.
+    pub fn is_extra(&self, slot: Slot) -> bool {
+        let phase = u64::from(self.cohorts[slot.phone.0 as usize].phase);
+        phase % self.slot_rounds != slot.round.0 % self.slot_rounds
     }
 
     /// The next slot that is due, and when it was.

@@ -60,6 +60,8 @@ pub enum Event {
     Offered(Slot),
     /// The slot just offered carries a fragment of this message.
     Carries(Slot, MessageId),
+    /// The last of a message's fragments is leaving for the first time.
+    Left(MessageId),
     /// An entry signed for a try. One `Ended` follows, perhaps after the slot is confirmed.
     Accepted {
         id: TryId,

@@ -210,11 +210,17 @@ impl Mail {
         });
         let (id, purpose, turn) =
             turns.filter(|(.., turn)| turn.due <= round).min_by_key(|(.., turn)| turn.due)?;
+        let first_time = turn.misses == 0 && !turn.out;
         (turn.due, turn.out) = (round + FORGOTTEN, true);
         let thread = &self.threads[&id];
         let payload = match purpose {
             Purpose::Fragment { number, index, .. } => {
-                thread.kept[&number].tip.fragment(view.params(), index)?
+                let Kept { tip, state, .. } = &thread.kept[&number];
+                if first_time && index + 1 == tip.fragments(view.params()) && *state < State::Stored
+                {
+                    cx.events.push(Event::Left(MessageId { phone: cx.phone, thread: id, number }));
+                }
+                tip.fragment(view.params(), index)?
             }
             _ => thread.conversation.as_ref()?.poll(view.params(), round, cx.rng),
         };

@@ -221,6 +221,14 @@ impl Phones {
         }
     }
 
+    /// For the end of a test: [`Phones::poll_now`], and from then on a slot in every round in which
+    /// the phone is busy. That shows any observer that it has something to say.
+    pub fn hurry(&mut self, phone: PhoneId) {
+        assert!(phone.0 < self.config.phones, "the phone is one of this machine's");
+        self.poll_now(phone);
+        self.calendar.hurried.insert(phone);
+    }
+
     /// Fetches a packet's whole batch and searches it here. The request is visible, and shows that
     /// this phone cares about that batch.
     pub fn trace(&mut self, sent: Arc<Sent>) {
@@ -242,7 +250,8 @@ impl Phones {
         let now = io.now.steady;
         self.calendar.advance(clock, self.view.params().slot_rounds, now, io.rng);
         while let Some((due, slot)) = self.calendar.pop(now) {
-            if !(self.awake)(slot, self.post.is_busy(slot.phone)) {
+            let busy = self.post.is_busy(slot.phone);
+            if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
                 continue;
             }
             self.view.freshen(slot.round, false, now);
