@@ -1,0 +1,144 @@
+//! The desk's exchange with one replica: list what is new, fetch the tips, rest, and again.
+//!
+//! The fetch is made even when nothing is new, so the link doesn't show when a tip came.
+
+use std::collections::VecDeque;
+
+use lanternwire_machine::{Duration, Io, NodeId, Steady};
+use lanternwire_mailbox::record::{Key, TipKey};
+use lanternwire_mailbox::talk::{Cursor, Listing, MAX_WANTED, Talk};
+use lanternwire_protocol::{NewsroomCard, Params, Round, Signed};
+use rand::Rng as _;
+
+/// The tips that one replica may have listed and not delivered. A replica holds no more.
+const MAX_LISTED: usize = 8_000_000;
+
+pub(crate) struct Feed {
+    pub(crate) replica: NodeId,
+    step: Step,
+    due: Steady,
+    cursor: Cursor,
+    /// Every tip listed before this has been handed on.
+    pub(crate) fetched: Cursor,
+    pub(crate) wanted: VecDeque<TipKey>,
+    /// Whether all that the replica held, after its own catch-up, has been listed.
+    pub(crate) listed: bool,
+    /// Its round, and when it said so.
+    pub(crate) heard: Option<(Round, Steady)>,
+    pub(crate) periods: Vec<u64>,
+    pub(crate) card: Option<Signed<NewsroomCard>>,
+    /// Whether `periods` and `card` have been reported since they were last acted on.
+    pub(crate) reported: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Resting,
+    Listing(u64),
+    /// Waiting for its turn to fetch.
+    Ready,
+    Fetching {
+        id: u64,
+        since: Steady,
+    },
+}
+
+impl Feed {
+    pub(crate) fn new(replica: NodeId, cursor: Cursor, now: Steady) -> Self {
+        Self {
+            replica,
+            step: Step::Resting,
+            due: now,
+            cursor,
+            fetched: cursor,
+            wanted: VecDeque::new(),
+            listed: false,
+            heard: None,
+            periods: Vec::new(),
+            card: None,
+            reported: false,
+        }
+    }
+
+    /// Sends whatever request is due, again if need be, and returns the time until the next.
+    pub(crate) fn poll(&mut self, params: &Params, io: &mut Io) -> Duration {
+        if io.now.steady >= self.due {
+            if matches!(self.step, Step::Resting) {
+                self.step = Step::Listing(io.rng.random());
+            }
+            let (request, patience) = match self.step {
+                Step::Fetching { id, .. } => {
+                    let wanted = self
+                        .wanted
+                        .iter()
+                        .take(MAX_WANTED)
+                        .map(|&tip| Key::Fragment { tip, index: 0 });
+                    (Talk::Fetch { id, wanted: wanted.collect() }, params.round())
+                }
+                Step::Listing(id) => {
+                    (Talk::List { id, after: self.cursor, keys: None }, params.round() / 4)
+                }
+                Step::Resting | Step::Ready => return params.round() / 4,
+            };
+            io.send(self.replica, request.encode(params, 1));
+            self.due = io.now.steady + patience;
+        }
+        self.due - io.now.steady
+    }
+
+    pub(crate) fn expects_listing(&self, listing: &Listing) -> bool {
+        matches!(self.step, Step::Listing(id) if id == listing.id) && self.wanted.len() < MAX_LISTED
+    }
+
+    /// `may_fetch` is false until the desk knows what it has shown before.
+    pub(crate) fn take_listing(
+        &mut self,
+        listing: Listing,
+        may_fetch: bool,
+        params: &Params,
+        now: Steady,
+    ) {
+        (self.cursor, self.heard) = (listing.next, Some((listing.now, now)));
+        (self.periods, self.card, self.reported) = (listing.periods, listing.card, true);
+        self.listed |= listing.caught_up && !listing.more;
+        (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
+            (true, _) => (Step::Resting, now),
+            (false, true) => (Step::Ready, now),
+            (false, false) => (Step::Resting, now + params.round() / 8),
+        };
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        matches!(self.step, Step::Ready)
+    }
+
+    /// Whether a fetch is out and not yet overdue.
+    pub(crate) fn is_fetching(&self, params: &Params, now: Steady) -> bool {
+        matches!(self.step, Step::Fetching { since, .. } if now - since < params.round() / 2)
+    }
+
+    /// Starts a fetch, leaving out the tips that have come from another replica meanwhile.
+    pub(crate) fn fetch(&mut self, have: impl Fn(&TipKey) -> bool, io: &mut Io) {
+        self.wanted.retain(|tip| !have(tip));
+        (self.step, self.due) =
+            (Step::Fetching { id: io.rng.random(), since: io.now.steady }, io.now.steady);
+    }
+
+    /// Returns whether this answers the fetch that is out.
+    pub(crate) fn take_fetched(
+        &mut self,
+        (id, answered): (u64, u32),
+        rest: Duration,
+        now: Steady,
+    ) -> bool {
+        if !matches!(self.step, Step::Fetching { id: asked, .. } if asked == id) {
+            return false;
+        }
+        self.wanted.drain(..self.wanted.len().min(MAX_WANTED).min(answered.max(1) as usize));
+        self.step = Step::Ready;
+        if self.wanted.is_empty() {
+            (self.step, self.due, self.fetched) = (Step::Resting, now + rest, self.cursor);
+        }
+        true
+    }
+}

@@ -1,0 +1,103 @@
+//! What the desk remembers on its own disk: names only, with no text and no key.
+//!
+//! It saves work and nothing more. The mailboxes hold all that it does, so it may be lost, old or
+//! unwritable without a tip being lost or shown twice.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::{Disk, NodeId};
+use lanternwire_mailbox::talk::Cursor;
+use lanternwire_message::{Era, MessageId};
+use lanternwire_store::{Error, Journal};
+
+pub(crate) struct Ledger {
+    journal: Journal<Entry>,
+    names: BTreeMap<Name, Era>,
+    unsaved: Entry,
+    cursors: BTreeMap<NodeId, Cursor>,
+    /// The newest era in each segment.
+    segments: BTreeMap<u64, Era>,
+    expired: Era,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Name {
+    /// A tip that the desk's owner has taken, or that can't be read.
+    Taken(MessageId),
+    /// A mark or a slot that a replica has listed.
+    Mark(MessageId),
+    Slot(MessageId),
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Entry {
+    names: Vec<(Name, Era)>,
+    cursors: BTreeMap<NodeId, Cursor>,
+}
+
+impl Ledger {
+    pub(crate) fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
+        let (mut names, mut cursors, mut segments) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let journal = Journal::open(disk, "ledger", 1, |at, entry: Entry| {
+            note(&mut segments, at.segment, &entry);
+            names.extend(entry.names);
+            cursors = entry.cursors;
+        })?;
+        Ok(Self { journal, names, unsaved: Entry::default(), cursors, segments, expired: Era(0) })
+    }
+
+    pub(crate) fn cursor(&self, replica: NodeId) -> Cursor {
+        self.cursors.get(&replica).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn has(&self, name: Name) -> bool {
+        self.names.contains_key(&name)
+    }
+
+    pub(crate) fn add(&mut self, name: Name, era: Era) {
+        if self.names.get(&name).is_none_or(|held| *held < era) {
+            self.names.insert(name, era);
+            self.unsaved.names.push((name, era));
+        }
+    }
+
+    pub(crate) fn taken(&self) -> impl Iterator<Item = (MessageId, Era)> {
+        self.names.iter().map_while(|(name, era)| match name {
+            Name::Taken(tip) => Some((*tip, *era)),
+            Name::Mark(_) | Name::Slot(_) => None,
+        })
+    }
+
+    /// Stores the new names with the cursors that they justify.
+    pub(crate) fn save(
+        &mut self,
+        disk: &mut dyn Disk,
+        cursors: BTreeMap<NodeId, Cursor>,
+        now: Era,
+    ) -> Result<(), Error> {
+        if self.expired < now {
+            self.names.retain(|_, era| !era.has_expired(now));
+            self.segments.retain(|_, era| !era.has_expired(now));
+            self.journal
+                .drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))?;
+            if self.segments.get(&self.journal.end().segment).is_some_and(|newest| *newest < now) {
+                self.journal.roll(disk)?;
+            }
+            self.expired = now;
+        }
+        if !self.unsaved.names.is_empty() || cursors != self.cursors {
+            self.unsaved.cursors = cursors;
+            let at = self.journal.append(disk, &self.unsaved)?;
+            note(&mut self.segments, at.segment, &self.unsaved);
+            self.cursors = std::mem::take(&mut self.unsaved).cursors;
+        }
+        self.journal.sync(disk)
+    }
+}
+
+fn note(segments: &mut BTreeMap<u64, Era>, segment: u64, entry: &Entry) {
+    let newest = segments.entry(segment).or_default();
+    *newest = entry.names.iter().map(|(_, era)| *era).fold(*newest, Era::max);
+}

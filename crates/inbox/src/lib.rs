@@ -1,0 +1,279 @@
+//! The desk's link to its mailbox: it fetches and opens tips, posts replies and read receipts, and
+//! keeps the newsroom's keys published. It stores no text: its owner does, in [`Inbox::show`].
+//!
+//! A tip is shown as new once. Showing it and marking it on the mailboxes are one step, and after
+//! any start nothing is shown until the marks of two replicas have been read. So a crash, an old
+//! disk or an empty one repeats nothing, unless the disk and the marks are lost in the same instant.
+
+mod feed;
+mod keys;
+mod ledger;
+mod outbox;
+mod publisher;
+mod sync;
+
+use std::collections::BTreeSet;
+
+use lanternwire_machine::{Action, Duration, Input, Io, Machine, Peer, Steady};
+use lanternwire_mailbox::talk::Talk;
+use lanternwire_message::{
+    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, ThreadKey, check_text,
+};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    Directory, Identity, MailboxId, Network, Newsroom, Roster, Round, codec,
+};
+use lanternwire_store::Error;
+
+use feed::Feed;
+pub use keys::DeskKeys;
+use keys::Mark;
+use ledger::{Ledger, Name};
+use outbox::Outbox;
+use publisher::Publisher;
+
+pub struct Config {
+    pub network: Network,
+    pub mailbox: MailboxId,
+    pub newsroom: Newsroom,
+    pub keys: DeskKeys,
+    /// What the card asks of a first contact.
+    pub work_bits: u8,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this key is not the root key of any newsroom in the network; check the key and genesis files"
+)]
+pub struct NoNewsroom;
+
+/// Runs on a link whose identity is the newsroom's root, [`DeskKeys::root`].
+pub struct Inbox {
+    config: Config,
+    ledger: Ledger,
+    feeds: Vec<Feed>,
+    outbox: Outbox,
+    publisher: Publisher,
+    events: Vec<Event>,
+    /// The tips in `events`, and their size.
+    unshown: (BTreeSet<MessageId>, usize),
+    /// When the marks of two replicas had been read, and whether tips are being fetched.
+    listed_at: Option<Steady>,
+    caught_up: bool,
+    /// A fetch has ended, and the post that follows every fetch has not been made.
+    post_due: bool,
+    status: Status,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Tip(Shown),
+    /// The reply is synced on two replicas.
+    ReplyStored(MessageId),
+    /// A reading key was made or erased. An owner that stores [`Inbox::keys`] stores them again.
+    KeysChanged,
+}
+
+#[derive(Clone)]
+pub struct Shown {
+    pub id: MessageId,
+    pub thread: ThreadKey,
+    pub text: String,
+    /// False if this desk showed it before it lost its disk. It is then a recovery, not news.
+    pub fresh: bool,
+    /// Whether its sender did the work that the card asks of a first contact.
+    pub worked: bool,
+    pub written: Era,
+    /// Its place among its phone's tips in the thread.
+    pub number: u32,
+    /// The last reply that the source had received.
+    pub seen: Option<MessageId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct Status {
+    /// The network's round, once enough replicas have told it.
+    pub round: Option<Round>,
+    pub replicas: usize,
+    /// The replicas that answered in the last few rounds.
+    pub replicas_up: usize,
+    pub caught_up: bool,
+    /// Tips that are listed and not yet shown.
+    pub tips_waiting: usize,
+    pub threads_posting: usize,
+    pub tips_shown: u64,
+    /// Tips that had expired, or that no reading key opens.
+    pub tips_unreadable: u64,
+    pub card_serial: Option<u32>,
+    pub card_lapses: Option<Round>,
+    /// The round in which the mailbox runs out of dated keys.
+    pub keys_until: Option<Round>,
+    pub disk_failing: bool,
+}
+
+impl Config {
+    /// For a founding newsroom, with keys that follow from its root.
+    pub fn new(network: Network, root: Identity) -> Result<Self, NoNewsroom> {
+        let founding = Roster::founding(&network);
+        Self::listed_in(&founding, network, DeskKeys::from_root(&root))
+    }
+
+    pub fn listed_in(
+        directory: &Directory,
+        network: Network,
+        keys: DeskKeys,
+    ) -> Result<Self, NoNewsroom> {
+        let root = keys.root().id();
+        let (mailbox, newsroom) =
+            directory.newsroom_mailboxes().find(|(_, one)| one.root == root).ok_or(NoNewsroom)?;
+        Ok(Self {
+            network,
+            mailbox,
+            newsroom: newsroom.clone(),
+            keys,
+            work_bits: DEFAULT_WORK_BITS,
+        })
+    }
+}
+
+impl Inbox {
+    pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
+        let (ledger, replicas) = (Ledger::open(io.disk)?, &config.newsroom.replicas);
+        let peers =
+            replicas.iter().map(|one| Peer { id: one.id, address: Some(one.address.clone()) });
+        io.actions.push(Action::Admit(peers.collect()));
+        Ok(Self {
+            feeds: replicas
+                .iter()
+                .map(|one| Feed::new(one.id, ledger.cursor(one.id), io.now.steady))
+                .collect(),
+            outbox: Outbox::new(config.network.params, replicas.iter().map(|one| one.id).collect()),
+            status: Status { replicas: replicas.len(), ..Status::default() },
+            publisher: Publisher::default(),
+            events: Vec::new(),
+            unshown: Default::default(),
+            listed_at: None,
+            caught_up: false,
+            post_due: false,
+            ledger,
+            config,
+        })
+    }
+
+    /// Hands over what has happened, if anything has. Call it after every `poll`.
+    ///
+    /// `keep` returns true once it has shown or stored the events; if it returns false they are
+    /// offered again. It should be the last thing that the call does, because the marks leave next.
+    pub fn show(&mut self, io: &mut Io, keep: impl FnOnce(&[Event]) -> bool) {
+        if !self.events.is_empty() && keep(&self.events) {
+            let now = self.era();
+            for event in std::mem::take(&mut self.events) {
+                let Event::Tip(tip) = event else { continue };
+                let era = tip.written.clamp(now, now.plus(1));
+                self.ledger.add(Name::Taken(tip.id), era);
+                if tip.fresh {
+                    self.outbox.mark(self.config.keys.mark(Mark::Shown, tip.id), era);
+                    self.status.tips_shown += 1;
+                    self.post_due = true;
+                }
+            }
+            self.unshown = Default::default();
+        }
+        if let Some(round) = self.status.round.filter(|_| std::mem::take(&mut self.post_due)) {
+            self.outbox.post(&self.ledger, round, io);
+        }
+    }
+
+    /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
+    /// again under the same `id`, and the source still sees it once.
+    pub fn reply(&mut self, thread: &ThreadKey, id: MessageId, text: &str) -> Result<(), BadText> {
+        check_text(text)?;
+        self.outbox.queue(
+            thread,
+            Letter { read: Vec::new(), reply: Some(Reply { id, text: text.to_owned() }) },
+        );
+        Ok(())
+    }
+
+    /// Tells the source that a journalist has opened a tip.
+    pub fn mark_read(&mut self, thread: &ThreadKey, tip: MessageId) {
+        self.outbox.queue(thread, Letter { read: vec![tip], reply: None });
+    }
+
+    /// Keeps a deleted tip from coming back to a restored desk while the mailbox still holds it.
+    pub fn mark_deleted(&mut self, tip: MessageId) {
+        self.outbox.mark(self.config.keys.mark(Mark::Deleted, tip), self.era());
+    }
+
+    /// Replaces the reading key. The old one goes on opening the tips that were sealed to it.
+    pub fn rotate(&mut self) {
+        self.publisher.rotate = true;
+    }
+
+    pub fn set_work_bits(&mut self, bits: u8) {
+        (self.config.work_bits, self.publisher.compared) = (bits, false);
+    }
+
+    pub fn keys(&self) -> &DeskKeys {
+        &self.config.keys
+    }
+
+    pub fn summary(&self) -> Status {
+        let card = self.publisher.card.as_ref().map(|card| &card.body);
+        let last = self.feeds.iter().filter_map(|feed| feed.periods.last()).max();
+        let listed = self.feeds.iter().map(|feed| feed.wanted.len()).max().unwrap_or(0);
+        Status {
+            caught_up: self.caught_up,
+            tips_waiting: listed + self.unshown.0.len(),
+            threads_posting: self.outbox.threads(),
+            card_serial: card.map(|card| card.serial),
+            card_lapses: card.map(|card| card.lapses),
+            keys_until: last.map(|last| {
+                Round(last.saturating_add(1).saturating_mul(self.config.network.params.key_rounds))
+            }),
+            ..self.status
+        }
+    }
+
+    /// Whether every tip that it knows of is shown, and all that it has to say is stored.
+    pub fn is_idle(&self) -> bool {
+        self.caught_up
+            && self.events.is_empty()
+            && self.feeds.iter().all(|feed| feed.wanted.iter().all(|tip| self.has(tip.name)))
+            && self.outbox.threads() + self.outbox.unsynced() == 0
+    }
+
+    fn has(&self, tip: MessageId) -> bool {
+        self.ledger.has(Name::Taken(tip)) || self.unshown.0.contains(&tip)
+    }
+
+    fn era(&self) -> Era {
+        Era::of(&self.config.network.params, self.status.round.unwrap_or_default())
+    }
+}
+
+impl Machine for Inbox {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Input::Peer { from, bytes } = input
+            && let Some(feed) = self.feeds.iter().position(|feed| feed.replica == from)
+            && let Ok(Message::Private(private)) = codec::decode(&bytes)
+            && let Some(talk) = Talk::decode(&private)
+        {
+            self.hear(feed, talk, io);
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        self.step(io)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::to_value(self.summary()).expect("a status is plain numbers")
+    }
+}
+
+impl std::fmt::Debug for Shown {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Shown({})", self.id)
+    }
+}

@@ -1,0 +1,191 @@
+//! The inbox's round of work: telling the time, catching up, fetching and opening tips.
+
+use lanternwire_machine::{Duration, Io, Steady};
+use lanternwire_mailbox::intake::SLICE_ROUNDS;
+use lanternwire_mailbox::record::{Body, Key, Record};
+use lanternwire_mailbox::talk::{Listing, Talk, copies};
+use lanternwire_message::{Assembly, Era, Fragment, MessageId, Tip};
+use lanternwire_protocol::Round;
+
+use crate::keys::Mark;
+use crate::ledger::Name;
+use crate::{Event, Inbox, Shown};
+
+/// Fetching pauses while this much text waits to be shown, or this many posts to be synced.
+const MAX_UNSHOWN: usize = 16 << 20;
+const MAX_UNSYNCED: usize = 64;
+
+/// A replica counts as up for this many rounds after its last listing.
+const UP_ROUNDS: u64 = 4;
+
+impl Inbox {
+    pub(crate) fn hear(&mut self, feed: usize, talk: Talk, io: &mut Io) {
+        let (now, rest) = (io.now.steady, self.config.network.params.round());
+        match talk {
+            Talk::Listing(listing) if self.feeds[feed].expects_listing(&listing) => {
+                self.take_listing(feed, *listing, now)
+            }
+            Talk::Fetched { id, answered, records }
+                if self.feeds[feed].take_fetched((id, answered), rest, now) =>
+            {
+                self.take_records(records);
+                self.post_due = true;
+            }
+            Talk::Synced(id) => {
+                let stored = self.outbox.synced(id, self.feeds[feed].replica, now);
+                self.events.extend(stored.into_iter().map(Event::ReplyStored));
+            }
+            _ => {}
+        }
+    }
+
+    fn take_listing(&mut self, feed: usize, mut listing: Listing, now: Steady) {
+        for (key, era) in std::mem::take(&mut listing.rows) {
+            match key {
+                Key::Fragment { tip, .. } if !self.has(tip.name) => {
+                    self.feeds[feed].wanted.push_back(tip)
+                }
+                Key::Fragment { .. } => {}
+                Key::Mark(mark) => self.ledger.add(Name::Mark(mark), era),
+                Key::Parcel { slot, .. } => {
+                    self.ledger.add(Name::Slot(slot), era);
+                    self.outbox.listed(slot, key);
+                }
+            }
+        }
+        if listing.card.as_ref().is_some_and(|card| self.publisher.hear(card, &mut self.config)) {
+            self.events.push(Event::KeysChanged);
+        }
+        self.feeds[feed].take_listing(listing, self.caught_up, &self.config.network.params, now);
+    }
+
+    /// A tip's fragments come together and in order. Its name vouches for them, so a broken
+    /// replica can't spoil a tip that another holds.
+    fn take_records(&mut self, records: Vec<Record>) {
+        let mut open = (MessageId::default(), Assembly::default());
+        for record in records {
+            let Body::Fragment(Fragment { name, piece }) = record.body else { continue };
+            if open.0 != name {
+                open = (name, Assembly::default());
+            }
+            if let Some(sealed) =
+                open.1.add(piece).filter(|whole| !self.has(name) && MessageId::of(whole) == name)
+            {
+                self.take_tip(name, &sealed);
+            }
+        }
+    }
+
+    fn take_tip(&mut self, id: MessageId, sealed: &[u8]) {
+        let config = &self.config;
+        let (network, mailbox) = (config.network.id(), config.mailbox);
+        let marked = |mark| self.ledger.has(Name::Mark(config.keys.mark(mark, id)));
+        // A tip expires here a little before its mark does on any replica.
+        let soon =
+            Era::of(&config.network.params, self.status.round.unwrap_or_default() + SLICE_ROUNDS);
+        let tip = config.keys.secrets().find_map(|key| Tip::open(key, &network, mailbox, sealed));
+        let tip = tip.filter(|tip| !tip.written.has_expired(soon));
+        self.status.tips_unreadable += u64::from(tip.is_none());
+        let Some(tip) = tip.filter(|_| !marked(Mark::Deleted)) else {
+            return self.ledger.add(Name::Taken(id), self.era());
+        };
+        let (fresh, worked) =
+            (!marked(Mark::Shown), tip.work_bits(&network, mailbox) >= config.work_bits);
+        let Tip { thread, written, number, seen, text, .. } = tip;
+        self.unshown.0.insert(id);
+        self.unshown.1 += sealed.len();
+        self.events.push(Event::Tip(Shown {
+            id,
+            thread,
+            text,
+            fresh,
+            worked,
+            written,
+            number,
+            seen,
+        }));
+    }
+
+    pub(crate) fn step(&mut self, io: &mut Io) -> Duration {
+        let params = self.config.network.params;
+        self.tell_time(io.now.steady);
+        if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
+            if self.publisher.renew(&mut self.config, round) {
+                self.events.push(Event::KeysChanged);
+            }
+            if self.feeds.iter().any(|feed| feed.reported) {
+                self.publisher.supply(&self.config, &mut self.feeds, round, io);
+            }
+            self.outbox.retry(&self.ledger, self.era(), io);
+            self.save(io);
+            self.take_turn(io);
+        }
+        self.feeds
+            .iter_mut()
+            .map(|feed| feed.poll(&params, io))
+            .fold(params.round() / 4, Duration::min)
+    }
+
+    /// The desk has no witnesses to ask. It takes the second latest of its replicas' rounds, so
+    /// that one broken replica can't make everything expire.
+    fn tell_time(&mut self, now: Steady) {
+        let params = &self.config.network.params;
+        let heard = self.feeds.iter().filter_map(|feed| feed.heard);
+        self.status.replicas_up =
+            heard.clone().filter(|(_, at)| now - *at < params.rounds(UP_ROUNDS)).count();
+        let mut rounds: Vec<Round> = heard
+            .map(|(round, at)| round + (now - at).as_millis() as u64 / params.round_ms)
+            .collect();
+        rounds.sort_unstable();
+        self.status.round = rounds
+            .len()
+            .checked_sub(copies(self.feeds.len()))
+            .and_then(|index| rounds.get(index))
+            .copied();
+    }
+
+    /// Any two replicas have every mark that was synced. The third gets a round more to answer,
+    /// because it may be the only one that the last marks before a crash reached.
+    fn catch_up(&mut self, now: Steady) -> bool {
+        let listed = self.feeds.iter().filter(|feed| feed.listed).count();
+        if !self.caught_up && listed >= copies(self.feeds.len()) {
+            let waited = now - *self.listed_at.get_or_insert(now);
+            self.caught_up =
+                listed == self.feeds.len() || waited >= self.config.network.params.round();
+            for (tip, era) in self.ledger.taken().filter(|_| self.caught_up) {
+                let mark = self.config.keys.mark(Mark::Shown, tip);
+                if !self.ledger.has(Name::Mark(mark)) && !era.has_expired(self.era()) {
+                    self.outbox.mark(mark, era);
+                }
+            }
+        }
+        self.caught_up
+    }
+
+    /// Only when nothing waits to be shown, since a stored cursor says that nothing before it does.
+    fn save(&mut self, io: &mut Io) {
+        if self.unshown.0.is_empty() && !self.post_due {
+            let cursors = self.feeds.iter().map(|feed| (feed.replica, feed.fetched)).collect();
+            let result = self.ledger.save(io.disk, cursors, self.era());
+            let was_failing = std::mem::replace(&mut self.status.disk_failing, result.is_err());
+            if let (false, Err(error)) = (was_failing, result) {
+                tracing::error!(%error, "the desk can't record how far it has read");
+            }
+        }
+    }
+
+    /// Replicas take turns, so that each tip is fetched once.
+    fn take_turn(&mut self, io: &mut Io) {
+        let params = &self.config.network.params;
+        let busy = self.feeds.iter().any(|feed| feed.is_fetching(params, io.now.steady))
+            || self.unshown.1 > MAX_UNSHOWN
+            || self.outbox.unsynced() > MAX_UNSYNCED;
+        let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
+        if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
+            feed.fetch(
+                |tip| self.ledger.has(Name::Taken(tip.name)) || self.unshown.0.contains(&tip.name),
+                io,
+            );
+        }
+    }
+}
