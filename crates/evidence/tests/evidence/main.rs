@@ -1,0 +1,8 @@
+//! The judge, chains and verdicts, against a cascade that is worked by hand.
+
+mod cascade;
+mod chains;
+mod lies;
+mod mutation;
+mod vectors;
+mod verdicts;
