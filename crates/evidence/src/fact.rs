@@ -80,7 +80,9 @@ pub fn voids(evidence: &Evidence, silence: &Silence) -> bool {
         && match evidence {
             Evidence::Receipt(one) => answers(one.body.hop),
             Evidence::Refusal(one) => answers(one.body.hop) || one.body.hop == silent,
-            Evidence::Return(one) => one.body.hop == silent,
+            Evidence::Return(one) => {
+                one.body.hop == silent && matches!(owed, Owed::Return | Owed::Receipt)
+            }
             Evidence::Delivery(one) => owed == Owed::Slice(one.body.mailbox),
             Evidence::Notice(one) => {
                 let excuses = match one.body.missing {
