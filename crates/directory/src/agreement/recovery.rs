@@ -1,0 +1,95 @@
+//! Getting back the right to vote after a start. See `journal/vote-recovery.md`.
+//!
+//! No start trusts the disk. A vote that this authority has forgotten took a quorum of reports,
+//! and a decision that rests on it took a quorum of precommits, so with nine seats three honest
+//! peers know of each, and any six peers include one of them. It therefore asks six:
+//!
+//! 1. If none has begun on the next epoch, it has cast no vote that matters.
+//! 2. Otherwise it votes for nothing in every view that it could have reached, waits until six
+//!    peers have left those views behind, and takes the latest of their locks.
+//!
+//! Six can't answer while three are down, so after a wait five will do. That is still safe with
+//! a sound disk, and with a lost one it tolerates one liar and not two.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanternwire_machine::Steady;
+use lanternwire_protocol::{Digest, Epoch, Network};
+
+use super::Agreement;
+use crate::talk::Hello;
+
+/// How long to wait for the last peer.
+const PATIENCE_ROUNDS: u64 = 5;
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Recovery {
+    pub stage: Stage,
+    answers: BTreeMap<u8, Answer>,
+    /// Since when it has been one peer short.
+    short_since: Option<Steady>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stage {
+    #[default]
+    Asking,
+    /// It may have voted in any view up to this one.
+    Abstaining(u32),
+    Done,
+}
+
+struct Answer {
+    /// The peer's newest document.
+    epoch: Epoch,
+    /// Its view and its lock, if it has begun on the next.
+    begun: Option<(u32, Option<Digest>)>,
+}
+
+impl Recovery {
+    /// Takes a greeting that was sent after this start, by a peer that is not ahead of us.
+    pub fn answered(&mut self, seat: u8, hello: &Hello) {
+        let begun = hello.ballot.as_ref().map(|ballot| (ballot.view, ballot.lock));
+        self.answers.insert(seat, Answer { epoch: hello.epoch, begun });
+    }
+
+    /// Votes for an epoch that has its document no longer matter.
+    pub fn epoch_ended(&mut self) {
+        if self.stage != Stage::Asking {
+            self.stage = Stage::Done;
+        }
+    }
+
+    pub fn advance(&mut self, network: &Network, epoch: Epoch, agreement: &Agreement, now: Steady) {
+        if self.stage == Stage::Done {
+            return;
+        }
+        let current = self.answers.values().filter(|answer| answer.epoch == epoch);
+        let begun: Vec<_> = current.filter_map(|answer| answer.begun).collect();
+        if self.stage == Stage::Asking && self.is_enough(self.answers.len(), network, now) {
+            self.stage = match begun.is_empty() && !agreement.has_begun() {
+                true => Stage::Done,
+                false => Stage::Abstaining(agreement.tally.view().saturating_add(1)),
+            };
+        }
+        if let Stage::Abstaining(last) = self.stage {
+            let past = begun.iter().filter(|(view, lock)| {
+                *view > last && lock.is_none_or(|basis| agreement.basis(&basis).is_some())
+            });
+            if agreement.tally.view() > last && self.is_enough(past.count(), network, now) {
+                self.stage = Stage::Done;
+            }
+        }
+    }
+
+    fn is_enough(&mut self, peers: usize, network: &Network, now: Steady) -> bool {
+        let seats = network.seats.len();
+        let safe = (seats - network.quorum() + network.some_honest()).min(seats - 1);
+        let patience = network.params.rounds(PATIENCE_ROUNDS).max(LEAST_PATIENCE);
+        peers >= safe
+            || peers + 1 >= network.quorum()
+                && now - *self.short_since.get_or_insert(now) >= patience
+    }
+}

@@ -1,0 +1,104 @@
+//! Every document since the genesis, one file each. It is the one store that is meant to grow.
+//!
+//! Documents reach the disk in order and without gaps. While the disk refuses them they wait in
+//! memory, up to a limit.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use lanternwire_machine::Disk;
+use lanternwire_protocol::{Epoch, Network};
+use lanternwire_store::{self as store, snapshot};
+
+use crate::{Document, Ledger};
+
+const VERSION: u16 = 1;
+const MAX_UNSAVED: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Archive {
+    unsaved: VecDeque<Arc<Document>>,
+    /// Why the last write failed.
+    pub(crate) trouble: Option<String>,
+}
+
+impl Archive {
+    pub fn file_name(epoch: Epoch) -> String {
+        format!("document-{:010}", epoch.0)
+    }
+
+    /// Reads one stored document, unchecked.
+    pub fn load(disk: &mut dyn Disk, epoch: Epoch) -> Result<Option<Document>, store::Error> {
+        snapshot::load(disk, &Self::file_name(epoch), VERSION)
+    }
+
+    pub fn save(disk: &mut dyn Disk, document: &Document) -> Result<(), store::Error> {
+        snapshot::save(disk, &Self::file_name(document.epoch()), VERSION, document)
+    }
+
+    /// The head of what the disk holds. It steps back past damaged files, which are then fetched
+    /// again like any others.
+    pub(crate) fn head(network: &Network, disk: &mut dyn Disk) -> Result<Ledger, store::Error> {
+        let files = disk.list().unwrap_or_default();
+        let held = |epoch: &u64| files.binary_search(&Self::file_name(Epoch(*epoch))).is_ok();
+        for last in (1..=(1..).take_while(held).count() as u64).rev() {
+            if let Some(ledger) = Self::window(network, disk, Epoch(last))? {
+                return Ok(ledger);
+            }
+            tracing::warn!(epoch = last, "a stored document is damaged; fetching it again");
+        }
+        Ok(Ledger::founding(network))
+    }
+
+    fn window(
+        network: &Network,
+        disk: &mut dyn Disk,
+        last: Epoch,
+    ) -> Result<Option<Ledger>, store::Error> {
+        let first = last - (Ledger::WINDOW as u64 - 1);
+        let mut ledger = Ledger::founding(network);
+        for epoch in first.0.max(1)..=last.0 {
+            let document = match Self::load(disk, Epoch(epoch)) {
+                Ok(Some(document)) => Arc::new(document),
+                Ok(None) | Err(store::Error::Damaged { .. }) => return Ok(None),
+                Err(error) => return Err(error),
+            };
+            let taken = if epoch == first.0 {
+                Ledger::resume(network, document).map(|resumed| ledger = resumed)
+            } else {
+                ledger.append(document)
+            };
+            if taken.is_err() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(ledger))
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.unsaved.len() < MAX_UNSAVED
+    }
+
+    pub(crate) fn push(&mut self, document: Arc<Document>) {
+        self.unsaved.push_back(document);
+    }
+
+    pub(crate) fn flush(&mut self, disk: &mut dyn Disk) {
+        while let Some(document) = self.unsaved.front() {
+            self.trouble = Self::save(disk, document).err().map(|error| error.to_string());
+            if self.trouble.is_some() {
+                return;
+            }
+            self.unsaved.pop_front();
+        }
+    }
+
+    pub(crate) fn get(&self, epoch: Epoch, disk: &mut dyn Disk) -> Option<Arc<Document>> {
+        let waiting = self.unsaved.iter().find(|document| document.epoch() == epoch).cloned();
+        waiting.or_else(|| Self::load(disk, epoch).ok()?.map(Arc::new))
+    }
+}

@@ -1,0 +1,126 @@
+//! When an authority reports.
+//!
+//! It reports only while it is in touch with a quorum, so that evidence has been shared first, and
+//! only while its witness sees enough relays for a cascade. Authorities that are cut off from the
+//! relays therefore leave the old epoch running, and don't replace it with an empty one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lanternwire_machine::{Now, Steady};
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
+
+use crate::build::due;
+use crate::clerk::{Clerk, tick};
+use crate::item::Slot;
+use crate::{Bits, Item, Ledger};
+
+/// Rounds in which a witness hears from every relay that is up.
+const SETTLE_ROUNDS: u64 = 3;
+
+/// Rounds after which a report is made afresh, for as long as agreement takes.
+const REFRESH_ROUNDS: u64 = 2;
+
+/// The first epoch waits this long after each founding relay for the next, up to a limit.
+const FOUNDER_GAP: Duration = Duration::from_secs(5);
+const FOUNDERS_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Reporting {
+    /// Live, by its witness's last word.
+    live: BTreeSet<NodeId>,
+    operators: usize,
+    /// The most that have been live at once, and when that was first so.
+    peak: (usize, Steady),
+    quorum_since: Option<Steady>,
+    enough_since: Option<Steady>,
+    /// The round of its last report, and how many proofs and changes that held.
+    made: Option<(Round, usize)>,
+    pub holdup: Option<Holdup>,
+}
+
+/// Why it isn't reporting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holdup {
+    NoQuorum,
+    NoWitness,
+    TooFewRelays,
+    Settling,
+    NotDue,
+}
+
+/// The round in which reports for the next epoch are first made.
+pub fn report_round(ledger: &Ledger) -> Round {
+    let last = ledger.roster();
+    (due(last) - last.params.lead_rounds).max(last.starts)
+}
+
+impl Reporting {
+    pub fn next_epoch(&mut self) {
+        *self = Self { quorum_since: self.quorum_since, ..Self::default() };
+    }
+
+    pub fn hear(&mut self, clerk: &Clerk, live: &Bits, now: Now) {
+        let members = clerk.ledger.record().members.iter().enumerate();
+        let offered = |relay| clerk.pool.get(&Slot::Descriptor(relay)).is_some();
+        let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
+        self.live = live.iter().map(|(_, member)| member.id).collect();
+        self.operators = live.iter().map(|(_, one)| &one.operator).collect::<BTreeSet<_>>().len();
+        if live.len() > self.peak.0 {
+            self.peak = (live.len(), now.steady);
+        }
+    }
+
+    pub fn live(&self) -> usize {
+        self.live.len()
+    }
+
+    /// The items to report now, if it is time for a report.
+    pub fn items(&mut self, clerk: &Clerk, seat: u8, round: Round, now: Now) -> Option<Vec<Item>> {
+        self.holdup = self.check(clerk, seat, round, now).err();
+        let stale = |(made, lasting): (Round, usize)| {
+            round >= made + REFRESH_ROUNDS
+                || round < made
+                || lasting != clerk.pool.lasting().count()
+        };
+        (self.holdup.is_none() && self.made.is_none_or(stale))
+            .then(|| clerk.pool.report(|relay| self.live.contains(&relay)))
+    }
+
+    pub fn made(&mut self, clerk: &Clerk, round: Round) {
+        self.made = Some((round, clerk.pool.lasting().count()));
+    }
+
+    fn check(&mut self, clerk: &Clerk, seat: u8, round: Round, now: Now) -> Result<(), Holdup> {
+        let ledger = &clerk.ledger;
+        let witness = ledger.roster().seats[usize::from(seat)].body.witness;
+        let watched = clerk.contact(witness, now).is_some();
+        // New relays join through documents, so a change goes through even with none live.
+        let enough = self.operators >= HOPS
+            || clerk.pool.lasting().any(|item| matches!(item, Item::Change(_)));
+        let quorum = clerk.in_touch(now).count() >= ledger.network().quorum();
+        let hold = |since: &mut Option<Steady>, holds: bool| {
+            *since = holds.then(|| since.unwrap_or(now.steady));
+            since.map(|since| now.steady - since)
+        };
+        let shared = hold(&mut self.quorum_since, quorum);
+        let settled = hold(&mut self.enough_since, watched && enough);
+        let shared = shared.ok_or(Holdup::NoQuorum)?;
+        let settled =
+            settled.ok_or(if watched { Holdup::TooFewRelays } else { Holdup::NoWitness })?;
+        if round < report_round(ledger) {
+            return Err(Holdup::NotDue);
+        }
+        let params = clerk.params();
+        let members = ledger.record().members.iter().filter(|one| !one.is_expelled()).count();
+        let all_heard = match ledger.epoch() {
+            _ if members > 0 && self.live.len() == members => true,
+            Epoch(0) => {
+                now.steady - self.peak.1 >= FOUNDER_GAP.max(params.rounds(2))
+                    || settled >= FOUNDERS_LIMIT
+            }
+            _ => settled >= params.rounds(SETTLE_ROUNDS),
+        };
+        (all_heard && shared >= 2 * tick(params)).then_some(()).ok_or(Holdup::Settling)
+    }
+}

@@ -1,0 +1,96 @@
+//! An authority's status: the figures, and in words whatever is holding agreement up.
+
+use serde_json::{Value, json};
+
+use super::Authority;
+use super::reporting::{Holdup, report_round};
+use crate::agreement::Stage;
+
+/// A clock this far from the median is named. Greetings take time to arrive, so less can't be told.
+const SKEW_MS: u64 = 1000;
+
+pub fn of(authority: &Authority) -> Value {
+    let Authority { clerk, agreement, now, .. } = authority;
+    let ledger = &clerk.ledger;
+    let record = ledger.record();
+    let in_touch: Vec<_> = clerk.in_touch(*now).collect();
+    let voters = agreement.tally.voters(agreement.view(), None);
+    let round = authority.round(*now);
+    let agreeing = round >= report_round(ledger);
+    let without = |has: &dyn Fn(u8) -> bool| -> Vec<&String> {
+        let seats = (0..).zip(&ledger.roster().seats);
+        seats.filter(|(at, _)| !has(*at)).map(|(_, seat)| &seat.body.name).collect()
+    };
+    json!({
+        "role": "authority",
+        "name": ledger.roster().seats[usize::from(authority.keys.seat())].body.name,
+        "state": state(authority),
+        "problems": problems(authority),
+        "round": round,
+        "epoch": ledger.epoch(),
+        "digest": ledger.roster().digest(),
+        "next_report_round": report_round(ledger),
+        "view": agreement.view(),
+        "authorities_in_touch": in_touch.len(),
+        "quorum": ledger.network().quorum(),
+        "out_of_touch": without(&|seat| in_touch.contains(&seat)),
+        "missing_reports": without(&|seat| !agreeing || agreement.reports.contains_key(&seat)),
+        "missing_votes": without(&|seat| !agreement.has_begun() || voters.contains(&seat)),
+        "clock_error_ms": authority.correction_ms(*now).saturating_neg(),
+        "live_relays": authority.reporting.live(),
+        "cascades": ledger.roster().cascades.len(),
+        "expelled": record.expelled().count(),
+        "suspended": record.suspended().count(),
+        "cuts": record.cuts.len(),
+        "pooled_items": clerk.pool.len(),
+        "agreement_ms": authority.agreement_ms,
+        "last_agreement_ms": authority.agreement_ms.values().last(),
+    })
+}
+
+fn state(authority: &Authority) -> &'static str {
+    match (authority.recovery.stage, authority.reporting.holdup) {
+        _ if !authority.is_seated() => {
+            "its key holds no seat: it has been replaced, or its change is still to come"
+        }
+        _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
+        (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
+        (Stage::Asking | Stage::Abstaining(_), _) => "recovering its votes from its peers",
+        (_, Some(Holdup::NoWitness)) => "waiting for its witness",
+        (_, Some(Holdup::TooFewRelays)) => "waiting for live relays of five operators",
+        (_, Some(Holdup::Settling)) => "waiting a moment for more relays and evidence",
+        (_, Some(Holdup::NotDue)) => "waiting for the next epoch",
+        (_, None) => "agreeing",
+    }
+}
+
+fn problems(authority: &Authority) -> Vec<String> {
+    let Authority { clerk, now, .. } = authority;
+    let median = authority.correction_ms(*now);
+    let mut problems = Vec::new();
+    for seat in clerk.ledger.roster().seats.iter().map(|seat| &seat.body) {
+        let name = &seat.name;
+        let skew = match clerk.contact(seat.authority, *now) {
+            _ if seat.authority == clerk.me => 0,
+            Some(contact) => contact.skew_ms,
+            None => {
+                problems.push(match authority.foreign.contains(&seat.authority) {
+                    true => format!("{name} runs another genesis; compare the two files"),
+                    false => format!("{name} doesn't answer at {}", seat.authority_address),
+                });
+                continue;
+            }
+        };
+        let error = skew.saturating_sub(median);
+        if error.unsigned_abs() >= SKEW_MS {
+            let way = if error > 0 { "fast" } else { "slow" };
+            let seconds = error.unsigned_abs() as f64 / 1000.0;
+            problems.push(format!("the clock of {name} is {seconds:.1} s {way}; set it by NTP"));
+        }
+    }
+    if clerk.contact(authority.own_witness(), *now).is_none() {
+        problems.push("its witness doesn't answer, so it can't report; start it".to_owned());
+    }
+    problems.extend(authority.disk_trouble.iter().chain(&clerk.archive.trouble).cloned());
+    problems
+}

@@ -1,0 +1,100 @@
+//! One pass over an authority's duties: recover, report, vote, seal. Whatever it sends about its
+//! own votes has been synced earlier in the same pass.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternwire_machine::Io;
+use lanternwire_protocol::{Digest, Round};
+
+use super::Authority;
+use crate::agreement::{Scene, Stage};
+use crate::talk::{Ballot, Talk};
+use crate::{Basis, Report};
+
+impl Authority {
+    /// Returns how soon it has more to do.
+    pub(super) fn take_turn(&mut self, io: &mut Io) -> Duration {
+        let round = self.round(io.now);
+        let in_touch: BTreeSet<_> = self.clerk.in_touch(io.now).collect();
+        let ledger = &self.clerk.ledger;
+        self.recovery.advance(ledger.network(), ledger.epoch(), &self.agreement, io.now.steady);
+        self.report(round, io);
+
+        let (ledger, keys) = (&self.clerk.ledger, &self.keys);
+        let scene = Scene { ledger, keys, in_touch: &in_touch, round, now: io.now.awake };
+        let view = self.agreement.view();
+        let (proposal, mut wait) = self.agreement.vote(&scene, self.recovery.stage);
+        let sealed = (self.agreement.seal.own_part, self.agreement.seal.own_signature);
+        self.agreement.advance_seal(&scene);
+
+        if let Some(proposal) = proposal {
+            let ballot = self.agreement.ballot(ledger, keys.seat());
+            let basis = self.agreement.basis(&proposal.basis).expect("it proposes what it holds");
+            self.tell_all(&Talk::Ballot(Box::new(ballot)), io);
+            self.tell_all(&Talk::Basis(basis.clone()), io);
+        }
+        if self.agreement.has_unsynced() && self.sync(io) {
+            wait = Duration::ZERO;
+        }
+        let seal = &self.agreement.seal;
+        if sealed != (seal.own_part, seal.own_signature) || view != self.agreement.view() {
+            self.greet_all();
+            wait = Duration::ZERO;
+        }
+        if let Some(document) = self.agreement.seal.certified(&self.clerk.ledger) {
+            // Peers may still need this signature, and the next greeting won't hold it.
+            self.greet(io);
+            self.take_document(self.clerk.me, Arc::new(document), io);
+        }
+        wait
+    }
+
+    fn report(&mut self, round: Round, io: &mut Io) {
+        let seat = self.keys.seat();
+        let Some(items) = self.reporting.items(&self.clerk, seat, round, io.now) else { return };
+        if self.recovery.stage == Stage::Asking || self.agreement.decision().is_some() {
+            return;
+        }
+        // Peers that restart rely on every reporter to remember that it has begun.
+        if !self.sync(io) {
+            return;
+        }
+        let ledger = &self.clerk.ledger;
+        let report = Report {
+            network: ledger.network().id(),
+            epoch: ledger.next_epoch(),
+            previous: ledger.roster().digest(),
+            round,
+            items: Digest::default(),
+        };
+        let report = Basis::sign(report, items, &self.keys.identity);
+        self.tell_all(&Talk::Report(report.clone()), io);
+        self.agreement.trust(self.clerk.pool.digests());
+        let valid = self.agreement.take_report(ledger, seat, report);
+        assert!(valid, "the pool holds only what a report may");
+        self.reporting.made(&self.clerk, round);
+        self.first_report.get_or_insert(io.now.steady);
+    }
+
+    /// Syncs, and then sends the votes that were waiting for that. Returns whether it could.
+    fn sync(&mut self, io: &mut Io) -> bool {
+        let synced = self.agreement.sync(&self.clerk.ledger, self.keys.seat(), io.disk);
+        self.disk_trouble = synced.as_ref().err().map(ToString::to_string);
+        let Ok(votes) = synced else { return false };
+        if !votes.is_empty() {
+            let ballot = Ballot { epoch: self.ledger().next_epoch(), votes, ..Ballot::default() };
+            self.tell_all(&Talk::Ballot(Box::new(ballot)), io);
+        }
+        if matches!(self.recovery.stage, Stage::Abstaining(_)) {
+            self.greet_all();
+        }
+        true
+    }
+
+    fn tell_all(&self, talk: &Talk, io: &mut Io) {
+        let bytes = talk.to_message();
+        self.others().for_each(|to| io.send(to, bytes.clone()));
+    }
+}

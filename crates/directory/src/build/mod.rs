@@ -1,0 +1,143 @@
+//! The next document, as a pure function of the ledger, the agreed reports and the seed.
+//! `docs/spec/documents.md` gives the same rules.
+
+mod placement;
+mod sanctions;
+
+use std::collections::BTreeMap;
+
+use lanternwire_founding::SeedSignature;
+use lanternwire_protocol::{
+    Certified, Change, Descriptor, Directory, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Params,
+    RelayEntry, Round, Standing,
+};
+
+pub use placement::{Candidate, place};
+
+use crate::change::admission_digest;
+use crate::item::Slot;
+use crate::{Checked, Document, Item, Ledger, Membership, Record};
+
+/// The document that follows `ledger`, without its certificate's signatures.
+pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Document {
+    let last = ledger.roster();
+    let mut directory = Directory {
+        epoch: ledger.next_epoch(),
+        starts: starts(last, checked.basis().round(ledger.network())),
+        previous: last.digest(),
+        seed: beacon.seed(),
+        ..Directory::clone(last)
+    };
+    let mut record = Record {
+        members: ledger.record().members.clone(),
+        expulsions: Vec::new(),
+        cuts: ledger.record().cuts.clone(),
+        admitted: ledger.record().admitted.clone(),
+        basis: checked.basis().clone(),
+        beacon,
+    };
+    let items = checked.basis().items.iter();
+    let items: Vec<_> = items.filter_map(|item| Some((ledger.slot(item)?, item))).collect();
+    let live = live(ledger, checked);
+    sanctions::apply(ledger, &items, &live, &mut record);
+
+    let candidate = |member: &'_ Membership| {
+        let Descriptor { mix_key, endpoint, .. } = live.get(&member.id)?;
+        let entry = RelayEntry { id: member.id, mix_key: *mix_key, endpoint: endpoint.clone() };
+        let operator = member.operator.clone();
+        (member.standing == Standing::Good).then_some(Candidate { entry, operator })
+    };
+    let candidates = record.members.iter().filter_map(candidate).collect();
+    directory.cascades = place(candidates, &record.cuts, &directory.seed);
+
+    apply_changes(ledger, checked, &items, &mut directory, &mut record);
+    directory.record = record.digest();
+    Document { certified: Certified { directory, signatures: Vec::new() }, record }
+}
+
+/// The first round in which the epoch after `last` may start. An epoch without cascades is of no
+/// use to anyone, so it ends as soon as it can.
+pub(crate) fn due(last: &Directory) -> Round {
+    if last.cascades.is_empty() { last.starts + 1 } else { last.due() }
+}
+
+fn starts(last: &Directory, reported: Round) -> Round {
+    due(last).max(reported + notice_rounds(&last.params))
+}
+
+/// Time for agreement to finish and for every follower to hear: the rest of the round in which
+/// the reports were made, and about a second more.
+fn notice_rounds(params: &Params) -> u64 {
+    (1 + 900_u64.div_ceil(params.round_ms)).min(params.lead_rounds)
+}
+
+/// The relays that enough reports list, each with the newest of its descriptors.
+fn live<'a>(ledger: &Ledger, checked: &'a Checked) -> BTreeMap<NodeId, &'a Descriptor> {
+    let basis = checked.basis();
+    let mut seen: BTreeMap<NodeId, (usize, &Descriptor)> = BTreeMap::new();
+    for (index, item) in basis.items.iter().enumerate() {
+        let Item::Descriptor(offer) = item else { continue };
+        let (reports, newest) = seen.entry(offer.signer).or_insert((0, &offer.body));
+        *reports += basis.reports.iter().filter(|(_, bits)| bits.get(index)).count();
+        if offer.body.issued > newest.issued {
+            *newest = &offer.body;
+        }
+    }
+    let enough =
+        seen.into_iter().filter(|(_, (count, _))| *count >= ledger.network().some_honest());
+    enough.map(|(relay, (_, descriptor))| (relay, descriptor)).collect()
+}
+
+/// Of two changes that collide, the one with the lower digest wins.
+fn apply_changes(
+    ledger: &Ledger,
+    checked: &Checked,
+    items: &[(Slot, &Item)],
+    directory: &mut Directory,
+    record: &mut Record,
+) {
+    let mut done = Vec::new();
+    for (slot, item) in items {
+        let Item::Change(change) = item else { continue };
+        if done.contains(slot) {
+            continue;
+        }
+        match (change, *slot) {
+            (Change::Relay { invitations, redemption }, Slot::Ticket(ticket)) => {
+                let id = redemption.body.relay;
+                let room = record.members.len() - record.expelled().count() < MAX_RELAYS;
+                if let Err(at) = record.members.binary_search_by_key(&id, |member| member.id)
+                    && room
+                {
+                    let member = Member { id, operator: invitations[0].body.operator.clone() };
+                    record.members.insert(at, Membership::new(member, Some(ticket)));
+                }
+            }
+            (Change::Newsroom(admissions), _) => {
+                let new = admissions[0].body.newsroom.clone();
+                let room = usize::from(directory.mailbox_count()) < MAX_MAILBOXES;
+                let newsrooms = &mut directory.newsrooms;
+                if newsrooms.iter().any(|one| one.name == new.name && one.root != new.root) {
+                    continue;
+                }
+                match newsrooms.iter_mut().find(|one| one.root == new.root) {
+                    Some(listed) => *listed = new,
+                    None if room => newsrooms.push(new),
+                    None => continue,
+                }
+                record.admitted.push(admission_digest(&admissions[0].body));
+            }
+            (Change::Seat(seat), Slot::Seat(at)) => {
+                // The certificate takes the new key, which isn't in service yet. So one seat
+                // changes at a time, and only while a quorum of the others is there to sign.
+                let others = checked.seats().iter().filter(|seat| **seat != at).count();
+                if others < ledger.network().quorum() || directory.seats != ledger.roster().seats {
+                    continue;
+                }
+                directory.seats[usize::from(at)] = seat.clone();
+            }
+            _ => unreachable!("a change fills a slot of its own kind"),
+        }
+        done.push(*slot);
+    }
+}

@@ -1,0 +1,165 @@
+//! Who may change the coalition: new relays, new newsrooms and new keys for a seat.
+//!
+//! A relay or a newsroom needs enough sponsors to include an honest authority, so liars alone
+//! can't fill the network with their own. A seat answers only to its offline root key.
+
+use std::collections::BTreeSet;
+
+use lanternwire_protocol::{
+    Admission, Change, Digest, MAX_MAILBOXES, MAX_RELAYS, Newsroom, Seat, Signed, Statement, codec,
+};
+
+use crate::Ledger;
+use crate::item::Slot;
+
+/// The longest name of an operator, a newsroom or an authority, in bytes.
+pub const MAX_NAME: usize = 100;
+
+/// The most replicas that a newsroom's mailbox may have.
+const MAX_REPLICAS: usize = 7;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadChange {
+    #[error("it was made for another network")]
+    Network,
+    #[error("{0}; have it made again")]
+    Malformed(&'static str),
+    #[error("it is signed by {got} of the authorities and needs {want}; ask more to endorse it")]
+    Sponsors { got: usize, want: usize },
+    #[error("the invitation has expired; ask for a new one")]
+    Expired,
+    #[error("the invitation was used by another relay; ask for a new one")]
+    Used,
+    #[error("it has already taken effect")]
+    Applied,
+    #[error("the network has as many {0} as it can hold")]
+    Full(&'static str),
+}
+
+/// Whether a name is fit for a signed statement.
+pub fn is_name(name: &str) -> bool {
+    (1..=MAX_NAME).contains(&name.len()) && !name.chars().any(char::is_control)
+}
+
+pub(crate) fn admission_digest(admission: &Admission) -> Digest {
+    Digest::of("lanternwire/1/admitted", &[&codec::bare(admission)])
+}
+
+impl Ledger {
+    /// Whether the next document could apply this change.
+    pub fn check_change(&self, change: &Change) -> Result<(), BadChange> {
+        self.change_slot(change)?;
+        self.check_sponsors(change)
+    }
+
+    pub(crate) fn change_slot(&self, change: &Change) -> Result<Slot, BadChange> {
+        match change {
+            Change::Relay { invitations, redemption } => {
+                let invitation = self.common(invitations)?;
+                self.is_ours(invitation.network)?;
+                self.is_ours(redemption.body.network)?;
+                let members = &self.record().members;
+                if redemption.signer != invitation.ticket || !is_name(&invitation.operator) {
+                    Err(BadChange::Malformed("the ticket or the operator's name is wrong"))
+                } else if self.record().member(redemption.body.relay).is_some() {
+                    Err(BadChange::Applied)
+                } else if members.iter().any(|member| member.ticket == Some(invitation.ticket)) {
+                    Err(BadChange::Used)
+                } else if invitation.expires < self.roster().starts {
+                    Err(BadChange::Expired)
+                } else if members.iter().filter(|one| !one.is_expelled()).count() >= MAX_RELAYS {
+                    Err(BadChange::Full("relays"))
+                } else {
+                    Ok(Slot::Ticket(invitation.ticket))
+                }
+            }
+            Change::Newsroom(admissions) => self.newsroom_slot(self.common(admissions)?),
+            Change::Seat(seat) => self.seat_slot(seat),
+        }
+    }
+
+    pub(crate) fn check_sponsors(&self, change: &Change) -> Result<(), BadChange> {
+        let forged = |_| BadChange::Malformed("its signature is not valid");
+        match change {
+            Change::Relay { invitations, redemption } => {
+                redemption.check().map_err(forged)?;
+                self.sponsored(invitations)
+            }
+            Change::Newsroom(admissions) => self.sponsored(admissions),
+            Change::Seat(seat) => seat.check().map(drop).map_err(forged),
+        }
+    }
+
+    fn newsroom_slot(&self, admission: &Admission) -> Result<Slot, BadChange> {
+        self.is_ours(admission.network)?;
+        let Newsroom { name, root, replicas } = &admission.newsroom;
+        let listed = &self.roster().newsrooms;
+        if !is_name(name)
+            || !(1..=MAX_REPLICAS).contains(&replicas.len())
+            || !replicas.iter().all(|replica| replica.address.is_well_formed())
+        {
+            Err(BadChange::Malformed("the newsroom's name or its replicas are out of range"))
+        } else if listed.contains(&admission.newsroom)
+            || self.record().admitted.contains(&admission_digest(admission))
+        {
+            Err(BadChange::Applied)
+        } else if listed.iter().any(|one| one.name == *name && one.root != *root) {
+            Err(BadChange::Malformed("another newsroom has that name"))
+        } else if listed.iter().all(|one| one.root != *root)
+            && usize::from(self.roster().mailbox_count()) >= MAX_MAILBOXES
+        {
+            Err(BadChange::Full("newsrooms"))
+        } else {
+            Ok(Slot::Newsroom(*root))
+        }
+    }
+
+    fn seat_slot(&self, new: &Signed<Seat>) -> Result<Slot, BadChange> {
+        let seats = &self.roster().seats;
+        let Some(at) = seats.iter().position(|seat| seat.signer == new.signer) else {
+            return Err(BadChange::Network);
+        };
+        let Seat { serial, name, authority, authority_address, witness, witness_address } =
+            &new.body;
+        // Taking another seat's key would let a liar silence it.
+        let others = seats.iter().filter(|seat| seat.signer != new.signer);
+        let mut taken = others.flat_map(|one| [one.signer, one.body.authority, one.body.witness]);
+        if *serial <= seats[at].body.serial {
+            Err(BadChange::Applied)
+        } else if !is_name(name)
+            || !authority_address.is_well_formed()
+            || !witness_address.peers.is_well_formed()
+        {
+            Err(BadChange::Malformed("the seat's name or an address is out of range"))
+        } else if authority == witness
+            || taken.any(|key| key == *authority || key == *witness)
+            || [authority, witness].iter().any(|key| self.record().member(**key).is_some())
+        {
+            Err(BadChange::Malformed("one of its keys already has another role"))
+        } else {
+            Ok(Slot::Seat(at as u8))
+        }
+    }
+
+    fn is_ours(&self, network: Digest) -> Result<(), BadChange> {
+        (network == self.network().id()).then_some(()).ok_or(BadChange::Network)
+    }
+
+    /// The one thing that all the sponsors signed.
+    fn common<'a, T: PartialEq>(&self, signed: &'a [Signed<T>]) -> Result<&'a T, BadChange> {
+        let want = self.network().some_honest();
+        let first = &signed.first().ok_or(BadChange::Sponsors { got: 0, want })?.body;
+        let alike = signed.len() <= self.roster().seats.len()
+            && signed.iter().all(|one| one.body == *first);
+        alike.then_some(first).ok_or(BadChange::Malformed("its sponsors signed different things"))
+    }
+
+    fn sponsored<T: Statement>(&self, signed: &[Signed<T>]) -> Result<(), BadChange> {
+        let seats: BTreeSet<_> = signed
+            .iter()
+            .filter_map(|one| self.seat_of(one.signer).filter(|_| one.check().is_ok()))
+            .collect();
+        let (got, want) = (seats.len(), self.network().some_honest());
+        (got >= want).then_some(()).ok_or(BadChange::Sponsors { got, want })
+    }
+}

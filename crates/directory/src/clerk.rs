@@ -1,0 +1,244 @@
+//! What an authority and a witness both do: keep the archive current, keep a pool of items, and
+//! keep in touch with the authorities. It is given only messages from peers that hold a seat.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternwire_machine::{Io, Now, Steady};
+use lanternwire_protocol::{Epoch, Network, NodeId, Params};
+use lanternwire_store::{self as store, snapshot};
+use rand::Rng as _;
+
+use crate::pool::Pool;
+use crate::talk::{Hello, Talk};
+use crate::{Archive, Document, Item, Ledger};
+
+const POOL_FILE: &str = "pool";
+const VERSION: u16 = 1;
+const ITEMS_A_MESSAGE: usize = 1000;
+const DOCUMENTS_A_REQUEST: u64 = 8;
+
+pub(crate) struct Clerk {
+    pub me: NodeId,
+    pub ledger: Ledger,
+    pub pool: Pool,
+    pub archive: Archive,
+    pub boot: u64,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// The pool's items before this number have been sent to everyone once.
+    pushed: u64,
+    next_push: Steady,
+    /// When documents were last asked for, and the first epoch beyond that request.
+    asked: Option<(Steady, Epoch)>,
+    /// The peer that sent the last new document.
+    source: Option<NodeId>,
+}
+
+/// What a peer last said.
+#[derive(Debug, Default)]
+pub(crate) struct Contact {
+    pub heard: Steady,
+    pub epoch: Epoch,
+    /// Its wall clock less ours.
+    pub skew_ms: i64,
+    boot: u64,
+    /// How much of its pool we have had.
+    cursor: u64,
+    /// When we last sent it documents, and the first epoch beyond them.
+    served: (Steady, Epoch),
+}
+
+/// How often authorities greet each other, and the pace of every retry.
+pub(crate) fn tick(params: &Params) -> Duration {
+    (params.round() / 2).min(Duration::from_secs(1))
+}
+
+impl Clerk {
+    pub fn open(network: &Network, me: NodeId, io: &mut Io) -> Result<Self, store::Error> {
+        let ledger = Archive::head(network, io.disk)?;
+        let mut pool = Pool::default();
+        let lasting: Option<Vec<Item>> = match snapshot::load(io.disk, POOL_FILE, VERSION) {
+            // Peers hold the same items.
+            Err(store::Error::Damaged { .. }) => None,
+            other => other?,
+        };
+        lasting.into_iter().flatten().for_each(|item| _ = pool.offer(&ledger, me, item));
+        pool.lasting_changed = false;
+        Ok(Self {
+            me,
+            ledger,
+            pool,
+            archive: Archive::default(),
+            boot: io.rng.random_range(1..=u64::MAX),
+            contacts: BTreeMap::new(),
+            pushed: 0,
+            next_push: io.now.steady,
+            asked: None,
+            source: None,
+        })
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.ledger.roster().params
+    }
+
+    /// The peer, if it has been heard lately.
+    pub fn contact(&self, peer: NodeId, now: Now) -> Option<&Contact> {
+        let patience = self.params().rounds(2).max(Duration::from_secs(1));
+        self.contacts.get(&peer).filter(|contact| now.steady - contact.heard <= patience)
+    }
+
+    /// The seats of the authorities in touch. An authority is in touch with itself.
+    pub fn in_touch(&self, now: Now) -> impl Iterator<Item = u8> {
+        let present = move |id: NodeId| id == self.me || self.contact(id, now).is_some();
+        (0..).zip(self.ledger.authorities()).filter(move |(_, id)| present(*id)).map(|(at, _)| at)
+    }
+
+    pub fn hello(&self, to: NodeId, now: Now) -> Hello {
+        let contact = self.contacts.get(&to);
+        Hello {
+            network: self.ledger.network().id(),
+            boot: self.boot,
+            echo: contact.map_or(0, |contact| contact.boot),
+            cursor: contact.map_or(0, |contact| contact.cursor),
+            time_ms: now.wall.0.as_millis() as u64,
+            epoch: self.ledger.epoch(),
+            ..Hello::default()
+        }
+    }
+
+    /// Notes a greeting. Returns whether the peer has started since it was last heard.
+    pub fn greeted(&mut self, from: NodeId, hello: &Hello, now: Now) -> bool {
+        let contact = self.contacts.entry(from).or_default();
+        let restarted = contact.boot != hello.boot;
+        if restarted {
+            (contact.boot, contact.cursor) = (hello.boot, 0);
+        }
+        contact.heard = now.steady;
+        contact.epoch = hello.epoch;
+        let theirs = i64::try_from(hello.time_ms).unwrap_or(i64::MAX);
+        contact.skew_ms = theirs.saturating_sub(now.wall.0.as_millis() as i64);
+        restarted
+    }
+
+    /// Sends a peer the items that its greeting shows it to lack.
+    pub fn resend(&self, to: NodeId, hello: &Hello, io: &mut Io) {
+        if hello.echo == self.boot && hello.cursor < self.pushed {
+            self.send_items(to, hello.cursor, io);
+        }
+    }
+
+    /// Sends new items to every authority, and writes what must outlive a restart. A burst of
+    /// items is gathered for a moment. Returns how soon to call again.
+    pub fn flush(&mut self, io: &mut Io) -> Duration {
+        let waiting = self.pushed < self.pool.next();
+        if io.now.steady < self.next_push {
+            return self.next_push - io.now.steady;
+        }
+        if waiting || self.pool.lasting_changed || self.archive.is_behind() {
+            self.next_push = io.now.steady + tick(self.params()) / 8;
+        }
+        self.archive.flush(io.disk);
+        if self.pool.lasting_changed {
+            let lasting: Vec<_> = self.pool.lasting().collect();
+            self.pool.lasting_changed =
+                snapshot::save(io.disk, POOL_FILE, VERSION, &lasting).is_err();
+        }
+        if waiting {
+            for to in self.ledger.authorities().filter(|to| *to != self.me) {
+                self.send_items(to, self.pushed, io);
+            }
+            self.pushed = self.pool.next();
+        }
+        Duration::MAX
+    }
+
+    fn send_items(&self, to: NodeId, from: u64, io: &mut Io) {
+        let seat = self.ledger.roster().seats.iter().find(|seat| seat.body.authority == to);
+        let own_authority = seat.is_some_and(|seat| seat.body.witness == self.me);
+        let is_witness = self.ledger.roster().is_witness(self.me);
+        // Each authority learns who is live from its own witness alone.
+        let mut items = self.pool.since(from, is_witness);
+        items.retain(|(_, item)| own_authority || !matches!(item, Item::Descriptor(_)));
+        let end = items.get(ITEMS_A_MESSAGE).map_or(self.pool.next(), |(number, _)| *number);
+        // A cursor that lags only for lack of such items is put right by the next greeting.
+        if items.is_empty() && from == self.pushed {
+            return;
+        }
+        let items = items.into_iter().take(ITEMS_A_MESSAGE).map(|(_, item)| item.clone()).collect();
+        io.send(to, Talk::Items { boot: self.boot, from, to: end, items }.to_message());
+    }
+
+    pub fn take_items(&mut self, sender: NodeId, boot: u64, span: (u64, u64), items: Vec<Item>) {
+        for item in items.into_iter().take(ITEMS_A_MESSAGE) {
+            self.pool.offer(&self.ledger, sender, item);
+        }
+        if let Some(contact) = self.contacts.get_mut(&sender)
+            && contact.boot == boot
+            && span.0 <= contact.cursor
+        {
+            contact.cursor = contact.cursor.max(span.1);
+        }
+    }
+
+    /// Takes the next document. Returns whether it was that.
+    pub fn take_document(&mut self, from: NodeId, document: Arc<Document>) -> bool {
+        if !self.archive.has_room() || self.ledger.append(document.clone()).is_err() {
+            return false;
+        }
+        self.source = Some(from);
+        self.archive.push(document);
+        self.pool.review(&self.ledger);
+        let seats = &self.ledger.roster().seats;
+        self.contacts.retain(|id, contact| {
+            // Items that we were too far behind to check must come again.
+            contact.cursor = 0;
+            seats.iter().any(|seat| [seat.body.authority, seat.body.witness].contains(id))
+        });
+        true
+    }
+
+    /// Asks a peer that is ahead for the next documents: at once the one that answered in full,
+    /// or after a tick one drawn at random, since a liar may claim to be ahead.
+    pub fn catch_up(&mut self, io: &mut Io) {
+        let next = self.ledger.next_epoch();
+        let waited = |(at, _): (Steady, Epoch)| io.now.steady - at >= tick(self.params());
+        let answered = self.asked.is_some_and(|(_, beyond)| beyond <= next);
+        if !answered && !self.asked.is_none_or(waited) {
+            return;
+        }
+        let is_ahead = |id: &NodeId| self.contact(*id, io.now).is_some_and(|one| one.epoch >= next);
+        let ahead: Vec<_> = self.contacts.keys().copied().filter(is_ahead).collect();
+        if !ahead.is_empty() {
+            let source = self.source.filter(|source| answered && ahead.contains(source));
+            let to = source.unwrap_or_else(|| ahead[io.rng.random_range(0..ahead.len())]);
+            io.send(to, Talk::WantDocuments(next).to_message());
+            self.asked = Some((io.now.steady, next + DOCUMENTS_A_REQUEST));
+        }
+    }
+
+    /// A peer may read onward as fast as it likes, but go back only once a tick.
+    pub fn serve_documents(&mut self, to: NodeId, first: Epoch, io: &mut Io) {
+        let pace = tick(self.params()) / 2;
+        let Some(contact) = self.contacts.get_mut(&to) else { return };
+        if first < contact.served.1 && io.now.steady - contact.served.0 < pace {
+            return;
+        }
+        let beyond = self.ledger.next_epoch().min(first + DOCUMENTS_A_REQUEST);
+        contact.served = (io.now.steady, beyond);
+        for epoch in first.0..beyond.0 {
+            let Some(document) = self.document(Epoch(epoch), io) else { return };
+            io.send(to, Talk::Document(document).to_message());
+        }
+    }
+
+    pub fn document(&self, epoch: Epoch, io: &mut Io) -> Option<Arc<Document>> {
+        match epoch {
+            _ if epoch > self.ledger.epoch() => None,
+            _ if epoch == self.ledger.epoch() => Some(self.ledger.latest().clone()),
+            Epoch(0) => Some(Arc::new(Document::founding(self.ledger.network()))),
+            _ => self.archive.get(epoch, io.disk),
+        }
+    }
+}

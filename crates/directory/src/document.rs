@@ -1,0 +1,164 @@
+//! An epoch's full document: the directory that everyone reads, and the record behind it.
+//! See `docs/spec/documents.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_founding::SeedSignature;
+use lanternwire_protocol::{
+    BadDirectory, Certified, Digest, Directory, Epoch, Member, Network, NodeId, Proof, Roster,
+    Standing, codec,
+};
+
+use crate::Basis;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Document {
+    pub certified: Certified,
+    pub record: Record,
+}
+
+/// What authorities and auditors need beyond the directory, which names it by its digest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// Every relay that was ever let in, in order of id.
+    pub members: Vec<Membership>,
+    /// The expulsions that this document makes. Earlier ones keep their proofs in their own
+    /// documents, which [`Standing::Expelled`] names.
+    pub expulsions: Vec<Expulsion>,
+    /// In order of their ends.
+    pub cuts: Vec<Cut>,
+    /// The newsroom admissions that have been applied, so that none is applied twice.
+    pub admitted: Vec<Digest>,
+    /// The reports that the authorities agreed on.
+    pub basis: Basis,
+    pub beacon: SeedSignature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Membership {
+    pub id: NodeId,
+    pub operator: String,
+    /// The invitation that it redeemed, unless it is a founder.
+    pub ticket: Option<NodeId>,
+    /// A suspension's `until` is the first epoch in which the relay may serve again.
+    pub standing: Standing,
+    /// Suspensions not yet forgiven.
+    pub strikes: u8,
+    /// The last epoch whose offences it has answered for.
+    pub judged: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Expulsion {
+    pub relay: NodeId,
+    pub proof: Proof,
+}
+
+/// Two relays that are not to be neighbours, and the last epoch in which their link failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// The lower id comes first.
+    pub ends: [NodeId; 2],
+    pub epoch: Epoch,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadDocument {
+    #[error(transparent)]
+    Directory(#[from] BadDirectory),
+    #[error("its record is not the one that the authorities signed")]
+    Record,
+    #[error("it is the document of epoch {got}, and epoch {want} comes next")]
+    Epoch { got: Epoch, want: Epoch },
+    #[error("it doesn't follow the document before it: the chain is forked")]
+    Chain,
+    #[error("it brings back an authority's key that had been replaced")]
+    OldSeat,
+}
+
+impl Document {
+    /// Epoch 0, which the genesis alone determines.
+    pub fn founding(network: &Network) -> Self {
+        let mut members: Vec<_> =
+            network.relays.iter().map(|member| Membership::new(member.clone(), None)).collect();
+        members.sort_by_key(|member| member.id);
+        members.dedup_by_key(|member| member.id);
+        let record = Record {
+            members,
+            expulsions: Vec::new(),
+            cuts: Vec::new(),
+            admitted: Vec::new(),
+            basis: Basis::default(),
+            beacon: SeedSignature([0; 96]),
+        };
+        Self { certified: Roster::founding(network).certified().clone(), record }
+    }
+
+    /// Checks the certificate, and that the record is the one it covers.
+    pub fn verify(&self, network: &Network) -> Result<Roster, BadDocument> {
+        let roster = self.certified.clone().verify(network)?;
+        let covered = match roster.epoch {
+            Epoch(0) => *self == Self::founding(network),
+            _ => roster.record == self.record.digest(),
+        };
+        covered.then_some(roster).ok_or(BadDocument::Record)
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.certified.directory
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.directory().epoch
+    }
+
+    pub fn standing(&self, relay: NodeId) -> Standing {
+        self.record.member(relay).map_or(Standing::Unknown, |member| member.standing)
+    }
+}
+
+impl Record {
+    pub fn digest(&self) -> Digest {
+        Digest::of("lanternwire/1/record", &[&codec::bare(self)])
+    }
+
+    pub fn member(&self, relay: NodeId) -> Option<&Membership> {
+        self.index_of(relay).map(|index| &self.members[index])
+    }
+
+    pub(crate) fn index_of(&self, relay: NodeId) -> Option<usize> {
+        self.members.binary_search_by_key(&relay, |member| member.id).ok()
+    }
+
+    /// Every relay expelled in this document or an earlier one.
+    pub fn expelled(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().filter(|member| member.is_expelled()).map(|member| member.id)
+    }
+
+    pub fn suspended(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().filter(|member| member.is_suspended()).map(|member| member.id)
+    }
+}
+
+impl Membership {
+    pub(crate) fn new(Member { id, operator }: Member, ticket: Option<NodeId>) -> Self {
+        Self { id, operator, ticket, standing: Standing::Good, strikes: 0, judged: Epoch(0) }
+    }
+
+    pub fn is_expelled(&self) -> bool {
+        matches!(self.standing, Standing::Expelled { .. })
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        matches!(self.standing, Standing::Suspended { .. })
+    }
+}
+
+impl Cut {
+    /// A cut stands in the documents of this many epochs after its own. Standing cuts would
+    /// otherwise let hostile relays steer their placement.
+    pub const LAPSE: u64 = 24;
+
+    pub(crate) fn ends(a: NodeId, b: NodeId) -> [NodeId; 2] {
+        [a.min(b), a.max(b)]
+    }
+}

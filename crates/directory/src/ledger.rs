@@ -1,0 +1,96 @@
+//! The head of the chain of documents: all that the next document depends on.
+//!
+//! Two ledgers with the same newest document are the same, so whatever is decided from a ledger
+//! is decided alike by every authority and auditor.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use lanternwire_protocol::{Epoch, Network, NodeId, Roster};
+
+use crate::{BadDocument, Document, Record};
+
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    network: Network,
+    latest: Arc<Document>,
+    /// The newest last.
+    rosters: VecDeque<Roster>,
+}
+
+impl Ledger {
+    /// Notices and reports of silence count for this many epochs. Proofs never lapse.
+    pub const WINDOW: usize = 4;
+
+    pub fn founding(network: &Network) -> Self {
+        Self {
+            network: network.clone(),
+            latest: Arc::new(Document::founding(network)),
+            rosters: [Roster::founding(network)].into(),
+        }
+    }
+
+    /// A ledger that starts in the middle of the chain. It is whole once it has been given
+    /// [`Self::WINDOW`] documents in all.
+    pub(crate) fn resume(network: &Network, from: Arc<Document>) -> Result<Self, BadDocument> {
+        let rosters = [from.verify(network)?].into();
+        Ok(Self { network: network.clone(), latest: from, rosters })
+    }
+
+    /// Takes the next document on the strength of its certificate.
+    pub fn append(&mut self, document: Arc<Document>) -> Result<(), BadDocument> {
+        if document.epoch() != self.next_epoch() {
+            return Err(BadDocument::Epoch { got: document.epoch(), want: self.next_epoch() });
+        }
+        let roster = document.verify(&self.network)?;
+        if roster.previous != self.roster().digest() {
+            return Err(BadDocument::Chain);
+        }
+        if !roster.supersedes(self.roster()) {
+            return Err(BadDocument::OldSeat);
+        }
+        if self.rosters.len() == Self::WINDOW {
+            self.rosters.pop_front();
+        }
+        self.rosters.push_back(roster);
+        self.latest = document;
+        Ok(())
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    pub fn latest(&self) -> &Arc<Document> {
+        &self.latest
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.latest.record
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.rosters.back().expect("a ledger is never empty")
+    }
+
+    pub fn roster_of(&self, epoch: Epoch) -> Option<&Roster> {
+        self.rosters.iter().find(|roster| roster.epoch == epoch)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.roster().epoch
+    }
+
+    pub fn next_epoch(&self) -> Epoch {
+        self.epoch() + 1
+    }
+
+    /// The authorities' online keys, by seat.
+    pub fn authorities(&self) -> impl Iterator<Item = NodeId> {
+        self.roster().seats.iter().map(|seat| seat.body.authority)
+    }
+
+    pub fn seat_of(&self, authority: NodeId) -> Option<u8> {
+        self.authorities().position(|one| one == authority).map(|seat| seat as u8)
+    }
+}

@@ -1,0 +1,148 @@
+//! A witness's link to the authorities, and its copy of the archive.
+//!
+//! It is the only way in from the public: whatever it passes up has been checked and fills a slot
+//! of its own, so a flood at a witness never reaches an authority.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternwire_machine::{Awake, Bytes, Io, Now, Peer, Steady};
+use lanternwire_protocol::{Change, Descriptor, Epoch, Evidence, Network, NodeId, Signed, codec};
+use lanternwire_store as store;
+
+use crate::clerk::{Clerk, tick};
+use crate::item::Slot;
+use crate::talk::{Hello, Talk};
+use crate::{BadChange, Bits, Document, Item, Ledger};
+
+/// A relay is live for this many rounds after its last offer.
+const LIVE_ROUNDS: u64 = 3;
+
+pub struct Liaison {
+    clerk: Clerk,
+    /// When each member last offered to serve.
+    offered: BTreeMap<NodeId, Awake>,
+    next_tick: Steady,
+    ticks: u64,
+}
+
+impl Liaison {
+    pub fn open(network: &Network, witness: NodeId, io: &mut Io) -> Result<Self, store::Error> {
+        let clerk = Clerk::open(network, witness, io)?;
+        Ok(Self { clerk, offered: BTreeMap::new(), next_tick: io.now.steady, ticks: 0 })
+    }
+
+    /// The authorities, which the witness must admit. They change only with [`Self::latest`].
+    pub fn peers(&self) -> Vec<Peer> {
+        let seats = self.clerk.ledger.roster().seats.iter().map(|seat| &seat.body);
+        seats
+            .map(|seat| Peer { id: seat.authority, address: Some(seat.authority_address.clone()) })
+            .collect()
+    }
+
+    /// Takes the contents of a `Message::Private`. Returns any new document, checked.
+    pub fn handle(&mut self, from: NodeId, private: &[u8], io: &mut Io) -> Option<Arc<Document>> {
+        self.clerk.ledger.seat_of(from)?;
+        match codec::decode(private).ok()? {
+            Talk::Hello(hello) if hello.network == self.clerk.ledger.network().id() => {
+                if self.clerk.greeted(from, &hello, io.now) {
+                    self.greet(from, io);
+                }
+                self.clerk.resend(from, &hello, io);
+            }
+            Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
+            Talk::Document(document) if self.clerk.take_document(from, document.clone()) => {
+                return Some(document);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn poll(&mut self, io: &mut Io) -> Duration {
+        let flush = self.clerk.flush(io);
+        self.clerk.catch_up(io);
+        if io.now.steady >= self.next_tick {
+            self.next_tick = io.now.steady + tick(self.clerk.params());
+            let own = self.own_authority();
+            for to in self.clerk.ledger.authorities() {
+                if Some(to) == own || self.ticks.is_multiple_of(2) {
+                    self.greet(to, io);
+                }
+            }
+            self.ticks += 1;
+        }
+        flush.min(self.next_tick - io.now.steady)
+    }
+
+    /// Notes a relay's ping. One without a descriptor asks not to be placed.
+    pub fn heard(&mut self, relay: NodeId, descriptor: Option<Signed<Descriptor>>, io: &mut Io) {
+        let Clerk { pool, ledger, .. } = &mut self.clerk;
+        match descriptor.filter(|descriptor| descriptor.signer == relay) {
+            None => drop(self.offered.remove(&relay)),
+            Some(descriptor) => {
+                if pool.offer(ledger, relay, Item::Descriptor(descriptor)) {
+                    self.offered.insert(relay, io.now.awake);
+                }
+            }
+        }
+    }
+
+    /// Passes evidence to every authority, again and again until a document has dealt with it.
+    /// Evidence that is false, stale or already held goes no further.
+    pub fn submit(&mut self, evidence: Evidence) {
+        let Clerk { pool, ledger, me, .. } = &mut self.clerk;
+        pool.offer(ledger, *me, Item::Evidence(evidence));
+    }
+
+    /// Passes on a change to the coalition, if the next document could apply it.
+    pub fn change(&mut self, change: Change) -> Result<(), BadChange> {
+        let Clerk { pool, ledger, me, .. } = &mut self.clerk;
+        ledger.check_change(&change)?;
+        pool.offer(ledger, *me, Item::Change(change));
+        Ok(())
+    }
+
+    /// Whether a quorum of the authorities has answered within the last two rounds.
+    pub fn reaches_quorum(&self, now: Now) -> bool {
+        self.clerk.in_touch(now).count() >= self.clerk.ledger.network().quorum()
+    }
+
+    pub fn latest(&self) -> &Arc<Document> {
+        self.clerk.ledger.latest()
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.clerk.ledger
+    }
+
+    pub fn document(&self, epoch: Epoch, io: &mut Io) -> Option<Arc<Document>> {
+        self.clerk.document(epoch, io)
+    }
+
+    /// For `Response::Document`.
+    pub fn document_bytes(&self, epoch: Epoch, io: &mut Io) -> Option<Bytes> {
+        self.document(epoch, io).map(|document| codec::encode(&document))
+    }
+
+    fn own_authority(&self) -> Option<NodeId> {
+        let mut seats = self.clerk.ledger.roster().seats.iter().map(|seat| &seat.body);
+        seats.find(|seat| seat.witness == self.clerk.me).map(|seat| seat.authority)
+    }
+
+    fn greet(&self, to: NodeId, io: &mut Io) {
+        let live = (Some(to) == self.own_authority()).then(|| self.live(io.now));
+        let hello = Hello { live, ..self.clerk.hello(to, io.now) };
+        io.send(to, Talk::Hello(Box::new(hello)).to_message());
+    }
+
+    fn live(&self, now: Now) -> Bits {
+        let life = self.clerk.params().rounds(LIVE_ROUNDS);
+        let is_live = |relay: NodeId| {
+            self.offered.get(&relay).is_some_and(|at| now.awake - *at <= life)
+                && self.clerk.pool.get(&Slot::Descriptor(relay)).is_some()
+        };
+        self.clerk.ledger.record().members.iter().map(|member| is_live(member.id)).collect()
+    }
+}

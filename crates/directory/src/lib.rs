@@ -1,0 +1,30 @@
+//! The authorities: agreement on each epoch's document, its archive and its audit.
+//!
+//! A witness's [`Liaison`] passes checked [`Item`]s up. Each [`Authority`] signs a report of those
+//! it holds, the authorities agree on a [`Basis`] of a quorum of reports, release the seed, each
+//! [`build`] the same [`Document`], and certify it.
+
+mod agreement;
+mod archive;
+mod authority;
+mod basis;
+mod build;
+mod change;
+mod clerk;
+mod document;
+mod item;
+mod ledger;
+mod liaison;
+mod pool;
+pub mod talk;
+
+pub use agreement::proposer;
+pub use archive::Archive;
+pub use authority::{Authority, Config, OpenError};
+pub use basis::{BadBasis, Basis, Bits, Checked, Report};
+pub use build::{Candidate, build, place};
+pub use change::{BadChange, MAX_NAME, is_name};
+pub use document::{BadDocument, Cut, Document, Expulsion, Membership, Record};
+pub use item::Item;
+pub use ledger::Ledger;
+pub use liaison::Liaison;

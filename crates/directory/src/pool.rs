@@ -1,0 +1,171 @@
+//! Checked items that wait for a document, one for each slot.
+//!
+//! An item leaves only when a document has dealt with it or it has lapsed, so one that misses a
+//! cut-off is in the next reports. Items are numbered as they come, so that a peer can ask for
+//! all that it hasn't had.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternwire_protocol::{Digest, NodeId, Silence};
+
+use crate::item::Slot;
+use crate::{Item, Ledger};
+
+/// Answers kept for each sender, in case a report of silence that they void comes later.
+const SPARE_ANSWERS: usize = 256;
+
+#[derive(Debug, Default)]
+pub(crate) struct Pool {
+    items: BTreeMap<Slot, Entry>,
+    /// By the slot of the report of silence that each voids.
+    voiders: BTreeMap<Slot, Entry>,
+    /// Not yet checked.
+    spare: BTreeMap<NodeId, VecDeque<Entry>>,
+    next: u64,
+    /// Whether a proof or a change has come or gone since this was last cleared.
+    pub lasting_changed: bool,
+}
+
+#[derive(Debug)]
+struct Entry {
+    number: u64,
+    digest: Digest,
+    item: Item,
+}
+
+impl Pool {
+    /// Keeps an item if it is new and authentic. Returns whether it is now held.
+    pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> bool {
+        let Some(slot) = ledger.slot(&item) else { return false };
+        if slot.may_void() {
+            self.void_with(ledger, &item);
+            self.set_aside(from, item.clone());
+        }
+        let held = self.items.get(&slot);
+        if slot == Slot::Answer || held.is_some_and(|held| !self.replaces(&item, slot, &held.item))
+        {
+            return true;
+        }
+        if !ledger.is_authentic(&item) {
+            return false;
+        }
+        let answers = item.silence().map(|silence| self.answers_to(silence)).unwrap_or_default();
+        self.lasting_changed |= is_lasting(&slot);
+        let entry = self.entry(item);
+        self.items.insert(slot, entry);
+        self.voiders.remove(&slot);
+        answers.iter().for_each(|answer| self.void_with(ledger, answer));
+        true
+    }
+
+    /// Drops what the newest document has dealt with.
+    pub fn review(&mut self, ledger: &Ledger) {
+        // A change's sponsors can lose their seats; nothing else stops being authentic.
+        self.items.retain(|slot, Entry { item, .. }| {
+            let keep = ledger.slot(item) == Some(*slot)
+                && (!matches!(item, Item::Change(_)) || ledger.is_authentic(item));
+            self.lasting_changed |= !keep && is_lasting(slot);
+            keep
+        });
+        self.voiders.retain(|slot, _| self.items.contains_key(slot));
+        self.spare.retain(|_, answers| {
+            answers.retain(|answer| ledger.slot(&answer.item).is_some());
+            !answers.is_empty()
+        });
+    }
+
+    /// The number that the next item will get.
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// The items from a number on, in the order in which they came.
+    pub fn since(&self, number: u64, with_spare: bool) -> Vec<(u64, &Item)> {
+        let spare = self.spare.values().flatten().filter(|_| with_spare);
+        let all = self.checked().chain(spare).filter(|entry| entry.number >= number);
+        let mut items: Vec<_> = all.map(|entry| (entry.number, &entry.item)).collect();
+        items.sort_by_key(|(number, _)| *number);
+        items
+    }
+
+    pub fn get(&self, slot: &Slot) -> Option<&Item> {
+        self.items.get(slot).map(|entry| &entry.item)
+    }
+
+    pub fn digests(&self) -> impl Iterator<Item = Digest> {
+        self.checked().map(|entry| entry.digest)
+    }
+
+    /// Proofs and changes, which nobody would send again after a restart.
+    pub fn lasting(&self) -> impl Iterator<Item = &Item> {
+        self.items.iter().filter(|(slot, _)| is_lasting(slot)).map(|(_, entry)| &entry.item)
+    }
+
+    /// What goes into a report, given which relays are live.
+    pub fn report(&self, is_live: impl Fn(NodeId) -> bool) -> Vec<Item> {
+        let reported = self.items.iter().filter(|(slot, _)| match slot {
+            Slot::Descriptor(relay) => is_live(*relay),
+            _ => true,
+        });
+        reported.chain(&self.voiders).map(|(_, entry)| entry.item.clone()).collect()
+    }
+
+    fn checked(&self) -> impl Iterator<Item = &Entry> {
+        self.items.values().chain(self.voiders.values())
+    }
+
+    /// A relay's new key replaces its old one, and a report of silence replaces a void one.
+    fn replaces(&self, new: &Item, slot: Slot, held: &Item) -> bool {
+        if let (Item::Descriptor(new), Item::Descriptor(held)) = (new, held) {
+            let (new, held) = (&new.body, &held.body);
+            return new.issued >= held.issued
+                && (new.mix_key, &new.endpoint) != (held.mix_key, &held.endpoint);
+        }
+        self.voiders.contains_key(&slot)
+            && new.silence().is_some_and(|silence| self.answers_to(silence).is_empty())
+    }
+
+    fn void_with(&mut self, ledger: &Ledger, answer: &Item) {
+        let voided = self.items.iter().filter(|(slot, entry)| {
+            entry.item.silence().is_some_and(|silence| answer.voids(silence))
+                && !self.voiders.contains_key(slot)
+        });
+        let voided: Vec<_> = voided.map(|(slot, _)| *slot).collect();
+        if !voided.is_empty() && ledger.is_authentic(answer) {
+            for slot in voided {
+                let entry = self.entry(answer.clone());
+                self.voiders.insert(slot, entry);
+            }
+        }
+    }
+
+    fn set_aside(&mut self, from: NodeId, item: Item) {
+        if self.spare.get(&from).is_some_and(|held| held.iter().any(|one| one.item == item)) {
+            return;
+        }
+        let entry = self.entry(item);
+        let answers = self.spare.entry(from).or_default();
+        if answers.len() == SPARE_ANSWERS {
+            answers.pop_front();
+        }
+        answers.push_back(entry);
+    }
+
+    fn answers_to(&self, silence: &Silence) -> Vec<Item> {
+        let all = self.checked().chain(self.spare.values().flatten()).map(|entry| &entry.item);
+        all.filter(|answer| answer.voids(silence)).cloned().collect()
+    }
+
+    fn entry(&mut self, item: Item) -> Entry {
+        self.next += 1;
+        Entry { number: self.next - 1, digest: item.digest(), item }
+    }
+}
+
+fn is_lasting(slot: &Slot) -> bool {
+    matches!(slot, Slot::Proof(_) | Slot::Ticket(_) | Slot::Newsroom(_) | Slot::Seat(_))
+}
