@@ -1,5 +1,8 @@
 //! The command line. Each group of commands is a module with a `clap` type and its `run`.
 
+mod source;
+mod typed;
+
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -20,12 +23,15 @@ Logs go to standard error. Set LANTERNWIRE_LOG to error, warn, info or debug.";
 
 #[derive(Subcommand)]
 enum Command {
+    /// Send tips and read replies, as a source
+    Source(source::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Source(args) => args.run(),
         Command::Completions { shell } => print_completions(shell),
     }
 }

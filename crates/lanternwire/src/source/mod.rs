@@ -1,0 +1,169 @@
+//! `lanternwire source`: the phone from a terminal, and its page.
+
+mod session;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lanternwire_node::files;
+use lanternwire_source::{Source, new_passphrase, page};
+use lanternwire_web::Server;
+use serde_json::json;
+
+use self::session::{Output, Session};
+use crate::typed::{Passphrase, Text};
+
+const GENESIS: &str = "genesis";
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Only `serve` sends cover all the time. The other commands run the phone just while they work, so \
+someone who watches your connection can tell when you use them.")]
+pub struct Args {
+    /// The phone's folder
+    #[arg(long, env = "LANTERNWIRE_SOURCE", default_value = "lanternwire-source", global = true)]
+    home: PathBuf,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Give up on the network after this many seconds. Nothing is lost
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600, global = true)]
+    timeout: u64,
+    #[command(flatten)]
+    passphrase: Passphrase,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a phone's folder and print its new passphrase
+    Init {
+        /// The coalition's genesis file
+        #[arg(long)]
+        genesis: PathBuf,
+    },
+    /// Run the phone and serve its page on loopback
+    Serve {
+        #[arg(long, default_value = "127.0.0.1:7480")]
+        listen: SocketAddr,
+    },
+    /// List the newsrooms that can be written to
+    Newsrooms,
+    /// Send a tip, and wait until the newsroom has stored it
+    Send {
+        /// The newsroom's name
+        #[arg(long, value_name = "NEWSROOM")]
+        to: String,
+        #[command(flatten)]
+        text: Text,
+    },
+    /// Write again in a conversation, and wait until that is stored
+    Reply {
+        thread: u32,
+        #[command(flatten)]
+        text: Text,
+    },
+    /// List conversations as last seen, without waiting for the network
+    #[command(visible_alias = "status")]
+    List,
+    /// Finish sending, look for replies, and show one conversation or all
+    Read {
+        thread: Option<u32>,
+        /// Keep looking until a reply is the last message
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Fetch and check the receipts for a conversation's last packet
+    Trace {
+        thread: u32,
+        /// Also write the verdict to a file for `lanternwire verify`
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Print the words that restore a conversation on another phone
+    Phrase { thread: u32 },
+    /// Take up a conversation from its restore phrase
+    Restore {
+        #[command(flatten)]
+        phrase: Text,
+    },
+    /// Delete a conversation from this phone
+    Delete { thread: u32 },
+    /// Erase the vault for good. It needs no passphrase
+    Wipe {
+        #[arg(long, required = true)]
+        yes: bool,
+    },
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Self { home, json, timeout, passphrase, command } = self;
+        let output = Output { json };
+        let locked =
+            || anyhow::Ok(Session::new(open(&home)?, output, Duration::from_secs(timeout)));
+        let unlocked = || {
+            let session = locked()?;
+            session.source.unlock(passphrase.read()?)?;
+            anyhow::Ok(session)
+        };
+        match command {
+            Command::Init { genesis } => init(&home, &genesis, output),
+            Command::Serve { listen } => serve(open(&home)?, listen, output),
+            Command::Newsrooms => locked()?.newsrooms(),
+            Command::Send { to, text } => unlocked()?.send(&to, text.read()?),
+            Command::Reply { thread, text } => unlocked()?.reply(thread, text.read()?),
+            Command::List => unlocked()?.list(),
+            Command::Read { thread, wait } => unlocked()?.read(thread, wait),
+            Command::Trace { thread, out } => unlocked()?.trace(thread, out.as_deref()),
+            Command::Phrase { thread } => {
+                let phrase = unlocked()?.source.restore_phrase(thread)?;
+                output.print(&json!({ "phrase": phrase }), &phrase)
+            }
+            Command::Restore { phrase } => unlocked()?.restore(phrase.read()?),
+            Command::Delete { thread } => unlocked()?.delete(thread),
+            Command::Wipe { .. } => {
+                open(&home)?.wipe()?;
+                output.print(&json!({ "wiped": true }), "The vault is erased.")
+            }
+        }
+    }
+}
+
+fn open(home: &Path) -> Result<Source> {
+    let genesis = home.join(GENESIS);
+    let advice = "check --home, or make one with `lanternwire source init`";
+    ensure!(genesis.exists(), "{} is not a phone's folder; {advice}", home.display());
+    Ok(Source::open(folder(home)?, files::read(&genesis)?)?)
+}
+
+fn folder(home: &Path) -> Result<String> {
+    let name = home.to_str().map(str::to_owned);
+    name.ok_or_else(|| anyhow::anyhow!("{} is not a UTF-8 path; choose another", home.display()))
+}
+
+fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
+    let network = files::read_genesis(genesis)?;
+    let advice = "a new passphrase would erase its messages, so choose another --home";
+    ensure!(!home.join(GENESIS).exists(), "{} is already a phone; {advice}", home.display());
+    let source = Source::open(folder(home)?, files::read(genesis)?)?;
+    let passphrase = new_passphrase();
+    source.create(passphrase.clone())?;
+    source.save()?;
+    files::write_genesis(&home.join(GENESIS), &network)?;
+    eprintln!("This passphrase is the only way back to your messages. Nobody can reset it.");
+    output.print(&json!({ "passphrase": passphrase }), &passphrase)
+}
+
+fn serve(source: Source, listen: SocketAddr, output: Output) -> Result<()> {
+    let server = Server::bind(listen)?;
+    let url = server.url();
+    source.exit_on_signal()?;
+    output.print(&json!({ "url": url }), &url)?;
+    let routes = page::routes(Arc::new(source), server.address().port());
+    Ok(server.run(routes)?)
+}

@@ -1,0 +1,204 @@
+//! One command's run of the phone: waiting for the network, and printing what it brought.
+
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternwire_client::Refused;
+use lanternwire_node::files;
+use lanternwire_source::{Newsroom, Progress, Source, Thread};
+use lanternwire_web::inert;
+use serde_json::json;
+
+const GLANCE: Duration = Duration::from_millis(25);
+
+/// A phone that has no directory and keys after this long is not going to get them.
+const CONNECTING: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints one form or the other. Neither can command the terminal.
+    pub fn print(self, value: &impl serde::Serialize, words: &str) -> Result<()> {
+        let line = if self.json {
+            inert::json(&serde_json::to_string(value)?)
+        } else {
+            inert::terminal(words.trim_end())
+        };
+        Ok(writeln!(std::io::stdout(), "{line}")?)
+    }
+}
+
+pub struct Session {
+    pub source: Source,
+    output: Output,
+    timeout: Duration,
+}
+
+impl Session {
+    pub fn new(source: Source, output: Output, timeout: Duration) -> Self {
+        Self { source, output, timeout }
+    }
+
+    /// Whether `done` came true in time.
+    fn wait(limit: Duration, mut done: impl FnMut() -> Result<bool>) -> Result<bool> {
+        let began = Instant::now();
+        while !done()? {
+            if began.elapsed() > limit {
+                return Ok(false);
+            }
+            std::thread::sleep(GLANCE);
+        }
+        Ok(true)
+    }
+
+    fn connect(&self) -> Result<()> {
+        let ready = Self::wait(self.timeout.min(CONNECTING), || Ok(self.source.status()?.ready))?;
+        ensure!(ready, "no witness or relay gave the time and a directory; check your connection");
+        Ok(())
+    }
+
+    /// Waits for a newsroom's key, which may come a little after the others.
+    fn newsroom(&self, name: &str) -> Result<Newsroom> {
+        self.connect()?;
+        let find = || {
+            let mut all = self.source.newsrooms()?;
+            match all.iter().position(|one| one.name.to_lowercase() == name.trim().to_lowercase()) {
+                Some(place) => Ok(all.swap_remove(place)),
+                None => {
+                    let names: Vec<_> = all.iter().map(|one| format!("{:?}", one.name)).collect();
+                    bail!("there is no newsroom {name:?}; choose one of {}", names.join(", "))
+                }
+            }
+        };
+        Self::wait(self.timeout.min(CONNECTING), || Ok(find()?.open))?;
+        find()
+    }
+
+    fn thread(&self, id: u32) -> Result<Thread> {
+        let thread = self.source.threads()?.into_iter().find(|one| one.id == id);
+        thread.ok_or(Refused::UnknownThread).context("see `lanternwire source list`")
+    }
+
+    pub fn newsrooms(&self) -> Result<()> {
+        self.connect()?;
+        let all = self.source.newsrooms()?;
+        let line = |one: &Newsroom| {
+            format!("{}{}\n", one.name, if one.open { "" } else { " (no current key)" })
+        };
+        self.output.print(&all, &all.iter().map(line).collect::<String>())
+    }
+
+    pub fn send(&self, to: &str, text: String) -> Result<()> {
+        lanternwire_message::check_text(&text)?;
+        self.see_off(self.source.send(self.newsroom(to)?.id, text)?)
+    }
+
+    pub fn reply(&self, id: u32, text: String) -> Result<()> {
+        lanternwire_message::check_text(&text)?;
+        self.newsroom(&self.thread(id)?.newsroom)?;
+        self.source.reply(id, text)?;
+        self.see_off(id)
+    }
+
+    /// Follows the message just written until the mailbox has it.
+    fn see_off(&self, id: u32) -> Result<()> {
+        self.source.save()?;
+        let last = || {
+            let mut own = self.thread(id)?.messages.into_iter();
+            own.rfind(|one| one.state != Progress::Received).context("the message is gone")
+        };
+        let mut said = None;
+        let stored = Self::wait(self.timeout, || {
+            let message = last()?;
+            let news = Some((message.state, message.hindrance.clone()));
+            if std::mem::replace(&mut said, news) != said && !self.output.json {
+                eprintln!("{} {}", message.state.label(), message.hindrance.unwrap_or_default());
+            }
+            Ok(matches!(message.state, Progress::Stored | Progress::Read))
+        })?;
+        let advice = format!("it stays queued, and `lanternwire source read {id}` sends the rest");
+        ensure!(stored, "the newsroom has not confirmed the message yet; {advice}");
+        let words = format!("Conversation {id}: the newsroom has stored your message.");
+        self.output.print(&json!({ "thread": id, "state": last()?.state }), &words)
+    }
+
+    pub fn list(&self) -> Result<()> {
+        let threads = self.source.threads()?;
+        let mut words = String::new();
+        for Thread { id, newsroom, messages } in &threads {
+            let last = messages.last().map(|one| (one.state.label(), inert::line(&one.text, 40)));
+            let (state, text) = last.unwrap_or_default();
+            writeln!(words, "{id:>3}  {newsroom:<20}  {state:<22}  {text}")?;
+        }
+        self.output.print(&threads, if threads.is_empty() { "No conversations." } else { &words })
+    }
+
+    pub fn read(&self, id: Option<u32>, wait: bool) -> Result<()> {
+        let chosen = || match id {
+            Some(id) => Ok(vec![self.thread(id)?]),
+            None => anyhow::Ok(self.source.threads()?),
+        };
+        let replied =
+            |one: &Thread| one.messages.last().is_some_and(|m| m.state == Progress::Received);
+        chosen()?;
+        self.connect()?;
+        eprintln!("Looking for replies...");
+        let done = Self::wait(self.timeout, || {
+            let looked = !self.source.status()?.busy;
+            let done = looked && (!wait || chosen()?.iter().any(replied));
+            if looked && !done {
+                self.source.check_now()?;
+            }
+            Ok(done)
+        })?;
+        self.source.save()?;
+        let threads = chosen()?;
+        let words: String = threads.iter().map(transcript).collect();
+        self.output
+            .print(&threads, if threads.is_empty() { "No conversations." } else { &words })?;
+        ensure!(done, "the time ran out, so there may be more to come; try again later");
+        Ok(())
+    }
+
+    pub fn trace(&self, id: u32, out: Option<&Path>) -> Result<()> {
+        self.connect()?;
+        let trace = self.source.trace(id)?;
+        if let Some(path) = out {
+            files::write_secret(path, &trace.exhibit)?;
+        }
+        self.output.print(&trace, &trace.to_string())
+    }
+
+    pub fn restore(&self, phrase: String) -> Result<()> {
+        self.connect()?;
+        self.read(Some(self.source.restore(phrase)?), false)
+    }
+
+    pub fn delete(&self, id: u32) -> Result<()> {
+        self.source.delete(id)?;
+        self.source.save()?;
+        self.output.print(&json!({ "deleted": id }), &format!("Conversation {id} is deleted."))
+    }
+}
+
+/// Texts are indented, so that none can pass for a heading.
+fn transcript(Thread { id, newsroom, messages }: &Thread) -> String {
+    let mut words = format!("Conversation {id}, with {newsroom}\n");
+    for message in messages {
+        words += &match message.state {
+            Progress::Received => format!("\n{newsroom}:\n"),
+            state => {
+                let why = message.hindrance.as_deref().unwrap_or_default();
+                format!("\n{}\n", format!("You ({}): {why}", state.label()).trim_end())
+            }
+        };
+        words.extend(message.text.lines().map(|line| format!("    {line}\n")));
+    }
+    words + "\n"
+}

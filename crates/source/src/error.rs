@@ -1,0 +1,33 @@
+//! Why a call failed, in words for the source. None quotes a text or a phrase.
+
+use lanternwire_client::Refused;
+
+#[derive(Debug, thiserror::Error)]
+#[cfg_attr(feature = "bindings", derive(uniffi::Error), uniffi(flat_error))]
+pub enum SourceError {
+    /// Also the error for a vault that was never used, since the two can't be told apart.
+    #[error("that passphrase opens nothing on this phone; check it and try again")]
+    WrongPassphrase,
+    #[error("a vault needs a passphrase that Lanternwire generated; ask for a new one")]
+    WeakPassphrase,
+    #[error("that is not a restore phrase for this network; check its 15 words and their order")]
+    BadRestorePhrase,
+    #[error("the vault is locked; unlock it first")]
+    Locked,
+    #[error("the vault is full; delete a conversation first")]
+    Full,
+    #[error(transparent)]
+    Refused(#[from] Refused),
+    #[error("{0}")]
+    NoTrace(&'static str),
+    #[error("this is not a valid genesis ({0}); get a fresh copy from the coalition")]
+    Genesis(String),
+    #[error("{0}")]
+    System(String),
+}
+
+impl SourceError {
+    pub(crate) fn system(cause: impl std::fmt::Display) -> Self {
+        Self::System(cause.to_string())
+    }
+}

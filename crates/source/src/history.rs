@@ -1,0 +1,116 @@
+//! What a source has written and received: the half of the vault that people read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_client::{MessageId, State, ThreadId};
+use lanternwire_protocol::packet::Sent;
+use zeroize::Zeroize;
+
+use crate::phrase::Seed;
+
+pub type History = BTreeMap<ThreadId, Record>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub seed: Seed,
+    pub messages: Vec<Message>,
+    /// The last packet of the source's that an entry accepted, for a trace.
+    pub last_packet: Option<Arc<Sent>>,
+}
+
+/// One conversation.
+#[derive(Clone, Debug, serde::Serialize)]
+#[cfg_attr(feature = "bindings", derive(uniffi::Record))]
+pub struct Thread {
+    /// From 1.
+    pub id: u32,
+    pub newsroom: String,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, serde::Serialize, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(feature = "bindings", derive(uniffi::Record))]
+pub struct Message {
+    pub text: String,
+    pub state: Progress,
+    /// What stopped the last packet that failed, until the message is stored.
+    pub hindrance: Option<String>,
+}
+
+/// How far a message has come. See [`State`] for what each step rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, BorshSerialize, BorshDeserialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "bindings", derive(uniffi::Enum))]
+pub enum Progress {
+    Queued,
+    Accepted,
+    Stored,
+    Read,
+    Failed,
+    /// It is the newsroom's reply.
+    Received,
+}
+
+impl Progress {
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Queued => "queued",
+            Self::Accepted => "accepted",
+            Self::Stored => "stored at the newsroom",
+            Self::Read => "read",
+            Self::Failed => "failed",
+            Self::Received => "reply",
+        }
+    }
+}
+
+impl From<State> for Progress {
+    fn from(state: State) -> Self {
+        match state {
+            State::Queued => Self::Queued,
+            State::Accepted => Self::Accepted,
+            State::Stored => Self::Stored,
+            State::Read => Self::Read,
+            State::Failed => Self::Failed,
+        }
+    }
+}
+
+impl Message {
+    pub(crate) fn new(text: String, state: Progress) -> Self {
+        Self { text, state, hindrance: None }
+    }
+
+    pub(crate) fn reach(&mut self, state: State) {
+        self.state = state.into();
+        if matches!(state, State::Stored | State::Read) {
+            self.hindrance = None;
+        }
+    }
+}
+
+impl Record {
+    /// The source's own messages, in the order of their numbers.
+    pub fn written(&mut self) -> impl Iterator<Item = &mut Message> {
+        self.messages.iter_mut().filter(|message| message.state != Progress::Received)
+    }
+}
+
+pub fn find(history: &mut History, id: MessageId) -> Option<&mut Message> {
+    history.get_mut(&id.thread)?.written().nth(id.number as usize)
+}
+
+impl Drop for Record {
+    fn drop(&mut self) {
+        self.messages.iter_mut().for_each(|message| message.text.zeroize());
+    }
+}
+
+/// Leaves the text out.
+impl std::fmt::Debug for Message {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Message({})", self.state.label())
+    }
+}

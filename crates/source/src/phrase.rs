@@ -1,0 +1,114 @@
+//! Passphrases and restore phrases, in the English words of BIP 39. Case and spacing don't count.
+
+use bip39::{Language, Mnemonic};
+use lanternwire_crypto::{Digest, Secret};
+use lanternwire_message::Conversation;
+use lanternwire_protocol::MailboxId;
+use rand::seq::IndexedRandom;
+use zeroize::Zeroizing;
+
+use crate::SourceError;
+
+/// 66 bits, each guess of which costs a run of Argon2.
+const PASSPHRASE_WORDS: usize = 6;
+
+/// Six random words.
+#[cfg_attr(feature = "bindings", uniffi::export)]
+pub fn new_passphrase() -> String {
+    let word = |_| *Language::English.word_list().choose(&mut rand::rng()).expect("2,048 words");
+    (0..PASSPHRASE_WORDS).map(word).collect::<Vec<_>>().join(" ")
+}
+
+/// The letters and digits alone, in lower case: what a key is made from.
+pub fn normalised(phrase: &str) -> Zeroizing<String> {
+    let letters = phrase.chars().filter(|c| c.is_alphanumeric());
+    Zeroizing::new(letters.flat_map(char::to_lowercase).collect())
+}
+
+/// Refuses what [`new_passphrase`] can't have made, so that a slip doesn't become a passphrase.
+pub fn check_generated(phrase: &str) -> Result<(), SourceError> {
+    let words = words(phrase);
+    let listed = |word| Language::English.find_word(word).is_some();
+    let generated = words.split(' ').count() == PASSPHRASE_WORDS && words.split(' ').all(listed);
+    generated.then_some(()).ok_or(SourceError::WeakPassphrase)
+}
+
+fn words(phrase: &str) -> Zeroizing<String> {
+    let words = phrase.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty());
+    let mut joined = Zeroizing::new(words.collect::<Vec<_>>().join(" "));
+    joined.make_ascii_lowercase();
+    joined
+}
+
+/// All that one conversation follows from.
+#[derive(
+    Clone, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize, zeroize::ZeroizeOnDrop,
+)]
+pub struct Seed {
+    secret: [u8; 16],
+    #[zeroize(skip)]
+    pub mailbox: MailboxId,
+}
+
+impl Seed {
+    pub fn draw(mailbox: MailboxId) -> Self {
+        Self { secret: rand::random(), mailbox }
+    }
+
+    pub fn conversation(&self) -> Conversation {
+        let secret = Secret(Digest::of("lanternwire/1/restore", &[&self.secret]).0);
+        Conversation::new(&secret, self.mailbox, 0)
+    }
+
+    /// Fifteen words, with 21 bits of checksum in all.
+    pub fn phrase(&self, network: Digest) -> String {
+        Mnemonic::from_entropy(&self.entropy(network)).expect("20 bytes make 15 words").to_string()
+    }
+
+    pub fn from_phrase(phrase: &str, network: Digest) -> Result<Self, SourceError> {
+        let parse = || {
+            let mnemonic = Mnemonic::parse_in(Language::English, &**words(phrase)).ok()?;
+            let entropy = Zeroizing::new(mnemonic.to_entropy());
+            let (secret, rest) = entropy.split_first_chunk()?;
+            let mailbox = MailboxId(u16::from_le_bytes(*rest.first_chunk()?));
+            Some(Self { secret: *secret, mailbox }).filter(|seed| seed.entropy(network) == entropy)
+        };
+        parse().ok_or(SourceError::BadRestorePhrase)
+    }
+
+    fn entropy(&self, network: Digest) -> Zeroizing<Vec<u8>> {
+        let mailbox = self.mailbox.0.to_le_bytes();
+        let sum = Digest::of("lanternwire/1/restore-sum", &[&network.0, &self.secret, &mailbox]);
+        Zeroizing::new([&self.secret[..], &mailbox, &sum.0[..2]].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_phrase_forgives_case_and_spacing() {
+        let seed = Seed::draw(MailboxId(300));
+        let typed = format!(" {}\r\n", seed.phrase(Digest::default()).replace(' ', ",\u{a0} "));
+        assert!(Seed::from_phrase(&typed.to_uppercase(), Digest::default()).unwrap() == seed);
+    }
+
+    #[test]
+    fn no_wrong_word_or_network_makes_a_new_identity() {
+        let phrase = Seed { secret: [7; 16], mailbox: MailboxId(9) }.phrase(Digest::default());
+        assert!(Seed::from_phrase(&phrase, Digest([1; 32])).is_err());
+        let (first, rest) = phrase.split_once(' ').unwrap();
+        for word in Language::English.word_list().iter().filter(|word| **word != first) {
+            assert!(Seed::from_phrase(&format!("{word} {rest}"), Digest::default()).is_err());
+        }
+    }
+
+    #[test]
+    fn only_a_generated_passphrase_makes_a_vault() {
+        assert!(check_generated(&new_passphrase().to_uppercase()).is_ok());
+        for weak in ["", "hunter two", "zoo zoo zoo zoo zoo zooo"] {
+            assert!(check_generated(weak).is_err());
+        }
+    }
+}

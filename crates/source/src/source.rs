@@ -1,0 +1,174 @@
+//! The calls that an app makes. Each blocks its caller, and none holds up the phone's thread for
+//! long: a slot that left late would show that its owner was writing.
+
+use lanternwire_client::ThreadId;
+use lanternwire_machine::Io;
+use lanternwire_node::{Handle, Node, Options, Running};
+use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
+use lanternwire_store::FileDisk;
+use zeroize::Zeroizing;
+
+use crate::phrase::{Seed, check_generated};
+use crate::vault::Key;
+use crate::{Handset, Newsroom, SourceError, Status, Thread, Trace};
+
+/// A running phone. Dropping it writes the vault and stops it.
+#[cfg_attr(feature = "bindings", derive(uniffi::Object))]
+pub struct Source {
+    network: Network,
+    node: Running<Handset>,
+}
+
+#[cfg_attr(feature = "bindings", uniffi::export)]
+impl Source {
+    /// Starts the phone that lives in `folder`, locked. `genesis` is the file that the app ships.
+    #[cfg_attr(feature = "bindings", uniffi::constructor)]
+    pub fn open(folder: String, genesis: Vec<u8>) -> Result<Self, SourceError> {
+        let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
+        let signed: SignedGenesis = codec::decode(&genesis).map_err(|cause| bad(&cause))?;
+        let network = signed.verify().map_err(|cause| bad(&cause))?;
+        let disk = FileDisk::open(folder).map_err(SourceError::system)?;
+        let own = network.clone();
+        let node = Node::spawn(Options::new(&network.params), disk, |io| Handset::open(own, io));
+        Ok(Self { network, node: node.map_err(SourceError::system)? })
+    }
+
+    pub fn status(&self) -> Result<Status, SourceError> {
+        self.with(|phone, _| Ok(phone.report()))
+    }
+
+    pub fn newsrooms(&self) -> Result<Vec<Newsroom>, SourceError> {
+        self.with(|phone, _| Ok(phone.newsrooms()))
+    }
+
+    /// Starts an empty vault under a passphrase from `new_passphrase`, and leaves it unlocked.
+    /// This destroys whatever the vault held, since nothing can tell whether it held anything.
+    pub fn create(&self, passphrase: String) -> Result<(), SourceError> {
+        let passphrase = Zeroizing::new(passphrase);
+        check_generated(&passphrase)?;
+        let key = self.key(&passphrase)?;
+        self.with(|phone, _| {
+            phone.create(key);
+            Ok(())
+        })
+    }
+
+    /// Opens the vault, and looks for replies in the next slots.
+    pub fn unlock(&self, passphrase: String) -> Result<(), SourceError> {
+        let key = self.key(&Zeroizing::new(passphrase))?;
+        self.with(|phone, io| phone.unlock(key, io))
+    }
+
+    /// Forgets every key and text. Messages that are already sealed go on leaving.
+    pub fn lock(&self) -> Result<(), SourceError> {
+        self.with(Handset::lock)
+    }
+
+    /// Replaces the vault with random bytes. It needs no passphrase.
+    pub fn wipe(&self) -> Result<(), SourceError> {
+        self.with(Handset::wipe)
+    }
+
+    /// Writes the vault. Call it whenever the app leaves the screen, used or not.
+    pub fn save(&self) -> Result<(), SourceError> {
+        self.with(Handset::save)
+    }
+
+    /// Queues a first contact, and returns its conversation. The newsroom's work takes about a
+    /// second on a phone.
+    pub fn send(&self, newsroom: u16, text: String) -> Result<u32, SourceError> {
+        let text = self.with(|phone, _| phone.check_room(&text).map(|()| text))?;
+        let thread = self.start(Seed::draw(MailboxId(newsroom)))?;
+        self.reply(thread, text).inspect_err(|_| drop(self.delete(thread)))?;
+        Ok(thread)
+    }
+
+    /// Queues a further message in a conversation.
+    pub fn reply(&self, thread: u32, text: String) -> Result<(), SourceError> {
+        self.with(move |phone, io| phone.write(id(thread), text, io))
+    }
+
+    pub fn threads(&self) -> Result<Vec<Thread>, SourceError> {
+        self.with(|phone, _| phone.threads())
+    }
+
+    /// Spends the next slots on looking for replies. It sends no extra packet.
+    pub fn check_now(&self) -> Result<(), SourceError> {
+        self.with(|phone, _| {
+            phone.check_now();
+            Ok(())
+        })
+    }
+
+    pub fn delete(&self, thread: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.delete(id(thread)))
+    }
+
+    /// Fifteen words with which anyone can read this conversation's replies and write in it.
+    pub fn restore_phrase(&self, thread: u32) -> Result<String, SourceError> {
+        let network = self.network.id();
+        self.with(move |phone, _| Ok(phone.record(id(thread))?.seed.phrase(network)))
+    }
+
+    /// Takes up a conversation from another phone. Its unexpired replies come again; what the
+    /// source wrote does not.
+    pub fn restore(&self, phrase: String) -> Result<u32, SourceError> {
+        let thread = self.start(Seed::from_phrase(&Zeroizing::new(phrase), self.network.id())?)?;
+        self.check_now()?;
+        Ok(thread)
+    }
+
+    /// The verdict on a conversation's last packet. Unlike everything else here, asking is
+    /// visible: it shows an observer that this phone cares about that batch.
+    pub fn trace(&self, thread: u32) -> Result<Trace, SourceError> {
+        let result = self.with(move |phone, _| phone.trace(id(thread)))?;
+        let none = "no relay or witness gave a record of that batch; they keep one for two hours";
+        result.recv().ok().flatten().ok_or(SourceError::NoTrace(none))
+    }
+}
+
+impl Source {
+    /// For a program that does nothing else: on SIGINT or SIGTERM, writes the vault and exits.
+    pub fn exit_on_signal(&self) -> Result<(), SourceError> {
+        let exit = |node: &Handle<Handset>| {
+            let saved = matches!(node.with(Handset::save), Ok(Ok(())));
+            std::process::exit(i32::from(!saved));
+        };
+        self.node.stop_on_signal(exit).map_err(SourceError::system)
+    }
+
+    fn with<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Handset, &mut Io) -> Result<R, SourceError> + Send + 'static,
+    ) -> Result<R, SourceError> {
+        self.node.with(work).map_err(SourceError::system)?
+    }
+
+    /// The salt outlives every passphrase, or its change would show that one had been made.
+    fn key(&self, passphrase: &str) -> Result<Key, SourceError> {
+        Ok(Key::derive(passphrase, self.with(|phone, _| Ok(phone.salt()))?))
+    }
+
+    fn start(&self, seed: Seed) -> Result<u32, SourceError> {
+        let mailbox = seed.mailbox;
+        let card = self.with(move |phone, _| phone.card(mailbox))?;
+        let mut conversation = seed.conversation();
+        conversation.work(&card, u64::MAX);
+        Ok(self.with(|phone, _| phone.start(seed, conversation))?.0 + 1)
+    }
+
+    pub(crate) fn network(&self) -> &Network {
+        &self.network
+    }
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        self.save().ok();
+    }
+}
+
+/// People count conversations from 1.
+fn id(thread: u32) -> ThreadId {
+    ThreadId(thread.wrapping_sub(1))
+}

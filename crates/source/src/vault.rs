@@ -1,0 +1,76 @@
+//! One file of fixed size that looks the same whether or not it was ever used.
+//!
+//! It is a salt, a nonce and one ciphertext, with no header. An unused vault is random bytes, so it
+//! fails to open exactly as a wrong passphrase does. [`Vault::write`] always writes all of it.
+
+use argon2::{Algorithm, Argon2, Version};
+use lanternwire_crypto::{Rng, Secret, aead};
+use lanternwire_machine::Disk;
+use lanternwire_store::{Error, snapshot};
+use rand::Rng as _;
+use zeroize::Zeroizing;
+
+use crate::phrase::normalised;
+
+const FILE: &str = "vault";
+const VERSION: u16 = 1;
+
+/// The bytes of contents that fit.
+pub const CAPACITY: usize = 256 * 1024;
+
+/// The second recommendation of RFC 9106, in one lane: 64 MiB and three passes.
+const ARGON2: (u32, u32, u32) = (64 * 1024, 3, 1);
+
+pub type Salt = [u8; 16];
+
+#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Vault {
+    pub salt: Salt,
+    nonce: [u8; 12],
+    sealed: Vec<u8>,
+}
+
+/// What a passphrase gives with one salt.
+pub struct Key(Secret, Salt);
+
+impl Key {
+    /// Slow on purpose, so keep it off the thread that sends.
+    pub fn derive(passphrase: &str, salt: Salt) -> Self {
+        let (memory, passes, lanes) = ARGON2;
+        let params = argon2::Params::new(memory, passes, lanes, None).expect("they are in range");
+        let mut key = Secret::default();
+        Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+            .hash_password_into(normalised(passphrase).as_bytes(), &salt, &mut key.0)
+            .expect("the salt and the key have valid lengths");
+        Self(key, salt)
+    }
+}
+
+impl Vault {
+    pub fn read(disk: &mut dyn Disk, rng: &mut Rng) -> Result<Self, Error> {
+        Ok(snapshot::load(disk, FILE, VERSION)?.unwrap_or_else(|| Self::blank(rng)))
+    }
+
+    pub fn blank(rng: &mut Rng) -> Self {
+        let mut sealed = vec![0; CAPACITY + aead::TAG_LEN];
+        rng.fill(&mut sealed[..]);
+        Self { salt: rng.random(), nonce: rng.random(), sealed }
+    }
+
+    pub fn write(&self, disk: &mut dyn Disk) -> Result<(), Error> {
+        snapshot::save(disk, FILE, VERSION, self)
+    }
+
+    /// The contents, followed by zeros.
+    pub fn open(&self, key: &Key) -> Option<Zeroizing<Vec<u8>>> {
+        aead::open(&key.0.0, &self.nonce, &self.salt, &self.sealed).map(Zeroizing::new)
+    }
+
+    /// `None` if the contents don't fit.
+    pub fn seal(key: &Key, contents: &impl borsh::BorshSerialize, rng: &mut Rng) -> Option<Self> {
+        let mut plain = Zeroizing::new(vec![0; CAPACITY]);
+        contents.serialize(&mut &mut plain[..]).ok()?;
+        let nonce = rng.random();
+        Some(Self { salt: key.1, nonce, sealed: aead::seal(&key.0.0, &nonce, &key.1, &plain) })
+    }
+}
