@@ -1,7 +1,54 @@
-//! The relay: it peels, shuffles, signs, forwards, and carries answers back.
+//! The relay: it peels, shuffles, signs, forwards, and carries answers back. Its rules are in
+//! `docs/spec/rounds.md` and its timers in `docs/timers.md`.
+//!
+//! A [`Relay`] holds a `Post` for each epoch in which it is placed, and a post holds a `Flight`
+//! for each batch that it has taken. These invariants keep an honest relay from being expelled:
+//!
+//! - A receipt or a return is synced before it leaves.
+//! - It signs at most one receipt and one return for a batch, and only for rounds that began
+//!   after this process started.
+//! - It blames a neighbour only by its own awake clock, and never because someone asked it to.
 
-use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_protocol::{Endpoint, Identity, Network};
+mod back;
+mod entry;
+mod exit;
+mod files;
+mod flight;
+mod forward;
+mod gate;
+mod intake;
+mod keys;
+mod knock;
+mod ledger;
+mod loops;
+mod mix;
+mod node;
+mod post;
+mod produce;
+mod queries;
+mod queue;
+mod stall;
+mod status;
+mod timers;
+
+use std::collections::BTreeMap;
+
+use lanternwire_evidence::{accused, batch_of};
+use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Now};
+use lanternwire_protocol::wire::{Decline, Message, Request};
+use lanternwire_protocol::{
+    BatchId, Descriptor, Endpoint, Epoch, Evidence, Identity, Network, Round, Signed, codec,
+};
+
+pub use mix::{Honest, Load, Mixed, Mixer, Wiring};
+
+use crate::entry::Caller;
+use crate::keys::MixKeys;
+use crate::knock::Signal;
+use crate::node::{Cx, Node, Place};
+use crate::post::Post;
+use crate::queries::Queries;
+use crate::timers::{HOLD_ROUNDS, SOON};
 
 /// What a relay is started with.
 #[derive(Clone, Debug)]
@@ -17,42 +64,240 @@ pub struct Config {
 pub enum Error {
     #[error(transparent)]
     Store(#[from] lanternwire_store::Error),
+    #[error("the relay's data folder can't be listed: {0}; check its permissions")]
+    Folder(#[from] std::io::Error),
 }
 
-/// A relay's state machine. It takes no batches yet.
-pub struct Relay {
-    draining: bool,
+/// A relay's state machine.
+pub struct Relay<M = Honest> {
+    node: Node,
+    mixer: M,
+    keys: MixKeys,
+    posts: BTreeMap<Epoch, Post>,
+    queries: Queries,
+    /// The epoch for which a descriptor is on offer.
+    offered: Option<Epoch>,
+    /// The round of the last chores. `None` until the clock has settled.
+    tidied: Option<Round>,
+    now: Now,
 }
 
 impl Relay {
-    pub fn open(_: Config, _: &mut Io) -> Result<Self, Error> {
-        Ok(Self { draining: false })
+    pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
+        Self::with_mixer(config, Honest, io)
+    }
+}
+
+impl<M: Mixer> Relay<M> {
+    pub fn with_mixer(config: Config, mixer: M, io: &mut Io) -> Result<Self, Error> {
+        Ok(Self {
+            keys: MixKeys::open(io.disk)?,
+            node: Node::open(config, io)?,
+            mixer,
+            posts: BTreeMap::new(),
+            queries: Queries::default(),
+            offered: None,
+            tidied: None,
+            now: io.now,
+        })
     }
 
-    /// Begins to leave without costing anyone a link.
+    pub fn mixer(&self) -> &M {
+        &self.mixer
+    }
+
+    pub fn mixer_mut(&mut self) -> &mut M {
+        &mut self.mixer
+    }
+
+    /// The clock, directories and keys as this relay knows them.
+    pub fn follower(&self) -> &lanternwire_follower::Follower {
+        &self.node.follower
+    }
+
+    /// Begins to leave without costing anyone a link: it asks not to be placed again, closes its
+    /// cascades, and finishes the batches in flight.
     pub fn drain(&mut self) {
-        self.draining = true;
+        self.node.draining = true;
     }
 
-    /// Ends a drain.
+    /// Ends a drain. Its cascades open again.
     pub fn resume(&mut self) {
-        self.draining = false;
+        self.node.draining = false;
     }
 
     /// Whether a drain is complete, so that the process may stop.
     pub fn is_drained(&self) -> bool {
-        self.draining
+        let round = self.node.follower.round(self.now);
+        let newest = self.node.follower.newest();
+        // Authorities may have reported its last offer already, and then it has a place to decline.
+        let reporting = newest.due() - (newest.params.lead_rounds + 2)..newest.due() + 2;
+        self.node.draining
+            && self.offered.is_none()
+            && !reporting.contains(&round)
+            && self.posts.values().all(|post| post.is_drained(round))
+    }
+
+    fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
+        let Some(message) = self.node.follower.handle(from, message, io) else {
+            return self.follow(io);
+        };
+        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        let posts = &mut self.posts;
+        match message {
+            Message::Produce(batch, owed) => produce::serve(posts, from, &batch, owed, cx),
+            Message::WantTrail(batch) => self.queries.ask(posts, from, batch, true, cx),
+            Message::WantStatements(batch) => self.queries.ask(posts, from, batch, false, cx),
+            Message::Trail(trail) => drop(self.queries.take_copy(from, *trail, cx)),
+            // A liar closes every cascade that it sits in, whichever epoch it lied in.
+            Message::Evidence(Evidence::Proof(proof)) => {
+                let liar = accused(&proof).0;
+                let shared = posts.values_mut().filter(|post| post.place.has(liar));
+                shared
+                    .for_each(|post| post.take_evidence(from, Evidence::Proof(proof.clone()), cx));
+            }
+            message => {
+                let Some(batch) = subject(&message) else { return };
+                match posts.get_mut(&batch.epoch) {
+                    Some(post) if post.place.carries(&batch) => post.take(from, message, cx),
+                    Some(_) => {}
+                    None => cx.node.follower.ask(from, batch.epoch, cx.io),
+                }
+            }
+        }
+    }
+
+    fn take_request(&mut self, caller: Caller, request: Request, io: &mut Io) {
+        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        let (Request::Submit { epoch, round, .. } | Request::Collect { epoch, round, .. }) =
+            request
+        else {
+            return self.queries.request(&self.posts, caller, request, cx);
+        };
+        match (self.posts.get_mut(&epoch), request) {
+            (Some(post), Request::Submit { packet, .. }) => post.submit(caller, round, packet, cx),
+            (Some(post), Request::Collect { packet, .. }) => {
+                post.collect(caller, round, packet, cx)
+            }
+            _ if cx.node.follower.running(round).epoch == epoch => {
+                cx.decline(caller.request, Decline::Closed);
+            }
+            _ => cx.decline(caller.request, Decline::WrongEpoch),
+        }
+    }
+
+    /// Takes up a post in each new directory that has one for this relay.
+    fn follow(&mut self, io: &mut Io) {
+        if !self.node.follower.clock().is_settled(io.now) || !self.node.follower.take_moved() {
+            return;
+        }
+        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        let rosters: Vec<_> = cx.node.follower.rosters().cloned().collect();
+        for (index, roster) in rosters.iter().enumerate() {
+            let ends = rosters.get(index + 1).map(|next| next.starts);
+            let Some(place) = Place::of(roster, cx.node.identity.id()) else { continue };
+            if !self.posts.contains_key(&roster.epoch)
+                && ends.is_none_or(|ends| cx.round < ends + HOLD_ROUNDS)
+            {
+                let secret = self.keys.secret(roster.epoch, place.entry().mix_key);
+                self.posts.insert(roster.epoch, Post::new(place, secret, cx));
+            }
+            if let (Some(post), Some(ends)) = (self.posts.get_mut(&roster.epoch), ends) {
+                post.end_at(ends, cx);
+            }
+        }
+    }
+
+    /// Offers a key for the next epoch, unless the relay is leaving or can't write.
+    fn offer(&mut self, io: &mut Io) {
+        let node = &mut self.node;
+        let epoch = node.follower.newest().epoch + 1;
+        let wanted = (!node.draining && !node.disk_failed).then_some(epoch);
+        if self.offered == wanted {
+            return;
+        }
+        let mix_key = wanted.and_then(|epoch| node.stored(self.keys.offer(epoch, io)));
+        let descriptor = mix_key.map(|mix_key| {
+            let (network, issued) = (node.follower.network().id(), node.follower.round(io.now));
+            let endpoint = node.endpoint.clone();
+            Signed::new(Descriptor { network, epoch, issued, mix_key, endpoint }, &node.identity)
+        });
+        self.offered = mix_key.and(wanted);
+        node.follower.offer(descriptor, io);
+    }
+
+    /// Once a round: retires drained posts, erases their keys, and deletes what has expired.
+    fn tidy(&mut self, io: &mut Io) {
+        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        match self.tidied.replace(cx.round) {
+            None => forward::recover(&mut self.posts, cx),
+            Some(last) if last == cx.round => return,
+            Some(_) => {}
+        }
+        self.posts.retain(|_, post| !post.is_over(cx.round));
+        let newest = cx.node.follower.newest().epoch;
+        // A relay that slept through a directory gets the newest first, and then the one before.
+        let awaited = |epoch| epoch + 1 == newest && cx.node.follower.roster(epoch).is_none();
+        let needed = |epoch| epoch > newest || awaited(epoch) || self.posts.contains_key(&epoch);
+        let erased = self.keys.erase(needed, cx.io.disk);
+        cx.node.stored(erased);
+        cx.node.tidy(cx.round, cx.io.disk);
     }
 }
 
-impl Machine for Relay {
-    fn handle(&mut self, _: Input, _: &mut Io) {}
+/// The batch that a message for a post claims to be about.
+fn subject(message: &Message) -> Option<BatchId> {
+    Some(match message {
+        Message::Batch(batch) => batch.receipts.first()?.body.batch,
+        Message::Progress(progress) => progress.receipts.first()?.0.body.batch,
+        Message::Answers(answers) => answers.back.returns.first()?.body.batch,
+        Message::Delivery(delivery, _) => delivery.body.batch,
+        Message::Evidence(evidence) => *batch_of(evidence),
+        Message::Drain(drain) => drain.body.batch,
+        Message::Private(bytes) => codec::decode::<Signal>(bytes).ok()?.batch(),
+        _ => return None,
+    })
+}
 
-    fn poll(&mut self, _: &mut Io) -> Duration {
-        Duration::from_secs(1)
+impl<M: Mixer> Machine for Relay<M> {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        match input {
+            Input::Peer { from, bytes } => {
+                let message = codec::decode(&bytes);
+                // A batch is large, and mixing it makes more copies.
+                drop(bytes);
+                match message {
+                    Ok(message) => self.take_message(from, message, io),
+                    Err(_) => self.node.totals.bad_messages += 1,
+                }
+            }
+            Input::Request { request, origin, crowded, bytes } => match codec::decode(&bytes) {
+                Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
+                Err(_) => {
+                    Cx::new(&mut self.node, &mut self.mixer, io).decline(request, Decline::Invalid)
+                }
+            },
+            Input::Reply { .. } | Input::Ended { .. } => {}
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        self.now = io.now;
+        let settled = self.node.follower.clock().is_settled(io.now);
+        if settled {
+            self.follow(io);
+            self.tidy(io);
+            self.offer(io);
+        }
+        let mut wait = self.node.follower.poll(io);
+        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        for post in self.posts.values_mut() {
+            wait = wait.min(post.poll(cx));
+        }
+        wait.min(self.queries.serve(&self.posts, cx)).max(SOON)
     }
 
     fn status(&self) -> serde_json::Value {
-        serde_json::json!({ "draining": self.draining })
+        self.describe()
     }
 }

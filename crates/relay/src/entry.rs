@@ -1,0 +1,304 @@
+//! The entry: it gathers phones' packets, closes each round's batch on time, and hands every
+//! phone its acceptance and then its answer, or the verdict on the whole batch.
+//!
+//! Anything that is refused is refused before acceptance. Packets are synced before the receipt,
+//! because no earlier hop has a copy.
+
+use std::collections::BTreeMap;
+
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_evidence::{Chain, List};
+use lanternwire_machine::{Bytes, Duration, Origin, RequestId};
+use lanternwire_protocol::packet::{packet_len, peel_all};
+use lanternwire_protocol::wire::{Answered, Decline, Message, Response};
+use lanternwire_protocol::{
+    Acceptance, Digest, Evidence, Hop, Reason, Receipt, Return, Round, Signed, Verdict, codec,
+};
+
+use crate::forward::Arrival;
+use crate::intake::{Declined, Held, Intake, MAX_WAITERS};
+use crate::knock::Knocker;
+use crate::node::Cx;
+use crate::post::Post;
+
+/// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
+const CATCH_UP_ROUNDS: u64 = 2;
+
+/// A public request's sender.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub request: RequestId,
+    pub origin: Origin,
+    pub crowded: bool,
+}
+
+/// The part of a post that only an entry uses.
+pub struct Entry {
+    /// The oldest round whose batch is not closed.
+    pub next: Round,
+    intakes: BTreeMap<Round, Intake>,
+    pub knocker: Knocker,
+    /// The round from which a new cascade that hasn't answered a knock is probed.
+    probe_from: Option<Round>,
+    /// Witnesses count a cascade as open again when they see a batch return.
+    pub tell_witnesses: bool,
+}
+
+/// The phones in one closed batch.
+pub struct Audience {
+    receipt: Signed<Receipt>,
+    inputs: Tree,
+    /// Open requests, each with its packet's place in the batch.
+    waiting: Vec<(usize, RequestId)>,
+    /// How many requests are open for each packet.
+    held: Vec<u8>,
+    ending: Option<Ending>,
+}
+
+enum Ending {
+    Answers(Box<Signed<Return>>, Tree, Bytes),
+    /// An encoded [`Response::Verdict`].
+    Verdict(Bytes),
+}
+
+impl Entry {
+    pub fn new(next: Round, probe_from: Option<Round>) -> Self {
+        let (intakes, knocker) = (BTreeMap::new(), Knocker::default());
+        Self { next, intakes, knocker, probe_from, tell_witnesses: false }
+    }
+
+    /// The round after the last one that has packets, or has been closed.
+    pub fn begun(&self) -> Round {
+        self.intakes.last_key_value().map_or(self.next, |(round, _)| *round + 1)
+    }
+}
+
+impl Post {
+    pub fn submit(&mut self, caller: Caller, round: Round, packet: Bytes, cx: &mut Cx) {
+        let (params, layer) = (self.place.roster.params, self.layer(round));
+        let checks = [
+            (!self.runs(round), Decline::WrongEpoch),
+            (self.place.hop != Hop::ENTRY || !self.gate.admits(round), Decline::Closed),
+            (round < self.entry.next || round > cx.round + 1, Decline::WrongRound),
+            (packet.len() != packet_len(&params, 0), Decline::Invalid),
+            (cx.node.disk_failed || self.in_flight() >= params.max_in_flight.into(), Decline::Busy),
+        ];
+        let why = checks.into_iter().find_map(|(holds, why)| holds.then_some(why));
+        let (None, Some(secret)) = (why, &self.secret) else {
+            return cx.decline(caller.request, why.unwrap_or(Decline::Closed));
+        };
+        let intake = self.entry.intakes.entry(round);
+        let intake =
+            intake.or_insert_with(|| Intake::new(layer, secret.clone(), params.max_packets(0)));
+        let mut declined = Declined::new();
+        let digest = intake.take(packet, caller.origin, &mut declined);
+        match digest.and_then(|digest| intake.waiters(&digest)) {
+            Some(waiters) if waiters.len() < MAX_WAITERS && !caller.crowded => {
+                waiters.push(caller.request);
+            }
+            Some(_) => reply(caller.request, codec::encode(&Response::Taken), true, cx),
+            None => declined.push((caller.request, Decline::Busy)),
+        }
+        turn_down(declined, cx);
+    }
+
+    pub fn collect(&mut self, caller: Caller, round: Round, packet: Digest, cx: &mut Cx) {
+        if let Some(intake) = self.entry.intakes.get_mut(&round) {
+            return match intake.waiters(&packet) {
+                Some(waiters) if waiters.len() < MAX_WAITERS && !caller.crowded => {
+                    waiters.push(caller.request);
+                }
+                Some(_) => cx.decline(caller.request, Decline::Pending),
+                None => cx.decline(caller.request, Decline::Unknown),
+            };
+        }
+        let audience = self.flights.get_mut(&round).and_then(|flight| flight.audience.as_mut());
+        let found =
+            audience.and_then(|one| Some((one.inputs.leaves().binary_search(&packet).ok()?, one)));
+        match found {
+            Some((at, audience)) => audience.join(at, caller.request, caller.crowded, cx),
+            None => cx.decline(caller.request, Decline::Unknown),
+        }
+    }
+
+    pub fn mind_entry(&mut self, cx: &mut Cx) -> Duration {
+        self.entry.next = self.entry.next.max(cx.round - CATCH_UP_ROUNDS);
+        self.turn_away(cx);
+        let mut wait = self.mind_knock(cx);
+        if self.entry.next < cx.round {
+            let round = self.entry.next;
+            self.entry.next = round + 1;
+            self.close_round(round, cx);
+            wait = Duration::ZERO;
+        }
+        wait
+    }
+
+    /// Sends away at once the phones whose round will have no batch, so that they can try the
+    /// next cascade in the same round.
+    pub fn turn_away(&mut self, cx: &mut Cx) {
+        for round in self.entry.intakes.keys().copied().collect::<Vec<_>>() {
+            let why = match () {
+                () if !self.runs(round) => Decline::WrongEpoch,
+                () if !self.gate.admits(round) => Decline::Closed,
+                () if round < self.entry.next => Decline::WrongRound,
+                () => continue,
+            };
+            let mut declined = Declined::new();
+            self.entry
+                .intakes
+                .remove(&round)
+                .into_iter()
+                .for_each(|one| one.abandon(why, &mut declined));
+            turn_down(declined, cx);
+        }
+    }
+
+    fn close_round(&mut self, round: Round, cx: &mut Cx) {
+        let unanswered = self.gate.opened.is_none() && self.gate.closure.is_none();
+        let probe = unanswered && self.entry.probe_from.is_some_and(|from| round >= from);
+        if !self.runs(round) || !(probe || self.gate.admits(round)) {
+            return self.rest(round, cx);
+        }
+        let mut declined = Declined::new();
+        let intake = self.entry.intakes.remove(&round);
+        let mut held = intake.map(|intake| intake.close(&mut declined)).unwrap_or_default();
+        turn_down(declined, cx);
+        let waiters = |(at, held): (usize, &mut Held)| {
+            std::mem::take(&mut held.waiters).into_iter().map(move |request| (at, request))
+        };
+        let waiting: Vec<_> = held.iter_mut().enumerate().flat_map(waiters).collect();
+        match self.accept(round, held, probe, cx) {
+            Ok(()) => {
+                self.entry.knocker.sending = !probe;
+                let audience = self.flights.get_mut(&round).and_then(|one| one.audience.as_mut());
+                let audience = audience.expect("an accepted batch has its audience");
+                waiting.into_iter().for_each(|(at, request)| audience.join(at, request, false, cx));
+            }
+            Err(reason) => {
+                waiting.into_iter().for_each(|(_, request)| cx.decline(request, Decline::Closed));
+                self.refuse(round, reason, cx);
+            }
+        }
+    }
+
+    fn accept(
+        &mut self,
+        round: Round,
+        held: Vec<Held>,
+        probe: bool,
+        cx: &mut Cx,
+    ) -> Result<(), Reason> {
+        let batch = self.place.batch(round);
+        if let Some(reason) = self.objection(round, cx) {
+            return Err(reason);
+        }
+        if !held.is_empty() {
+            let saved =
+                cx.node.packets.save(&batch, held.iter().map(|one| &one.packet[..]), cx.io.disk);
+            cx.node.stored(saved).ok_or(Reason::DiskFull)?;
+        }
+        let (digests, peeled) = held.into_iter().map(|one| (one.digest, one.peeled)).unzip();
+        let chain = Chain::new(&self.place.roster, batch).map_err(|_| Reason::Invalid)?;
+        let inputs = Tree::new(digests);
+        self.pass_on(Arrival { chain, input: Some(List::of_tree(&inputs)), peeled, probe }, cx)?;
+        self.seat(round, inputs, cx);
+        Ok(())
+    }
+
+    /// After a restart, sends on the packets that were accepted before it.
+    pub fn resend_accepted(&mut self, round: Round, cx: &mut Cx) -> Option<()> {
+        let (batch, len) = (self.place.batch(round), packet_len(&self.place.roster.params, 0));
+        let stored = cx.node.packets.load(&batch, cx.io.disk)?;
+        let input = List::of_packets(0, &stored, len)?;
+        let inputs = Tree::new(input.digests().to_vec());
+        let packets: Vec<&[u8]> = stored.chunks(len).collect();
+        let peeled = peel_all(&self.layer(round), self.secret.as_ref()?, &packets);
+        let chain = Chain::new(&self.place.roster, batch).ok()?;
+        self.pass_on(Arrival { chain, input: Some(input), peeled, probe: true }, cx).ok()?;
+        self.seat(round, inputs, cx);
+        Some(())
+    }
+
+    fn seat(&mut self, round: Round, inputs: Tree, cx: &mut Cx) {
+        let flight = self.flights.get_mut(&round).expect("the batch was just passed on");
+        let receipt = flight.chain.receipt(Hop::ENTRY).expect("the entry has signed").clone();
+        let held = vec![0; inputs.leaves().len()];
+        let audience = Audience { receipt, inputs, waiting: Vec::new(), held, ending: None };
+        let audience = flight.audience.insert(audience);
+        if let Some(verdict) = &flight.stalled {
+            audience.fail(verdict, cx);
+        }
+    }
+
+    pub fn entry_returned(&mut self, returned: Signed<Return>, cx: &mut Cx) {
+        let round = returned.body.batch.round;
+        if self.gate.opened.is_none() && self.gate.closure.is_none() {
+            self.open_gate(cx.round, cx);
+        }
+        if self.gate.admits(round) && std::mem::take(&mut self.entry.tell_witnesses) {
+            let message = Message::Evidence(Evidence::Return(Box::new(returned)));
+            cx.node.follower.tell_witnesses(&message, cx.io);
+        }
+    }
+}
+
+impl Audience {
+    /// Gives a phone its acceptance, and its answer now or when that comes.
+    fn join(&mut self, at: usize, request: RequestId, crowded: bool, cx: &mut Cx) {
+        let acceptance =
+            Acceptance { receipt: self.receipt.clone(), path: self.inputs.path(at..at + 1) };
+        reply(request, codec::encode(&Response::Accepted(Box::new(acceptance))), false, cx);
+        match &self.ending {
+            Some(ending) => reply(request, ending.response(at, cx), true, cx),
+            None if crowded || usize::from(self.held[at]) >= MAX_WAITERS => {
+                cx.decline(request, Decline::Pending);
+            }
+            None => {
+                self.held[at] += 1;
+                self.waiting.push((at, request));
+            }
+        }
+    }
+
+    pub fn answer(&mut self, returned: &Signed<Return>, tree: Tree, answers: Bytes, cx: &mut Cx) {
+        self.end(Ending::Answers(Box::new(returned.clone()), tree, answers), cx);
+    }
+
+    pub fn fail(&mut self, verdict: &Verdict, cx: &mut Cx) {
+        self.end(Ending::Verdict(codec::encode(&Response::Verdict(verdict.clone()))), cx);
+    }
+
+    fn end(&mut self, ending: Ending, cx: &mut Cx) {
+        for (at, request) in std::mem::take(&mut self.waiting) {
+            reply(request, ending.response(at, cx), true, cx);
+        }
+        self.ending = Some(ending);
+    }
+}
+
+impl Ending {
+    fn response(&self, at: usize, cx: &Cx) -> Bytes {
+        match self {
+            Self::Verdict(bytes) => bytes.clone(),
+            Self::Answers(returned, tree, answers) => {
+                let len = answers.len() / tree.leaves().len();
+                codec::encode(&Response::Answered(Box::new(Answered {
+                    returned: (**returned).clone(),
+                    path: tree.path(at..at + 1),
+                    answer: answers.slice(at * len..(at + 1) * len),
+                    status: cx.node.follower.status(cx.io.now),
+                })))
+            }
+        }
+    }
+}
+
+fn reply(request: RequestId, bytes: Bytes, last: bool, cx: &mut Cx) {
+    cx.node.totals.at(Hop::ENTRY).bytes += bytes.len() as u64;
+    if last { cx.io.finish(request, bytes) } else { cx.io.respond(request, bytes) }
+}
+
+fn turn_down(declined: Declined, cx: &mut Cx) {
+    declined.into_iter().for_each(|(request, why)| cx.decline(request, why));
+}

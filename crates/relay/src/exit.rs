@@ -1,0 +1,177 @@
+//! The exit: it cuts its output into slices, and gathers the mailboxes' answers.
+//!
+//! It tries another replica every quarter of a round and gives up after a round. It waits only a
+//! quarter for a mailbox that failed last time, so one that is down delays the others little.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use lanternwire_crypto::merkle::{Commitment, Tree};
+use lanternwire_evidence::{Chain, List, slices};
+use lanternwire_machine::{Bytes, Duration, NodeId};
+use lanternwire_protocol::packet::{answer_digest, answer_len, packet_len};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    Delivery, Digest, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, codec,
+};
+
+use crate::back::Gathered;
+use crate::node::{Cx, Place};
+use crate::post::Post;
+use crate::timers::{self, Due};
+
+/// What an exit has learnt about the mailboxes.
+#[derive(Default)]
+pub struct Mailboxes {
+    /// The replica that last answered.
+    preferred: BTreeMap<MailboxId, usize>,
+    pub down: BTreeSet<MailboxId>,
+}
+
+/// One mailbox's slice of one batch.
+pub struct Parcel {
+    pub mailbox: MailboxId,
+    /// The encoded slice.
+    pub message: Bytes,
+    run: Range<usize>,
+    /// The replica that was asked last.
+    replica: usize,
+    delivered: Option<(Signed<Delivery>, Bytes, List)>,
+}
+
+impl Mailboxes {
+    /// Sends each mailbox its slice of a batch.
+    pub fn post(
+        &self,
+        place: &Place,
+        chain: &Chain,
+        output: &Tree,
+        packets: Bytes,
+        cx: &mut Cx,
+    ) -> Vec<Parcel> {
+        let receipt = chain.receipt(Hop::EXIT).expect("the exit has signed");
+        let len = packet_len(&place.roster.params, HOPS);
+        let parcel = |(mailbox, run): (MailboxId, Range<usize>)| {
+            let (path, packets) =
+                (output.path(run.clone()), packets.slice(run.start * len..run.end * len));
+            let slice = Slice { receipt: receipt.clone(), mailbox, path, packets };
+            let message = codec::encode(&Message::Slice(Box::new(slice)));
+            // Exits start on different replicas. One that is down gets a different one each round.
+            let replica = match self.down.contains(&mailbox) {
+                true => chain.batch().round.0 as usize,
+                false => self.preferred.get(&mailbox).copied().unwrap_or(place.cascade.into()),
+            };
+            let parcel = Parcel { mailbox, message, run, replica, delivered: None };
+            parcel.send(place, cx);
+            parcel
+        };
+        slices(output.leaves()).map(parcel).collect()
+    }
+}
+
+impl Parcel {
+    fn send(&self, place: &Place, cx: &mut Cx) {
+        let replicas = place.roster.replicas(self.mailbox);
+        if let Some(replica) = replicas.get(self.replica % replicas.len().max(1)) {
+            place.carry(replica.id, self.message.clone(), cx);
+        }
+    }
+}
+
+impl Post {
+    /// Takes a mailbox's answers, from a replica or by way of a witness.
+    pub fn take_delivery(
+        &mut self,
+        from: NodeId,
+        delivery: Signed<Delivery>,
+        answers: Bytes,
+        cx: &mut Cx,
+    ) {
+        let (roster, Delivery { batch, mailbox, .. }) = (&self.place.roster, delivery.body.clone());
+        let replica = roster.replicas(mailbox).iter().position(|replica| replica.id == from);
+        let Some(flight) = self.flights.get_mut(&batch.round) else { return };
+        let open = |one: &&mut Parcel| one.mailbox == mailbox && one.delivered.is_none();
+        let Some(parcel) = flight.parcels.iter_mut().find(open) else { return };
+        let (Some(receipt), Some(output)) =
+            (flight.chain.receipt(Hop::EXIT), flight.chain.packets(HOPS))
+        else {
+            return;
+        };
+        let len = answer_len(&roster.params, HOPS);
+        let fits = (replica.is_some() || cx.is_witness(from))
+            && answers.len() == parcel.run.len() * len
+            && delivery.body.receipt == receipt.digest()
+            && delivery.body.packets == Commitment::of(&output[parcel.run.clone()]);
+        let list = fits.then(|| List::of_answers(&answers, len)).flatten();
+        let Some(list) = list.filter(|list| {
+            list.commitment() == delivery.body.answers && roster.check_delivery(&delivery).is_ok()
+        }) else {
+            cx.node.totals.bad_messages += 1;
+            return;
+        };
+        parcel.delivered = Some((delivery, answers, list));
+        if let Some(replica) = replica {
+            self.mailboxes.preferred.insert(mailbox, replica);
+            self.mailboxes.down.remove(&mailbox);
+        }
+        if flight.wiring.is_none() {
+            flight.parcels.retain(|parcel| parcel.delivered.is_none());
+        } else if flight.parcels.iter().all(|parcel| parcel.delivered.is_some()) {
+            self.gather(batch.round, cx);
+        }
+    }
+
+    pub fn mind_parcels(&mut self, round: Round, cx: &mut Cx) -> Duration {
+        let Some(flight) = self.flights.get_mut(&round) else { return Duration::MAX };
+        let params = self.place.roster.params;
+        let mut missing = flight.parcels.iter().filter(|parcel| parcel.delivered.is_none());
+        let patience = match missing.clone().next() {
+            None => Duration::ZERO,
+            Some(_) if missing.all(|one| self.mailboxes.down.contains(&one.mailbox)) => {
+                timers::nudge(&params)
+            }
+            Some(_) => timers::patience(&params, 0),
+        };
+        match flight.watch.read(cx.io.now.awake, timers::nudge(&params), patience) {
+            Due::Wait(wait) => return wait,
+            Due::Nudge => {
+                for parcel in flight.parcels.iter_mut().filter(|one| one.delivered.is_none()) {
+                    parcel.replica += 1;
+                    parcel.send(&self.place, cx);
+                }
+            }
+            Due::Expired => self.gather(round, cx),
+        }
+        Duration::ZERO
+    }
+
+    /// Returns the batch, with blank answers and a notice for each slice that is still missing.
+    fn gather(&mut self, round: Round, cx: &mut Cx) {
+        let Some(flight) = self.flights.get_mut(&round) else { return };
+        let blank = vec![0; answer_len(&self.place.roster.params, HOPS)];
+        let count = flight.parcels.last().map_or(0, |last| last.run.end);
+        let mut answers = Vec::with_capacity(count * blank.len());
+        let mut digests: Vec<Digest> = Vec::with_capacity(count);
+        let (mut deliveries, mut failed) = (Vec::new(), Vec::new());
+        flight.parcels.retain_mut(|parcel| match parcel.delivered.take() {
+            Some((delivery, bytes, list)) => {
+                answers.extend_from_slice(&bytes);
+                digests.extend_from_slice(list.digests());
+                deliveries.push(delivery);
+                false
+            }
+            None => {
+                answers.resize(parcel.run.end * blank.len(), 0);
+                digests.resize(parcel.run.end, answer_digest(&blank));
+                failed.push(parcel.mailbox);
+                true
+            }
+        });
+        for mailbox in &failed {
+            self.mailboxes.down.insert(*mailbox);
+            self.file(round, Owed::Slice(*mailbox), cx);
+        }
+        let gathered = Gathered { deliveries, failed, answers: List::new(digests) };
+        self.send_back(round, &answers, Some(gathered), cx);
+    }
+}

@@ -1,0 +1,86 @@
+//! Bulky data, one file a batch: an entry's packets, and every hop's trail.
+//!
+//! The files have no checksum, because a signed receipt commits to all that they hold.
+
+use std::collections::BTreeSet;
+use std::io::Result;
+
+use lanternwire_machine::Disk;
+use lanternwire_protocol::{BatchId, Epoch, Round};
+
+/// Small parts are gathered into writes of about this size.
+const WRITE_BYTES: usize = 256 << 10;
+
+pub struct BatchFiles {
+    kind: &'static str,
+    held: BTreeSet<(Round, Epoch)>,
+}
+
+impl BatchFiles {
+    pub fn open(kind: &'static str, files: &[String]) -> Self {
+        let parse = |file: &String| {
+            let (round, epoch) = file.strip_prefix(kind)?.strip_prefix('-')?.split_once('-')?;
+            Some((Round(round.parse().ok()?), Epoch(epoch.parse().ok()?)))
+        };
+        Self { kind, held: files.iter().filter_map(parse).collect() }
+    }
+
+    /// Writes and syncs a batch's file, in place of any earlier one.
+    pub fn save<'a>(
+        &mut self,
+        batch: &BatchId,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+        disk: &mut dyn Disk,
+    ) -> Result<()> {
+        let name = self.name(key(batch));
+        if !self.held.insert(key(batch)) {
+            disk.remove(&name)?;
+        }
+        let (mut offset, mut buffer) = (0, Vec::new());
+        for part in parts {
+            if buffer.len() >= WRITE_BYTES {
+                disk.write(&name, offset, &buffer)?;
+                offset += buffer.len() as u64;
+                buffer.clear();
+            }
+            buffer.extend_from_slice(part);
+        }
+        disk.write(&name, offset, &buffer)?;
+        disk.sync(&name)
+    }
+
+    pub fn load(&self, batch: &BatchId, disk: &mut dyn Disk) -> Option<Vec<u8>> {
+        let name = self.name(*self.held.get(&key(batch))?);
+        let len = disk.size(&name).ok()??;
+        disk.read(&name, 0, len.try_into().ok()?).ok()
+    }
+
+    /// A file that can't be removed now is left to [`BatchFiles::expire`].
+    pub fn remove(&mut self, batch: &BatchId, disk: &mut dyn Disk) {
+        if self.held.contains(&key(batch)) && disk.remove(&self.name(key(batch))).is_ok() {
+            self.held.remove(&key(batch));
+        }
+    }
+
+    /// Deletes the files of rounds before `round`.
+    pub fn expire(&mut self, round: Round, disk: &mut dyn Disk) -> Result<()> {
+        while let Some(&oldest) = self.held.first().filter(|oldest| oldest.0 < round) {
+            disk.remove(&self.name(oldest))?;
+            self.held.pop_first();
+        }
+        Ok(())
+    }
+
+    pub fn count(&self) -> usize {
+        self.held.len()
+    }
+
+    fn name(&self, (round, epoch): (Round, Epoch)) -> String {
+        format!("{}-{round}-{epoch}", self.kind)
+    }
+}
+
+/// A relay has one place in an epoch, so these two name a batch.
+fn key(batch: &BatchId) -> (Round, Epoch) {
+    (batch.round, batch.epoch)
+}

@@ -1,0 +1,121 @@
+//! One batch at one hop, from its receipt until nobody can need it any more.
+
+use std::collections::BTreeMap;
+
+use lanternwire_evidence::Chain;
+use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
+use lanternwire_protocol::{Owed, Round, Verdict, codec};
+
+use crate::entry::Audience;
+use crate::exit::Parcel;
+use crate::loops::Loops;
+use crate::mix::Wiring;
+use crate::node::Cx;
+use crate::timers::{self, HOLD_ROUNDS, RESEND_ROUNDS, Watch};
+
+/// How often one large message is sent again to a neighbour, and to a witness.
+const RESENDS: (u8, u8) = (4, 2);
+
+pub struct Flight {
+    pub chain: Chain,
+    /// Taken when the answers are sealed, which is why there is only ever one set. A flight that
+    /// was rebuilt after a restart never has it.
+    pub wiring: Option<Wiring>,
+    pub loops: Loops,
+    /// The encoded batch for the next relay, until it has returned.
+    pub onward: Option<Bytes>,
+    /// At the exit, the slices that no mailbox has signed for, or all of them until it returns.
+    pub parcels: Vec<Parcel>,
+    /// The encoded answers for the previous relay.
+    pub answers: Option<Bytes>,
+    /// At the entry, the phones.
+    pub audience: Option<Audience>,
+    /// The wait for whatever comes next from downstream.
+    pub watch: Watch,
+    /// Why the wait ended without answers.
+    pub stalled: Option<Verdict>,
+    pub returned_in: Option<Round>,
+    /// When the trail is next to be written.
+    save_at: Option<Steady>,
+    resent: BTreeMap<(NodeId, Owed, usize), (u8, Steady)>,
+}
+
+impl Flight {
+    pub fn new(chain: Chain, wiring: Option<Wiring>, loops: Loops) -> Self {
+        Self {
+            chain,
+            wiring,
+            loops,
+            onward: None,
+            parcels: Vec::new(),
+            answers: None,
+            audience: None,
+            watch: Watch::default(),
+            stalled: None,
+            returned_in: None,
+            save_at: None,
+            resent: BTreeMap::new(),
+        }
+    }
+
+    /// Whether it has neither returned nor ended in a notice or a refusal.
+    pub fn is_waiting(&self) -> bool {
+        self.returned_in.is_none() && self.stalled.is_none()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_waiting() && self.save_at.is_none()
+    }
+
+    pub fn is_held(&self, now: Round) -> bool {
+        let until = match self.returned_in {
+            Some(returned) if self.parcels.is_empty() => returned + RESEND_ROUNDS,
+            _ => self.chain.batch().round + HOLD_ROUNDS,
+        };
+        now <= until || !self.is_settled()
+    }
+
+    pub fn verdict(&self) -> Option<Verdict> {
+        self.chain.verdict().or_else(|| self.stalled.clone())
+    }
+
+    /// Has the trail written a little later, so that its sync holds up no answer.
+    pub fn save_soon(&mut self, cx: &Cx) {
+        self.save_at.get_or_insert(cx.io.now.steady + timers::nudge(&cx.params()));
+    }
+
+    /// Writes the trail if that is due. Returns the time until it is.
+    pub fn mind_trail(&mut self, cx: &mut Cx) -> Duration {
+        match self.save_at {
+            Some(at) if at > cx.io.now.steady => return at - cx.io.now.steady,
+            Some(_) => {
+                let (batch, bytes) = (self.chain.batch(), codec::encode(self.chain.trail()));
+                let saved = cx.node.trails.save(batch, [&bytes[..]], cx.io.disk);
+                cx.node.stored(saved);
+                if self.returned_in.is_some() {
+                    cx.node.packets.remove(batch, cx.io.disk);
+                }
+                self.save_at = None;
+            }
+            None => {}
+        }
+        Duration::MAX
+    }
+
+    /// Counts a resend, unless this peer has had its share of this version of the message. A
+    /// request is a few bytes and a batch is megabytes.
+    pub fn may_resend(&mut self, to: NodeId, what: Owed, version: usize, cx: &mut Cx) -> bool {
+        let (params, now) = (cx.params(), cx.io.now.steady);
+        let (most, gap) = match cx.is_witness(to) {
+            false => (RESENDS.0, timers::nudge(&params) / 2),
+            true => (RESENDS.1, params.round() / 2),
+        };
+        let (count, next) = self.resent.entry((to, what, version)).or_default();
+        let allowed = *count < most && now >= *next;
+        if allowed {
+            (*count, *next) = (*count + 1, now + gap);
+            cx.node.totals.resends += 1;
+        }
+        allowed
+    }
+}

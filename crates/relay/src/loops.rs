@@ -1,0 +1,66 @@
+//! A relay's own loops: noise in the batch, and a test of every hop after this one.
+//!
+//! They are derived from the mix secret and the input, so a relay that is given the same batch
+//! after a restart makes the same output.
+
+use lanternwire_crypto::merkle::Commitment;
+use lanternwire_crypto::{MixSecret, Rng};
+use lanternwire_evidence::{Chain, Examined, examine};
+use lanternwire_protocol::packet::{Route, Sent, answer_len, build_all};
+use lanternwire_protocol::{BatchId, Digest, Hop, KeyRing, Proof, codec};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+
+use crate::node::Place;
+
+pub struct Loops(Vec<Sent>);
+
+impl Loops {
+    /// The loops for one batch, and their packets.
+    pub fn derive(
+        place: &Place,
+        secret: &MixSecret,
+        (batch, input): (BatchId, Commitment),
+        ring: &KeyRing,
+    ) -> (Self, Vec<Vec<u8>>) {
+        let (roster, params) = (&place.roster, &place.roster.params);
+        let about = codec::bare(&(batch, input));
+        let rng =
+            &mut Rng::from_seed(Digest::of("lanternwire/1/loops", &[secret.as_bytes(), &about]).0);
+        let period = params.key_period(batch.round);
+        let keyed = roster.mailbox_ids().filter_map(|id| Some((id, ring.key(id, period)?)));
+        let keyed: Vec<_> = keyed.collect();
+        let (first, mailboxes) = (place.hop.index() + 1, roster.mailbox_count());
+        let route = |&(mailbox, key)| {
+            (Route { batch, first, relays: place.relays(), mailboxes, mailbox, key }, &[][..])
+        };
+        let routes = (0..params.relay_loops).filter_map(|_| keyed.choose(rng).map(route));
+        let mut loops = build_all(params, &routes.collect::<Vec<_>>(), rng);
+        let packets = loops.iter_mut().map(Sent::take_packet).collect();
+        (Self(loops), packets)
+    }
+
+    /// Proofs against the hops that harmed a loop. `answers` are those to this hop's output, or
+    /// empty if the batch has stalled.
+    pub fn examine(&self, chain: &Chain, answers: &[u8]) -> Vec<Proof> {
+        let mut proofs = Vec::new();
+        for sent in &self.0 {
+            let link = sent.first;
+            let found = chain.packets(link).map(|list| list.binary_search(&sent.digest(link)));
+            let Some(Ok(at)) = found else { continue };
+            let len = answer_len(&chain.roster().params, link);
+            let answer = answers.get(at * len..(at + 1) * len).unwrap_or_default();
+            if sent.open(answer).is_ok() {
+                continue;
+            }
+            let mut hops = Hop::all().take(chain.receipts().len()).skip(link);
+            proofs.extend(hops.find_map(|hop| {
+                match examine(chain, &sent.complaint(hop, answer)) {
+                    Examined::Guilty(conviction) => Some(conviction.proof().clone()),
+                    Examined::Reply(_) => None,
+                }
+            }));
+        }
+        proofs
+    }
+}

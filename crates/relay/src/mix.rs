@@ -1,0 +1,101 @@
+//! The mixing step: the shuffle on the way out, and its inverse on the way back.
+//!
+//! Only this module knows which input became which output. That pairing lives in a [`Wiring`],
+//! in memory alone, and is dropped when the batch's answers have been sealed.
+
+use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digest};
+use lanternwire_protocol::{BatchId, Digest, Hop, Params};
+
+/// The step that a relay's receipt and return vouch for. The provided methods are the protocol.
+pub trait Mixer {
+    fn mix(&mut self, load: Load) -> Mixed {
+        load.shuffle()
+    }
+
+    /// Turns the answers to a batch's output into the answers to its input.
+    fn unmix(&mut self, _batch: &BatchId, wiring: &Wiring, answers: &[u8]) -> Vec<u8> {
+        wiring.seal(answers)
+    }
+}
+
+/// The mixer of every relay that this program runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Honest;
+
+impl Mixer for Honest {}
+
+/// A peeled batch, ready to be shuffled.
+pub struct Load<'a> {
+    pub params: &'a Params,
+    pub batch: BatchId,
+    pub hop: Hop,
+    /// The digests of the input, and what each of those packets peeled to.
+    pub inputs: &'a [Digest],
+    pub peeled: Vec<Option<Peeled>>,
+    /// The relay's own loops.
+    pub added: Vec<Vec<u8>>,
+}
+
+/// A batch's output.
+pub struct Mixed {
+    /// In strictly rising order.
+    pub digests: Vec<Digest>,
+    pub packets: Vec<u8>,
+    pub wiring: Wiring,
+}
+
+/// For each input that peeled, its place in the output and the key that seals its answer.
+pub struct Wiring {
+    wires: Vec<Option<(usize, AnswerKey)>>,
+    answer_in: usize,
+    answer_out: usize,
+}
+
+impl Load<'_> {
+    pub fn shuffle(self) -> Mixed {
+        let link = self.hop.index() + 1;
+        let peeled = self.peeled.iter().map(|one| one.as_ref().map(|one| &one.packet[..]));
+        let all = peeled.chain(self.added.iter().map(|packet| Some(&packet[..])));
+        let mut order: Vec<(Digest, usize, &[u8])> = all
+            .enumerate()
+            .filter_map(|(from, packet)| Some((packet_digest(link, packet?), from, packet?)))
+            .collect();
+        // Sorted by digest: arrival order would reveal which input became which output.
+        order.sort_unstable_by_key(|(digest, ..)| *digest);
+
+        let mut places = vec![0; self.peeled.len() + self.added.len()];
+        let mut digests = Vec::with_capacity(order.len());
+        let mut packets = Vec::with_capacity(order.iter().map(|(.., one)| one.len()).sum());
+        for (digest, from, packet) in order {
+            if digests.last() != Some(&digest) {
+                digests.push(digest);
+                packets.extend_from_slice(packet);
+            }
+            places[from] = digests.len() - 1;
+        }
+        let wires = self.peeled.into_iter().zip(places).map(|(one, at)| Some((at, one?.key)));
+        let wiring = Wiring {
+            wires: wires.collect(),
+            answer_in: answer_len(self.params, link),
+            answer_out: answer_len(self.params, link - 1),
+        };
+        Mixed { digests, packets, wiring }
+    }
+}
+
+impl Wiring {
+    /// Seals one answer for each input. An input that didn't peel gets zeros.
+    pub fn seal(&self, answers: &[u8]) -> Vec<u8> {
+        let mut sealed = vec![0; self.wires.len() * self.answer_out];
+        for (wire, out) in self.wires.iter().zip(sealed.chunks_exact_mut(self.answer_out)) {
+            if let Some((place, key)) = wire {
+                key.seal_into(&answers[place * self.answer_in..][..self.answer_in], out);
+            }
+        }
+        sealed
+    }
+
+    pub fn inputs(&self) -> usize {
+        self.wires.len()
+    }
+}

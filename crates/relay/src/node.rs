@@ -1,0 +1,221 @@
+//! What all of a relay's posts share: its identity, its view of the network, and its disk.
+
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Bytes, Disk, Io, NodeId, RequestId};
+use lanternwire_protocol::wire::{Decline, Message};
+use lanternwire_protocol::{
+    BatchId, BootId, Cascade, Endpoint, Evidence, Hop, Identity, Params, Reason, Refusal,
+    RelayEntry, Roster, Round, Signed, codec,
+};
+use lanternwire_store::snapshot;
+use rand::Rng as _;
+
+use crate::files::BatchFiles;
+use crate::ledger::{Ledger, Page, Record};
+use crate::status::Totals;
+use crate::timers::HOLD_ROUNDS;
+use crate::{Config, Error, Mixer};
+
+/// The file that tests whether a failed disk takes writes again, and its size.
+const ROOM: (&str, usize) = ("room", 64 << 10);
+
+pub struct Node {
+    pub identity: Identity,
+    pub endpoint: Endpoint,
+    pub boot: BootId,
+    pub follower: Follower,
+    pub ledger: Ledger,
+    pub trails: BatchFiles,
+    /// An entry's accepted packets, until their batch returns.
+    pub packets: BatchFiles,
+    pub totals: Totals,
+    pub draining: bool,
+    pub disk_failed: bool,
+}
+
+/// All that one call may use.
+pub struct Cx<'a, 'b> {
+    pub node: &'a mut Node,
+    pub mixer: &'a mut dyn Mixer,
+    pub io: &'a mut Io<'b>,
+    pub round: Round,
+}
+
+/// This relay's position in one epoch.
+#[derive(Clone)]
+pub struct Place {
+    pub roster: Roster,
+    pub cascade: u16,
+    pub hop: Hop,
+}
+
+impl Node {
+    pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
+        let Config { network, identity, endpoint } = config;
+        let files = io.disk.list()?;
+        Ok(Self {
+            ledger: Ledger::open(&network.params, &files, io.disk)?,
+            trails: BatchFiles::open("trail", &files),
+            packets: BatchFiles::open("packets", &files),
+            follower: Follower::open(network, identity.id(), io),
+            boot: BootId(io.rng.random()),
+            totals: Totals::default(),
+            draining: false,
+            disk_failed: false,
+            identity,
+            endpoint,
+        })
+    }
+
+    /// Whether an earlier run of this relay may have signed for this round. The disk may be an
+    /// old copy, so its silence on the matter proves nothing.
+    pub fn began_before_start(&self, round: Round) -> bool {
+        round <= self.follower.clock().round_at_start()
+    }
+
+    /// The result of a write. One failure is logged, and no more until the disk has recovered.
+    pub fn stored<T>(&mut self, result: Result<T, impl std::fmt::Display>) -> Option<T> {
+        let failed = |error: &_| {
+            if !std::mem::replace(&mut self.disk_failed, true) {
+                tracing::error!("refusing batches until the disk takes writes again: {error}");
+            }
+        };
+        result.inspect_err(failed).ok()
+    }
+
+    /// Deletes what has expired, which needs no room, and then tries a failed disk again.
+    pub fn tidy(&mut self, round: Round, disk: &mut dyn Disk) {
+        let params = self.follower.network().params;
+        // A wall clock that nobody has confirmed could be years ahead.
+        if self.follower.clock().is_locked() || !self.began_before_start(round - params.list_rounds)
+        {
+            let expired = (self.packets.expire(round - HOLD_ROUNDS, disk))
+                .and(self.trails.expire(round - params.list_rounds, disk))
+                .and(self.ledger.expire(round - params.keep_rounds, disk));
+            self.stored(expired);
+        }
+        let flushed = self.ledger.flush(disk);
+        if self.stored(flushed).is_some()
+            && self.disk_failed
+            && snapshot::save(disk, ROOM.0, 1, &vec![0u8; ROOM.1]).is_ok()
+            && disk.remove(ROOM.0).is_ok()
+        {
+            tracing::info!("the disk takes writes again");
+            self.disk_failed = false;
+        }
+    }
+
+    /// This relay's place in the cascade that carries `batch`.
+    pub fn place(&self, batch: &BatchId) -> Option<Place> {
+        Place::of(self.follower.roster_of(batch)?, self.identity.id())
+            .filter(|at| at.carries(batch))
+    }
+}
+
+impl<'a, 'b> Cx<'a, 'b> {
+    pub fn new(node: &'a mut Node, mixer: &'a mut dyn Mixer, io: &'a mut Io<'b>) -> Self {
+        Self { round: node.follower.round(io.now), node, mixer, io }
+    }
+
+    pub fn params(&self) -> Params {
+        self.node.follower.network().params
+    }
+
+    pub fn is_witness(&self, id: NodeId) -> bool {
+        self.node.follower.newest().is_witness(id)
+    }
+
+    pub fn page(&mut self, batch: &BatchId) -> Page {
+        self.node.ledger.page(batch, self.io.disk)
+    }
+
+    /// Syncs a receipt or a return. If this fails, the statement must never leave.
+    #[must_use]
+    pub fn commit(&mut self, record: Record) -> bool {
+        let committed = self.node.ledger.commit(record, self.io.disk);
+        self.node.stored(committed).is_some()
+    }
+
+    pub fn note(&mut self, record: Record) {
+        let noted = self.node.ledger.note(record, self.io.disk);
+        self.node.stored(noted);
+    }
+
+    pub fn send(&mut self, to: NodeId, message: &Message) {
+        self.io.send(to, codec::encode(message));
+    }
+
+    pub fn show(&mut self, to: NodeId, evidence: Evidence) {
+        self.send(to, &Message::Evidence(evidence));
+    }
+
+    pub fn decline(&mut self, request: RequestId, why: Decline) {
+        self.node.totals.declined += 1;
+        self.io.finish(request, self.node.follower.decline(why, self.io.now));
+    }
+}
+
+impl Place {
+    pub fn of(roster: &Roster, me: NodeId) -> Option<Self> {
+        let (cascade, hop) = roster.place_of(me)?;
+        Some(Self { roster: roster.clone(), cascade, hop })
+    }
+
+    pub fn batch(&self, round: Round) -> BatchId {
+        self.roster.batch(self.cascade, round)
+    }
+
+    pub fn carries(&self, batch: &BatchId) -> bool {
+        *batch == self.batch(batch.round) && batch.round >= self.roster.starts
+    }
+
+    pub fn relays(&self) -> &Cascade {
+        &self.roster.cascades[usize::from(self.cascade)]
+    }
+
+    /// This relay, as the directory lists it.
+    pub fn entry(&self) -> &RelayEntry {
+        &self.relays()[self.hop.index()]
+    }
+
+    pub fn has(&self, id: NodeId) -> bool {
+        self.relays().iter().any(|relay| relay.id == id)
+    }
+
+    pub fn previous(&self) -> Option<NodeId> {
+        Some(self.relays()[self.hop.previous()?.index()].id)
+    }
+
+    pub fn next(&self) -> Option<NodeId> {
+        Some(self.relays()[self.hop.next()?.index()].id)
+    }
+
+    /// Sends a batch's own traffic, which counts towards this position's bytes.
+    pub fn carry(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
+        cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
+        cx.io.send(to, bytes);
+    }
+
+    /// Sends to the rest of the cascade and to every witness.
+    pub fn announce(&self, message: &Message, cx: &mut Cx) {
+        let (bytes, me) = (codec::encode(message), self.entry().id);
+        for relay in self.relays().iter().filter(|relay| relay.id != me) {
+            cx.io.send(relay.id, bytes.clone());
+        }
+        cx.node.follower.tell_witnesses(message, cx.io);
+    }
+
+    /// This relay's refusal of a batch: the one that it has already signed, or else a new one,
+    /// which it announces.
+    pub fn refusal(&self, round: Round, reason: Reason, cx: &mut Cx) -> Signed<Refusal> {
+        let batch = self.batch(round);
+        if let Some(refusal) = cx.page(&batch).refusal(self.hop) {
+            return refusal.clone();
+        }
+        let refusal = Signed::new(Refusal { batch, hop: self.hop, reason }, &cx.node.identity);
+        cx.node.totals.refusals += 1;
+        cx.note(Record::Refusal(refusal.clone()));
+        self.announce(&Message::Evidence(Evidence::Refusal(refusal.clone())), cx);
+        refusal
+    }
+}

@@ -1,0 +1,138 @@
+//! Answering "send me what you owe for this batch", from a neighbour or a witness.
+//!
+//! A request alone never makes a relay sign anything, or a hostile witness could cut any link.
+//! The one exception is a round that began before a restart, for which it may have lost its word.
+
+use std::collections::BTreeMap;
+
+use lanternwire_machine::NodeId;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Owed, Reason, Round, Trail, codec};
+
+use crate::forward::is_current;
+use crate::knock::Signal;
+use crate::node::{Cx, Place};
+use crate::post::Post;
+use crate::timers::HOLD_ROUNDS;
+
+pub fn serve(
+    posts: &mut BTreeMap<Epoch, Post>,
+    from: NodeId,
+    batch: &BatchId,
+    owed: Owed,
+    cx: &mut Cx,
+) {
+    let witness = cx.is_witness(from);
+    let Some(place) = cx.node.place(batch) else {
+        cx.node.follower.ask(from, batch.epoch, cx.io);
+        return if witness {
+            no_record(from, batch, cx)
+        };
+    };
+    let owed_to = match owed {
+        Owed::Batch => place.next(),
+        Owed::Receipt | Owed::Return => place.previous(),
+        Owed::Slice(_) => None,
+    };
+    if !witness && owed_to != Some(from) {
+        return;
+    }
+    // Anything older is a matter for `WantStatements`, which waits its turn for the disk.
+    if cx.round > batch.round + 2 * HOLD_ROUNDS && !cx.node.ledger.is_at_hand(batch) {
+        return;
+    }
+    cx.page(batch).evidence().for_each(|evidence| cx.show(from, evidence));
+    let mut post = posts.get_mut(&batch.epoch);
+    if let Some(post) = post.as_mut().filter(|post| post.flights.contains_key(&batch.round)) {
+        return post.produce_held(from, batch.round, owed, cx);
+    }
+    let next_to_close = post.as_ref().map(|post| post.entry.next);
+    if produce_recorded(&place, from, batch, owed, next_to_close, cx).is_err() {
+        match post {
+            Some(post) => post.refuse(batch.round, Reason::Restarted, cx),
+            None => drop(place.refusal(batch.round, Reason::Restarted, cx)),
+        }
+    }
+}
+
+/// A restart has taken what is owed.
+struct Lost;
+
+/// Answers for a batch that is not in memory.
+fn produce_recorded(
+    place: &Place,
+    from: NodeId,
+    batch: &BatchId,
+    owed: Owed,
+    next_to_close: Option<Round>,
+    cx: &mut Cx,
+) -> Result<(), Lost> {
+    let (page, witness) = (cx.page(batch), cx.is_witness(from));
+    let forgotten =
+        cx.node.follower.clock().is_settled(cx.io.now) && cx.node.began_before_start(batch.round);
+    let Some(receipt) = page.receipt.clone() else {
+        let entry = place.hop == Hop::ENTRY;
+        if page.refusal(place.hop).is_some() {
+            // It has been shown already.
+        } else if owed == Owed::Receipt && !entry {
+            // The batch itself, not this request, will earn a refusal if it must.
+            let wanted = (witness || is_current(batch.round, cx)).then_some(from);
+            wanted.into_iter().for_each(|to| cx.send(to, &Message::Produce(*batch, Owed::Batch)));
+        } else if entry && !witness {
+            let passed = next_to_close.is_some_and(|next| batch.round < next);
+            Signal::Rest(*batch).send(passed.then_some(from), cx);
+        } else if forgotten {
+            return Err(Lost);
+        } else if witness {
+            no_record(from, batch, cx);
+        }
+        return Ok(());
+    };
+    cx.show(from, Evidence::Receipt(Box::new(receipt)));
+    let Some(returned) = page.returned else { return if forgotten { Err(Lost) } else { Ok(()) } };
+    cx.show(from, Evidence::Return(Box::new(returned)));
+    // The return was synced, and the restart came before its answers had left.
+    if forgotten && !witness && owed != Owed::Batch { Err(Lost) } else { Ok(()) }
+}
+
+/// A sign of life for a witness.
+fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+    cx.send(to, &Message::Trail(Box::new(Trail { batch: *batch, ..Trail::default() })));
+}
+
+impl Post {
+    /// Sends what is owed for a batch in memory, or the statement that shows it is no longer owed.
+    pub fn produce_held(&mut self, to: NodeId, round: Round, owed: Owed, cx: &mut Cx) {
+        let (place, hop) = (&self.place, self.place.hop);
+        let Some(flight) = self.flights.get_mut(&round) else { return };
+        if matches!(owed, Owed::Receipt | Owed::Return) {
+            // Answers can't be checked without every receipt, and each new one restarts a watch.
+            let known = flight.chain.receipts().len();
+            if flight.may_resend(to, Owed::Receipt, known, cx) {
+                let progress = Message::Progress(flight.chain.progress_from(hop));
+                place.carry(to, codec::encode(&progress), cx);
+            }
+        }
+        let chain = &flight.chain;
+        let receipt = |hop| chain.receipt(hop).map(|one| Evidence::Receipt(Box::new(one.clone())));
+        let (goods, word) = match owed {
+            Owed::Batch => (flight.onward.clone(), hop.next().and_then(receipt)),
+            Owed::Receipt => (None, receipt(hop)),
+            Owed::Return => {
+                let returned =
+                    chain.returned(hop).map(|one| Evidence::Return(Box::new(one.clone())));
+                (flight.answers.clone(), returned)
+            }
+            Owed::Slice(mailbox) => {
+                let parcel = flight.parcels.iter().find(|parcel| parcel.mailbox == mailbox);
+                let signed = chain.delivery(mailbox).cloned().map(Box::new).map(Evidence::Delivery);
+                (parcel.map(|parcel| parcel.message.clone()), signed)
+            }
+        };
+        match (goods, word) {
+            (Some(bytes), _) if flight.may_resend(to, owed, 0, cx) => place.carry(to, bytes, cx),
+            (_, Some(word)) if cx.is_witness(to) => cx.show(to, word),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Every timer of a relay. `docs/timers.md` has the same table, with the reasons.
+
+use lanternwire_machine::{Awake, Duration};
+use lanternwire_protocol::Params;
+
+/// A batch that hasn't returned is held, packets and all, until this many rounds after its own.
+pub const HOLD_ROUNDS: u64 = 16;
+/// A batch that has returned is held for this many rounds, so that its answers can be sent again.
+pub const RESEND_ROUNDS: u64 = 6;
+/// A new cascade may take this many rounds to answer a knock before the entry probes it.
+pub const GRACE_ROUNDS: u64 = 4;
+/// A drain takes effect this many rounds after the one in which it is signed.
+pub const DRAIN_ROUNDS: u64 = 2;
+/// The longest that a cascade which keeps failing stays closed before it is tried again.
+pub const MAX_BACKOFF_ROUNDS: u64 = 64;
+
+/// The shortest wait that a relay asks its driver for.
+pub const SOON: Duration = Duration::from_millis(1);
+
+/// The gap between reminders, and between one replica and the next.
+pub fn nudge(params: &Params) -> Duration {
+    params.round() / 4
+}
+
+/// How long a hop waits when the newest receipt that it holds is `distance` hops beyond its own.
+/// The hop nearest to a stall has the least patience, so its notice stops every other timer.
+pub fn patience(params: &Params, distance: usize) -> Duration {
+    params.rounds(1 + distance as u64)
+}
+
+/// Times a wait that may end in blame, on the clock that leaves out this node's own pauses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Watch {
+    /// `None` until the first reading. A call's clock is read before its work, and its messages
+    /// leave after, so a watch starts at the next call and charges nobody for that work.
+    started: Option<Awake>,
+    nudges: u32,
+}
+
+/// What a [`Watch`] asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Due {
+    Wait(Duration),
+    /// Remind the other end, then read the watch again.
+    Nudge,
+    Expired,
+}
+
+impl Watch {
+    pub fn read(&mut self, now: Awake, gap: Duration, patience: Duration) -> Due {
+        let waited = now - *self.started.get_or_insert(now);
+        let next = gap * (self.nudges + 1);
+        if waited >= patience {
+            Due::Expired
+        } else if waited >= next {
+            self.nudges = (waited.as_nanos() / gap.as_nanos()) as u32;
+            Due::Nudge
+        } else {
+            Due::Wait(next.min(patience) - waited)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watch_starts_at_its_first_reading_and_skips_missed_reminders() {
+        let ms = Duration::from_millis;
+        let mut watch = Watch::default();
+        let mut read = |at| watch.read(Awake(ms(at)), ms(100), ms(400));
+        assert_eq!(read(5000), Due::Wait(ms(100)));
+        assert_eq!(read(5330), Due::Nudge);
+        assert_eq!(read(5330), Due::Wait(ms(70)));
+        assert_eq!(read(5400), Due::Expired);
+    }
+}
