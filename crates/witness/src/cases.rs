@@ -1,0 +1,143 @@
+//! Which batches get a [`Case`], and what comes of each.
+//!
+//! A cascade makes one batch a round, so cases for recent batches bound themselves and are never
+//! refused. Older batches share a budget for each cascade, in which a signed statement never
+//! competes with a bare question.
+
+use std::collections::BTreeMap;
+
+use lanternwire_evidence::batch_of;
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Bytes, Duration, Io, Now};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{BatchId, Evidence, Round, Verdict};
+
+use crate::Witness;
+use crate::case::{Case, News};
+use crate::trails::Job;
+
+/// A batch is recent for this many rounds, if its epoch is the running one or the one before.
+const RECENT_ROUNDS: u64 = 24;
+/// Cases for older batches that one cascade may open in a round, on each kind of grounds.
+const BUDGET: u8 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Grounds {
+    /// Somebody named the batch.
+    Bare,
+    /// A relay or a witness signed something about it.
+    Signed,
+}
+
+#[derive(Default)]
+pub struct Cases {
+    open: BTreeMap<BatchId, Case>,
+    spent: BTreeMap<(u16, Grounds), u8>,
+    pub opened: u64,
+}
+
+impl Cases {
+    pub fn get(&mut self, batch: &BatchId) -> Option<&mut Case> {
+        self.open.get_mut(batch)
+    }
+
+    /// The batch's case, which is opened if the budget allows.
+    pub fn admit(
+        &mut self,
+        batch: BatchId,
+        grounds: Grounds,
+        follower: &Follower,
+        now: Now,
+    ) -> Option<&mut Case> {
+        if !self.open.contains_key(&batch) {
+            let (roster, round) = (follower.roster_of(&batch)?, follower.round(now));
+            let recent = batch.round + RECENT_ROUNDS >= round
+                && batch.epoch + 1 >= follower.running(round).epoch;
+            if is_future(&batch, round) {
+                return None;
+            }
+            if !recent {
+                let spent = self.spent.entry((batch.cascade, grounds)).or_default();
+                *spent = Some(*spent + 1).filter(|spent| *spent <= BUDGET)?;
+            }
+            self.open.insert(batch, Case::new(batch, roster.clone(), now.awake));
+            self.opened += 1;
+        }
+        self.open.get_mut(&batch)
+    }
+
+    pub fn renew_budgets(&mut self) {
+        self.spent.clear();
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+}
+
+/// Whether no honest clock could have reached the batch's round yet.
+pub fn is_future(batch: &BatchId, round: Round) -> bool {
+    batch.round > round + 2
+}
+
+impl Witness {
+    /// Gives each case that is due its tick. Returns the time until the next one is.
+    pub(crate) fn pursue(&mut self, io: &mut Io) -> Duration {
+        let due = self.cases.open.iter().filter(|(_, case)| case.next_tick <= io.now.awake);
+        for batch in due.map(|(batch, _)| *batch).collect::<Vec<_>>() {
+            let Some(case) = self.cases.get(&batch) else { continue };
+            for news in case.tick(&self.station.outlook(io.now), io) {
+                self.pass_on(news, io);
+            }
+            self.conclude(&batch, io);
+        }
+        self.cases.open.retain(|_, case| !case.is_over());
+        let next = self.cases.open.values().map(|case| case.next_tick).min();
+        next.map_or(Duration::MAX, |next| next - io.now.awake)
+    }
+
+    fn pass_on(&mut self, news: News, io: &mut Io) {
+        match news {
+            News::Silence(report) => {
+                self.totals.silences += 1;
+                let report = Evidence::Silence(report);
+                self.station.follower.tell_witnesses(&Message::Evidence(report.clone()), io);
+                self.file(&report, io);
+                self.station.liaison.submit(report);
+            }
+            News::Clearance(answer) => {
+                self.totals.clearances += 1;
+                self.station.liaison.submit(answer);
+            }
+        }
+    }
+
+    /// Adds a checked statement to its batch's case, opening one if need be.
+    pub(crate) fn file(&mut self, evidence: &Evidence, io: &mut Io) -> Option<&mut Case> {
+        let batch = *batch_of(evidence);
+        let case = self.cases.admit(batch, Grounds::Signed, &self.station.follower, io.now)?;
+        case.add(evidence).ok()?;
+        Some(case)
+    }
+
+    /// Brings a case's verdict up to date, and acts on a new one.
+    pub(crate) fn conclude(&mut self, batch: &BatchId, io: &mut Io) {
+        let Some(case) = self.cases.get(batch) else { return };
+        let Some(verdict) = case.conclude(self.station.follower.network()) else { return };
+        if let Some(conflict) = case.dossier.conflict().cloned() {
+            self.weigh(conflict, io);
+        } else if let Verdict::Returned(_) = verdict {
+            for sent in std::mem::take(&mut case.lost_loops) {
+                self.want_trail(*batch, Job::Loop(Box::new(sent), Bytes::new()), io);
+            }
+        }
+        self.record(batch, verdict, io);
+    }
+
+    pub(crate) fn record(&mut self, batch: &BatchId, verdict: Verdict, io: &mut Io) {
+        if let Verdict::Returned(_) = verdict {
+            self.closures.returned(batch);
+        }
+        self.verdicts.put(batch, verdict, self.round, io.disk);
+    }
+}

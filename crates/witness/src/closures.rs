@@ -1,0 +1,133 @@
+//! Which cascades are closed, as this witness sees them, and since when.
+//!
+//! A cascade closes on checked evidence. It is open again once its entry has signed a return for
+//! a round that began after the entry must have heard, unless one of its relays is convicted.
+//! Evidence about a round before that return is stale, and closes nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternwire_machine::Now;
+use lanternwire_protocol::{BatchId, Epoch, Hop, Round};
+use serde_json::{Value, json};
+
+/// How many closings are remembered for the operator.
+const HISTORY: usize = 256;
+
+#[derive(Default)]
+pub struct Closures {
+    cascades: BTreeMap<(Epoch, u16), State>,
+    history: VecDeque<Value>,
+}
+
+#[derive(Default)]
+struct State {
+    closed: Option<Closing>,
+    /// The newest round for which the entry signed a return.
+    returned: Option<Round>,
+    /// Batches up to this round may have been under way when it closed.
+    under_way: Round,
+    reopened: Round,
+}
+
+/// One cascade, as a witness sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Health {
+    pub closed: Option<Closing>,
+    /// The newest round whose batch is known to have come back.
+    pub returned: Option<Round>,
+}
+
+/// Why a cascade closed.
+#[derive(Clone, Copy, Debug)]
+pub struct Closing {
+    pub cause: Cause,
+    /// Who signed the notice, refusal, drain or lie.
+    pub hop: Hop,
+    /// The round of the batch that it is about.
+    pub round: Round,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Notice,
+    Refusal,
+    Drain,
+    Doubled,
+    Proof,
+}
+
+impl Cause {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Notice => "notice",
+            Self::Refusal => "refusal",
+            Self::Drain => "drain",
+            Self::Doubled => "doubled",
+            Self::Proof => "proof",
+        }
+    }
+}
+
+impl Closures {
+    /// Returns whether this is news: the cascade was open, or is now closed for good.
+    pub fn close(&mut self, at: (Epoch, u16), closing: Closing, round: Round, now: Now) -> bool {
+        let state = self.cascades.entry(at).or_default();
+        state.under_way = state.under_way.max(closing.round);
+        let news = match (closing.cause, &state.closed) {
+            (_, Some(Closing { cause: Cause::Proof, .. })) => false,
+            (Cause::Proof, _) => true,
+            (_, Some(_)) => false,
+            (_, None) => closing.round >= state.reopened,
+        };
+        if news {
+            state.closed = Some(closing);
+            state.under_way = state.under_way.max(round + 1);
+            if self.history.len() == HISTORY {
+                self.history.pop_front();
+            }
+            self.history.push_back(json!({
+                "epoch": at.0,
+                "cascade": at.1,
+                "cause": closing.cause.name(),
+                "hop": closing.hop.index() + 1,
+                "batch_round": closing.round,
+                "round": round,
+                "wall_ms": u64::try_from(now.wall.0.as_millis()).unwrap_or(u64::MAX),
+            }));
+        }
+        news
+    }
+
+    /// Takes the entry's checked return for `batch`.
+    pub fn returned(&mut self, batch: &BatchId) {
+        let state = self.cascades.entry((batch.epoch, batch.cascade)).or_default();
+        state.returned = state.returned.max(Some(batch.round));
+        let fresh = batch.round > state.under_way;
+        if state.closed.take_if(|held| fresh && held.cause != Cause::Proof).is_some() {
+            state.reopened = batch.round;
+        }
+    }
+
+    pub fn closing(&self, epoch: Epoch, cascade: u16) -> Option<Closing> {
+        self.cascades.get(&(epoch, cascade))?.closed
+    }
+
+    pub fn closed(&self, epoch: Epoch) -> Vec<u16> {
+        let all = self.cascades.range((epoch, 0)..=(epoch, u16::MAX));
+        all.filter(|(_, state)| state.closed.is_some()).map(|(at, _)| at.1).collect()
+    }
+
+    pub fn forget_before(&mut self, epoch: Epoch) {
+        self.cascades = self.cascades.split_off(&(epoch, 0));
+    }
+
+    pub fn health(&self, epoch: Epoch, cascade: u16) -> Health {
+        let state = self.cascades.get(&(epoch, cascade));
+        let returned = state.and_then(|state| state.returned);
+        Health { closed: self.closing(epoch, cascade), returned }
+    }
+
+    pub fn history(&self) -> Value {
+        self.history.iter().cloned().collect()
+    }
+}

@@ -1,0 +1,126 @@
+//! Carrying batches, answers and slices across a link whose ends have stopped trusting it.
+//!
+//! Only what this witness asked for is read, and only from the relay that owed it. A debt counts
+//! as paid when what came is what its sender signed for.
+
+use lanternwire_evidence::{Chain, List};
+use lanternwire_machine::{Bytes, Io, NodeId};
+use lanternwire_protocol::packet::{mailbox_of, packet_len};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    Answers, Batch, BatchId, Delivery, Evidence, HOPS, Hop, Owed, Progress, Signed, Slice,
+};
+
+use crate::Witness;
+use crate::dossier::Debt;
+
+impl Witness {
+    /// `encoded` is the message as it came, so that megabytes are passed on without a copy.
+    pub(crate) fn carry_batch(&mut self, from: NodeId, batch: &Batch, encoded: Bytes, io: &mut Io) {
+        let Some(last) = batch.receipts.last() else { return };
+        let (id, debt) = (last.body.batch, (last.body.hop, Owed::Batch));
+        let Some(case) = self.cases.get(&id).filter(|case| case.awaits(from, debt)) else { return };
+        let checked = Chain::take_batch(&case.roster, batch);
+        let Some(to) = debt.0.next().filter(|_| checked.is_ok()) else { return self.strike(from) };
+        io.send(case.relay(to), encoded);
+        // A receipt other than the one already shown is a fork.
+        self.file(&Evidence::Receipt(Box::new(last.clone())), io);
+        self.finish_errand(id, debt, io);
+    }
+
+    /// A relay takes answers only once it has every receipt, so these go ahead of them.
+    pub(crate) fn carry_progress(
+        &mut self,
+        from: NodeId,
+        progress: &Progress,
+        encoded: Bytes,
+        io: &mut Io,
+    ) {
+        if let Some((first, _)) = progress.receipts.first() {
+            self.carry_back(from, first.body.batch, first.body.hop, encoded, io);
+        }
+    }
+
+    /// The receiver checks them. No report of silence depends on this errand, since the sender has
+    /// shown its return, and the receiver's notice names the link.
+    pub(crate) fn carry_answers(
+        &mut self,
+        from: NodeId,
+        answers: &Answers,
+        encoded: Bytes,
+        io: &mut Io,
+    ) {
+        let Some(last) = answers.back.returns.last() else { return };
+        let (batch, hop) = (last.body.batch, last.body.hop);
+        if self.carry_back(from, batch, hop, encoded, io) {
+            self.finish_errand(batch, (hop, Owed::Return), io);
+        }
+    }
+
+    fn carry_back(
+        &mut self,
+        from: NodeId,
+        batch: BatchId,
+        hop: Hop,
+        bytes: Bytes,
+        io: &mut Io,
+    ) -> bool {
+        let case = self.cases.get(&batch).filter(|case| case.awaits(from, (hop, Owed::Return)));
+        let to = case.and_then(|case| Some(case.relay(hop.previous()?)));
+        to.filter(|_| self.allow(from)).map(|to| io.send(to, bytes)).is_some()
+    }
+
+    pub(crate) fn carry_slice(&mut self, from: NodeId, slice: &Slice, encoded: Bytes, io: &mut Io) {
+        let (batch, debt) = (slice.receipt.body.batch, (Hop::EXIT, Owed::Slice(slice.mailbox)));
+        let Some(case) = self.cases.get(&batch).filter(|case| case.awaits(from, debt)) else {
+            return;
+        };
+        let list = List::of_packets(HOPS, &slice.packets, packet_len(&case.roster.params, HOPS));
+        let sound = list.is_some_and(|list| {
+            case.dossier.receipt(Hop::EXIT) == Some(&slice.receipt)
+                && list.digests().iter().all(|digest| mailbox_of(digest) == slice.mailbox)
+                && slice.path.proves(&slice.receipt.body.output, list.digests())
+        });
+        if !sound {
+            return self.strike(from);
+        }
+        if let Some(replica) = self.station.outlook(io.now).live_replica(slice.mailbox) {
+            io.send(replica, encoded);
+        }
+        self.finish_errand(batch, debt, io);
+    }
+
+    /// A mailbox's signature for a carried slice ends that errand for every witness.
+    pub(crate) fn take_delivery(
+        &mut self,
+        from: NodeId,
+        delivery: Box<Signed<Delivery>>,
+        io: &mut Io,
+    ) {
+        let debt = (Hop::EXIT, Owed::Slice(delivery.body.mailbox));
+        let allowed = self.allow(from);
+        let Some(case) = self.cases.get(&delivery.body.batch).filter(|_| allowed) else { return };
+        if case.roster.check_delivery(&delivery).is_ok() {
+            case.finish_errand(debt);
+            if from == delivery.signer && !case.roster.is_witness(from) {
+                let shown = Message::Evidence(Evidence::Delivery(delivery));
+                self.station.follower.tell_witnesses(&shown, io);
+            }
+        }
+    }
+
+    fn finish_errand(&mut self, batch: BatchId, debt: Debt, io: &mut Io) {
+        if let Some(case) = self.cases.get(&batch) {
+            case.finish_errand(debt);
+            self.totals.carried += 1;
+            self.station.follower.tell_witnesses(&Message::Carried(batch, debt.0, debt.1), io);
+        }
+    }
+
+    pub(crate) fn note_carrier(&mut self, from: NodeId, batch: &BatchId, debt: Debt) {
+        let enough = self.station.follower.network().some_honest();
+        if let Some(case) = self.cases.get(batch).filter(|case| case.roster.is_witness(from)) {
+            case.note_carrier(debt, from, enough);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! From a complaint, or a loop that went wrong, to a proof or a finding.
+
+use lanternwire_evidence::{Chain, Examined, examine};
+use lanternwire_machine::{Bytes, Duration, Io};
+use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
+use lanternwire_protocol::wire::Decline;
+use lanternwire_protocol::{
+    BatchId, Complaint, Evidence, Finding, HOPS, Hop, Roster, Round, Verdict,
+};
+
+use crate::Witness;
+use crate::hearing::statements;
+use crate::loops::Sign;
+use crate::trails::Job;
+
+/// Jobs done in one poll, so that pings and evidence never wait behind many.
+const JOBS_A_POLL: usize = 16;
+
+/// The cheap checks, which cost at most one key exchange and no message. A complaint that fails
+/// them gets this finding at once.
+pub fn screen(complaint: &Complaint, roster: Option<&Roster>, round: Round) -> Option<Finding> {
+    let Complaint { batch, hop, packet, answer, secrets } = complaint;
+    let kept =
+        |roster: &&Roster| (round - roster.params.list_rounds..=round).contains(&batch.round);
+    let Some(roster) = roster.filter(kept) else { return Some(Finding::NoRecord) };
+    let shaped = packet.len() == packet_len(&roster.params, hop.index())
+        && [0, answer_len(&roster.params, hop.index())].contains(&answer.len())
+        && (1..=2).contains(&secrets.len());
+    let opens = shaped
+        && roster.relay(batch, *hop).is_ok_and(|relay| {
+            let (mix_key, mailboxes) = (relay.mix_key, roster.mailbox_count());
+            let layer = Layer { batch: *batch, hop: *hop, mix_key, mailboxes };
+            peel_revealed(&layer, &secrets[0], packet).is_some()
+        });
+    (!opens).then_some(Finding::NoFault)
+}
+
+impl Witness {
+    pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {
+        match sign {
+            Sign::Returned(pair) => {
+                let batch = pair.0.body.batch;
+                let outlook = self.station.outlook(io.now);
+                let mut failed = pair.1.body.failed.iter();
+                if failed.any(|mailbox| outlook.can_carry_to(*mailbox)) {
+                    self.file(&Evidence::Receipt(Box::new(pair.0.clone())), io);
+                }
+                self.record(&batch, Verdict::Returned(pair), io);
+            }
+            Sign::Damaged(sent, answer) => self.want_trail(sent.batch, Job::Loop(sent, answer), io),
+            Sign::Missing(sent, _) if self.verdicts.has_returned(&sent.batch) => {
+                self.want_trail(sent.batch, Job::Loop(sent, Bytes::new()), io);
+            }
+            Sign::Missing(sent, receipt) => {
+                if let Some(case) = self.file(&Evidence::Receipt(receipt), io) {
+                    case.lost_loops.push(*sent);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn want_trail(&mut self, batch: BatchId, job: Job, io: &mut Io) {
+        let Some(dropped) = self.trails.push(batch, job) else { return };
+        self.totals.shed += 1;
+        match dropped {
+            Job::Complaint(name, _) => self.docket.settle(name, &Finding::NoRecord),
+            Job::Reader(request) => self.decline(request, Decline::Busy, io),
+            Job::Loop(..) => {}
+        }
+    }
+
+    /// Begins fetches, and does jobs whose trails have come. Returns the time until it can do more.
+    pub(crate) fn examine(&mut self, io: &mut Io) -> Duration {
+        for _ in 0..JOBS_A_POLL {
+            let Some((job, fetch)) = self.trails.pop(io.now.awake) else { break };
+            // A batch that never came back is a matter for a case, whoever mentioned it.
+            let unfinished = fetch.chains.iter().filter(|_| !fetch.is_whole());
+            let shown: Vec<Evidence> = unfinished.flat_map(|one| statements(one.trail())).collect();
+            match job {
+                Job::Reader(request) => match fetch.response() {
+                    Some(response) => io.finish(request, response),
+                    None => self.decline(request, Decline::Unknown, io),
+                },
+                Job::Complaint(name, complaint) => {
+                    let examined = examine_all(&fetch.chains, &complaint);
+                    let finding = self.finding(examined, io);
+                    self.docket.settle(name, &finding);
+                }
+                Job::Loop(sent, answer) => {
+                    let examined = trace_loop(&fetch.chains, &sent, &answer);
+                    let junk = sent.open(&answer) == Err(Damage { layer: HOPS });
+                    if self.finding(examined, io) == Finding::NoFault && junk {
+                        self.loops.shun(sent.mailbox);
+                    }
+                }
+            }
+            shown.iter().for_each(|statement| drop(self.file(statement, io)));
+        }
+        self.trails.begin(&self.station.follower, io);
+        match self.trails.waiting() {
+            0 => Duration::MAX,
+            _ if self.trails.has_ready(io.now.awake) => Duration::ZERO,
+            _ => self.station.follower.network().params.round() / 16,
+        }
+    }
+
+    fn finding(&mut self, examined: Examined, io: &mut Io) -> Finding {
+        self.totals.examined += 1;
+        match examined {
+            Examined::Reply(finding) => finding,
+            Examined::Guilty(conviction) => {
+                self.convict(*conviction, io);
+                Finding::Convicted
+            }
+        }
+    }
+}
+
+fn examine_all(chains: &[Chain], complaint: &Complaint) -> Examined {
+    weightiest(chains.iter().map(|chain| examine(chain, complaint)))
+}
+
+/// The witness holds every secret of its own loop, so it looks at all five hops at once.
+fn trace_loop(chains: &[Chain], sent: &Sent, answer: &[u8]) -> Examined {
+    weightiest(Hop::all().map(|hop| examine_all(chains, &sent.complaint(hop, answer))))
+}
+
+fn weightiest(all: impl Iterator<Item = Examined>) -> Examined {
+    let weight = |examined: &Examined| match examined {
+        Examined::Reply(Finding::NoRecord) => 0,
+        Examined::Reply(Finding::NoFault) => 1,
+        Examined::Reply(_) => 2,
+        Examined::Guilty(_) => 3,
+    };
+    all.max_by_key(weight).unwrap_or(Examined::Reply(Finding::NoRecord))
+}

@@ -1,0 +1,119 @@
+//! Messages from other servers, and how much of the witness's time each server may take.
+
+use lanternwire_machine::{Bytes, Io, NodeId};
+use lanternwire_message::{Answer, Payload};
+use lanternwire_protocol::wire::{Message, Ping, Pong};
+use lanternwire_protocol::{Evidence, Slice, codec};
+
+use crate::Witness;
+use crate::examining::screen;
+use crate::trails::Job;
+
+/// Unasked-for messages that cost a signature check, in one round. A witness passes on what every
+/// cascade says, and a relay speaks only for its own.
+const RELAY_ALLOWANCE: u32 = 64;
+const WITNESS_ALLOWANCE: u32 = 1024;
+/// A server that sends this many forgeries is not read for the rest of the round. An honest one
+/// sends none.
+const STRIKES: u32 = 8;
+
+/// What one server has cost in this round.
+#[derive(Default)]
+pub struct Account {
+    spent: u32,
+    strikes: u32,
+}
+
+impl Witness {
+    pub(crate) fn take_message(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
+        if self.accounts.get(&from).is_some_and(|account| account.strikes >= STRIKES) {
+            return;
+        }
+        // No strike for one that doesn't decode: it may come from a newer version.
+        let Ok(message) = codec::decode::<Message>(&bytes) else { return };
+        let Some(message) = self.station.follower.handle(from, message, io) else { return };
+        match message {
+            Message::Ping(ping) => self.answer_ping(from, *ping, io),
+            Message::Private(private) => {
+                if self.station.liaison.handle(from, &private, io).is_some() {
+                    self.station.take_document(io);
+                    self.review_charges(io);
+                }
+            }
+            Message::Slice(slice) if self.is_own(&slice) => self.take_slice(from, &slice, io),
+            Message::Slice(slice) => self.carry_slice(from, &slice, bytes, io),
+            Message::Batch(batch) => self.carry_batch(from, &batch, bytes, io),
+            Message::Progress(progress) => self.carry_progress(from, &progress, bytes, io),
+            Message::Answers(answers) => self.carry_answers(from, &answers, bytes, io),
+            Message::Delivery(delivery, _) | Message::Evidence(Evidence::Delivery(delivery)) => {
+                self.take_delivery(from, delivery, io);
+            }
+            Message::Carried(batch, hop, owed) => self.note_carrier(from, &batch, (hop, owed)),
+            Message::Evidence(evidence) => self.hear(from, evidence, io),
+            Message::Drain(drain) => self.hear_drain(from, &drain, io),
+            Message::Trail(trail) => {
+                self.hear_trail(from, &trail);
+                if let Some(conflict) = self.trails.take(from, *trail, io) {
+                    self.weigh(conflict, io);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Charges a server for one costly message, and says whether to read it.
+    pub(crate) fn allow(&mut self, from: NodeId) -> bool {
+        let is_witness = self.station.follower.newest().is_witness(from);
+        let account = self.accounts.entry(from).or_default();
+        account.spent = account.spent.saturating_add(1);
+        account.spent <= if is_witness { WITNESS_ALLOWANCE } else { RELAY_ALLOWANCE }
+    }
+
+    pub(crate) fn strike(&mut self, from: NodeId) {
+        self.totals.false_evidence += 1;
+        self.accounts.entry(from).or_default().strikes += 1;
+    }
+
+    fn answer_ping(&mut self, from: NodeId, ping: Ping, io: &mut Io) {
+        let epoch = self.station.follower.running(self.round).epoch;
+        let pong = Pong {
+            closed: (epoch, self.closures.closed(epoch)),
+            standing: self.station.standing(from),
+            ..self.station.follower.pong(&ping, io.now)
+        };
+        io.send(from, codec::encode(&Message::Pong(pong)));
+        self.station.pinged.insert(from, self.round);
+        if self.allow(from) {
+            self.station.liaison.heard(from, ping.descriptor, io);
+        }
+    }
+
+    fn is_own(&self, slice: &Slice) -> bool {
+        self.station.seat() == Some(slice.mailbox.0.into())
+    }
+
+    /// Nothing here needs to reach the disk first: a phone whose complaint is forgotten is told
+    /// so, and makes it to another witness.
+    fn take_slice(&mut self, from: NodeId, slice: &Slice, io: &mut Io) {
+        let Self { station, keys: Some(keys), intake, docket, round, totals, .. } = self else {
+            return;
+        };
+        let mut jobs = Vec::new();
+        let answer = |payload: Payload, _: &mut Io| -> Answer {
+            docket.answer(payload, |name, complaint| {
+                totals.complaints += 1;
+                let finding =
+                    screen(&complaint, station.follower.roster_of(&complaint.batch), *round);
+                if finding.is_none() {
+                    jobs.push((complaint.batch, Job::Complaint(name, Box::new(complaint))));
+                }
+                finding
+            })
+        };
+        if let Ok(taken) = intake.take((from, slice), &station.follower, keys, io, answer) {
+            totals.packets += taken.packets as u64;
+            io.send(from, taken.message);
+        }
+        jobs.into_iter().for_each(|(batch, job)| self.want_trail(batch, job, io));
+    }
+}

@@ -1,0 +1,108 @@
+//! The witness's place in the network: its clock, its directories, its authority, and who is
+//! running.
+
+use std::collections::BTreeMap;
+
+use lanternwire_directory::Liaison;
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Io, Now, Peer};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Epoch, Identity, MailboxId, Network, NodeId, Round, Standing, codec};
+
+/// A replica that pinged within this many rounds counts as running.
+const LIVE_ROUNDS: u64 = 2;
+
+pub struct Station {
+    pub follower: Follower,
+    pub liaison: Liaison,
+    pub identity: Identity,
+    /// The round of each server's last ping.
+    pub pinged: BTreeMap<NodeId, Round>,
+    announced: Epoch,
+}
+
+/// What a witness knows of the present, during one call.
+pub struct Outlook<'a> {
+    pub follower: &'a Follower,
+    pub identity: &'a Identity,
+    pub seat: usize,
+    pub round: Round,
+    /// Whether a quorum of authorities is within reach. If not, the fault may be this witness's.
+    pub in_touch: bool,
+    pinged: &'a BTreeMap<NodeId, Round>,
+}
+
+impl Station {
+    pub fn new(follower: Follower, liaison: Liaison, identity: Identity) -> Self {
+        let announced = follower.newest().epoch;
+        Self { follower, liaison, identity, pinged: BTreeMap::new(), announced }
+    }
+
+    pub fn seat(&self) -> Option<usize> {
+        self.follower.newest().witnesses().position(|id| id == self.identity.id())
+    }
+
+    /// Follows the newest document, and admits its authorities and members. An expelled relay may
+    /// still connect, to be told so and to answer for its last batches.
+    pub fn take_document(&mut self, io: &mut Io) {
+        self.follower.adopt(self.liaison.ledger().roster().clone(), io);
+        let members = self.liaison.latest().record.members.iter();
+        let members = members.map(|member| Peer { id: member.id, address: None });
+        self.follower.admit_also(members.chain(self.liaison.peers()).collect(), io);
+    }
+
+    /// Sends a new directory to running servers, so that none waits for its next ping. Each gets
+    /// it from enough witnesses to include an honest one, and not from all.
+    pub fn announce(&mut self, io: &mut Io) {
+        let (roster, round) = (self.follower.newest(), self.follower.round(io.now));
+        self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= round);
+        if std::mem::replace(&mut self.announced, roster.epoch) == roster.epoch {
+            return;
+        }
+        let (seat, seats) = (self.seat().unwrap_or(0), roster.seats.len());
+        let share = self.follower.network().some_honest();
+        let ours = |id: &&NodeId| (usize::from(id.0[0]) + seat) % seats < share;
+        let message = codec::encode(&Message::Directory(Box::new(roster.certified().clone())));
+        self.pinged.keys().filter(ours).for_each(|id| io.send(*id, message.clone()));
+    }
+
+    pub fn outlook(&self, now: Now) -> Outlook<'_> {
+        let Self { follower, liaison, identity, pinged, .. } = self;
+        let (round, in_touch) = (follower.round(now), liaison.reaches_quorum(now));
+        Outlook { follower, identity, seat: self.seat().unwrap_or(0), round, in_touch, pinged }
+    }
+
+    pub fn standing(&self, relay: NodeId) -> Standing {
+        self.liaison.latest().standing(relay)
+    }
+
+    /// The oldest epoch with cascades whose directory is held.
+    pub fn oldest_epoch(&self) -> Epoch {
+        self.follower.rosters().nth(1).map_or(Epoch(0), |roster| roster.epoch)
+    }
+}
+
+impl Outlook<'_> {
+    pub fn me(&self) -> NodeId {
+        self.identity.id()
+    }
+
+    pub fn network(&self) -> &Network {
+        self.follower.network()
+    }
+
+    /// Slices are carried to newsrooms that are running. A witness's slice holds no tips, and a
+    /// complaint in it is made again to another.
+    pub fn can_carry_to(&self, mailbox: MailboxId) -> bool {
+        self.live_replica(mailbox).is_some()
+    }
+
+    /// A running replica of a newsroom's mailbox. Witnesses differ in the one that they pick.
+    pub fn live_replica(&self, mailbox: MailboxId) -> Option<NodeId> {
+        let replicas = &self.follower.newest().newsroom(mailbox)?.replicas;
+        let live =
+            |id: &NodeId| self.pinged.get(id).is_some_and(|at| *at + LIVE_ROUNDS >= self.round);
+        let in_turn = replicas.iter().cycle().skip(self.seat).take(replicas.len());
+        in_turn.map(|replica| replica.id).find(live)
+    }
+}

@@ -1,0 +1,113 @@
+//! Finished verdicts, on disk, so that any number of inquiries about a batch cost one read each
+//! and a restart forgets none.
+//!
+//! The files hold only what relays and witnesses signed, so a failed write loses nothing that
+//! can't be asked for again.
+
+use std::collections::BTreeMap;
+
+use lanternwire_machine::Disk;
+use lanternwire_protocol::{BatchId, Params, Round, Verdict};
+use lanternwire_store::{Error, Journal, Position};
+
+const VERSION: u16 = 1;
+/// A shelf keeps this many full segments, and the one being written.
+const SEGMENTS: u64 = 4;
+/// A segment ends at this size even if its rounds are not up, so a shelf stays under 160 MiB.
+const SEGMENT_BYTES: u64 = 32 << 20;
+
+/// A batch's id, with a few bytes of its directory's digest in place of the two whole digests.
+type Key = ([u8; 8], u16, Round);
+
+pub struct Verdicts {
+    /// Nearly every batch has one of these. They are kept as long as relays keep lists.
+    returned: Shelf,
+    /// All the others, kept as long as signed statements.
+    failed: Shelf,
+}
+
+struct Shelf {
+    /// Each record has the round in which it was written.
+    journal: Journal<(Round, Key, Verdict)>,
+    index: BTreeMap<Key, Position>,
+    segment_rounds: u64,
+    /// The segment being written, and the round of its first record.
+    begun: Option<(u64, Round)>,
+}
+
+impl Verdicts {
+    pub fn open(params: &Params, disk: &mut dyn Disk) -> Result<Self, Error> {
+        Ok(Self {
+            returned: Shelf::open("returned", params.list_rounds, disk)?,
+            failed: Shelf::open("failed", params.keep_rounds, disk)?,
+        })
+    }
+
+    pub fn get(&self, batch: &BatchId, disk: &mut dyn Disk) -> Option<Verdict> {
+        self.returned.get(key(batch), disk).or_else(|| self.failed.get(key(batch), disk))
+    }
+
+    pub fn has_returned(&self, batch: &BatchId) -> bool {
+        self.returned.index.contains_key(&key(batch))
+    }
+
+    pub fn put(&mut self, batch: &BatchId, verdict: Verdict, now: Round, disk: &mut dyn Disk) {
+        match verdict {
+            Verdict::Returned(_) if self.has_returned(batch) => {}
+            Verdict::Returned(_) => self.returned.put(key(batch), verdict, now, disk),
+            _ => self.failed.put(key(batch), verdict, now, disk),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.returned.index.len() + self.failed.index.len()
+    }
+
+    /// Syncs, and forgets what has grown old. Call it once a round.
+    pub fn tidy(&mut self, now: Round, disk: &mut dyn Disk) -> Result<(), Error> {
+        self.returned.tidy(now, disk).and(self.failed.tidy(now, disk))
+    }
+}
+
+fn key(batch: &BatchId) -> Key {
+    (*batch.directory.0.first_chunk().expect("a digest is longer"), batch.cascade, batch.round)
+}
+
+impl Shelf {
+    fn open(name: &str, rounds: u64, disk: &mut dyn Disk) -> Result<Self, Error> {
+        let (mut index, mut begun) = (BTreeMap::new(), None::<(u64, Round)>);
+        let journal = Journal::open(disk, name, VERSION, |at, (round, key, _)| {
+            index.insert(key, at);
+            if begun.is_none_or(|(segment, _)| segment != at.segment) {
+                begun = Some((at.segment, round));
+            }
+        })?;
+        let begun = begun.filter(|(segment, _)| *segment == journal.end().segment);
+        Ok(Self { journal, index, segment_rounds: rounds.div_ceil(SEGMENTS), begun })
+    }
+
+    fn get(&self, key: Key, disk: &mut dyn Disk) -> Option<Verdict> {
+        Some(self.journal.read(disk, *self.index.get(&key)?).ok()?.2)
+    }
+
+    fn put(&mut self, key: Key, verdict: Verdict, now: Round, disk: &mut dyn Disk) {
+        if let Ok(at) = self.journal.append(disk, &(now, key, verdict)) {
+            self.index.insert(key, at);
+            self.begun.get_or_insert((at.segment, now));
+        }
+    }
+
+    fn tidy(&mut self, now: Round, disk: &mut dyn Disk) -> Result<(), Error> {
+        let old = self.begun.is_some_and(|(_, round)| now >= round + self.segment_rounds);
+        if !old && self.journal.end().offset < SEGMENT_BYTES {
+            return self.journal.sync(disk);
+        }
+        // Dropping comes first, because it frees the room that a full disk lacks for rolling.
+        let first = (self.journal.end().segment + 1).saturating_sub(SEGMENTS);
+        self.index.retain(|_, at| at.segment >= first);
+        self.journal.drop_before(disk, first)?;
+        self.journal.roll(disk)?;
+        self.begun = None;
+        Ok(())
+    }
+}
