@@ -1,4 +1,9 @@
 //! Hostile nodes for the lab and the simulator. Each wraps the honest machine, so the
 //! `lanternwire` program has no switch that makes it cheat.
 
+pub mod client;
+mod names;
 pub mod relay;
+pub mod witness;
+
+pub use names::UnknownBehaviour;

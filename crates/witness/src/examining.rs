@@ -94,7 +94,9 @@ impl Witness {
                     }
                 }
             }
-            shown.iter().for_each(|statement| drop(self.file(statement, io)));
+            for statement in &shown {
+                self.file(statement, io);
+            }
         }
         self.trails.begin(&self.station.follower, io);
         match self.trails.waiting() {

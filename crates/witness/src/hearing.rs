@@ -141,10 +141,11 @@ impl Witness {
                 let charge = (relay, Blame::Relay(relay));
                 self.charge(charge, (Cause::Doubled, both[0].body.hop), evidence, io);
             }
-            (Fact::Cut(Blame::Slice { mailbox, .. }), _) => {
-                if self.station.outlook(io.now).can_carry_to(mailbox) {
-                    self.file(&evidence, io);
-                }
+            (Fact::Cut(Blame::Slice { mailbox, .. }), _)
+                if !self.station.outlook(io.now).can_carry_to(mailbox) => {}
+            (Fact::Cut(Blame::Slice { .. }), _)
+            | (_, Evidence::Receipt(_) | Evidence::Silence(_)) => {
+                self.file(&evidence, io);
             }
             (Fact::Cut(blame), Evidence::Notice(one)) => {
                 self.file(&evidence, io);
@@ -157,7 +158,6 @@ impl Witness {
             (_, Evidence::Return(one)) if one.body.hop == Hop::ENTRY => {
                 self.closures.returned(&batch)
             }
-            (_, Evidence::Receipt(_) | Evidence::Silence(_)) => drop(self.file(&evidence, io)),
             _ => {}
         }
         Ok(())

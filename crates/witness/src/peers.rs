@@ -34,12 +34,7 @@ impl Witness {
         let Some(message) = self.station.follower.handle(from, message, io) else { return };
         match message {
             Message::Ping(ping) => self.answer_ping(from, *ping, io),
-            Message::Private(private) => {
-                if self.station.liaison.handle(from, &private, io).is_some() {
-                    self.station.take_document(io);
-                    self.review_charges(io);
-                }
-            }
+            Message::Private(private) => self.take_private(from, &private, io),
             Message::Slice(slice) if self.is_own(&slice) => self.take_slice(from, &slice, io),
             Message::Slice(slice) => self.carry_slice(from, &slice, bytes, io),
             Message::Batch(batch) => self.carry_batch(from, &batch, bytes, io),
@@ -72,6 +67,13 @@ impl Witness {
     pub(crate) fn strike(&mut self, from: NodeId) {
         self.totals.false_evidence += 1;
         self.accounts.entry(from).or_default().strikes += 1;
+    }
+
+    fn take_private(&mut self, from: NodeId, private: &[u8], io: &mut Io) {
+        if self.station.liaison.handle(from, private, io).is_some() {
+            self.station.take_document(io);
+            self.review_charges(io);
+        }
     }
 
     fn answer_ping(&mut self, from: NodeId, ping: Ping, io: &mut Io) {
