@@ -7,6 +7,7 @@ use rand::{Rng as _, SeedableRng};
 
 pub const MAILBOXES: u16 = 300;
 pub const MAILBOX: MailboxId = MailboxId(258);
+pub const MAILBOX_SEED: [u8; 32] = [0x6d; 32];
 
 pub struct Fixture {
     pub params: Params,
@@ -30,7 +31,7 @@ impl Fixture {
             mix_key: secret.public(),
             endpoint: Endpoint { peers: "localhost:7400".parse().unwrap(), public_port: 7401 },
         });
-        let mailbox = HybridSecret::from_seed(rng.random());
+        let mailbox = HybridSecret::from_seed(MAILBOX_SEED);
         let batch = BatchId {
             network: Digest(rng.random()),
             epoch: Epoch(3),
