@@ -1,5 +1,7 @@
 //! The command line. Each group of commands is a module with a `clap` type and its `run`.
 
+mod demo;
+mod server;
 mod source;
 mod typed;
 
@@ -13,6 +15,9 @@ use clap::{CommandFactory, Parser, Subcommand};
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    /// Exit when standard input closes, so that a parent's death ends this process too
+    #[arg(long, global = true, hide = true)]
+    exit_with_stdin: bool,
 }
 
 const AFTER_HELP: &str = "\
@@ -23,15 +28,21 @@ Logs go to standard error. Set LANTERNWIRE_LOG to error, warn, info or debug.";
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a small network on this machine, and send a tip through it
+    Demo(demo::Args),
     /// Send tips and read replies, as a source
     Source(source::Args),
+    #[command(flatten)]
+    Server(server::Command),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(args) => args.run(),
         Command::Source(args) => args.run(),
+        Command::Server(command) => command.run(),
         Command::Completions { shell } => print_completions(shell),
     }
 }
@@ -43,7 +54,13 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    let Cli { command } = Cli::parse();
+    let Cli { command, exit_with_stdin } = Cli::parse();
+    if exit_with_stdin {
+        std::thread::spawn(|| {
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+            std::process::exit(1)
+        });
+    }
     lanternwire_node::logs::init("info");
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -24,6 +24,7 @@ pub struct Traffic {
     /// Present values, not totals.
     pub open_links: u64,
     pub open_connections: u64,
+    pub descriptor_limit: u64,
 }
 
 impl Traffic {

@@ -72,14 +72,14 @@ impl<M: Machine + 'static> Node<M> {
         disk: impl Disk + 'static,
         build: impl FnOnce(&mut Io) -> Result<M, E>,
     ) -> Result<Self, Error> {
-        crate::raise_descriptor_limit()?;
+        let descriptor_limit = crate::raise_descriptor_limit()?;
         let poller = Poll::new()?;
         let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
         let mut clock = Clock::new(options.tick());
         let net = Net {
             registry: poller.registry().try_clone()?,
             names: Names::new(waker.clone()),
-            traffic: Traffic::default(),
+            traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
             now: clock.read(),
             inputs: Vec::new(),

@@ -21,7 +21,7 @@ use slab::Slab;
 use self::client::{Client, Over, SLOT_BITS};
 use self::share::{Holder, Load, shedding_order};
 use crate::Error;
-use crate::net::{Net, Source, listen, raise_descriptor_limit, would_block};
+use crate::net::{Net, Source, listen, would_block};
 
 /// Connections accepted, and connections served, in one turn.
 const TURN_CLIENTS: usize = 256;
@@ -44,7 +44,7 @@ impl Public {
     pub fn new(address: SocketAddr, net: &Net) -> Result<Self, Error> {
         let limits = net.options.limits;
         // The rest are for links, calls and files.
-        let descriptors = usize::try_from(raise_descriptor_limit()?).unwrap_or(usize::MAX);
+        let descriptors = usize::try_from(net.traffic.descriptor_limit).unwrap_or(usize::MAX);
         let spare = descriptors - (descriptors / 2).min(4000);
         let connections = limits.connections.min(spare).min(1 << (SLOT_BITS - 1));
         Ok(Self {

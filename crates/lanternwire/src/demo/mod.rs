@@ -1,0 +1,220 @@
+//! `lanternwire demo`: a small network on this machine, and one tip's round trip through it.
+//!
+//! Every server is this same program in a process of its own, run as an operator would run it.
+
+mod desk;
+mod fleet;
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use lanternwire_crypto::Rng;
+use lanternwire_founding::Spec;
+use lanternwire_node::{Home, LocalCoalition, files};
+use lanternwire_protocol::{HOPS, Params};
+use lanternwire_source::{Progress, Source, new_passphrase};
+use rand::SeedableRng;
+
+use self::desk::Desk;
+use self::fleet::Fleet;
+
+const NEWSROOM: &str = "The Example Herald";
+const TIP: &str = "The harbour contract was signed a week before the tender opened.";
+const REPLY: &str = "Thank you. Do you have a copy with the date on it?";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Check the round trip, stop everything and exit
+    #[arg(long)]
+    once: bool,
+    /// Keep the network's files and logs in this new folder, not in a temporary one
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Print one line of JSON when the round trip is done, and the story on standard error
+    #[arg(long)]
+    json: bool,
+}
+
+/// What the demo did, and how to use the network that it left running.
+#[derive(serde::Serialize)]
+struct Summary {
+    folder: PathBuf,
+    genesis: PathBuf,
+    newsroom: &'static str,
+    tip: String,
+    reply: String,
+    receipts: Vec<lanternwire_source::HopReceipt>,
+    source_url: String,
+    status_url: String,
+}
+
+struct Demo {
+    folder: PathBuf,
+    fleet: Fleet,
+    start: Instant,
+    json: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        // Declared first, so that it is removed after the processes have gone.
+        let temporary;
+        let folder = match &self.dir {
+            Some(dir) => {
+                let used = dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+                ensure!(!used, "{} is not empty; give --dir a new folder", dir.display());
+                std::path::absolute(dir)?
+            }
+            None => {
+                let made = tempfile::Builder::new().prefix("lanternwire-demo-").tempdir();
+                temporary = made.context("can't make a temporary folder; use --dir")?;
+                temporary.path().to_owned()
+            }
+        };
+        let fleet =
+            Fleet::new(&folder).with_context(|| format!("can't use {}", folder.display()))?;
+        let mut demo = Demo { folder, fleet, start: Instant::now(), json: self.json };
+        let summary = demo.play()?;
+        if self.json {
+            println!("{}", serde_json::to_string(&summary)?);
+        }
+        demo.say(summary.pages());
+        if !self.once {
+            demo.say(summary.commands());
+            demo.fleet.stay_up();
+        }
+        let count = demo.fleet.len();
+        demo.step(format!("The round trip worked. Stopping all {count} processes."));
+        Ok(())
+    }
+}
+
+fn spec() -> Spec {
+    let params =
+        Params { round_ms: 500, epoch_rounds: 120, slot_rounds: 1, lanes: 2, ..Params::default() };
+    let mut spec = Spec::named(params, 4, 2 * HOPS, 1);
+    spec.name = "Demo coalition".into();
+    spec.newsrooms[0].name = NEWSROOM.into();
+    spec
+}
+
+impl Demo {
+    fn say(&self, text: impl std::fmt::Display) {
+        if self.json { eprintln!("{text}") } else { println!("{text}") }
+    }
+
+    fn step(&self, text: impl std::fmt::Display) {
+        self.say(format!("[{:4.1} s] {text}", self.start.elapsed().as_secs_f64()));
+    }
+
+    fn play(&mut self) -> Result<Summary> {
+        let local = self.start_servers()?;
+        let genesis = self.folder.join(Home::GENESIS);
+        let desk = Desk::start(&self.folder, &local.coalition, &mut self.fleet)?;
+        self.start_page(&genesis)?;
+        let phone = self.folder.join("phone");
+        let phone = Source::open(phone.display().to_string(), files::read(&genesis)?)?;
+        phone.create(new_passphrase())?;
+
+        let newsroom = self.fleet.wait_for("the first epoch", |_| {
+            let open = phone.newsrooms()?.into_iter().find(|newsroom| newsroom.open);
+            Ok(open.filter(|_| phone.status().is_ok_and(|status| status.ready)))
+        })?;
+        self.step("The authorities have agreed on two cascades of five relays.");
+
+        let thread = phone.send(newsroom.id, TIP.into())?;
+        self.step(format!("A source writes to {NEWSROOM}: {TIP:?}"));
+        let find = |state| {
+            let mut messages = phone.threads()?.into_iter().flat_map(|thread| thread.messages);
+            Ok(messages.find(|message| message.state == state).map(|message| message.text))
+        };
+        self.fleet.wait_for("the mailbox to store the tip", |_| find(Progress::Stored))?;
+        let trace = phone.trace(thread)?;
+        self.step(&trace);
+        ensure!(
+            trace.delivered && trace.receipts.len() == HOPS,
+            "the tip's receipts are not whole"
+        );
+        files::write(&self.folder.join("tip.verdict"), &trace.exhibit)?;
+
+        let tip = self.fleet.wait_for("the tip to reach the desk", |_| desk.first_tip())?;
+        self.step(format!("The desk shows: {tip:?}"));
+        ensure!(tip == TIP, "the tip was changed on its way");
+        desk.reply(REPLY)?;
+        self.step("A journalist replies.");
+
+        let reply = self.fleet.wait_for("the reply to reach the phone", |_| {
+            phone.check_now()?;
+            find(Progress::Received)
+        })?;
+        self.step(format!("The phone shows: {reply:?}"));
+        ensure!(reply == REPLY, "the reply was changed on its way");
+
+        let page = local.homes.iter().find_map(|home| home.settings.page);
+        Ok(Summary {
+            folder: self.folder.clone(),
+            genesis,
+            newsroom: NEWSROOM,
+            tip,
+            reply,
+            receipts: trace.receipts,
+            source_url: self.fleet.url_of("source-page")?,
+            status_url: format!("http://{}/", page.expect("a witness has a page")),
+        })
+    }
+
+    fn start_servers(&mut self) -> Result<LocalCoalition> {
+        let local = LocalCoalition::create(&self.folder, spec(), &mut Rng::from_os_rng())?;
+        for Home { path, .. } in &local.homes {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            self.fleet.start(&name, Fleet::command()?.args(["run", "--home"]).arg(path))?;
+        }
+        let network = &local.coalition.network;
+        let (seats, relays) = (network.seats.len(), network.relays.len());
+        let replicas = network.newsrooms[0].replicas.len();
+        self.step(format!(
+            "Started {seats} authorities, {seats} witnesses, {relays} relays and {replicas} \
+             mailbox replicas."
+        ));
+        Ok(local)
+    }
+
+    /// A second phone, with an empty vault, for the source's page.
+    fn start_page(&mut self, genesis: &Path) -> Result<()> {
+        let source = || {
+            let mut command = Fleet::command()?;
+            command.args(["source", "--home"]).arg(self.folder.join("source-page"));
+            anyhow::Ok(command)
+        };
+        Fleet::finish(source()?.args(["init", "--genesis"]).arg(genesis))?;
+        self.fleet.start("source-page", source()?.args(["serve", "--listen", "127.0.0.1:0"]))
+    }
+}
+
+impl Summary {
+    fn pages(&self) -> String {
+        let Self { source_url, status_url, .. } = self;
+        format!(
+            "\n  Source's page   {source_url}\
+             \n  Status page     {status_url}\n"
+        )
+    }
+
+    fn commands(&self) -> String {
+        let program = std::env::current_exe().unwrap_or("lanternwire".into());
+        let quote = |path: &Path| shell_words::quote(&path.to_string_lossy()).into_owned();
+        let (program, folder) = (quote(&program), quote(&self.folder));
+        format!(
+            "In another terminal, try:\n\
+             \n  cd {folder}; alias lanternwire={program}\
+             \n  lanternwire source init --genesis genesis.bin\
+             \n  lanternwire source send --to '{NEWSROOM}' 'A tip of my own'\
+             \n  lanternwire source read --wait\
+             \n  lanternwire verify --genesis genesis.bin tip.verdict\
+             \n  lanternwire status --home relay-0\
+             \n  lanternwire drain --home relay-0\n\
+             \nCtrl-C stops everything."
+        )
+    }
+}

@@ -1,0 +1,182 @@
+//! `doctor`: each thing that makes an honest server slow or silent, checked from its own machine.
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use lanternwire_node::{Home, Role};
+use lanternwire_protocol::Address;
+
+use super::Process;
+use super::survey::Survey;
+
+/// An entry holds a connection for each packet until its answer comes.
+const DESCRIPTORS: u64 = 16_384;
+
+const SPARE_GB: f64 = 5.0;
+
+/// What a relay at an entry sends at the design's spike, with room to spare.
+const SPIKE_MBIT: u32 = 100;
+
+#[derive(serde::Serialize)]
+struct Check {
+    name: &'static str,
+    result: Grade,
+    detail: String,
+}
+
+#[derive(Clone, Copy, PartialEq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Grade {
+    Ok,
+    Warn,
+    Fail,
+}
+
+/// An error is a failed check.
+type Found = Result<(Grade, String)>;
+
+fn graded(good: bool, fact: String, advice: &str) -> Found {
+    Ok(if good { (Grade::Ok, fact) } else { (Grade::Warn, format!("{fact}; {advice}")) })
+}
+
+pub fn run(home: &Home, json: bool) -> Result<()> {
+    let running = Process::find(&home.path)?;
+    let survey = std::cell::LazyCell::new(|| Survey::take(&home.network));
+    let mut checks = Vec::new();
+    let mut check = |name, found: Found| {
+        let (result, detail) = found.unwrap_or_else(|error| (Grade::Fail, format!("{error:#}")));
+        if !json {
+            let mark = ["ok", "warn", "FAIL"][result as usize];
+            println!("{mark:<5} {name:<12} {detail}");
+        }
+        checks.push(Check { name, result, detail });
+    };
+    check("key", key(home));
+    check("process", process(running.as_ref()));
+    check("ports", ports(home, running.is_some()));
+    check("witnesses", witnesses(home, &survey));
+    check("clock", clock(home, &survey));
+    check("disk", disk(home));
+    check("sync", sync(home));
+    check("descriptors", descriptors(running.as_ref()));
+    if let Some(mbit) = home.settings.max_mbit_per_second.map(u32::from) {
+        let advice = format!("a busy relay needs {SPIKE_MBIT}; prefer max_gb_per_month");
+        check("bandwidth", graded(mbit >= SPIKE_MBIT, format!("capped at {mbit} Mbit/s"), &advice));
+    }
+    if json {
+        println!("{}", serde_json::to_string_pretty(&checks)?);
+    }
+    let failed = checks.iter().filter(|check| check.result == Grade::Fail).count();
+    ensure!(failed == 0, "{failed} of {} checks failed", checks.len());
+    Ok(())
+}
+
+fn key(home: &Home) -> Found {
+    let path = home.path.join(Home::IDENTITY);
+    let private = path.metadata()?.permissions().mode() & 0o077 == 0;
+    ensure!(private, "other users can read it; run `chmod 600 {}`", path.display());
+    Ok((Grade::Ok, format!("{} {}, private to its owner", home.settings.role, home.identity.id())))
+}
+
+fn process(running: Option<&Process>) -> Found {
+    let Some(process) = running else { return graded(false, "not running".into(), "start it") };
+    let paused = process.status()?["driver"]["paused_ms"].as_u64().unwrap_or(0);
+    Ok((Grade::Ok, format!("running, id {}; stalled for {paused} ms in all", process.pid)))
+}
+
+/// If the server isn't running, this listens in its place for the length of the check.
+fn ports(home: &Home, running: bool) -> Found {
+    let settings = &home.settings;
+    let listen = |address: SocketAddr| {
+        TcpListener::bind(address)
+            .with_context(|| format!("can't listen on {address}; free it or change node.toml"))
+    };
+    let ours = [settings.listen].into_iter().chain(settings.listen_public).filter(|_| !running);
+    let _listening = ours.map(listen).collect::<Result<Vec<_>>>()?;
+    let addresses = advertised(home);
+    if addresses.is_empty() {
+        let advice = "connect to it from another machine";
+        return graded(
+            false,
+            format!("the genesis gives no address for {}", settings.listen),
+            advice,
+        );
+    }
+    for address in &addresses {
+        lanternwire_node::connect(address, Duration::from_secs(5)).map_err(|cause| {
+            anyhow!("{address} doesn't lead here ({cause}); check its DNS record and the firewall")
+        })?;
+    }
+    let names: Vec<_> = addresses.iter().map(Address::to_string).collect();
+    Ok((Grade::Ok, format!("{} reached from this machine", names.join(" and "))))
+}
+
+fn advertised(home: &Home) -> Vec<Address> {
+    let (id, mut seats) = (home.identity.id(), home.network.seats.iter().map(|seat| &seat.body));
+    let both = |one: lanternwire_protocol::Endpoint| vec![one.peers.clone(), one.public()];
+    let replicas = home.network.newsrooms.iter().flat_map(|one| &one.replicas);
+    let found = match home.settings.role {
+        Role::Relay => home.settings.endpoint().map(both),
+        Role::Witness => {
+            seats.find(|one| one.witness == id).map(|one| both(one.witness_address.clone()))
+        }
+        Role::Authority => {
+            seats.find(|one| one.authority == id).map(|one| vec![one.authority_address.clone()])
+        }
+        Role::Mailbox => {
+            Some(replicas.filter(|one| one.id == id).map(|one| one.address.clone()).collect())
+        }
+    };
+    found.unwrap_or_default()
+}
+
+fn witnesses(home: &Home, survey: &Survey) -> Found {
+    let (heard, all) = (survey.witnesses.len(), home.network.seats.len());
+    let fact = format!("{heard} of {all} answer");
+    ensure!(heard > all / 2, "{fact}; check that this machine may make outgoing connections");
+    let silent = format!("nothing from {:?}", survey.silent);
+    graded(survey.silent.is_empty(), fact, &silent)
+}
+
+fn clock(home: &Home, survey: &Survey) -> Found {
+    let Some(error) = survey.clock_error_ms() else {
+        return graded(false, "not checked".into(), "no witness answered");
+    };
+    let fact = format!("{:+} ms from the witnesses'", error);
+    let close = error.unsigned_abs() < home.network.params.round_ms / 2;
+    graded(close, fact, "turn on time synchronisation: `timedatectl set-ntp true`")
+}
+
+fn disk(home: &Home) -> Found {
+    let space = nix::sys::statvfs::statvfs(&home.path)?;
+    let free = space.blocks_available() as f64 * space.fragment_size() as f64 / 1e9;
+    let fact = format!("{free:.1} GB free");
+    ensure!(free > 0.2, "{fact}; make room, since a server signs nothing that it can't store");
+    graded(free >= SPARE_GB, fact, &format!("keep {SPARE_GB} GB free"))
+}
+
+/// A batch waits for two syncs at each of five hops, so one must take a small part of a round.
+fn sync(home: &Home) -> Found {
+    let mut file = tempfile::tempfile_in(&home.path).context("can't write in the home folder")?;
+    let mut slowest = Duration::ZERO;
+    for _ in 0..5 {
+        let start = Instant::now();
+        file.write_all(&vec![1; 1 << 20]).and_then(|()| file.sync_data()).context("can't write")?;
+        slowest = slowest.max(start.elapsed());
+    }
+    let fact = format!("the slowest of five 1 MiB writes took {} ms", slowest.as_millis());
+    graded(slowest < home.network.params.round() / 20, fact, "move the home to a faster disk")
+}
+
+/// A service's limit is not this shell's, so the running process's is the one that counts.
+fn descriptors(running: Option<&Process>) -> Found {
+    let limit = match running {
+        Some(process) => process.status()?["driver"]["descriptor_limit"].as_u64().unwrap_or(0),
+        None => lanternwire_node::raise_descriptor_limit()?,
+    };
+    let advice = format!("raise the hard limit to {DESCRIPTORS} or more (LimitNOFILE in systemd)");
+    graded(limit >= DESCRIPTORS, format!("up to {limit} open files"), &advice)
+}

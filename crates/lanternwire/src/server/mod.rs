@@ -1,0 +1,103 @@
+//! Running a server of any role, and looking after it.
+
+mod allowance;
+mod doctor;
+mod process;
+mod run;
+mod status;
+mod survey;
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use lanternwire_node::{Home, files};
+
+use self::process::Process;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a relay, mailbox, authority or witness until it is told to stop
+    ///
+    /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link. A second signal
+    /// stops it at once.
+    Run(At),
+    /// Check a server's files, ports, clock, disk and limits
+    ///
+    /// It works whether or not the server is running, and exits 1 if any check fails.
+    Doctor(Report),
+    /// Show what a server is doing: for a relay, its cascade, links and any sanction
+    ///
+    /// It exits 1 if the server is not running.
+    Status(Report),
+    /// Stop a running server without costing anyone a link, and wait until it has stopped
+    Drain(At),
+    /// Copy a relay's identity key to a new file
+    ///
+    /// The key is all that a relay needs to come back: `init --restore` takes it. Whoever reads
+    /// the copy can get the relay expelled, so keep it private.
+    Backup {
+        #[command(flatten)]
+        at: At,
+        /// The file to create
+        to: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct At {
+    /// The server's folder
+    #[arg(long, env = "LANTERNWIRE_HOME", default_value = "/var/lib/lanternwire")]
+    #[arg(value_name = "DIR")]
+    home: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Report {
+    #[command(flatten)]
+    at: At,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Run(at) => run::run(&at.open()?),
+            Self::Doctor(report) => doctor::run(&report.at.open()?, report.json),
+            Self::Status(report) => status::run(&report.at.open()?, report.json),
+            Self::Drain(at) => process::drain(&at.home),
+            Self::Backup { at, to } => backup(&at.open()?, &to),
+        }
+    }
+}
+
+impl At {
+    fn open(&self) -> anyhow::Result<Home> {
+        Ok(Home::open(&self.home)?)
+    }
+
+    /// Files that another user made here would be closed to the service.
+    fn check_owner(home: &std::path::Path) -> anyhow::Result<()> {
+        use std::os::unix::fs::MetadataExt;
+        let owner = home.metadata().map(|folder| folder.uid().into());
+        match owner.ok().filter(|owner| *owner != nix::unistd::geteuid()) {
+            None => Ok(()),
+            Some(owner) => {
+                let user = nix::unistd::User::from_uid(owner).ok().flatten();
+                let name = user.map_or(format!("'#{owner}'"), |user| user.name);
+                let home = home.display();
+                anyhow::bail!("{home} belongs to another user; put `sudo -u {name}` in front")
+            }
+        }
+    }
+}
+
+fn backup(home: &Home, to: &std::path::Path) -> anyhow::Result<()> {
+    files::write_identity(to, &home.identity)?;
+    println!("Saved the key of {} to {}.", home.identity.id().short(), to.display());
+    if home.settings.role != lanternwire_node::Role::Relay {
+        println!("This is a {}, so keep the rest of its folder too.", home.settings.role);
+    }
+    Ok(())
+}

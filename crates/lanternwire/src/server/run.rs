@@ -1,0 +1,116 @@
+//! Running the role that a home's settings name.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use lanternwire_machine::{Io, Machine};
+use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
+use lanternwire_protocol::{Params, codec};
+use lanternwire_relay::Relay;
+
+use super::allowance::Allowance;
+use super::{At, Process};
+
+/// By then every batch that a relay held has returned or has a verdict.
+const DRAIN_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
+
+pub fn run(home: &Home) -> Result<()> {
+    At::check_owner(&home.path)?;
+    let (network, identity) = (home.network.clone(), home.identity.clone());
+    match home.settings.role {
+        Role::Relay => {
+            let endpoint = home.settings.endpoint().expect("a relay's settings were checked");
+            let config = lanternwire_relay::Config { network, identity, endpoint };
+            serve(home, |io| Relay::open(config, io), |relay| tend_relay(relay, home))
+        }
+        Role::Mailbox => {
+            let config = lanternwire_mailbox::Config { network, identity };
+            serve(home, |io| lanternwire_mailbox::Mailbox::open(config, io), stop_on_signal)
+        }
+        Role::Authority => {
+            let path = home.path.join(Home::BEACON);
+            let beacon = codec::decode(&files::read(&path)?)
+                .with_context(|| format!("{}: restore it from your backup", path.display()))?;
+            let config = lanternwire_directory::Config { network, identity, beacon };
+            serve(home, |io| lanternwire_directory::Authority::open(config, io), stop_on_signal)
+        }
+        Role::Witness => {
+            let config = lanternwire_witness::Config { network, identity };
+            serve(home, |io| lanternwire_witness::Witness::open(config, io), stop_on_signal)
+        }
+    }
+}
+
+/// `tend` starts whatever the role needs beside its node.
+fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
+    home: &Home,
+    open: impl FnOnce(&mut Io) -> Result<M, E>,
+    tend: impl FnOnce(Handle<M>) -> Result<()>,
+) -> Result<()> {
+    let node = Node::open(home.options(), home.disk()?, open)?;
+    tend(node.handle())?;
+    // A full disk must not keep a server from starting: it still owes answers.
+    let _announced = Process::announce(&home.path, node.handle().listening)
+        .inspect_err(|error| tracing::warn!("`status` and `drain` won't find me: {error}"));
+    let (role, id) = (home.settings.role, home.identity.id());
+    tracing::info!(%id, version = env!("CARGO_PKG_VERSION"), "the {role} has started");
+    node.run()?;
+    tracing::info!("the {role} has stopped");
+    Ok(())
+}
+
+fn stop_on_signal<M: Machine + 'static>(node: Handle<M>) -> Result<()> {
+    Ok(node.stop_on_signal(|_| {})?)
+}
+
+fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
+    let params = home.network.params;
+    let leaving = Arc::new(AtomicBool::new(false));
+    if let Some(gb) = home.settings.max_gb_per_month {
+        let (relay, leaving, id) = (relay.clone(), leaving.clone(), home.identity.id());
+        std::thread::spawn(move || {
+            let allowance = relay.with(move |_, io| Allowance::open(gb, id, io.disk))?;
+            keep_within(allowance, &relay, &leaving, &params)
+        });
+    }
+    Ok(relay.stop_on_signal(move |relay| {
+        tracing::info!("draining; signal again to stop at once");
+        leaving.store(true, Ordering::SeqCst);
+        let deadline = Instant::now() + params.rounds(DRAIN_ROUNDS);
+        relay.post(|relay, _| relay.drain()).ok();
+        while Instant::now() < deadline
+            && matches!(relay.with(|one, _| one.is_drained()), Ok(false))
+        {
+            std::thread::sleep(params.round() / 10);
+        }
+    })?)
+}
+
+/// Drains the relay while its allowance is spent. Ends only when the node does.
+fn keep_within(
+    mut allowance: Allowance,
+    relay: &Handle<Relay>,
+    leaving: &Arc<AtomicBool>,
+    params: &Params,
+) -> Result<(), Stopped> {
+    let mut was_spent = false;
+    loop {
+        let (sent, leaving) = (relay.traffic()?.bytes_sent(), leaving.clone());
+        (allowance, was_spent) = relay.with(move |relay, io| {
+            let spent = allowance.is_spent(sent, io.now.wall, io.disk);
+            if spent && !was_spent {
+                tracing::info!(
+                    "today's part of max_gb_per_month is spent; draining until tomorrow"
+                );
+                relay.drain();
+            } else if was_spent && !spent && !leaving.load(Ordering::SeqCst) {
+                tracing::info!("a new day's bandwidth has begun");
+                relay.resume();
+            }
+            (allowance, spent)
+        })?;
+        std::thread::sleep(params.round());
+    }
+}

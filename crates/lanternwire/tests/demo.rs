@@ -1,0 +1,127 @@
+//! The program as its users run it: the demo, and a volunteer's commands on the demo's network.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::TempDir;
+
+fn lanternwire(folder: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lanternwire"));
+    command.current_dir(folder).env("TMPDIR", folder).args(args.split(' '));
+    command
+}
+
+fn run(folder: &Path, args: &str) -> Output {
+    lanternwire(folder, args).output().unwrap()
+}
+
+#[track_caller]
+fn passes(folder: &Path, args: &str) -> String {
+    let output = run(folder, args);
+    assert!(output.status.success(), "{args}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Returns all that it printed.
+#[track_caller]
+fn fails(folder: &Path, args: &str) -> String {
+    let output = run(folder, args);
+    assert_eq!(output.status.code(), Some(1), "{args}: {output:?}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[track_caller]
+fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_so() {
+        assert!(start.elapsed() < Duration::from_secs(120), "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// The processes whose command line names this folder.
+fn processes_in(folder: &Path) -> usize {
+    let lines = fs::read_dir("/proc").unwrap().flatten().map(|one| one.path().join("cmdline"));
+    let names_it = |line: &String| line.contains(folder.to_str().unwrap());
+    lines.filter_map(|path| fs::read_to_string(path).ok()).filter(names_it).count()
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+/// A demo that has finished its round trip and stays up.
+fn demo(args: &str) -> (TempDir, Running, Value) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut demo =
+        Running(lanternwire(folder.path(), args).stdout(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(demo.0.stdout.as_mut().unwrap()).lines().next();
+    let summary = serde_json::from_str(&line.expect("the demo comes up").unwrap()).unwrap();
+    (folder, demo, summary)
+}
+
+#[test]
+fn the_demo_carries_a_tip_and_its_reply_and_leaves_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let story = passes(folder.path(), "demo --once");
+    assert_eq!(story.matches("  receipt ").count(), 5, "{story}");
+    assert!(story.contains("The desk shows") && story.contains("The phone shows"), "{story}");
+    assert_eq!(processes_in(folder.path()), 0);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn ctrl_c_or_a_kill_leaves_nothing_running() {
+    for signal in [Signal::SIGINT, Signal::SIGKILL] {
+        let (folder, mut demo, _) = demo("demo --json");
+        assert!(processes_in(folder.path()) > 20);
+        kill(Pid::from_raw(demo.0.id() as i32), signal).unwrap();
+        assert_eq!(demo.0.wait().unwrap().success(), signal == Signal::SIGINT);
+        eventually("all have gone", || processes_in(folder.path()) == 0);
+    }
+}
+
+#[test]
+fn a_volunteer_checks_drains_and_restarts_a_relay() {
+    let (folder, _demo, summary) = demo("demo --json --dir .");
+    let folder = folder.path();
+    let status = || {
+        let output = run(folder, "status --json --home relay-0");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    assert_eq!(status()["listing"]["standing"], "good");
+    assert!(passes(folder, "status --home relay-0").contains("of 5, in epoch"));
+    assert!(passes(folder, "doctor --home relay-0").contains("4 of 4 answer"));
+    assert!(fails(folder, "run --home relay-0").contains("another Lanternwire process"));
+
+    let key = folder.join("relay-0/identity.key");
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(fails(folder, "doctor --home relay-0").contains("chmod 600"));
+
+    passes(folder, "drain --home relay-0");
+    assert!(fails(folder, "status --home relay-0").contains("not running"));
+    assert!(fails(folder, "drain --home relay-0").contains("no server is running"));
+    let _relay = Running(lanternwire(folder, "run --home relay-0").spawn().unwrap());
+    eventually("it is back", || status()["node"]["driver"]["open_links"].as_u64() >= Some(4));
+    let witness: Value =
+        serde_json::from_str(&passes(folder, "status --json --home witness-0")).unwrap();
+    let closings = witness["node"]["closings"].as_array().unwrap();
+    assert!(closings.iter().any(|closing| closing["cause"] == "drain"), "{closings:?}");
+
+    for log in fs::read_dir(folder.join("logs")).unwrap().flatten() {
+        let text = fs::read_to_string(log.path()).unwrap();
+        assert!(!text.contains(summary["tip"].as_str().unwrap()), "{text}");
+    }
+}
