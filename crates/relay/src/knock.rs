@@ -39,7 +39,7 @@ impl Signal {
         *batch
     }
 
-    pub fn send(self, to: Option<NodeId>, cx: &mut Cx) {
+    pub(crate) fn send(self, to: Option<NodeId>, cx: &mut Cx) {
         to.into_iter().for_each(|to| cx.send(to, &Message::Private(codec::encode(&self))));
     }
 }

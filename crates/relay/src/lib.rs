@@ -40,11 +40,11 @@ use lanternwire_protocol::{
     BatchId, Descriptor, Endpoint, Epoch, Evidence, Identity, Network, Round, Signed, codec,
 };
 
+pub use knock::Signal;
 pub use mix::{Honest, Load, Mixed, Mixer, Wiring};
 
 use crate::entry::Caller;
 use crate::keys::MixKeys;
-use crate::knock::Signal;
 use crate::node::{Cx, Node, Place};
 use crate::post::Post;
 use crate::queries::Queries;
@@ -245,15 +245,20 @@ impl<M: Mixer> Relay<M> {
     }
 }
 
-/// The batch that a message for a post claims to be about.
-fn subject(message: &Message) -> Option<BatchId> {
+/// The batch that a message claims to be about.
+pub fn subject(message: &Message) -> Option<BatchId> {
     Some(match message {
         Message::Batch(batch) => batch.receipts.first()?.body.batch,
         Message::Progress(progress) => progress.receipts.first()?.0.body.batch,
         Message::Answers(answers) => answers.back.returns.first()?.body.batch,
+        Message::Slice(slice) => slice.receipt.body.batch,
         Message::Delivery(delivery, _) => delivery.body.batch,
         Message::Evidence(evidence) => *batch_of(evidence),
         Message::Drain(drain) => drain.body.batch,
+        Message::Produce(batch, _) | Message::WantTrail(batch) | Message::WantStatements(batch) => {
+            *batch
+        }
+        Message::Trail(trail) => trail.batch,
         Message::Private(bytes) => codec::decode::<Signal>(bytes).ok()?.batch(),
         _ => return None,
     })

@@ -18,25 +18,30 @@ use crate::timers::{self, DRAIN_ROUNDS, Due, GRACE_ROUNDS, HOLD_ROUNDS, Watch};
 /// has stopped.
 pub struct Expected {
     round: Round,
+    /// Whether the entry has begun to send, so that this very round is owed.
+    running: bool,
     watch: Watch,
 }
 
 impl Expected {
     /// An entry whose knock goes unanswered sends a probe when its grace is up.
     pub fn after_knock(round: Round) -> Self {
-        Self { round: round + GRACE_ROUNDS + 2, watch: Watch::default() }
+        Self { round: round + GRACE_ROUNDS + 2, running: false, watch: Watch::default() }
     }
 }
 
 impl Post {
+    /// Moves the second hop's wait on. A later batch doesn't make up for one that was skipped.
     pub fn expect_after(&mut self, round: Round, last: bool) {
-        if self.place.hop.previous() == Some(Hop::ENTRY) {
-            let latest = self.flights.last_key_value().is_none_or(|(newest, _)| round > *newest);
-            if latest {
-                self.expected =
-                    (!last).then(|| Expected { round: round + 1, watch: Watch::default() });
-            }
+        let waits_for_other = |one: &Expected| one.running && one.round != round;
+        if self.place.hop.previous() != Some(Hop::ENTRY)
+            || self.expected.as_ref().is_some_and(waits_for_other)
+        {
+            return;
         }
+        let round =
+            self.flights.last_key_value().map_or(round, |(newest, _)| round.max(*newest)) + 1;
+        self.expected = (!last).then(|| Expected { round, running: true, watch: Watch::default() });
     }
 
     pub fn mind_expected(&mut self, cx: &mut Cx) -> Duration {
@@ -169,6 +174,9 @@ impl Post {
             self.close(cause, batch.round, message, cx);
         }
         if let Some(record) = record {
+            if let Record::Notice(notice) = &record {
+                self.show_filer(notice, cx);
+            }
             cx.note(record);
             self.weigh_stalls(batch.round, cx);
         }
@@ -203,6 +211,16 @@ impl Post {
         flight.stalled = Some(verdict);
         flight.save_soon(cx);
         self.examine_loops(round, &[], cx);
+    }
+
+    /// Shows a filer this hop's copy of the receipt of the relay that it names. One that gave its
+    /// two neighbours different receipts would otherwise only look slow.
+    fn show_filer(&self, notice: &Signed<Notice>, cx: &mut Cx) {
+        let named = notice.body.against().filter(|named| *named < self.place.hop);
+        let flight = self.flights.get(&notice.body.batch.round);
+        if let Some(receipt) = named.zip(flight).and_then(|(hop, one)| one.chain.receipt(hop)) {
+            cx.show(notice.signer, Evidence::Receipt(Box::new(receipt.clone())));
+        }
     }
 
     /// Sets a receipt or a return that came alone against the ones that are held.

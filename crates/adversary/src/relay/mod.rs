@@ -1,41 +1,100 @@
-//! Hostile relays.
+//! Hostile relays: the honest relay with a cheating mixer, behind a filter on its links.
+//!
+//! Every hostile relay shields its colluders: it adds no loops that would test them, and neither
+//! takes nor passes on a proof against them.
 
+mod forge;
+mod links;
+mod mixer;
 mod plan;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_protocol::Round;
+use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, Steady};
+use lanternwire_protocol::{BatchId, Identity, Round};
 use lanternwire_relay::{Config, Error, Relay};
+use mixer::Cheat;
+pub use mixer::Score;
 pub use plan::{Behaviour, Plan, UnknownBehaviour};
 
-/// An honest relay with a [`Plan`], which it doesn't act on yet.
 pub struct HostileRelay {
-    relay: Relay,
-    plan: Plan,
+    relay: Relay<Cheat>,
+    identity: Identity,
+    /// The batches that it has picked to cheat on as a whole.
+    picked: BTreeSet<BatchId>,
+    /// Messages to be sent later, in order.
+    held: BTreeMap<Steady, Vec<Action>>,
+    /// The honest relay's awake clock stands still while a batch is held back, so that it
+    /// doesn't blame the next hop. This is how far behind that clock is, and its last true reading.
+    stalled: (Duration, Awake),
 }
 
 impl HostileRelay {
     pub fn open(config: Config, plan: Plan, io: &mut Io) -> Result<Self, Error> {
-        Ok(Self { relay: Relay::open(config, io)?, plan })
+        let (identity, cheat) = (config.identity.clone(), Cheat::new(plan, io.rng));
+        Ok(Self {
+            relay: Relay::with_mixer(config, cheat, io)?,
+            identity,
+            picked: BTreeSet::new(),
+            held: BTreeMap::new(),
+            stalled: (Duration::ZERO, io.now.awake),
+        })
     }
 
     /// Changes when it cheats, for a caller that learns its schedule after the start.
     pub fn set_rounds(&mut self, rounds: Range<Round>) {
-        self.plan.rounds = rounds;
+        self.relay.mixer_mut().plan.rounds = rounds;
+    }
+
+    /// Changes its orders, for a caller that waits to see where it is placed.
+    pub fn set_plan(&mut self, plan: Plan) {
+        self.relay.mixer_mut().plan = plan;
+    }
+
+    pub fn score(&self) -> Score {
+        self.relay.mixer().score
+    }
+
+    /// Runs the honest relay, and filters what it does.
+    fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Relay<Cheat>, &mut Io) -> T) -> T {
+        let (behind, last) = &mut self.stalled;
+        let passed = io.now.awake - std::mem::replace(last, io.now.awake);
+        if self.relay.mixer().plan.behaviour == Behaviour::LateForward && !self.held.is_empty() {
+            *behind += passed;
+        }
+        let mut now = io.now;
+        now.awake.0 = now.awake.0.saturating_sub(*behind);
+        let mut actions = Vec::new();
+        let done = work(
+            &mut self.relay,
+            &mut Io { now, disk: io.disk, rng: io.rng, actions: &mut actions },
+        );
+        actions.into_iter().for_each(|action| self.filter(action, io));
+        done
     }
 }
 
 impl Machine for HostileRelay {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        self.relay.handle(input, io);
+        if self.hears(&input, io) {
+            self.run(io, |relay, io| relay.handle(input, io));
+        }
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        self.relay.poll(io)
+        let wait = self.run(io, |relay, io| relay.poll(io));
+        while let Some(due) = self.held.first_entry().filter(|due| *due.key() <= io.now.steady) {
+            io.actions.extend(due.remove());
+        }
+        self.held.first_key_value().map_or(wait, |(at, _)| wait.min(*at - io.now.steady))
     }
 
     fn status(&self) -> serde_json::Value {
-        self.relay.status()
+        let (mut status, score) = (self.relay.status(), self.score());
+        status["harmed"] = score.harmed.into();
+        status["offences"] = score.offences.into();
+        status["first_offence"] = score.first.map(|round| round.0).into();
+        status
     }
 }

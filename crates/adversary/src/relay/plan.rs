@@ -76,6 +76,16 @@ behaviours! {
     Replay = "replay",
     /// Harms nothing itself, but shields its colluders and answers no query.
     Accomplice = "accomplice",
+    /// Drops packets, then files a false notice so that phones retry and don't complain.
+    DropThenNotice = "drop_then_notice",
+    /// Sends a second batch and a second set of answers under a new boot id, to make an honest
+    /// neighbour sign twice or show its shuffle.
+    FeignRestart = "feign_restart",
+    /// Passes each later receipt on at the last moment and keeps the answers, to set the timers
+    /// of the honest hops before it against each other.
+    Dribble = "dribble",
+    /// Ignores knocks, to keep its cascade shut without being named.
+    Shirk = "shirk",
 }
 
 /// A name that is not a relay behaviour.

@@ -1,0 +1,294 @@
+//! Cheating on the links: what a hostile relay ignores, keeps back, delays and adds.
+
+use lanternwire_evidence::accused;
+use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId};
+use lanternwire_protocol::packet::packet_digest;
+use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::{
+    BatchId, Cascade, Evidence, Hop, Notice, Owed, Progress, Receipt, Signed, Verdict, codec,
+};
+use lanternwire_relay::{Signal, subject};
+use rand::Rng as _;
+
+use super::Behaviour::*;
+use super::{Behaviour, HostileRelay, forge};
+
+/// How near to a deadline it sends, as a fraction of a round.
+const MARGIN: u32 = 40;
+
+/// One message on its way out, and where this relay stands in its batch's cascade.
+struct Outgoing {
+    to: NodeId,
+    bytes: Bytes,
+    batch: BatchId,
+    hop: Hop,
+    relays: Cascade,
+}
+
+impl HostileRelay {
+    /// Whether the honest relay gets to see an input.
+    pub(super) fn hears(&mut self, input: &Input, io: &mut Io) -> bool {
+        match input {
+            Input::Peer { from, bytes } => {
+                codec::decode(bytes).is_ok_and(|message| self.hears_peer(*from, &message, io))
+            }
+            Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
+                Ok(Request::Submit { epoch, round, packet }) => {
+                    let cheat = self.relay.mixer_mut();
+                    if cheat.plan.behaviour == TargetSource && cheat.picks(&origin.0.to_le_bytes())
+                    {
+                        cheat.marked.insert(packet_digest(0, &packet));
+                    }
+                    let roster = self.relay.follower().roster(epoch);
+                    let batch = roster.and_then(|one| {
+                        Some(one.batch(one.place_of(self.identity.id())?.0, round))
+                    });
+                    !(self.does(DropNoAck) && batch.is_some_and(|batch| self.pick(&batch, 0)))
+                }
+                Ok(Request::Trail(batch) | Request::Verdict(batch)) if self.is_mute(&batch) => {
+                    io.finish(*request, self.relay.follower().decline(Decline::Unknown, io.now));
+                    false
+                }
+                _ => true,
+            },
+            Input::Reply { .. } | Input::Ended { .. } => true,
+        }
+    }
+
+    fn hears_peer(&mut self, from: NodeId, message: &Message, io: &mut Io) -> bool {
+        let Some(batch) = subject(message) else { return true };
+        let witness = self.relay.follower().newest().is_witness(from);
+        match message {
+            Message::Evidence(evidence) => !self.shields(evidence),
+            Message::Batch(_) if self.does(DropNoAck) => !self.pick(&batch, 0),
+            Message::Produce(..) if !witness => !self.is_silent_on(&batch),
+            Message::Produce(..) | Message::WantTrail(_) | Message::WantStatements(_) => {
+                !self.is_mute(&batch)
+            }
+            Message::Private(bytes) if self.does(Shirk) => {
+                !(matches!(codec::decode(bytes), Ok(Signal::Knock(_))) && self.pick(&batch, 0))
+            }
+            Message::Progress(_) => {
+                let dropped =
+                    self.does(DropThenNotice) && self.relay.mixer().harmed_in == Some(batch);
+                if dropped || self.does(FalseNotice) && self.pick_anew(&batch) {
+                    self.relay.mixer_mut().harmed_in = None;
+                    self.file(batch, Owed::Receipt, io);
+                }
+                true
+            }
+            _ => true,
+        }
+    }
+
+    /// Passes an action of the honest relay on, or doesn't.
+    pub(super) fn filter(&mut self, action: Action, io: &mut Io) {
+        let passes = match &action {
+            Action::Send { to, bytes } => {
+                let message = codec::decode(bytes).expect("the honest relay sends what decodes");
+                let place = subject(&message).and_then(|batch| Some((batch, self.place(&batch)?)));
+                !matches!(&message, Message::Evidence(evidence) if self.shields(evidence))
+                    && place.is_none_or(|(batch, (hop, relays))| {
+                        let out = Outgoing { to: *to, bytes: bytes.clone(), batch, hop, relays };
+                        self.lets_out(message, &out, io)
+                    })
+            }
+            Action::Respond { bytes, .. } if self.does(Withhold) => match codec::decode(bytes) {
+                Ok(Response::Verdict(Verdict::Stalled { receipts, .. })) => {
+                    !receipts.first().is_some_and(|one| self.picked.contains(&one.body.batch))
+                }
+                _ => true,
+            },
+            _ => true,
+        };
+        if passes {
+            io.actions.push(action);
+        }
+    }
+
+    fn lets_out(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
+        let (batch, params) = (out.batch, self.relay.follower().network().params);
+        let own = match &message {
+            Message::Batch(one) => one.receipts.last(),
+            Message::Slice(one) => Some(&one.receipt),
+            _ => None,
+        };
+        let taken = own.map(|receipt| receipt.body.input.count as usize);
+        let acknowledges = |one: &Progress| one.receipts[0].0.body.hop == out.hop;
+        match (self.relay.mixer().plan.behaviour, message) {
+            (Withhold, Message::Progress(one)) if acknowledges(&one) => true,
+            (Withhold, _) if taken.is_some() => !self.pick(&batch, taken.unwrap_or(0)),
+            (Withhold, Message::Private(bytes))
+                if matches!(codec::decode(&bytes), Ok(Signal::Rest(_))) =>
+            {
+                !self.picked.iter().any(|picked| picked.epoch == batch.epoch)
+            }
+            (Withhold | DropNoAck, _) => !self.picked.contains(&batch),
+            (LateForward, _) if taken.is_some() => self.forward_late(out, io),
+            (Replay, _) if taken.is_some() => {
+                if self.pick(&batch, 0) {
+                    [1, 5, 20].into_iter().for_each(|late| self.hold(out, params.rounds(late), io));
+                }
+                true
+            }
+            (FalseNotice | DropThenNotice, Message::Progress(_)) if out.hop == Hop::EXIT => {
+                let dropped = self.relay.mixer_mut().harmed_in.take().is_some();
+                if dropped || self.does(FalseNotice) && self.pick_anew(&batch) {
+                    self.file(batch, Owed::Batch, io);
+                }
+                true
+            }
+            (Equivocate, message) => self.equivocate(message, out, io),
+            (FeignRestart, message) => self.feign_restart(message, out, io),
+            (Dribble, Message::Progress(one)) if !acknowledges(&one) && self.pick(&batch, 0) => {
+                // Its predecessor waits one round, and one more for each receipt that it holds.
+                let distance = (one.receipts[0].0.body.hop.index() - out.hop.index()) as u64;
+                let wait = params.rounds((2..distance + 2).sum());
+                self.hold(out, wait - params.round() / 4, io);
+                false
+            }
+            (Dribble, Message::Answers(_)) => !self.pick(&batch, 0),
+            _ => true,
+        }
+    }
+
+    /// Aims at the next hop's last round, or at the end of the previous hop's patience.
+    fn forward_late(&mut self, out: &Outgoing, io: &mut Io) -> bool {
+        if self.picked.contains(&out.batch) && self.held.is_empty() || !self.pick(&out.batch, 0) {
+            return true;
+        }
+        let follower = self.relay.follower();
+        let params = follower.network().params;
+        let last = params.last_round(out.batch.round, out.hop.index() + 1);
+        let deadlines =
+            [params.round(), params.rounds(2), follower.clock().until(last + 1, io.now)];
+        let rng = &mut self.relay.mixer_mut().rng;
+        let (deadline, margin) = (deadlines[rng.random_range(0..3)], params.round() / MARGIN);
+        let wait = if rng.random() { deadline + margin } else { deadline.saturating_sub(margin) };
+        self.hold(out, wait, io);
+        false
+    }
+
+    /// Between two honest neighbours it gives each a different receipt. Elsewhere only colluders
+    /// would see one of them, so it shows a second receipt once the batch has passed everyone.
+    fn equivocate(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
+        let colluders = &self.relay.mixer().plan.colluders;
+        let honest =
+            |hop: &Hop| *hop != out.hop && !colluders.contains(&out.relays[hop.index()].id);
+        let between =
+            [out.hop.previous(), out.hop.next()].iter().all(|hop| hop.as_ref().is_some_and(honest));
+        let audience: Vec<Hop> = Hop::all().filter(honest).collect();
+        let own = match &message {
+            Message::Progress(one) => {
+                one.receipts.first().map(|(receipt, list)| (receipt, &list[..]))
+            }
+            Message::Batch(one) if out.hop == Hop::ENTRY => {
+                one.receipts.last().map(|one| (one, &[][..]))
+            }
+            _ => None,
+        };
+        let Some((own, list)) = own.filter(|(receipt, _)| receipt.body.hop == out.hop) else {
+            return true;
+        };
+        let (other, list) = forge::fork(&own.body, list, &self.identity);
+        if between && self.pick(&out.batch, 0) {
+            let progress = Progress { receipts: vec![(other, list)] };
+            io.send(out.to, codec::encode(&Message::Progress(progress)));
+            return false;
+        }
+        if !audience.is_empty() && self.pick_anew(&out.batch) {
+            self.show_late(own.clone(), other, &audience, out, io);
+        }
+        true
+    }
+
+    fn show_late(
+        &mut self,
+        one: Signed<Receipt>,
+        other: Signed<Receipt>,
+        audience: &[Hop],
+        out: &Outgoing,
+        io: &Io,
+    ) {
+        let at = io.now.steady + self.relay.follower().network().params.round() / 2;
+        for receipt in [one, other] {
+            let bytes = codec::encode(&Message::Evidence(Evidence::Receipt(Box::new(receipt))));
+            let send =
+                |hop: &Hop| Action::Send { to: out.relays[hop.index()].id, bytes: bytes.clone() };
+            self.held.entry(at).or_default().extend(audience.iter().map(send));
+        }
+    }
+
+    fn feign_restart(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
+        let (params, me) = (&self.relay.follower().network().params, &self.identity);
+        let second = match message {
+            Message::Batch(one) => forge::batch_after_restart(one, params, me).map(Message::Batch),
+            Message::Answers(one) => {
+                forge::answers_after_restart(one, params, me).map(Message::Answers)
+            }
+            _ => None,
+        };
+        let Some(second) = second.filter(|_| self.pick(&out.batch, 0)) else { return true };
+        io.send(out.to, out.bytes.clone());
+        io.send(out.to, codec::encode(&second));
+        false
+    }
+
+    fn file(&mut self, batch: BatchId, missing: Owed, io: &mut Io) {
+        let Some((hop, relays)) = self.place(&batch) else { return };
+        let notice = Signed::new(Notice { batch, hop, missing }, &self.identity);
+        let message = Message::Evidence(Evidence::Notice(notice));
+        relays.iter().for_each(|relay| io.send(relay.id, codec::encode(&message)));
+        self.relay.follower().tell_witnesses(&message, io);
+    }
+
+    fn hold(&mut self, out: &Outgoing, wait: Duration, io: &Io) {
+        let send = Action::Send { to: out.to, bytes: out.bytes.clone() };
+        self.held.entry(io.now.steady + wait).or_default().push(send);
+    }
+
+    /// Whether it cheats on this batch. The first time, that counts as an offence.
+    fn pick(&mut self, batch: &BatchId, harmed: usize) -> bool {
+        let cheat = self.relay.mixer_mut();
+        if cheat.picks_batch(batch) && self.picked.insert(*batch) {
+            cheat.offend(batch.round, harmed);
+        }
+        self.picked.contains(batch)
+    }
+
+    fn pick_anew(&mut self, batch: &BatchId) -> bool {
+        !self.picked.contains(batch) && self.pick(batch, 0)
+    }
+
+    fn does(&self, behaviour: Behaviour) -> bool {
+        self.relay.mixer().plan.behaviour == behaviour
+    }
+
+    fn is_silent_on(&self, batch: &BatchId) -> bool {
+        (self.does(Withhold)
+            || self.does(DropNoAck)
+            || self.does(Dribble)
+            || self.does(LateForward) && !self.held.is_empty())
+            && self.picked.contains(batch)
+    }
+
+    fn is_mute(&self, batch: &BatchId) -> bool {
+        let started = batch.round >= self.relay.mixer().plan.rounds.start;
+        self.is_silent_on(batch) || started && (self.does(Stonewall) || self.does(Accomplice))
+    }
+
+    fn shields(&self, evidence: &Evidence) -> bool {
+        let relay = match evidence {
+            Evidence::Proof(proof) => accused(proof).0,
+            Evidence::Doubled(both) => both[0].signer,
+            _ => return false,
+        };
+        relay == self.identity.id() || self.relay.mixer().plan.colluders.contains(&relay)
+    }
+
+    fn place(&self, batch: &BatchId) -> Option<(Hop, Cascade)> {
+        let relays = self.relay.follower().roster_of(batch)?.cascade(batch).ok()?;
+        let hop = Hop::new(relays.iter().position(|relay| relay.id == self.identity.id())?)?;
+        Some((hop, relays.clone()))
+    }
+}
