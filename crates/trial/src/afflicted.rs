@@ -2,13 +2,13 @@
 //!
 //! The driver's wall clock is taken as true. Kills, pauses and lost disks are the driver's job.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Result};
 use std::time::Duration;
 
 use lanternwire_machine::{Action, Disk, Input, Io, Machine, NodeId, Now};
 
-use crate::{Cue, Fault, FaultKind};
+use crate::{Cast, Cue, Fault, FaultKind, Node};
 
 /// A machine that suffers its share of a plan's faults.
 pub struct Afflicted<M> {
@@ -26,15 +26,11 @@ pub struct Afflictions {
 }
 
 impl Afflictions {
-    pub fn new<'a>(
-        faults: impl Iterator<Item = &'a Fault>,
-        ids: &BTreeMap<crate::Node, NodeId>,
-        cue: Cue,
-        now: Now,
-    ) -> Self {
-        let group =
-            |fault: &Fault| fault.nodes.iter().filter_map(|n| ids.get(n)).copied().collect();
-        let faults = faults
+    pub fn new(cast: &Cast, node: Node, cue: Cue, now: Now) -> Self {
+        let group = |fault: &Fault| fault.nodes.iter().filter_map(|node| cast.id(*node)).collect();
+        let faults = cast
+            .plan
+            .faults_of(node)
             .filter(|fault| !fault.kind.stops() && fault.kind != FaultKind::Pause)
             .map(|fault| (fault.clone(), group(fault)))
             .collect();

@@ -1,11 +1,17 @@
 //! Scenarios, load and the promise checker: all that the lab and the simulator share. It has no
 //! I/O, and is deterministic given its inputs.
 //!
-//! A [`Scenario`] gives a [`Plan`]. The plan's machines write to a [`Recorder`], and read time 0
-//! from a [`Cue`].
+//! A [`Scenario`] gives a [`Plan`], and with addresses a [`Cast`]. A [`Stage`] opens each node's
+//! machine. The machines write to a [`Recorder`], and read time 0 from a [`Cue`], which their
+//! driver sets as the [`Conductor`] says. When that says [`Phase::Over`], [`Run::check`] gives the
+//! [`Report`].
 
 mod afflicted;
+mod cast;
+mod check;
+mod conductor;
 mod cue;
+mod fate;
 mod histogram;
 mod node;
 mod plan;
@@ -14,7 +20,11 @@ mod scenario;
 mod timeline;
 
 pub use afflicted::{Afflicted, Afflictions};
+pub use cast::{Cast, millis};
+pub use check::*;
+pub use conductor::{Conductor, Phase};
 pub use cue::Cue;
+pub use fate::gist;
 pub use histogram::Histogram;
 pub use node::{Node, REPLICAS, Role};
 pub use plan::Plan;

@@ -38,6 +38,11 @@ pub struct Node {
 }
 
 impl Role {
+    /// Whether other servers dial it.
+    pub fn listens(self) -> bool {
+        matches!(self, Self::Relay | Self::Authority | Self::Witness | Self::Mailbox)
+    }
+
     pub fn node(self, index: u32) -> Node {
         Node { role: self, index }
     }

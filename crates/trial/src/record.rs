@@ -6,9 +6,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{
-    BatchId, Certified, Digest, Epoch, Hop, MailboxId, NodeId, Round, Verdict,
-};
+use lanternwire_protocol::{BatchId, Certified, Digest, Epoch, NodeId, Round, Verdict};
 use sha2::{Digest as _, Sha256};
 
 use crate::{FaultKind, Histogram, Node};
@@ -20,8 +18,8 @@ pub struct Record {
     pub slots: BTreeMap<Round, Slots>,
     /// Tries, by the batch that they were meant for.
     pub batches: BTreeMap<BatchKey, Tries>,
-    /// Accepted tries that were not delivered, by what their verdicts name.
-    pub verdicts: BTreeMap<(BatchKey, Blame), Named>,
+    /// Accepted tries that were not delivered, by the ends of the link that their verdicts name.
+    pub verdicts: BTreeMap<(BatchKey, Vec<NodeId>), Named>,
     pub messages: BTreeMap<MessageId, Message>,
     /// One entry for each time that a message was shown as new.
     pub shown: Vec<(MessageId, Digest)>,
@@ -58,16 +56,6 @@ plain! {
         pub epoch: Epoch,
         pub cascade: u16,
         pub round: Round,
-    }
-
-    /// Who a verdict names.
-    pub enum Blame {
-        /// A relay that signed a lie, or two receipts.
-        Relay(Hop),
-        /// The link from this hop to the next.
-        Link(Hop),
-        /// The link from the exit to a mailbox.
-        Slice(MailboxId),
     }
 
     /// A reply has the number of the tip that it answers.
@@ -112,9 +100,10 @@ plain! {
     #[derive(Default)]
     pub struct Backlog {
         pub at_ms: u64,
-        /// Packets and inquiries that have not ended.
+        /// Packets and inquiries that have not ended. Never 0 while more may begin.
         pub in_flight: u64,
         /// Messages that are not yet stored whole, and complaints that have not been heard.
+        /// Never 0 while more messages may be written.
         pub unsent: u64,
     }
 }
@@ -256,12 +245,27 @@ impl fmt::Display for MessageId {
 }
 
 /// Where machines put what they see. Clones share one record.
-#[derive(Clone, Debug, Default)]
-pub struct Recorder(Arc<Mutex<Record>>);
+#[derive(Clone, Default)]
+pub struct Recorder {
+    record: Arc<Mutex<Record>>,
+    sink: Option<Arc<dyn Fn(Record) + Send + Sync>>,
+}
 
 impl Recorder {
+    /// A recorder for a process that may be killed: [`Recorder::flush`] empties it into `sink`.
+    pub fn draining_to(sink: impl Fn(Record) + Send + Sync + 'static) -> Self {
+        Self { record: Arc::default(), sink: Some(Arc::new(sink)) }
+    }
+
     pub fn with<T>(&self, write: impl FnOnce(&mut Record) -> T) -> T {
-        write(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+        write(&mut self.record.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Returns once all that has been recorded will outlive this process.
+    pub fn flush(&self) {
+        if let Some(sink) = &self.sink {
+            self.with(|record| sink(std::mem::take(record)));
+        }
     }
 
     /// Takes all that has been recorded since the last call.

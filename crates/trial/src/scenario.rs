@@ -102,8 +102,9 @@ pub struct Adversary {
     #[serde(default = "whole")]
     pub share: f64,
     pub per_epoch: Option<u32>,
-    /// A hostile relay turns honest once it has harmed this many packets.
-    pub limit: Option<u64>,
+    /// A hostile relay harms one packet, answer or batch, and no more.
+    #[serde(default)]
+    pub once: bool,
 }
 
 fn whole() -> f64 {
@@ -182,6 +183,7 @@ words! {
         DropNoAck,
         LateForward,
         FalseNotice,
+        Accomplice,
         Replay,
         Silent,
         Censor,

@@ -1,0 +1,127 @@
+//! A plan with its keys, addresses and genesis.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use lanternwire_founding::{Coalition, NewsroomSpec, SeatSpec, Spec};
+use lanternwire_machine::Wall;
+use lanternwire_protocol::{
+    Address, BadGenesis, Endpoint, Identity, MailboxId, Network, NodeId, Round,
+};
+
+use crate::{Cue, Node, Plan, REPLICAS, Role};
+
+/// Every key follows from the scenario's seed, so a cast keeps no secret from its reader.
+#[derive(Debug)]
+pub struct Cast {
+    pub plan: Plan,
+    pub coalition: Coalition,
+    endpoints: BTreeMap<Node, Endpoint>,
+    ids: BTreeMap<Node, NodeId>,
+    nodes: BTreeMap<NodeId, Node>,
+}
+
+impl Cast {
+    /// `start_ms` is when round 0 begins. `place` is asked about each node that listens.
+    pub fn new(
+        plan: Plan,
+        start_ms: u64,
+        mut place: impl FnMut(Node) -> Endpoint,
+    ) -> Result<Self, BadGenesis> {
+        let servers = plan.nodes().filter(|node| node.role.listens());
+        let endpoints: BTreeMap<_, _> = servers.map(|node| (node, place(node))).collect();
+        let address = |role: Role, index| endpoints[&role.node(index)].peers.clone();
+        let seat = |index| SeatSpec {
+            name: Role::Authority.node(index).to_string(),
+            authority: address(Role::Authority, index),
+            witness: endpoints[&Role::Witness.node(index)].clone(),
+        };
+        let newsroom = |index| NewsroomSpec {
+            name: format!("Newsroom {index}"),
+            replicas: (0..REPLICAS).map(|n| address(Role::Mailbox, index * REPLICAS + n)).collect(),
+        };
+        let spec = Spec {
+            name: "Lab".to_owned(),
+            start_ms,
+            params: plan.params,
+            authorities: (0..plan.count(Role::Authority)).map(seat).collect(),
+            newsrooms: (0..plan.count(Role::Desk)).map(newsroom).collect(),
+            relays: plan.nodes_of(Role::Relay).map(|node| node.to_string()).collect(),
+        };
+        let coalition = Coalition::generate(spec, &mut plan.rng("keys"))?;
+        let mut cast =
+            Self { plan, coalition, endpoints, ids: BTreeMap::new(), nodes: BTreeMap::new() };
+        let ids = cast.plan.nodes().filter_map(|node| Some((node, cast.identity(node)?.id())));
+        cast.ids = ids.collect();
+        cast.nodes = cast.ids.iter().map(|(node, id)| (*id, *node)).collect();
+        Ok(cast)
+    }
+
+    /// A cast for a world without sockets, in which each server's host is its name.
+    pub fn named(plan: Plan, start_ms: u64) -> Result<Self, BadGenesis> {
+        let peers = |node: Node| Address { host: node.to_string(), port: 1 };
+        Self::new(plan, start_ms, |node| Endpoint { peers: peers(node), public_port: 2 })
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.coalition.network
+    }
+
+    /// The key with which a node makes server links.
+    pub fn identity(&self, node: Node) -> Option<&Identity> {
+        let Coalition { relays, authorities, newsrooms, .. } = &self.coalition;
+        let (index, replicas) = (node.index as usize, REPLICAS as usize);
+        match node.role {
+            Role::Relay => relays.get(index),
+            Role::Authority => authorities.get(index).map(|keys| &keys.authority),
+            Role::Witness => authorities.get(index).map(|keys| &keys.witness),
+            Role::Mailbox => newsrooms.get(index / replicas)?.replicas.get(index % replicas),
+            Role::Desk => newsrooms.get(index).map(|keys| &keys.root),
+            Role::Phones | Role::Mob | Role::Observer => None,
+        }
+    }
+
+    pub fn id(&self, node: Node) -> Option<NodeId> {
+        self.ids.get(&node).copied()
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<Node> {
+        self.nodes.get(&id).copied()
+    }
+
+    pub fn endpoint(&self, node: Node) -> Option<&Endpoint> {
+        self.endpoints.get(&node)
+    }
+
+    /// A relay's or a witness's public port.
+    pub fn public(&self, node: Node) -> Option<Address> {
+        let faces_public = matches!(node.role, Role::Relay | Role::Witness);
+        self.endpoint(node).filter(|_| faces_public).map(Endpoint::public)
+    }
+
+    pub fn mailbox(&self, newsroom: u32) -> MailboxId {
+        MailboxId((self.plan.count(Role::Witness) + newsroom) as u16)
+    }
+
+    /// When a round begins, in milliseconds since 1970.
+    pub fn start_of(&self, round: Round) -> u64 {
+        self.network().start_ms.saturating_add(round.0.saturating_mul(self.plan.params.round_ms))
+    }
+
+    pub fn round_at(&self, ms: u64) -> Round {
+        Round(ms.saturating_sub(self.network().start_ms) / self.plan.params.round_ms)
+    }
+
+    /// The rounds that begin between `from_s` and the end of the load, once time 0 is known.
+    pub fn rounds_from(&self, from_s: f64, cue: &Cue) -> Option<Range<Round>> {
+        let zero_ms = millis(cue.zero()?);
+        let round_ms = self.plan.params.round_ms;
+        let first_after = |s: f64| self.round_at(zero_ms + (s * 1000.0) as u64 + round_ms - 1);
+        Some(first_after(from_s)..first_after(self.plan.scenario.duration_s))
+    }
+}
+
+/// A wall clock's reading as a record holds it.
+pub fn millis(wall: Wall) -> u64 {
+    wall.0.as_millis() as u64
+}

@@ -1,0 +1,117 @@
+//! What the packets cost. A relay's seconds are charged to the position that it held in them, so
+//! the figures cover the whole process: sockets, disk, pings and epoch changes.
+
+use std::ops::Range;
+
+use lanternwire_protocol::HOPS;
+use serde::Serialize;
+
+use super::Run;
+use crate::{BatchKey, Node, Role, Usage};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Cost {
+    pub cpu_us_per_packet: Cpu,
+    pub relay_bytes_per_packet: f64,
+    pub entry_bytes_per_packet: f64,
+    pub relay_peak_mib: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Cpu {
+    pub entry: f64,
+    pub middle: f64,
+    pub exit: f64,
+    pub mailbox: f64,
+    pub phone: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    used: Usage,
+    packets: f64,
+}
+
+impl Run<'_> {
+    pub(super) fn cost(&self) -> Cost {
+        let plan = &self.cast.plan;
+        let loaded = self.zero_ms..self.cast.start_of(self.last_round());
+        let [entry, middle, exit] = self.relay_accounts(&loaded);
+        let batches =
+            self.record.batches.iter().filter(|(batch, _)| batch.round < self.last_round());
+        let (size, accepted) =
+            batches.fold((0, 0), |sum, (_, tries)| (sum.0 + tries.size, sum.1 + tries.accepted));
+        let whole_role = |role, packets: f64| {
+            let mut account = Account { packets, ..Account::default() };
+            plan.nodes_of(role).for_each(|node| self.charge(&mut account, node, &loaded));
+            account.cpu()
+        };
+        // Loops pick evenly among all mailboxes, and the witnesses' are in other processes.
+        let newsrooms = f64::from(plan.count(Role::Desk));
+        let to_newsrooms = newsrooms / (newsrooms + f64::from(plan.count(Role::Witness)));
+        let peaks = self.record.peak_kib.iter().filter(|(node, _)| node.role == Role::Relay);
+        Cost {
+            cpu_us_per_packet: Cpu {
+                entry: entry.cpu(),
+                middle: middle.cpu(),
+                exit: exit.cpu(),
+                mailbox: whole_role(Role::Mailbox, size as f64 * to_newsrooms),
+                phone: whole_role(Role::Phones, accepted as f64),
+            },
+            relay_bytes_per_packet: middle.each(middle.used.bytes_sent),
+            entry_bytes_per_packet: entry.each(entry.used.bytes_sent),
+            relay_peak_mib: peaks.map(|(_, kib)| *kib).max().unwrap_or(0) as f64 / 1024.0,
+        }
+    }
+
+    /// The accounts of the honest entries, middle relays and exits.
+    fn relay_accounts(&self, loaded: &Range<u64>) -> [Account; 3] {
+        let mut accounts = [Account::default(); 3];
+        for (epoch, document) in &self.epochs {
+            let directory = &document.certified.directory;
+            let next = self.epochs.get(&(*epoch + 1)).map(|one| one.certified.directory.starts);
+            let ends = next.map_or(self.last_round(), |next| next.min(self.last_round()));
+            let span =
+                self.cast.start_of(directory.starts).max(loaded.start)..self.cast.start_of(ends);
+            if span.is_empty() {
+                continue;
+            }
+            for (cascade, relays) in (0..).zip(&directory.cascades) {
+                let at = |round| BatchKey { epoch: *epoch, cascade, round };
+                let batches = self.record.batches.range(at(directory.starts)..at(ends));
+                let packets: u64 = batches.map(|(_, tries)| tries.size).sum();
+                for (hop, relay) in relays.iter().enumerate() {
+                    let node =
+                        self.cast.node(relay.id).filter(|node| self.cast.plan.is_honest(*node));
+                    let account =
+                        &mut accounts[usize::from(hop > 0) + usize::from(hop == HOPS - 1)];
+                    if let Some(node) = node {
+                        account.packets += packets as f64;
+                        self.charge(account, node, &span);
+                    }
+                }
+            }
+        }
+        accounts
+    }
+
+    /// Adds what a node used in a span. A second that lies partly in it is shared out evenly.
+    fn charge(&self, account: &mut Account, node: Node, span: &Range<u64>) {
+        let seconds = (node, span.start / 1000)..=(node, span.end.max(span.start) / 1000);
+        for ((_, second), used) in self.record.usage.range(seconds) {
+            let (from, to) = (span.start.max(second * 1000), span.end.min(second * 1000 + 1000));
+            account.used.cpu_us += used.cpu_us * to.saturating_sub(from) / 1000;
+            account.used.bytes_sent += used.bytes_sent * to.saturating_sub(from) / 1000;
+        }
+    }
+}
+
+impl Account {
+    fn each(&self, total: u64) -> f64 {
+        if self.packets > 0.0 { total as f64 / self.packets } else { 0.0 }
+    }
+
+    fn cpu(&self) -> f64 {
+        self.each(self.used.cpu_us)
+    }
+}

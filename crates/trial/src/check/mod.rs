@@ -1,0 +1,195 @@
+//! The promise checker: a pure function from a run's record to its report.
+//!
+//! It takes a hostile relay's word only for what that relay did. Deliveries, verdicts and
+//! sanctions come from checked signatures.
+
+mod cost;
+mod excuse;
+mod messages;
+mod packets;
+mod sanctions;
+
+use std::collections::BTreeMap;
+
+use lanternwire_protocol::{BatchId, Cascade, Epoch, Round};
+use serde::Serialize;
+
+pub use cost::{Cost, Cpu};
+pub use messages::Messages;
+pub use packets::{NEVER, Packets, Sample, Waits};
+pub use sanctions::{Caught, Sanction, Sanctions};
+
+use crate::{BatchKey, Cast, Document, Node, Record, Role};
+
+/// How many cases of one broken promise a report spells out.
+const EXAMPLES: usize = 5;
+
+/// The contents of `report.json`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    /// One sentence for each promise that broke. Empty if the run passed.
+    pub broken: Vec<String>,
+    /// What a reader should know, though it breaks no promise.
+    pub notes: Vec<String>,
+    #[serde(flatten)]
+    pub packets: Packets,
+    #[serde(flatten)]
+    pub messages: Messages,
+    #[serde(flatten)]
+    pub sanctions: Sanctions,
+    #[serde(flatten)]
+    pub cost: Cost,
+    /// For each epoch from the first of the run, the longest that an honest authority took.
+    pub agreement_ms: Vec<u64>,
+    pub counts: BTreeMap<String, u64>,
+    pub series: Vec<Sample>,
+}
+
+/// A record, with all that is needed to read it.
+pub struct Run<'a> {
+    pub cast: &'a Cast,
+    pub record: &'a Record,
+    /// Time 0, in milliseconds since 1970.
+    pub zero_ms: u64,
+    epochs: BTreeMap<Epoch, &'a Document>,
+    outages: excuse::Outages,
+}
+
+#[derive(Default)]
+struct Findings {
+    broken: Vec<String>,
+    notes: Vec<String>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(cast: &'a Cast, record: &'a Record, zero_ms: u64) -> Self {
+        let (epochs, outages) = (record.epochs(), BTreeMap::new());
+        let mut run = Self { cast, record, zero_ms, epochs, outages };
+        run.outages = run.list_outages();
+        run
+    }
+
+    pub fn check(&self) -> Report {
+        let scenario = &self.cast.plan.scenario;
+        let mut findings = Findings::default();
+        let series = self.series();
+        let report = Report {
+            name: scenario.name.clone(),
+            seed: scenario.seed,
+            packets: self.packets(&series, &mut findings),
+            messages: self.messages(&mut findings),
+            sanctions: self.sanctions(&mut findings),
+            cost: self.cost(),
+            agreement_ms: self.agreement_ms(),
+            counts: self.record.counts.clone(),
+            series,
+            broken: Vec::new(),
+            notes: Vec::new(),
+        };
+        self.crashes(&mut findings);
+        self.bounds(&report, &mut findings);
+        Report { broken: findings.broken, notes: findings.notes, ..report }
+    }
+
+    /// Seconds from time 0 to the start of a round.
+    pub fn seconds(&self, round: Round) -> f64 {
+        (self.cast.start_of(round) as f64 - self.zero_ms as f64) / 1000.0
+    }
+
+    /// The first round without new messages or new cheating.
+    pub fn last_round(&self) -> Round {
+        let plan = &self.cast.plan;
+        self.cast
+            .round_at(self.zero_ms + plan.duration().as_millis() as u64 + plan.params.round_ms - 1)
+    }
+
+    /// The document of the epoch that runs a round.
+    fn running(&self, round: Round) -> Option<&'a Document> {
+        self.epochs.values().rfind(|one| one.certified.directory.starts <= round).copied()
+    }
+
+    fn cascade(&self, batch: &BatchKey) -> Option<&'a Cascade> {
+        let document = self.epochs.get(&batch.epoch)?;
+        document.certified.directory.cascades.get(usize::from(batch.cascade))
+    }
+
+    fn agreement_ms(&self) -> Vec<u64> {
+        let first = self.running(self.cast.round_at(self.zero_ms));
+        let first = first.map_or(Epoch(0), |one| one.certified.directory.epoch);
+        let mut longest = BTreeMap::<Epoch, u64>::new();
+        for ((epoch, seat), ms) in self.record.agreement_ms.range((first, 0)..) {
+            if self.cast.plan.is_honest(Role::Authority.node(*seat)) {
+                let held = longest.entry(*epoch).or_default();
+                *held = (*held).max(*ms);
+            }
+        }
+        longest.into_values().collect()
+    }
+
+    /// A server that crashes is started again and is no excuse for a verdict. A crash in the load
+    /// leaves a hole in the record, so nothing can be vouched for.
+    fn crashes(&self, findings: &mut Findings) {
+        let say = |(node, at, how): &(Node, u64, String)| {
+            format!("{node} at {:.1} s ({how})", (*at as f64 - self.zero_ms as f64) / 1000.0)
+        };
+        let (load, servers): (Vec<_>, Vec<_>) =
+            self.record.crashes.iter().partition(|crash| crash.0.role == Role::Phones);
+        findings.broke("processes of phones ended early", load.into_iter().map(say));
+        findings.notes.extend(list("processes ended unasked", servers.into_iter().map(say)));
+    }
+
+    fn bounds(&self, report: &Report, findings: &mut Findings) {
+        let scenario = &self.cast.plan.scenario;
+        let figures = serde_json::to_value(report).unwrap_or_default();
+        for (bounds, word, sign) in
+            [(&scenario.at_least, "least", 1.0), (&scenario.at_most, "most", -1.0)]
+        {
+            for (key, bound) in bounds {
+                let figure = key.split('.').fold(&figures, |value, part| &value[part]);
+                let number = figure.as_f64().or(figure.as_array().map(|all| all.len() as f64));
+                if !number.is_some_and(|number| (number - bound) * sign >= 0.0) {
+                    let got = number.map_or("not in the report".to_owned(), |n| n.to_string());
+                    let cause = format!("{key} is {got}; the scenario wants at {word} {bound}");
+                    findings.broken.push(cause);
+                }
+            }
+        }
+    }
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.broken.is_empty()
+    }
+}
+
+impl Findings {
+    /// Reports a broken promise, if it has any cases.
+    fn broke(&mut self, what: &str, cases: impl IntoIterator<Item = String>) {
+        self.broken.extend(list(what, cases));
+    }
+}
+
+fn list(what: &str, cases: impl IntoIterator<Item = String>) -> Option<String> {
+    let mut cases = cases.into_iter();
+    let first: Vec<_> = cases.by_ref().take(EXAMPLES).collect();
+    let more = match cases.count() {
+        0 => String::new(),
+        more => format!("; and {more} more"),
+    };
+    (!first.is_empty()).then(|| format!("{what}: {}{more}", first.join("; ")))
+}
+
+/// A share of nothing is whole.
+fn share(part: u64, whole: u64) -> f64 {
+    if whole == 0 { 1.0 } else { part as f64 / whole as f64 }
+}
+
+impl std::fmt::Display for BatchKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { epoch, cascade, round } = *self;
+        BatchId { epoch, cascade, round, ..BatchId::default() }.fmt(f)
+    }
+}

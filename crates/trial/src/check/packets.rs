@@ -1,0 +1,166 @@
+//! What became of the packets: none may be lost in silence, and no sound link may be named.
+
+use std::collections::BTreeMap;
+
+use lanternwire_protocol::{NodeId, Round};
+use serde::Serialize;
+
+use super::{Findings, Run, share};
+use crate::fate::{Fate, gist};
+use crate::{BatchKey, Histogram, Named};
+
+/// The wait of a packet that was never answered.
+pub const NEVER: f64 = 1e9;
+
+/// The share of a round's packets that must be confirmed for the network to count as recovered.
+const RECOVERED: f64 = 0.99;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Packets {
+    pub offered: u64,
+    pub accepted: u64,
+    pub delivered: u64,
+    pub named: u64,
+    pub silent_losses: u64,
+    pub wrongly_named: u64,
+    pub confirmed_share: f64,
+    pub wait_rounds: Waits,
+    /// Packets a second that phones had slots for, and that were answered, before the settling.
+    pub offered_rate: f64,
+    pub confirmed_rate: f64,
+    /// From the last end of a fault until every round has 99% of its packets confirmed.
+    pub recovery_rounds: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Waits {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+/// The packets whose slots fell in one round.
+#[derive(Clone, Debug, Serialize)]
+pub struct Sample {
+    pub at_s: f64,
+    pub offered: u64,
+    pub confirmed: u64,
+    pub wait_rounds: Waits,
+    /// The epoch's cascades, and those whose entry signed for a phone's packet in this round.
+    pub cascades: usize,
+    pub open_cascades: usize,
+}
+
+impl Run<'_> {
+    pub(super) fn packets(&self, series: &[Sample], findings: &mut Findings) -> Packets {
+        let record = self.record;
+        let offered = record.slots.values().map(|slots| slots.offered).sum();
+        let mut waits = Histogram::default();
+        record.slots.values().for_each(|slots| waits.merge(&slots.waits));
+        if waits.count() == 0 {
+            findings.broken.push("nothing arrived: no packet was answered".to_owned());
+        }
+        let named = self.named(findings);
+        let duration = self.cast.plan.scenario.duration_s;
+        let loaded = || series.iter().filter(|sample| sample.at_s < duration);
+        Packets {
+            offered,
+            accepted: record.batches.values().map(|tries| tries.accepted).sum(),
+            delivered: record.batches.values().map(|tries| tries.delivered).sum(),
+            named: named.values().sum(),
+            silent_losses: self.silent_losses(&named, findings),
+            wrongly_named: self.wrongly_named(findings),
+            confirmed_share: if offered == 0 { 0.0 } else { share(waits.count(), offered) },
+            wait_rounds: self.waits(&waits, offered),
+            offered_rate: loaded().map(|sample| sample.offered as f64).sum::<f64>() / duration,
+            confirmed_rate: loaded().map(|sample| sample.confirmed as f64).sum::<f64>() / duration,
+            recovery_rounds: self.recovery_rounds(series),
+        }
+    }
+
+    /// The tries of each batch whose kept verdict checks against the genesis alone.
+    fn named(&self, findings: &mut Findings) -> BTreeMap<BatchKey, u64> {
+        let network = self.cast.network();
+        let verify = |one: &crate::Document| one.certified.clone().verify(network).ok();
+        let rosters: BTreeMap<_, _> =
+            self.epochs.iter().filter_map(|(epoch, one)| Some((*epoch, verify(one)?))).collect();
+        let (mut named, mut unsound) = (BTreeMap::new(), Vec::new());
+        for ((batch, ends), Named { tries, verdict }) in &self.record.verdicts {
+            let roster = rosters.get(&batch.epoch);
+            let found = roster.and_then(|roster| Fate::of(network, roster, verdict));
+            if found == Some((*batch, Fate::Named(ends.clone()))) {
+                *named.entry(*batch).or_default() += tries;
+            } else {
+                unsound.push(batch.to_string());
+            }
+        }
+        findings.broke("verdicts that don't check", unsound);
+        named
+    }
+
+    fn silent_losses(&self, named: &BTreeMap<BatchKey, u64>, findings: &mut Findings) -> u64 {
+        let lost = self.record.batches.iter().filter_map(|(batch, tries)| {
+            let known = tries.delivered + named.get(batch).unwrap_or(&0);
+            (tries.accepted > known).then(|| (batch, tries.accepted - known))
+        });
+        let cases = lost.clone().map(|(batch, count)| {
+            let relays = self.cascade(batch).into_iter().flatten();
+            let relays = names(relays.filter_map(|relay| self.cast.node(relay.id)));
+            format!("{count} in {batch}, at {:.1} s ({relays})", self.seconds(batch.round))
+        });
+        findings.broke("accepted packets lost without a verdict", cases);
+        lost.map(|(_, count)| count).sum()
+    }
+
+    fn wrongly_named(&self, findings: &mut Findings) -> u64 {
+        let nodes =
+            |ends: &[NodeId]| Vec::from_iter(ends.iter().filter_map(|id| self.cast.node(*id)));
+        let is_wrong = |(batch, ends): &(BatchKey, Vec<NodeId>)| {
+            !nodes(ends).into_iter().any(|node| self.is_fair_game(node, &self.life_of(batch)))
+        };
+        let wrong: Vec<_> = self.record.verdicts.iter().filter(|(key, _)| is_wrong(key)).collect();
+        let cases = wrong.iter().map(|((batch, ends), named)| {
+            let (ends, at) = (names(nodes(ends)), self.seconds(batch.round));
+            format!("{ends} in {batch}, at {at:.1} s ({})", gist(&named.verdict))
+        });
+        findings.broke("verdicts that name sound links", cases);
+        wrong.iter().map(|(_, named)| named.tries).sum()
+    }
+
+    fn waits(&self, waits: &Histogram, offered: u64) -> Waits {
+        let round_ms = self.cast.plan.params.round_ms as f64;
+        let [p50, p99, max] = [0.5, 0.99, 1.0]
+            .map(|at| waits.quantile(at, offered).map_or(NEVER, |ms| f64::from(ms) / round_ms));
+        Waits { p50, p99, max }
+    }
+
+    pub(super) fn series(&self) -> Vec<Sample> {
+        let mut open = BTreeMap::<Round, std::collections::BTreeSet<u16>>::new();
+        for batch in self.record.batches.keys() {
+            open.entry(batch.round).or_default().insert(batch.cascade);
+        }
+        let sample = |(round, slots): (&Round, &crate::Slots)| Sample {
+            at_s: self.seconds(*round),
+            offered: slots.offered,
+            confirmed: slots.waits.count(),
+            wait_rounds: self.waits(&slots.waits, slots.offered),
+            cascades: self.running(*round).map_or(0, |one| one.certified.directory.cascades.len()),
+            open_cascades: open.get(round).map_or(0, |cascades| cascades.len()),
+        };
+        self.record.slots.iter().map(sample).collect()
+    }
+
+    fn recovery_rounds(&self, series: &[Sample]) -> Option<f64> {
+        let plan = &self.cast.plan;
+        let ends = plan.faults.iter().filter_map(|fault| fault.end);
+        let healed = ends.max().filter(|end| *end < plan.duration())?.as_secs_f64();
+        let round_s = plan.params.round().as_secs_f64();
+        let mut loaded = series.iter().filter(|sample| sample.at_s < plan.scenario.duration_s);
+        let last_poor = loaded.rfind(|sample| share(sample.confirmed, sample.offered) < RECOVERED);
+        Some(last_poor.map_or(0.0, |sample| ((sample.at_s - healed) / round_s + 1.0).max(0.0)))
+    }
+}
+
+pub(super) fn names(nodes: impl IntoIterator<Item = crate::Node>) -> String {
+    nodes.into_iter().map(|node| node.to_string()).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,134 @@
+//! Decides, from the record alone, when time 0 is and when a run has settled.
+
+use lanternwire_protocol::{Epoch, HOPS, Params};
+
+use crate::{Backlog, Cast, Record, Role, Run};
+
+/// Time 0 may be found this many rounds after it has passed. Later, the next epoch is taken.
+const LATE_START_ROUNDS: u64 = 1;
+
+/// The settling ends when nothing has moved for this many rounds, or after the longest.
+const PATIENCE_ROUNDS: u64 = 6 * Params::DELIVERY_ROUNDS;
+const LONGEST_SETTLING_ROUNDS: u64 = 40 * Params::DELIVERY_ROUNDS;
+
+/// A cheat from the run's last moment may miss one document, and its proof a second.
+const MOST_DOCUMENTS_AWAITED: u64 = 3;
+
+/// How far a run has come. It only moves forward.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
+pub enum Phase {
+    /// Waiting for a first epoch and for the phones.
+    #[default]
+    Starting,
+    Loading,
+    /// No new messages or cheating. Outboxes empty, complaints are heard, and replies are polled.
+    Settling,
+    /// No new packets. The driver closes each machine's [`Cue`](crate::Cue).
+    Closing,
+    Over,
+}
+
+#[derive(Debug, Default)]
+pub struct Conductor {
+    phase: Phase,
+    zero_ms: Option<u64>,
+    phase_began_ms: u64,
+    /// A measure of progress, and when it last changed.
+    progress: ([u64; 3], u64),
+}
+
+impl Conductor {
+    /// Time 0, in milliseconds since 1970.
+    pub fn zero_ms(&self) -> Option<u64> {
+        self.zero_ms
+    }
+
+    /// Call it about once a round, with the whole record so far.
+    pub fn step(&mut self, cast: &Cast, record: &Record, now_ms: u64) -> Phase {
+        self.zero_ms = self.zero_ms.or_else(|| find_zero(cast, record, now_ms));
+        let Some(zero_ms) = self.zero_ms else { return self.phase };
+        let run = || Run::new(cast, record, zero_ms);
+        let next = match self.phase {
+            Phase::Starting => Phase::Loading,
+            Phase::Loading if now_ms >= zero_ms + cast.plan.duration().as_millis() as u64 => {
+                Phase::Settling
+            }
+            Phase::Settling if self.has_settled(&run(), now_ms) => Phase::Closing,
+            Phase::Closing if self.has_closed(&run(), now_ms) => Phase::Over,
+            _ => return self.phase,
+        };
+        (self.phase, self.phase_began_ms, self.progress.1) = (next, now_ms, now_ms);
+        next
+    }
+
+    fn has_settled(&mut self, run: &Run, now_ms: u64) -> bool {
+        let done = self.is_done(run, now_ms, |backlog| backlog.unsent);
+        done && !awaits_document(run, now_ms)
+    }
+
+    fn has_closed(&mut self, run: &Run, now_ms: u64) -> bool {
+        let rounds = (now_ms - self.phase_began_ms) / run.cast.plan.params.round_ms;
+        let served = rounds >= Params::DELIVERY_ROUNDS || is_served_everywhere(run);
+        self.is_done(run, now_ms, |backlog| backlog.in_flight) && served
+    }
+
+    /// Whether the load has nothing left and every confirmed message is shown, or never will be.
+    fn is_done(&mut self, run: &Run, now_ms: u64, left: impl Fn(&Backlog) -> u64) -> bool {
+        let plan = &run.cast.plan;
+        let load = plan.nodes_of(Role::Phones).chain(plan.nodes_of(Role::Desk));
+        let left: u64 = load.map(|node| run.record.backlog.get(&node).map_or(1, &left)).sum();
+        let unshown = run.unshown().len() as u64;
+        let confirmed = run.record.messages.values().filter(|one| one.confirmed).count() as u64;
+        let progress = [run.record.shown.len() as u64, confirmed, run.record.verdicts.len() as u64];
+        if progress != self.progress.0 {
+            self.progress = (progress, now_ms);
+        }
+        let rounds_since = |then_ms: u64| now_ms.saturating_sub(then_ms) / plan.params.round_ms;
+        left + unshown == 0
+            || rounds_since(self.progress.1) > PATIENCE_ROUNDS
+            || rounds_since(self.phase_began_ms) > LONGEST_SETTLING_ROUNDS
+    }
+}
+
+/// The start of the first epoch that places every relay, or of any later one.
+fn find_zero(cast: &Cast, record: &Record, now_ms: u64) -> Option<u64> {
+    let plan = &cast.plan;
+    let (epoch, document) = record.epochs().pop_last()?;
+    let directory = &document.certified.directory;
+    let wanted = if epoch > Epoch(1) { 1 } else { plan.count(Role::Relay) as usize / HOPS };
+    let ready = plan.nodes_of(Role::Phones).all(|node| record.backlog.contains_key(&node));
+    let in_time = now_ms < cast.start_of(directory.starts + LATE_START_ROUNDS);
+    (ready && in_time && directory.cascades.len() >= wanted)
+        .then(|| cast.start_of(directory.starts))
+}
+
+fn awaits_document(run: &Run, now_ms: u64) -> bool {
+    let (params, end) = (&run.cast.plan.params, run.last_round());
+    let cheated = run.record.cheats.values().any(|cheat| cheat.harmed + cheat.offences > 0);
+    let starts = run.record.documents.values().map(|one| one.certified.directory.starts);
+    let following = starts.filter(|starts| *starts >= end + params.lead_rounds).count() as u64;
+    let overdue = end + (MOST_DOCUMENTS_AWAITED + 1) * params.epoch_rounds + PATIENCE_ROUNDS;
+    cheated
+        && run.quorum_survives()
+        && now_ms < run.cast.start_of(overdue)
+        && (following == 0 || following < MOST_DOCUMENTS_AWAITED && !run.escaped().is_empty())
+}
+
+/// Whether every honest authority that is still running has served the newest document.
+fn is_served_everywhere(run: &Run) -> bool {
+    let plan = &run.cast.plan;
+    let Some((epoch, _, digest)) = run.record.served.last() else { return true };
+    (plan.nodes_of(Role::Witness).filter(|node| plan.is_honest(*node) && !plan.stays_dead(*node)))
+        .all(|node| run.record.served.contains(&(*epoch, node.index, *digest)))
+}
