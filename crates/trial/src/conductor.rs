@@ -59,7 +59,8 @@ impl Conductor {
         self.zero_ms = self.zero_ms.or_else(|| find_zero(cast, record, now_ms));
         let Some(zero_ms) = self.zero_ms else { return self.phase };
         let run = || Run::new(cast, record, zero_ms);
-        let next = match self.phase {
+        let phase = self.phase;
+        let next = match phase {
             Phase::Starting => Phase::Loading,
             Phase::Loading if now_ms >= zero_ms + cast.plan.duration().as_millis() as u64 => {
                 Phase::Settling

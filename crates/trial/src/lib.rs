@@ -13,10 +13,12 @@ mod conductor;
 mod cue;
 mod fate;
 mod histogram;
+mod load;
 mod node;
 mod plan;
 mod record;
 mod scenario;
+mod stage;
 mod timeline;
 
 pub use afflicted::{Afflicted, Afflictions};
@@ -30,4 +32,5 @@ pub use node::{Node, REPLICAS, Role};
 pub use plan::Plan;
 pub use record::*;
 pub use scenario::*;
+pub use stage::{DRAINED, OpenError, Stage};
 pub use timeline::Fault;

@@ -99,7 +99,8 @@ plain! {
 
     #[derive(Default)]
     pub struct Backlog {
-        pub at_ms: u64,
+        /// The round, and the machine's steady clock in milliseconds.
+        pub as_of: (Round, u64),
         /// Packets and inquiries that have not ended. Never 0 while more may begin.
         pub in_flight: u64,
         /// Messages that are not yet stored whole, and complaints that have not been heard.
@@ -169,6 +170,13 @@ impl Record {
         self.messages.entry(id).or_default().merge(news);
     }
 
+    /// Notes that a text was shown as new. One without an id gets an id that no message has.
+    pub fn show(&mut self, text: &str) -> MessageId {
+        let id = MessageId::in_text(text).unwrap_or(MessageId::Tip(0));
+        self.shown.push((id, Message::of(text).sha256));
+        id
+    }
+
     /// Notes that a fault has begun or, given its end, that it is over.
     pub fn outage(&mut self, node: Node, kind: FaultKind, from_ms: u64, to_ms: Option<u64>) {
         self.outages.insert((node, kind, from_ms), to_ms.unwrap_or(u64::MAX));
@@ -224,7 +232,7 @@ impl MessageId {
     }
 
     /// Reads the id with which each message's text begins.
-    pub fn in_text(text: &str) -> Option<Self> {
+    fn in_text(text: &str) -> Option<Self> {
         let (kind, number) = text.split(' ').next()?.split_at_checked(1)?;
         let number = u64::from_str_radix(number, 16).ok()?;
         match kind {

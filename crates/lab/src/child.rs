@@ -1,0 +1,151 @@
+//! One node's process: the product's driver and role, and a thread that reports what they use.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lanternwire_machine::{Disk, Machine, Wall};
+use lanternwire_node::{Handle, Options};
+use lanternwire_store::FileDisk;
+use lanternwire_trial::{Cast, Cue, FaultKind, Node, Phase, Role, Stage, Usage};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::signal::Signal;
+use nix::sys::time::TimeValLike as _;
+
+use crate::forgetful::Forgetful;
+use crate::setup::{Bulletin, Folder, Setup};
+use crate::{now_ms, tape};
+
+/// Phones call from this many loopback addresses, so that they never run out of ports, and so that
+/// an entry's share for each address sees a crowd.
+const SOURCE_ADDRESSES: u32 = 50_000;
+
+/// How often a process looks at the bulletin while it may hold news, in milliseconds.
+const EAGER_MS: u64 = 50;
+
+type Driven = Box<dyn Machine>;
+
+#[derive(clap::Args)]
+pub struct Args {
+    node: Node,
+    folder: PathBuf,
+    /// The supervisor's process id.
+    parent: i32,
+}
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self { node, parent, .. } = self;
+        // The kernel then ends this process with the lab, even while it is stopped.
+        nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+        ensure!(nix::unistd::getppid().as_raw() == parent, "the lab has ended");
+        lanternwire_node::logs::init("info");
+        let folder = Folder(self.folder);
+        let (setup, bulletin): (Setup, Bulletin) =
+            (folder.read("setup")?, folder.read("bulletin")?);
+        let cast = setup.cast(bulletin.start_ms)?;
+        // Only with several hosts can the power fail under a desk while the run goes on.
+        let synced = node.role == Role::Desk && setup.layout.hosts.len() > 1;
+        let recorder = tape::recorder(&folder.tapes(), &node.to_string(), synced)?;
+        let stage = Stage { cast: cast.clone(), cue: Cue::default(), recorder };
+        follow(&stage.cue, &bulletin);
+
+        let (options, disk) = (options(&cast, &setup, node), FileDisk::open(folder.disk(node))?);
+        let driver = if cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Restart) {
+            open(&stage, node, options, Forgetful::new(disk))?
+        } else {
+            open(&stage, node, options, disk)?
+        };
+        let handle = driver.handle();
+        handle.stop_on_signal(|handle| {
+            tracing::info!("last status: {}", handle.status().unwrap_or_default());
+        })?;
+        std::thread::spawn(move || {
+            if let Err(error) = watch(&stage, node, &folder, &handle) {
+                tracing::debug!("no longer reporting: {error:#}");
+                handle.stop();
+            }
+        });
+        driver.run()?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn open(
+    stage: &Stage,
+    node: Node,
+    options: Options,
+    disk: impl Disk + 'static,
+) -> Result<lanternwire_node::Node<Driven>> {
+    Ok(lanternwire_node::Node::open(options, disk, |io| stage.open_afflicted(node, io))?)
+}
+
+fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
+    let listen = |port| SocketAddr::from((setup.layout.listen, port));
+    let is_crowd = matches!(node.role, Role::Phones | Role::Mob);
+    Options {
+        identity: cast.identity(node).cloned(),
+        peers: cast.endpoint(node).map(|endpoint| listen(endpoint.peers.port)),
+        public: cast.public(node).map(|address| listen(address.port)),
+        share_calls: node.role == Role::Phones && cast.plan.scenario.traffic.share_connections,
+        spread_sources: if is_crowd { SOURCE_ADDRESSES } else { 0 },
+        ..Options::new(&cast.plan.params)
+    }
+}
+
+fn follow(cue: &Cue, bulletin: &Bulletin) {
+    if let Some(zero_ms) = bulletin.zero_ms {
+        cue.start_at(Wall(Duration::from_millis(zero_ms)));
+    }
+    if bulletin.phase >= Phase::Closing {
+        cue.close();
+    }
+}
+
+/// Follows the bulletin and writes the tape. A server wakes once a second, so that this adds
+/// little to the time that it is charged.
+fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) -> Result<()> {
+    let drains = stage.cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Drain);
+    let is_load = matches!(node.role, Role::Phones | Role::Observer);
+    let (mut second, mut before) = (0, Usage::default());
+    loop {
+        follow(&stage.cue, &folder.read("bulletin")?);
+        let is_new_second = second != now_ms() / 1000;
+        if is_new_second {
+            let used = Usage { cpu_us: cpu_us()?, bytes_sent: handle.traffic()?.bytes_sent() };
+            let (cpu_us, bytes_sent) =
+                (used.cpu_us - before.cpu_us, used.bytes_sent - before.bytes_sent);
+            let ended = if second == 0 { now_ms() / 1000 } else { second };
+            let peak_kib = peak_kib()?;
+            stage.recorder.with(|record| {
+                record.usage.insert((node, ended), Usage { cpu_us, bytes_sent });
+                record.peak_kib.insert(node, peak_kib);
+            });
+            (second, before) = (now_ms() / 1000, used);
+        }
+        if is_new_second || is_load {
+            stage.recorder.flush();
+        }
+        if drains && handle.status()?[lanternwire_trial::DRAINED] == true {
+            handle.stop();
+        }
+        let period = if is_load || drains || stage.cue.zero().is_none() { EAGER_MS } else { 1000 };
+        std::thread::sleep(Duration::from_millis(period - now_ms() % period));
+    }
+}
+
+/// The user and system time of all this process's threads.
+fn cpu_us() -> Result<u64> {
+    let usage = getrusage(UsageWho::RUSAGE_SELF)?;
+    Ok((usage.user_time() + usage.system_time()).num_microseconds() as u64)
+}
+
+/// The figure from `getrusage` won't do: it starts from the parent's.
+fn peak_kib() -> Result<u64> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name));
+    let size = field("VmHWM:").or(field("VmRSS:")).unwrap_or_default();
+    Ok(size.trim_end_matches("kB").trim().parse()?)
+}

@@ -1,0 +1,233 @@
+//! Which host runs each node, and on which ports. Every host derives the same answer.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, TcpListener};
+use std::str::FromStr;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::{Address, Endpoint};
+use lanternwire_trial::{Node, Plan, Role};
+use rand::Rng as _;
+
+/// Ports stay below this, and so clear of the ones that the kernel gives to outgoing connections:
+/// a node that was killed always finds its own still free.
+const PORT_CEILING: u16 = 16_384;
+const FIRST_PORT: u16 = 5000;
+
+const MAX_HOSTS: usize = 1000;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Across machines (start each host with the same command)")]
+#[group(id = "across")]
+pub struct Args {
+    /// Every host, as NAME or NAME=CORES, separated by commas. The first merges the records
+    #[arg(long, value_delimiter = ',', requires = "host_index", value_name = "LIST")]
+    hosts: Vec<Host>,
+    /// This host's place in --hosts, from 0
+    #[arg(long, requires = "hosts", value_name = "I")]
+    host_index: Option<usize>,
+    /// The hosts that take relays, such as 1-40,45 [default: all]
+    #[arg(long, requires = "hosts", value_name = "INDEXES")]
+    relay_hosts: Option<Indexes>,
+    /// The hosts that take phones and hostile clients [default: all]
+    #[arg(long, requires = "hosts", value_name = "INDEXES")]
+    phone_hosts: Option<Indexes>,
+    /// The hosts that take authorities, witnesses, mailboxes and desks [default: all]
+    #[arg(long, requires = "hosts", value_name = "INDEXES")]
+    other_hosts: Option<Indexes>,
+    /// The run takes this port and two more for each server
+    #[arg(long, requires = "hosts", default_value_t = FIRST_PORT, value_name = "PORT")]
+    first_port: u16,
+    /// A fault that you will bring on some hosts from outside, so that naming their nodes is not
+    /// counted as wrong: INDEXES for the whole run, or INDEXES@FROM-TO in seconds from time 0 or
+    /// since 1970. A host that is started again needs no declaring
+    #[arg(long = "outside-fault", requires = "hosts", value_name = "FAULT")]
+    pub outside_faults: Vec<OutsideFault>,
+}
+
+#[derive(Clone)]
+struct Host {
+    name: String,
+    cores: u32,
+}
+
+#[derive(Clone)]
+pub struct Indexes(pub Vec<usize>);
+
+#[derive(Clone)]
+pub struct OutsideFault {
+    pub hosts: Indexes,
+    seconds: Option<(f64, f64)>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Layout {
+    pub hosts: Vec<String>,
+    /// The address that servers listen on.
+    pub listen: [u8; 4],
+    /// The hub's port. Servers' ports follow it.
+    first_port: u16,
+    /// Each node's host, and the first of its two ports.
+    places: BTreeMap<Node, (usize, u16)>,
+}
+
+impl Args {
+    pub fn index(&self) -> usize {
+        self.host_index.unwrap_or(0)
+    }
+
+    /// The layout and, on host 0, the hub's port.
+    pub fn lay_out(&self, plan: &Plan) -> Result<(Layout, Option<TcpListener>)> {
+        if self.hosts.is_empty() {
+            return self.on_loopback(plan).map(|(layout, hub)| (layout, Some(hub)));
+        }
+        let lists = [&self.relay_hosts, &self.phone_hosts, &self.other_hosts].into_iter().flatten();
+        let lists = lists.chain(self.outside_faults.iter().map(|fault| &fault.hosts));
+        let highest = lists.flat_map(|list| &list.0).fold(self.index(), |most, one| most.max(*one));
+        let count = self.hosts.len();
+        ensure!(highest < count, "there is no host {highest}: --hosts lists {count}, from 0 on");
+        let layout = self.place(plan, &self.hosts, Ipv4Addr::UNSPECIFIED, self.first_port)?;
+        let hub = (self.index() == 0).then(|| layout.claim(0)).transpose();
+        Ok((layout, hub.context("a port is taken; choose another --first-port")?))
+    }
+
+    /// Takes a loopback address of its own, so that several labs can run at once.
+    fn on_loopback(&self, plan: &Plan) -> Result<(Layout, TcpListener)> {
+        let mut rng = rand::rng();
+        let mut last = None;
+        for _ in 0..20 {
+            let address = Ipv4Addr::new(127, rng.random_range(1..255), rng.random(), 1);
+            let spare = usize::from(PORT_CEILING - FIRST_PORT).saturating_sub(port_count(plan));
+            let first_port = FIRST_PORT + rng.random_range(0..=spare as u16);
+            let host = Host { name: address.to_string(), cores: 1 };
+            let layout = self.place(plan, &[host], address, first_port)?;
+            match layout.claim(0) {
+                Ok(hub) => return Ok((layout, hub)),
+                Err(error) => last = Some(error),
+            }
+        }
+        Err(last.expect("it tried")).context("found no free run of loopback ports")
+    }
+
+    /// Gives each node to the least loaded host that may take it.
+    fn place(&self, plan: &Plan, hosts: &[Host], listen: Ipv4Addr, first: u16) -> Result<Layout> {
+        let needed = port_count(plan);
+        if usize::from(first) + needed > usize::from(PORT_CEILING) {
+            bail!("the run needs {needed} ports below {PORT_CEILING}; lower --first-port");
+        }
+        let all = Indexes((0..hosts.len()).collect());
+        let mut places = BTreeMap::<Node, (usize, u16)>::new();
+        let (mut loads, mut port) = (vec![0_u64; hosts.len()], first + 1);
+        let mut previous = Vec::new();
+        for node in plan.nodes() {
+            let allowed = match node.role {
+                Role::Relay => &self.relay_hosts,
+                Role::Phones | Role::Mob => &self.phone_hosts,
+                _ => &self.other_hosts,
+            };
+            // A newsroom's replicas go to different hosts while there are any.
+            if node.role != Role::Mailbox || node.index % lanternwire_trial::REPLICAS == 0 {
+                previous.clear();
+            }
+            let load = |host: &&usize| {
+                let share = (loads[**host] + 1) * 1_000_000 / u64::from(hosts[**host].cores);
+                (previous.contains(*host), share)
+            };
+            let host = match node.role {
+                Role::Observer => 0,
+                Role::Witness => places[&Role::Authority.node(node.index)].0,
+                _ => *allowed.as_ref().unwrap_or(&all).0.iter().min_by_key(load).unwrap_or(&0),
+            };
+            previous.push(host);
+            loads[host] += 1;
+            places.insert(node, (host, port));
+            port += if node.role.listens() { 2 } else { 0 };
+        }
+        let hosts = hosts.iter().map(|host| host.name.clone()).collect();
+        Ok(Layout { hosts, listen: listen.octets(), first_port: first, places })
+    }
+}
+
+fn port_count(plan: &Plan) -> usize {
+    1 + 2 * plan.nodes().filter(|node| node.role.listens()).count()
+}
+
+impl Layout {
+    pub fn hub(&self) -> Address {
+        Address { host: self.hosts[0].clone(), port: self.first_port }
+    }
+
+    pub fn endpoint(&self, node: Node) -> Endpoint {
+        let (host, port) = self.places[&node];
+        Endpoint { peers: Address { host: self.hosts[host].clone(), port }, public_port: port + 1 }
+    }
+
+    pub fn nodes_on(&self, host: usize) -> impl Iterator<Item = Node> {
+        self.places.iter().filter(move |(_, place)| place.0 == host).map(|(node, _)| *node)
+    }
+
+    /// Takes the hub's port, once a host's other ports have been found free.
+    fn claim(&self, host: usize) -> Result<TcpListener> {
+        let bind = |port| {
+            let address = (Ipv4Addr::from(self.listen), port);
+            TcpListener::bind(address).with_context(|| format!("can't listen on port {port}"))
+        };
+        let hub = bind(self.first_port)?;
+        for node in self.nodes_on(host).filter(|node| node.role.listens()) {
+            let port = self.places[&node].1;
+            drop((bind(port)?, bind(port + 1)?));
+        }
+        Ok(hub)
+    }
+}
+
+impl OutsideFault {
+    /// Its start and end in milliseconds since 1970.
+    pub fn span(&self, zero_ms: u64) -> (u64, Option<u64>) {
+        let at = |s: f64| (s * 1000.0) as u64 + if s < 1e9 { zero_ms } else { 0 };
+        self.seconds.map_or((zero_ms, None), |(from, to)| (at(from), Some(at(to))))
+    }
+}
+
+impl FromStr for Host {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (name, cores) = text.trim().split_once('=').unwrap_or((text.trim(), "1"));
+        let named = Address { host: name.to_owned(), port: 0 }.is_well_formed();
+        match cores.parse() {
+            Ok(cores @ 1..) if named => Ok(Self { name: name.to_owned(), cores }),
+            _ => Err("write a name or address, and perhaps its cores, such as alpha=8".to_owned()),
+        }
+    }
+}
+
+impl FromStr for Indexes {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let range = |part: &str| {
+            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            let (first, last) = (first.trim().parse().ok()?, last.trim().parse::<usize>().ok()?);
+            (first <= last && last < MAX_HOSTS).then_some(first..=last)
+        };
+        let ranges: Option<Vec<_>> = text.split(',').map(range).collect();
+        let advice = format!("write places in --hosts, below {MAX_HOSTS}, such as 1-40,45");
+        Ok(Self(ranges.ok_or(advice)?.into_iter().flatten().collect()))
+    }
+}
+
+impl FromStr for OutsideFault {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let Some((hosts, times)) = text.split_once('@') else {
+            return Ok(Self { hosts: text.parse()?, seconds: None });
+        };
+        let times = times.split_once('-').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
+        let seconds = times.filter(|(from, to)| from <= to);
+        let seconds = seconds.ok_or("write its times as FROM-TO, such as 3-5@60-90")?;
+        Ok(Self { hosts: hosts.parse()?, seconds: Some(seconds) })
+    }
+}

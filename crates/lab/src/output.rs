@@ -1,0 +1,184 @@
+//! The files that a run leaves, and its summary on the terminal.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{BufWriter, Write as _};
+use std::path::Path;
+
+use anyhow::{Context as _, Result};
+use lanternwire_protocol::{Cascade, NodeId, codec};
+use lanternwire_trial::{Node, Plan, Report, Role, Run, Sanction, gist};
+use serde_json::{Value, json};
+
+use crate::setup::{make_folder, remove_folder};
+
+const FILES: [&str; 7] = [
+    "cast.json",
+    "sent.jsonl",
+    "shown.jsonl",
+    "verdicts.jsonl",
+    "genesis",
+    "report.json",
+    "report.html",
+];
+
+/// Removes an earlier run's output, so that it can't be taken for this one's.
+pub fn clear(out: &Path) -> Result<()> {
+    FILES.iter().for_each(|name| drop(fs::remove_file(out.join(name))));
+    ["documents", "logs"].iter().try_for_each(|name| remove_folder(&out.join(name)))
+}
+
+pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {
+    let Run { cast, record, .. } = run;
+    let sent = record.messages.iter().map(|(id, one)| {
+        let (id, kind) = (id.to_string(), id.kind());
+        json!({"id": id, "kind": kind, "sha256": one.sha256, "confirmed": one.confirmed})
+    });
+    let shown = record.shown.iter().map(|(id, sha)| json!({"id": id.to_string(), "sha256": sha}));
+    let verdicts = record.verdicts.iter().map(|((batch, ends), named)| {
+        let names: Vec<_> =
+            ends.iter().filter_map(|id| Some(cast.node(*id)?.to_string())).collect();
+        json!({
+            "epoch": batch.epoch, "cascade": batch.cascade, "round": batch.round,
+            "at_s": run.seconds(batch.round), "tries": named.tries,
+            "names": names, "because": gist(&named.verdict),
+        })
+    });
+    write_lines(&out.join("sent.jsonl"), sent)?;
+    write_lines(&out.join("shown.jsonl"), shown)?;
+    write_lines(&out.join("verdicts.jsonl"), verdicts)?;
+    write_documents(&out.join("documents"), run)?;
+    write_file(&out.join("genesis"), codec::encode(cast.network().signed()))?;
+    write_file(&out.join("cast.json"), format!("{:#}\n", cast_json(run)))?;
+    write_file(&out.join("report.html"), crate::page::render(run, report).into_string())?;
+    write_file(&out.join("report.json"), serde_json::to_string_pretty(report)? + "\n")
+}
+
+fn write_file(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    fs::write(path, bytes).with_context(|| format!("can't write {}", path.display()))
+}
+
+fn write_lines(path: &Path, mut lines: impl Iterator<Item = Value>) -> Result<()> {
+    let mut write = || {
+        let mut file = BufWriter::new(File::create(path)?);
+        lines.try_for_each(|line| writeln!(file, "{line}"))?;
+        file.flush()
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
+
+fn write_documents(folder: &Path, run: &Run) -> Result<()> {
+    make_folder(folder)?;
+    for (epoch, seat, digest) in &run.record.served {
+        let authority = run.cast.id(Role::Authority.node(*seat));
+        let Some((authority, document)) = authority.zip(run.record.documents.get(digest)) else {
+            continue;
+        };
+        let ids = |cascade: &Cascade| Vec::from_iter(cascade.iter().map(|relay| relay.id));
+        let cascades: Vec<Vec<NodeId>> =
+            document.certified.directory.cascades.iter().map(ids).collect();
+        let text = json!({
+            "epoch": epoch, "digest": digest, "cascades": cascades,
+            "expelled": document.expelled, "suspended": document.suspended, "cuts": document.cuts,
+            "starts_s": run.seconds(document.certified.directory.starts),
+        });
+        let folder = folder.join(authority.to_string());
+        make_folder(&folder)?;
+        write_file(&folder.join(format!("{epoch}.json")), format!("{text}\n"))?;
+    }
+    Ok(())
+}
+
+fn cast_json(Run { cast, record, .. }: &Run) -> Value {
+    let describe = |node: Node| {
+        let planned = cast.plan.faults_of(node).map(|fault| fault.kind);
+        // A pause in the record is only the copying of a disk.
+        let real = record.outages.keys().filter(|key| key.0 == node).map(|key| key.1);
+        let faults: BTreeSet<_> = planned.chain(real.filter(|kind| kind.stops())).collect();
+        let mut fields = json!({
+            "name": node.to_string(),
+            "behaviour": cast.plan.hostile.get(&node).map(|block| block.behaviour),
+            "faults": faults,
+        });
+        if node.role == Role::Relay {
+            fields["harmed"] = record.cheats.get(&node).map_or(0, |cheat| cheat.harmed).into();
+        }
+        Some((cast.id(node)?.to_string(), fields))
+    };
+    let all = |role| BTreeMap::from_iter(cast.plan.nodes_of(role).filter_map(describe));
+    json!({"relays": all(Role::Relay), "authorities": all(Role::Authority)})
+}
+
+pub fn announce(plan: &Plan, hosts: usize) {
+    let (scenario, peak) = (&plan.scenario, plan.scenario.peak_rate());
+    eprintln!(
+        "{}: {} processes on {hosts} host(s); {} of {} phones awake at the peak, a slot every {} \
+         round(s)",
+        scenario.name,
+        plan.nodes().count(),
+        plan.awake_for(peak),
+        scenario.traffic.phones,
+        plan.params.slot_rounds,
+    );
+    let most = f64::from(plan.awake_for(peak)) / plan.slot_period().as_secs_f64();
+    if most < 0.99 * peak {
+        eprintln!("note: so few phones can send only {most:.0} packets a second; add phones");
+    }
+}
+
+pub fn summarise(out: &Path, report: &Report) {
+    let Report { packets, messages, sanctions, cost, .. } = report;
+    let (waits, cpu) = (packets.wait_rounds, cost.cpu_us_per_packet);
+    println!(
+        "packets    {} offered, {:.3}% confirmed; waits in rounds: p50 {}, p99 {}, max {}",
+        packets.offered,
+        100.0 * packets.confirmed_share,
+        rounds(waits.p50),
+        rounds(waits.p99),
+        rounds(waits.max),
+    );
+    println!(
+        "tries      {} accepted: {} delivered, {} named ({} wrongly), {} lost in silence",
+        packets.accepted,
+        packets.delivered,
+        packets.named,
+        packets.wrongly_named,
+        packets.silent_losses,
+    );
+    println!(
+        "messages   {} confirmed, {} shown ({} twice); {:.3}% of those sent whole arrived",
+        messages.messages_confirmed,
+        messages.messages_shown,
+        messages.shown_twice,
+        100.0 * messages.messages_arrived_share,
+    );
+    println!(
+        "documents  {}; expelled: {}; suspended: {}; links cut: {}",
+        sanctions.epochs,
+        few(&sanctions.expelled),
+        few(&sanctions.suspended),
+        sanctions.cuts.len(),
+    );
+    println!(
+        "cost       µs a packet: entry {:.1}, middle {:.1}, exit {:.1}, mailbox {:.1}, phone {:.1}; \
+         {:.0} MiB a relay",
+        cpu.entry, cpu.middle, cpu.exit, cpu.mailbox, cpu.phone, cost.relay_peak_mib,
+    );
+    report.notes.iter().for_each(|note| println!("note       {note}"));
+    report.broken.iter().for_each(|broken| println!("BROKEN     {broken}"));
+    let result = if report.passed() { "Every promise held." } else { "The run failed." };
+    println!("{result} See {}", out.join("report.html").display());
+}
+
+/// A wait, as a person reads it.
+pub fn rounds(wait: f64) -> String {
+    if wait < lanternwire_trial::NEVER { format!("{wait:.2}") } else { "never".to_owned() }
+}
+
+fn few(sanctions: &[Sanction]) -> String {
+    match sanctions.len() {
+        0 => "none".to_owned(),
+        1..=4 => Vec::from_iter(sanctions.iter().map(|one| one.relays.as_str())).join(", "),
+        count => format!("{count} relays"),
+    }
+}

@@ -1,0 +1,178 @@
+//! The `run` command, on any one of a run's hosts.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use lanternwire_trial::{Cast, FaultKind, Phase, Plan, Record, Run, Scenario};
+
+use crate::hub::Hub;
+use crate::setup::{Bulletin, Folder, Setup, make_folder, remove_folder};
+use crate::supervisor::Supervisor;
+use crate::uplink::Uplink;
+use crate::{hosts, now_ms, output, tape};
+
+/// How late a fault may begin or end.
+const TICK: Duration = Duration::from_millis(10);
+
+/// The time between uploads, and between the hub's looks at the record: short while time 0 is
+/// awaited, since every node must hear of it before it comes.
+const EAGER: Duration = Duration::from_millis(30);
+const LEISURELY: Duration = Duration::from_millis(250);
+
+const PROGRESS_MS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario, in TOML
+    scenario: PathBuf,
+    /// The folder for the report, the lists and the nodes' logs
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The folder for the nodes' disks [default: DIR/data]
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// Keeps the nodes' disks after the run
+    #[arg(long)]
+    keep_data: bool,
+    /// How many processes share the phones [default: enough for the rate]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    phone_processes: Option<u32>,
+    #[command(flatten)]
+    hosts: hosts::Args,
+}
+
+/// What the other threads tell the one that owns the processes.
+type News = Result<Bulletin>;
+
+impl Args {
+    pub fn run(self) -> Result<ExitCode> {
+        lanternwire_node::raise_descriptor_limit()?;
+        let scenario = lanternwire_node::files::read_text(&self.scenario)?;
+        let mut plan = Scenario::parse(&scenario)
+            .and_then(Plan::new)
+            .with_context(|| format!("can't run {}", self.scenario.display()))?;
+        let phone_nodes = self.phone_processes.unwrap_or(plan.phone_nodes);
+        plan.phone_nodes = phone_nodes.min(plan.scenario.traffic.phones);
+        let (layout, listener) = self.hosts.lay_out(&plan)?;
+        let setup = Setup { scenario, phone_nodes: plan.phone_nodes, layout };
+        make_folder(&self.out)?;
+        let hub = listener.map(|listener| Hub::start(setup.clone(), listener)).transpose()?;
+        if hub.is_some() {
+            output::clear(&self.out)?;
+            output::announce(&plan, setup.layout.hosts.len());
+        }
+        let hosted = self.host(&setup, hub.as_ref());
+        let Some(hub) = hub else { return hosted.map(|_| ExitCode::SUCCESS) };
+        let record = hub.finish();
+        let (cast, bulletin) = hosted?;
+        self.report(&setup, &cast, record, bulletin.zero_ms.context("the run never began")?)
+    }
+
+    /// Runs this host's nodes until the run is over.
+    fn host(&self, setup: &Setup, hub: Option<&Arc<Hub>>) -> Result<(Arc<Cast>, Bulletin)> {
+        let index = self.hosts.index();
+        let mut uplink = Uplink::new(setup, index);
+        let mut bulletin = uplink.exchange(Vec::new())?;
+        let cast = setup.cast(bulletin.start_ms)?;
+        let data = self.data.clone().unwrap_or_else(|| self.out.join("data"));
+        let folder = Folder::create(&data, bulletin.start_ms, index)?;
+        folder.write("setup", setup)?;
+        folder.write("bulletin", &bulletin)?;
+
+        let (tell, news) = mpsc::channel::<News>();
+        if let Some(hub) = hub.cloned() {
+            let tell = tell.clone();
+            std::thread::spawn(move || conduct(&hub).map_err(|error| tell.send(Err(error)).ok()));
+        }
+        let tapes = tape::Reader::new(folder.tapes());
+        std::thread::spawn(move || ship(uplink, tapes, &tell));
+
+        let (nodes, logs) = (setup.layout.nodes_on(index), self.out.join("logs"));
+        let mut supervisor = Supervisor::new(cast.clone(), nodes, folder.clone(), logs)?;
+        let mut supervise = || {
+            while bulletin.phase != Phase::Over {
+                supervisor.step(&bulletin)?;
+                if let Ok(news) = news.recv_timeout(TICK) {
+                    bulletin = news?;
+                    folder.write("bulletin", &bulletin)?;
+                }
+            }
+            anyhow::Ok(())
+        };
+        let done = supervise();
+        drop(supervisor);
+        if !self.keep_data {
+            remove_folder(&folder.0)?;
+            if self.data.is_none() {
+                std::fs::remove_dir(data).ok();
+            }
+        }
+        done.map(|()| (cast, bulletin))
+    }
+
+    fn report(
+        &self,
+        setup: &Setup,
+        cast: &Cast,
+        mut record: Record,
+        zero_ms: u64,
+    ) -> Result<ExitCode> {
+        for fault in &self.hosts.outside_faults {
+            let (from_ms, to_ms) = fault.span(zero_ms);
+            for node in fault.hosts.0.iter().flat_map(|host| setup.layout.nodes_on(*host)) {
+                record.outage(node, FaultKind::Kill, from_ms, to_ms);
+            }
+        }
+        let run = Run::new(cast, &record, zero_ms);
+        let report = run.check();
+        output::write(&self.out, &run, &report)?;
+        output::summarise(&self.out, &report);
+        Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn pause(bulletin: &Bulletin) {
+    std::thread::sleep(if bulletin.zero_ms.is_none() { EAGER } else { LEISURELY });
+}
+
+/// Sends this host's tapes to the hub, and passes on each change in the bulletin.
+fn ship(mut uplink: Uplink, mut tapes: tape::Reader, tell: &mpsc::Sender<News>) {
+    let mut last = None;
+    loop {
+        let frames = tapes.read().context("can't read the nodes' records");
+        let bulletin = match frames.and_then(|frames| uplink.exchange(frames)) {
+            Ok(bulletin) => bulletin,
+            Err(error) => return drop(tell.send(Err(error))),
+        };
+        let is_news = last.replace(bulletin) != Some(bulletin);
+        if is_news && tell.send(Ok(bulletin)).is_err() || bulletin.phase == Phase::Over {
+            return;
+        }
+        pause(&bulletin);
+    }
+}
+
+/// Moves the run on until it is over, and says on the terminal how it goes.
+fn conduct(hub: &Hub) -> Result<()> {
+    let (mut phase, mut next_line_ms) = (Phase::Starting, u64::MAX);
+    while phase != Phase::Over {
+        let bulletin = hub.conduct()?;
+        if let Some(zero_ms) = bulletin.zero_ms {
+            if phase == Phase::Starting {
+                eprintln!("time 0 is {:.3} (seconds since 1970)", zero_ms as f64 / 1000.0);
+                next_line_ms = zero_ms + PROGRESS_MS;
+            } else if now_ms() >= next_line_ms && bulletin.phase != Phase::Over {
+                let seconds = (next_line_ms - zero_ms) / 1000;
+                let phase = format!("{:?}", bulletin.phase).to_lowercase();
+                eprintln!("{seconds:>5} s  {phase:<8}  {}", hub.progress());
+                next_line_ms += PROGRESS_MS;
+            }
+        }
+        phase = bulletin.phase;
+        pause(&bulletin);
+    }
+    Ok(())
+}

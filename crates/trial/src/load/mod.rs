@@ -1,0 +1,12 @@
+//! The machines that stand in for people: sources' phones, journalists' desks and a reader of the
+//! public documents. Each wraps the product's own code, and records what a user of it would see.
+
+mod desk;
+mod observer;
+mod sources;
+mod tries;
+mod writing;
+
+pub use desk::Desk;
+pub use observer::Observer;
+pub use sources::Sources;

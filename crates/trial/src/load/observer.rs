@@ -1,0 +1,108 @@
+//! Reads every document from every authority's public port, and keeps those that are certified.
+
+use lanternwire_machine::{CallId, Duration, Input, Io, Machine, Steady};
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Epoch, codec};
+
+use crate::{Backlog, Document, Node, Role, Stage};
+
+pub struct Observer {
+    stage: Stage,
+    node: Node,
+    seats: Vec<Seat>,
+    calls: u64,
+    /// Every newsroom has published a key and a card, so phones could begin.
+    has_keys: bool,
+}
+
+struct Seat {
+    wanted: Epoch,
+    asks: u64,
+    call: Option<CallId>,
+    /// When to ask again or, during a call, to give it up.
+    due: Steady,
+}
+
+impl Observer {
+    pub fn new(stage: Stage, node: Node) -> Self {
+        let seat = |_| Seat { wanted: Epoch(1), asks: 0, call: None, due: Steady::default() };
+        let seats = stage.cast.plan.nodes_of(Role::Witness).map(seat).collect();
+        Self { stage, node, seats, calls: 0, has_keys: false }
+    }
+
+    /// `None` if the response held no news.
+    fn take(&mut self, index: usize, response: Response) -> Option<()> {
+        let Stage { cast, recorder, .. } = &self.stage;
+        match response {
+            Response::Keys(bundle) => {
+                let is_keyed = |desk: Node| {
+                    let mailbox = cast.mailbox(desk.index);
+                    bundle.keys.iter().any(|key| key.body.mailbox == mailbox)
+                        && bundle.cards.iter().any(|card| card.body.mailbox == mailbox)
+                };
+                cast.plan.nodes_of(Role::Desk).all(is_keyed).then_some(())?;
+                self.has_keys = true;
+                recorder.with(|record| record.backlog.insert(self.node, Backlog::default()));
+            }
+            Response::Document(bytes) => {
+                let whole: lanternwire_directory::Document = codec::decode(&bytes).ok()?;
+                let roster = whole.verify(cast.network()).ok()?;
+                let wanted = &mut self.seats[index].wanted;
+                (roster.epoch == *wanted).then(|| *wanted = *wanted + 1)?;
+                let document = Document {
+                    expelled: whole.record.expelled().collect(),
+                    suspended: whole.record.suspended().collect(),
+                    cuts: whole.record.cuts.iter().map(|cut| cut.ends).collect(),
+                    certified: whole.certified,
+                };
+                recorder.with(|record| {
+                    record.served.insert((roster.epoch, index as u32, roster.digest()));
+                    record.documents.insert(roster.digest(), document);
+                });
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+}
+
+impl Machine for Observer {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        let (call, response) = match input {
+            Input::Reply { call, bytes } => (call, codec::decode(&bytes).ok()),
+            Input::Ended { call } => (call, None),
+            Input::Peer { .. } | Input::Request { .. } => return,
+        };
+        let Some(index) = self.seats.iter().position(|seat| seat.call == Some(call)) else {
+            return;
+        };
+        let round = self.stage.cast.plan.params.round();
+        let pause = match response.and_then(|response| self.take(index, response)) {
+            Some(()) => Duration::ZERO,
+            None if self.stage.cue.zero().is_none() => round / 4,
+            None => round,
+        };
+        (self.seats[index].call, self.seats[index].due) = (None, io.now.steady + pause);
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let Stage { cast, cue, .. } = &self.stage;
+        let now = io.now.steady;
+        for (index, seat) in (0..).zip(&mut self.seats).filter(|(_, seat)| seat.due <= now) {
+            let Some(witness) = cast.public(Role::Witness.node(index)) else { continue };
+            self.calls += 1;
+            seat.asks += 1;
+            let wants_keys = !self.has_keys && cue.zero().is_none() && seat.asks % 2 == 1;
+            let request = if wants_keys { Request::Keys } else { Request::Document(seat.wanted) };
+            seat.call.replace(CallId(self.calls)).into_iter().for_each(|old| io.hang_up(old));
+            seat.due = now + cast.plan.params.rounds(4);
+            io.call(CallId(self.calls), witness, codec::encode(&request));
+        }
+        self.seats.iter().map(|seat| seat.due - now).min().unwrap_or(Duration::MAX)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        let served: Vec<_> = self.seats.iter().map(|seat| seat.wanted - 1).collect();
+        serde_json::json!({"served": served, "has_keys": self.has_keys})
+    }
+}

@@ -1,0 +1,229 @@
+//! A share of a run's phones, on the real client. The load is open-loop: slots and tips come when
+//! the plan says, however the network fares.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use lanternwire_client::{self as client, Event, PhoneId, Phones, Slot, State, ThreadId};
+use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
+use lanternwire_protocol::Round;
+
+use super::tries::Accounts;
+use super::writing::{self, Tip, Tips};
+use crate::{Backlog, Message, MessageId, Node, Plan, Record, Stage};
+
+/// The messages that may wait in a phone. A busy source's later tips are never written.
+const OUTBOX: usize = 4;
+
+/// While the run settles, a phone that is owed a reply asks for it again after this many rounds.
+const ASK_AGAIN_ROUNDS: u64 = 8;
+
+pub struct Sources {
+    stage: Stage,
+    node: Node,
+    phones: Phones,
+    accounts: Accounts,
+    tips: Tips,
+    threads: BTreeMap<(PhoneId, u32), ThreadId>,
+    /// The numbers of the tips that are not yet stored whole.
+    unstored: BTreeMap<client::MessageId, u64>,
+    /// The tips, by phone and number, whose replies may be on a mailbox and haven't been shown.
+    owed: BTreeSet<(PhoneId, u64)>,
+    asked: Option<Round>,
+    report_at: Steady,
+}
+
+impl Sources {
+    pub fn open(stage: Stage, node: Node, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
+        let (plan, network) = (&stage.cast.plan, stage.cast.network());
+        let config = client::Config {
+            phones: own_share(plan, node, plan.scenario.traffic.phones),
+            backoff_slots: 1,
+            outbox: OUTBOX,
+            threads: plan.scenario.network.newsrooms as usize,
+            ..client::Config::new(network.clone())
+        };
+        let mut phones = Phones::open(config, io)?;
+        phones.set_awake(wakefulness(stage.clone(), node));
+        Ok(Self {
+            node,
+            phones,
+            accounts: Accounts::new(network.clone()),
+            tips: Tips::new(plan),
+            threads: BTreeMap::new(),
+            unstored: BTreeMap::new(),
+            owed: BTreeSet::new(),
+            asked: None,
+            report_at: Steady::default(),
+            stage,
+        })
+    }
+
+    fn write(&mut self, Tip { number, source, newsroom, .. }: Tip, io: &mut Io) {
+        let Stage { cast, recorder, .. } = &self.stage;
+        let phone = PhoneId(source / cast.plan.phone_nodes);
+        let text = writing::text(&cast.plan, MessageId::Tip(number));
+        let written = match self.threads.get(&(phone, newsroom)) {
+            Some(thread) => self.phones.follow_up(phone, *thread, &text, io),
+            None => self.phones.send_tip(phone, cast.mailbox(newsroom), &text, io),
+        };
+        recorder.with(|record| match written {
+            Ok(id) => {
+                self.threads.insert((phone, newsroom), id.thread);
+                self.unstored.insert(id, number);
+                record.note(MessageId::Tip(number), Message::of(&text));
+            }
+            Err(client::Refused::OutboxFull(_)) => record.count("tips unwritten: outbox full", 1),
+            Err(refused) => record.count(&format!("tips unwritten: {refused}"), 1),
+        });
+    }
+
+    fn take_events(&mut self) {
+        let events: Vec<_> = self.phones.events().collect();
+        if !events.is_empty() {
+            let recorder = self.stage.recorder.clone();
+            recorder.with(|record| events.into_iter().for_each(|one| self.take(one, record)));
+        }
+    }
+
+    fn take(&mut self, event: Event, record: &mut Record) {
+        match event {
+            Event::Directory(roster) => self.accounts.learn(roster),
+            Event::Offered(slot) => record.slots.entry(slot.round).or_default().offered += 1,
+            Event::Confirmed { slot, wait } => {
+                record.slots.entry(slot.round).or_default().waits.add(wait.as_millis() as u32);
+            }
+            Event::Accepted { sent, acceptance, .. } => {
+                let tries = record.batches.entry((&sent.batch).into()).or_default();
+                tries.accepted += 1;
+                tries.size = acceptance.receipt.body.input.count.into();
+            }
+            Event::Ended { sent, ending, at, .. } => {
+                if let Some(sent) = self.accounts.ended(sent, &ending, at, record) {
+                    self.phones.trace(sent);
+                }
+            }
+            Event::Traced { sent, verdict, .. } => {
+                if let Some(sent) = self.accounts.traced(sent, verdict.as_ref(), record) {
+                    self.phones.trace(sent);
+                }
+            }
+            Event::Complained { finding: Some(_), .. } => record.count("complaints heard", 1),
+            Event::Complained { finding: None, .. } => record.count("complaints unheard", 1),
+            Event::Left(id) => self.left(id, record),
+            Event::Message { id, state: State::Stored | State::Read } => {
+                if let Some(number) = self.unstored.remove(&id) {
+                    let news = Message { confirmed: true, ..Message::default() };
+                    record.note(MessageId::Tip(number), news);
+                }
+            }
+            Event::Reply { phone, text, .. } => {
+                if let MessageId::Reply(number) = record.show(&text) {
+                    self.owed.remove(&(phone, number));
+                }
+            }
+            Event::Carries(..) | Event::Unconfirmed(_) | Event::Message { .. } => {}
+        }
+    }
+
+    fn left(&mut self, id: client::MessageId, record: &mut Record) {
+        let Some(number) = self.unstored.get(&id).copied() else { return };
+        record.note(MessageId::Tip(number), Message { left: true, ..Message::default() });
+        if self.asked.is_none() && writing::gets_reply(&self.stage.cast.plan, number) {
+            self.owed.insert((id.phone, number));
+        }
+    }
+
+    /// Has the phones empty their outboxes and fetch their replies, without their usual delays.
+    fn settle(&mut self, round: Round) {
+        if self.asked.is_some_and(|last| round < last + ASK_AGAIN_ROUNDS) {
+            return;
+        }
+        self.asked = Some(round);
+        let writers = self.unstored.keys().map(|id| id.phone);
+        let mut phones: BTreeSet<_> = writers.chain(self.owed.iter().map(|one| one.0)).collect();
+        if self.phones.complaints() > 0 {
+            let plan = &self.stage.cast.plan;
+            let all = (0..own_share(plan, self.node, plan.scenario.traffic.phones)).map(PhoneId);
+            phones.extend(all.filter(|phone| self.phones.is_busy(*phone)));
+        }
+        phones.into_iter().for_each(|phone| self.phones.hurry(phone));
+    }
+
+    /// Its first report tells the conductor that it could begin.
+    fn report(&mut self, round: Round, now: Steady) {
+        let Stage { cast, cue, recorder } = &self.stage;
+        let is_ready = self.phones.roster().is_some() && self.phones.card(cast.mailbox(0)).is_ok();
+        if now < self.report_at || !is_ready && cue.zero().is_none() {
+            return;
+        }
+        self.report_at = now + cast.plan.params.round() / 4;
+        let unsent = self.unstored.len() + self.phones.complaints();
+        let backlog = Backlog {
+            as_of: (round, now.0.as_millis() as u64),
+            in_flight: self.phones.in_flight() as u64 + u64::from(!cue.is_closed()),
+            unsent: unsent as u64 + u64::from(self.asked.is_none()),
+        };
+        recorder.with(|record| record.backlog.insert(self.node, backlog));
+    }
+}
+
+/// How many of the first `count` phones belong to a node. Ranks are dealt out in turn.
+fn own_share(plan: &Plan, node: Node, count: u32) -> u32 {
+    count.saturating_sub(node.index).div_ceil(plan.phone_nodes)
+}
+
+/// Under load, the phones of the lowest ranks are awake, as many as the rate needs. While the run
+/// settles only busy phones are, and no more of them in a round than at the peak.
+fn wakefulness(
+    Stage { cast, cue, .. }: Stage,
+    node: Node,
+) -> impl FnMut(Slot, bool) -> bool + Send {
+    let (mut round, mut awake, mut spare) = (None, 0, 0);
+    move |slot, busy| {
+        if round != Some(slot.round) {
+            let plan = &cast.plan;
+            let Some(Range { start, end }) = cast.rounds_from(0.0, &cue) else { return false };
+            let own = |rate| own_share(plan, node, plan.awake_for(rate));
+            let seconds = plan.params.rounds((slot.round - start.0).0).as_secs_f64();
+            let at_peak = u64::from(own(plan.scenario.peak_rate())) / plan.params.slot_rounds;
+            round = Some(slot.round);
+            (awake, spare) = match slot.round {
+                early if early < start => (0, 0),
+                loaded if loaded < end => (own(plan.scenario.rate_at(seconds)), 0),
+                _ => (0, at_peak.max(100)),
+            };
+        }
+        let is_settling = busy && spare > 0;
+        spare -= u64::from(is_settling);
+        (slot.phone.0 < awake || is_settling) && !cue.is_closed()
+    }
+}
+
+impl Machine for Sources {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        self.phones.handle(input, io);
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let Stage { cast, cue, .. } = self.stage.clone();
+        let seconds = cue.time(io.now.wall).map_or(-1.0, |time| time.as_secs_f64());
+        while let Some(tip) = self.tips.due(&cast.plan, seconds) {
+            if tip.source % cast.plan.phone_nodes == self.node.index {
+                self.write(tip, io);
+            }
+        }
+        let round = cast.round_at(crate::millis(io.now.wall));
+        if cast.rounds_from(0.0, &cue).is_some_and(|loaded| round >= loaded.end) {
+            self.settle(round);
+        }
+        let wait = self.phones.poll(io);
+        self.take_events();
+        self.report(round, io.now.steady);
+        wait.min(cast.plan.params.round() / 4)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.phones.status()
+    }
+}

@@ -1,0 +1,97 @@
+//! Accounts for every accepted try: delivered, named by a checked verdict, or neither.
+//!
+//! A try counts as delivered only if the mailbox's sealed answer opened within ten rounds, or a
+//! trace shows the mailbox's signature on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lanternwire_client::Ending;
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::{Digest, Epoch, Network, Params, Roster, Round, Verdict};
+
+use crate::fate::Fate;
+use crate::{BatchKey, Named, Record};
+
+/// A trace that finds nothing is made again, since whoever holds the trail may have been down.
+const TRACES: u8 = 3;
+
+pub struct Accounts {
+    network: Network,
+    rosters: BTreeMap<Epoch, Roster>,
+    /// The last verdict checked. A failed batch gives all its tries the same one.
+    last: Option<(Verdict, Option<(BatchKey, Fate)>)>,
+    /// How often each open trace has been made.
+    traces: BTreeMap<Digest, u8>,
+}
+
+impl Accounts {
+    pub fn new(network: Network) -> Self {
+        Self { network, rosters: BTreeMap::new(), last: None, traces: BTreeMap::new() }
+    }
+
+    pub fn learn(&mut self, roster: Roster) {
+        self.rosters.insert(roster.epoch, roster);
+    }
+
+    /// Gives the packet back if it must be traced.
+    pub fn ended(
+        &mut self,
+        sent: Arc<Sent>,
+        ending: &Ending,
+        at: Round,
+        record: &mut Record,
+    ) -> Option<Arc<Sent>> {
+        let why = match ending {
+            Ending::Answered if at < sent.batch.round + Params::DELIVERY_ROUNDS => {
+                record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
+                return None;
+            }
+            Ending::Batch(verdict) if self.settle(&sent, verdict, record) => return None,
+            Ending::Answered => "traced: answered late",
+            Ending::Batch(_) => "traced: no answer, though the batch returned",
+            Ending::SliceFailed => "traced: its mailbox was down",
+            Ending::Damaged(_) => "traced: its answer was damaged",
+            Ending::Unexplained => "traced: no answer and no verdict",
+        };
+        record.count(why, 1);
+        self.traces.insert(sent.digest(0), 1);
+        Some(sent)
+    }
+
+    /// Gives the packet back if it must be traced again.
+    pub fn traced(
+        &mut self,
+        sent: Arc<Sent>,
+        verdict: Option<&Verdict>,
+        record: &mut Record,
+    ) -> Option<Arc<Sent>> {
+        let made = self.traces.remove(&sent.digest(0))?;
+        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, record)) || made >= TRACES {
+            return None;
+        }
+        record.count("traced again", 1);
+        self.traces.insert(sent.digest(0), made + 1);
+        Some(sent)
+    }
+
+    /// Records what a verdict says of a try, if it checks and says anything.
+    fn settle(&mut self, sent: &Sent, verdict: &Verdict, record: &mut Record) -> bool {
+        let batch = BatchKey::from(&sent.batch);
+        let Some(roster) = self.rosters.get(&batch.epoch) else { return false };
+        let known = self.last.take().filter(|(last, _)| last == verdict);
+        let check = || (verdict.clone(), Fate::of(&self.network, roster, verdict));
+        let (_, fate) = self.last.insert(known.unwrap_or_else(check));
+        match fate {
+            Some((of, Fate::Delivered(packet))) if *of == batch && *packet == sent.digest(0) => {
+                record.batches.entry(batch).or_default().delivered += 1;
+            }
+            Some((of, Fate::Named(ends))) if *of == batch => {
+                let first = || Named { tries: 0, verdict: verdict.clone() };
+                record.verdicts.entry((batch, ends.clone())).or_insert_with(first).tries += 1;
+            }
+            _ => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,102 @@
+//! Who writes what to whom, and when. It follows from the seed, whatever the network does.
+
+use lanternwire_crypto::Rng;
+use lanternwire_message::SealedTip;
+use rand::Rng as _;
+use rand_distr::{Distribution as _, Exp1, Zipf};
+
+use crate::{MessageId, Plan, Role};
+
+/// Replies are drawn like tips, but no longer than this.
+const LONGEST_REPLY: u32 = 1000;
+
+/// Scripts of one to four bytes a character, and what a careless page or terminal would act on.
+const FILLER: &str = "The ledger for March is missing. Überweisung; счёт; 帳簿; 🕯 <b>\"&\\\n";
+
+/// A whole run's tips in the order of their times. Each process of phones draws all and keeps its
+/// own.
+pub struct Tips {
+    rng: Rng,
+    /// Tips for each packet offered, such that their fragments fill `tip_share` of the packets.
+    per_packet: f64,
+    next: Tip,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Tip {
+    pub number: u64,
+    at_s: f64,
+    /// A phone's rank among all phones, from 0. The busiest are always awake.
+    pub source: u32,
+    pub newsroom: u32,
+}
+
+impl Tips {
+    pub fn new(plan: &Plan) -> Self {
+        const STEPS: u32 = 1000;
+        let traffic = &plan.scenario.traffic;
+        let at = |step| length(traffic.tip_bytes, (f64::from(step) + 0.5) / f64::from(STEPS));
+        let fragments: usize =
+            (0..STEPS).map(|step| SealedTip::fragments_for(&plan.params, at(step))).sum();
+        let per_packet = traffic.tip_share * f64::from(STEPS) / fragments as f64;
+        let mut tips = Self { rng: plan.rng("tips"), per_packet, next: Tip::default() };
+        tips.draw(plan);
+        tips
+    }
+
+    /// The next tip, if it is due by a time.
+    pub fn due(&mut self, plan: &Plan, seconds: f64) -> Option<Tip> {
+        let tip = self.next;
+        (tip.at_s <= seconds && tip.at_s < plan.scenario.duration_s).then(|| {
+            self.draw(plan);
+            tip
+        })
+    }
+
+    /// Draws arrivals at the peak rate, and thins them to the rate of their moment.
+    fn draw(&mut self, plan: &Plan) {
+        let (scenario, rng) = (&plan.scenario, &mut self.rng);
+        let (peak, mut at_s) = (plan.awake_for(scenario.peak_rate()), self.next.at_s);
+        let peak_rate = f64::from(peak) / plan.slot_period().as_secs_f64() * self.per_packet;
+        let awake = loop {
+            let gap: f64 = Exp1.sample(rng);
+            at_s += gap / peak_rate;
+            let awake = plan.awake_for(scenario.rate_at(at_s));
+            if at_s >= scenario.duration_s || rng.random_range(0..peak) < awake {
+                break awake;
+            }
+        };
+        let mut rank = |count: u32, exponent| {
+            let zipf = Zipf::new(f64::from(count.max(1)), exponent).expect("exponents are checked");
+            (zipf.sample(rng) as u32).clamp(1, count.max(1)) - 1
+        };
+        let source = rank(awake, scenario.traffic.source_zipf);
+        let newsroom = rank(plan.count(Role::Desk), scenario.traffic.newsroom_zipf);
+        self.next = Tip { number: self.next.number + 1, at_s, source, newsroom };
+    }
+}
+
+pub fn gets_reply(plan: &Plan, tip: u64) -> bool {
+    plan.rng(&format!("reply to {tip}")).random_bool(plan.scenario.traffic.reply_share)
+}
+
+/// A message's id and then filler. It is never shorter than its id.
+pub fn text(plan: &Plan, id: MessageId) -> String {
+    let bytes = match (id, plan.scenario.traffic.tip_bytes) {
+        (MessageId::Tip(_), bytes) => bytes,
+        (MessageId::Reply(_), bytes) => bytes.map(|bound| bound.min(LONGEST_REPLY)),
+    };
+    let mut text = id.to_string();
+    let len = length(bytes, plan.rng(&text).random()).max(text.len());
+    text.push(' ');
+    text.push_str(&FILLER.repeat(len.div_ceil(FILLER.len())));
+    text.truncate(text.floor_char_boundary(len));
+    text.extend(std::iter::repeat_n('.', len - text.len()));
+    text
+}
+
+/// A quantile of the log-uniform distribution.
+fn length([least, most]: [u32; 2], quantile: f64) -> usize {
+    let (least, most) = (f64::from(least.max(1)), f64::from(most.max(1)));
+    (least * (most / least).powf(quantile)).round() as usize
+}

@@ -1,0 +1,211 @@
+//! Opens any node's machine, honest or hostile, as its plan says.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay};
+use lanternwire_directory::Authority;
+use lanternwire_inbox::Inbox;
+use lanternwire_machine::{Duration, Input, Io, Machine, Now, Steady};
+use lanternwire_mailbox::Mailbox;
+use lanternwire_protocol::{Epoch, Identity, NodeId, Round};
+use lanternwire_relay::Relay;
+use lanternwire_witness::Witness;
+use serde_json::Value;
+
+use crate::load::{Desk, Observer, Sources};
+use crate::{Adversary, Afflictions, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
+
+/// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
+/// it, and starts it again after the fault's length.
+pub const DRAINED: &str = "planned_drain_is_over";
+
+pub type OpenError = Box<dyn std::error::Error + Send + Sync>;
+
+type Opened = Result<Box<dyn Machine>, OpenError>;
+
+/// What a run's machines share. Cheap to clone.
+#[derive(Clone)]
+pub struct Stage {
+    pub cast: Arc<Cast>,
+    pub cue: Cue,
+    pub recorder: Recorder,
+}
+
+impl Stage {
+    /// For a driver that brings about every fault but a drain itself. Call it at each start.
+    pub fn open(&self, node: Node, io: &mut Io) -> Opened {
+        let network = self.cast.network().clone();
+        match node.role {
+            Role::Relay => self.relay(node, io),
+            Role::Authority => self.authority(node, io),
+            Role::Witness => self.witness(node, io),
+            Role::Mailbox => {
+                let config =
+                    lanternwire_mailbox::Config { network, identity: self.identity(node)? };
+                Ok(Box::new(Mailbox::open(config, io)?))
+            }
+            Role::Desk => {
+                let config = lanternwire_inbox::Config::new(network, self.identity(node)?)?;
+                // The work that a first contact costs would only measure the load generator.
+                let inbox = Inbox::open(lanternwire_inbox::Config { work_bits: 0, ..config }, io)?;
+                Ok(Box::new(Desk::new(self.clone(), node, inbox)))
+            }
+            Role::Phones => Ok(Box::new(Sources::open(self.clone(), node, io)?)),
+            Role::Mob => self.mob(node, io),
+            Role::Observer => Ok(Box::new(Observer::new(self.clone(), node))),
+        }
+    }
+
+    /// Like [`Stage::open`], with the node's partitions, full disks and wrong clocks.
+    pub fn open_afflicted(&self, node: Node, io: &mut Io) -> Opened {
+        let afflictions = Afflictions::new(&self.cast, node, self.cue.clone(), io.now);
+        if afflictions.is_empty() {
+            return self.open(node, io);
+        }
+        let machine = afflictions.during(io, |io| self.open(node, io))?;
+        Ok(Box::new(afflictions.on(machine)))
+    }
+
+    fn identity(&self, node: Node) -> Result<Identity, OpenError> {
+        Ok(self.cast.identity(node).ok_or(format!("the plan has no {node}"))?.clone())
+    }
+
+    fn colluders(&self) -> BTreeSet<NodeId> {
+        self.cast.plan.hostile.keys().filter_map(|node| self.cast.id(*node)).collect()
+    }
+
+    /// Looks in on a machine a few times a round.
+    fn tend<M: Machine + 'static>(
+        &self,
+        machine: M,
+        visit: impl FnMut(&mut M, &Self, Now, &mut Value) + 'static,
+    ) -> Opened {
+        let (stage, visit) = (self.clone(), Box::new(visit));
+        Ok(Box::new(Tended { machine, stage, visit, due: Steady::default(), notes: Value::Null }))
+    }
+
+    fn relay(&self, node: Node, io: &mut Io) -> Opened {
+        let config = lanternwire_relay::Config {
+            network: self.cast.network().clone(),
+            identity: self.identity(node)?,
+            endpoint: self.cast.endpoint(node).ok_or("a relay has an endpoint")?.clone(),
+        };
+        if let Some(block) = self.cast.plan.hostile.get(&node) {
+            return self.hostile_relay(node, block, config, io);
+        }
+        let relay = Relay::open(config, io)?;
+        let opened = self.cue.time(io.now.wall);
+        let mut faults = self.cast.plan.faults_of(node);
+        let Some(drain) =
+            faults.find(|one| one.kind == FaultKind::Drain && Some(one.start) > opened)
+        else {
+            return Ok(Box::new(relay));
+        };
+        let start = drain.start;
+        self.tend(relay, move |relay, stage, now, notes| {
+            if stage.cue.time(now.wall) >= Some(start) {
+                relay.drain();
+                notes[DRAINED] = relay.is_drained().into();
+            }
+        })
+    }
+
+    fn hostile_relay(
+        &self,
+        node: Node,
+        block: &Adversary,
+        config: lanternwire_relay::Config,
+        io: &mut Io,
+    ) -> Opened {
+        let plan = hostile_relay::Plan {
+            share: block.share,
+            rounds: Round(0)..Round(0),
+            once: block.once,
+            colluders: self.colluders(),
+            ..hostile_relay::Plan::new(block.behaviour.to_string().parse()?)
+        };
+        let (from_s, mut told) = (block.from_s, Cheat::default());
+        self.tend(HostileRelay::open(config, plan, io)?, move |relay, stage, _, _| {
+            if let Some(rounds) = stage.cast.rounds_from(from_s, &stage.cue) {
+                relay.set_rounds(rounds);
+            }
+            let status = relay.status();
+            let [harmed, offences] =
+                ["harmed", "offences"].map(|key| status[key].as_u64().unwrap_or(0));
+            let first = status["first_offence"].as_u64().map(Round);
+            let all = Cheat { harmed, offences, first };
+            if all != told {
+                let more = Cheat {
+                    harmed: harmed - told.harmed,
+                    offences: offences - told.offences,
+                    first,
+                };
+                stage.recorder.with(|record| record.cheats.entry(node).or_default().merge(more));
+                told = all;
+            }
+        })
+    }
+
+    fn authority(&self, node: Node, io: &mut Io) -> Opened {
+        let config = lanternwire_directory::Config {
+            network: self.cast.network().clone(),
+            identity: self.identity(node)?,
+            beacon: self.cast.coalition.authorities[node.index as usize].beacon.clone(),
+        };
+        if !self.cast.plan.is_honest(node) {
+            return Err("hostile authorities can't be played yet".into());
+        }
+        self.tend(Authority::open(config, io)?, move |authority, stage, _, _| {
+            let status = authority.status();
+            let times = status["agreement_ms"].as_object().into_iter().flatten();
+            let time = |(epoch, ms): (&String, &Value)| {
+                Some(((Epoch(epoch.parse().ok()?), node.index), ms.as_u64()?))
+            };
+            stage.recorder.with(|record| record.agreement_ms.extend(times.filter_map(time)));
+        })
+    }
+
+    fn witness(&self, node: Node, io: &mut Io) -> Opened {
+        let (network, identity) = (self.cast.network().clone(), self.identity(node)?);
+        let config = lanternwire_witness::Config { network, identity };
+        Ok(Box::new(Witness::open(config, io)?))
+    }
+
+    fn mob(&self, _: Node, _: &mut Io) -> Opened {
+        Err("hostile clients can't be played yet".into())
+    }
+}
+
+type Visit<M> = Box<dyn FnMut(&mut M, &Stage, Now, &mut Value)>;
+
+struct Tended<M> {
+    machine: M,
+    stage: Stage,
+    visit: Visit<M>,
+    due: Steady,
+    /// What the visits add to the machine's status.
+    notes: Value,
+}
+
+impl<M: Machine> Machine for Tended<M> {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        self.machine.handle(input, io);
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        if io.now.steady >= self.due {
+            self.due = io.now.steady + self.stage.cast.plan.params.round() / 4;
+            (self.visit)(&mut self.machine, &self.stage, io.now, &mut self.notes);
+        }
+        self.machine.poll(io).min(self.due - io.now.steady)
+    }
+
+    fn status(&self) -> Value {
+        let mut status = self.machine.status();
+        for (key, note) in self.notes.as_object().into_iter().flatten() {
+            status[key] = note.clone();
+        }
+        status
+    }
+}
