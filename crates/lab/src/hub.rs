@@ -21,7 +21,7 @@ const IDLE: Duration = Duration::from_secs(30);
 /// The time that hosts get to start their processes, beyond the epochs that time 0 may take.
 const STARTING_MS: u64 = 180_000;
 
-/// The authorities start this many rounds after the other nodes, even if keys are still missing.
+/// The late nodes start this many rounds after the others, even if keys are still missing.
 const KEY_ROUNDS: u64 = 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -126,8 +126,11 @@ impl Hub {
     pub fn conduct(&self) -> Result<Bulletin> {
         let state = &mut *self.state();
         let (plan, record, now_ms) = (&self.cast.plan, &state.record, now_ms());
-        let mut awaited = plan.nodes().filter(|node| node.role != Role::Authority);
-        let missing = awaited.find(|node| !record.peak_kib.contains_key(node));
+        let mut awaited = plan.nodes().filter(|node| !node.role.starts_late());
+        let mut hosts = self.setup.layout.hosts.iter().enumerate();
+        let missing = (hosts.find(|(host, _)| !state.hosts.contains_key(host)))
+            .map(|(_, name)| format!("the host {name}"))
+            .or(awaited.find(|node| !record.peak_kib.contains_key(node)).map(|n| n.to_string()));
         if missing.is_none() {
             let waited_ms = now_ms - *state.all_up_ms.get_or_insert(now_ms);
             let has_keys = record.backlog.contains_key(&Role::Observer.node(0));
@@ -143,7 +146,7 @@ impl Hub {
             let rounds = KEY_ROUNDS + 2 * plan.params.epoch_rounds;
             match missing {
                 Some(node) if now_ms > since_ms + STARTING_MS => {
-                    bail!("{node} never reported; check that its host was started, and its log")
+                    bail!("{node} never reported; check that every host was started, and the logs")
                 }
                 None if now_ms > since_ms + STARTING_MS / 6 + rounds * plan.params.round_ms => {
                     bail!("no epoch with cascades began while the phones were ready; see the logs")

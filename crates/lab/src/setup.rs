@@ -24,7 +24,7 @@ pub struct Setup {
 pub struct Bulletin {
     /// When round 0 began. It also names the run.
     pub start_ms: u64,
-    /// Every node but the authorities has reported, so a first epoch could hold them all.
+    /// Every host has reported, and so has every node but those that start late.
     pub assembled: bool,
     pub zero_ms: Option<u64>,
     pub phase: Phase,

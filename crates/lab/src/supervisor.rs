@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use lanternwire_trial::{Cast, FaultKind, Node, Recorder, Role};
+use lanternwire_trial::{Cast, FaultKind, Node, Recorder, Role, Step};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -28,13 +28,6 @@ pub struct Supervisor {
     steps: VecDeque<(Duration, Step, usize, Node)>,
     /// Steps before this time belong to an earlier start of this host, and touch no disk.
     began_ms: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    CopyDisk,
-    Begin,
-    End,
 }
 
 #[derive(Default)]
@@ -60,15 +53,8 @@ impl Supervisor {
     ) -> Result<Self> {
         make_folder(&logs)?;
         let processes: BTreeMap<_, _> = nodes.map(|node| (node, Process::default())).collect();
-        let mut steps = Vec::new();
-        for (index, fault) in cast.plan.faults.iter().enumerate() {
-            let times = [fault.copied, Some(fault.start), fault.end];
-            for (time, step) in times.into_iter().zip([Step::CopyDisk, Step::Begin, Step::End]) {
-                let own = fault.nodes.iter().filter(|node| processes.contains_key(node));
-                steps.extend(own.filter_map(|node| Some((time?, step, index, *node))));
-            }
-        }
-        steps.sort();
+        let mut steps = cast.plan.steps();
+        steps.retain(|(.., node)| processes.contains_key(node));
         let recorder = crate::tape::recorder(&folder.tapes(), "supervisor", false)?;
         Ok(Self {
             cast,
@@ -94,8 +80,7 @@ impl Supervisor {
         let nodes: Vec<_> = self.processes.keys().copied().collect();
         for node in nodes {
             self.reap(node)?;
-            // Authorities start last, so that the first epoch finds every relay live.
-            if node.role != Role::Authority || bulletin.assembled {
+            if !node.role.starts_late() || bulletin.assembled {
                 self.start(node)?;
             }
             let process = self.process(node);

@@ -33,4 +33,4 @@ pub use plan::Plan;
 pub use record::*;
 pub use scenario::*;
 pub use stage::{DRAINED, OpenError, Stage};
-pub use timeline::Fault;
+pub use timeline::{Fault, Step};

@@ -43,6 +43,12 @@ impl Role {
         matches!(self, Self::Relay | Self::Authority | Self::Witness | Self::Mailbox)
     }
 
+    /// Whether a driver does well to start it only once the other nodes are up and the newsrooms'
+    /// keys are out: the first epoch then holds every relay, and phones fetch their keys once.
+    pub fn starts_late(self) -> bool {
+        matches!(self, Self::Authority | Self::Phones | Self::Mob)
+    }
+
     pub fn node(self, index: u32) -> Node {
         Node { role: self, index }
     }

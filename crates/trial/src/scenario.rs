@@ -184,9 +184,14 @@ words! {
         LateForward,
         FalseNotice,
         Accomplice,
+        DropThenNotice,
+        FeignRestart,
+        Dribble,
+        Shirk,
         Replay,
         Silent,
         Censor,
+        Frame,
         FalseIsolation,
         Malformed,
     }
@@ -197,7 +202,7 @@ impl HostileRole {
         use Behaviour::*;
         match self {
             Self::Relay => &Behaviour::ALL[..=Replay as usize],
-            Self::Authority => &[Silent, Equivocate, Censor],
+            Self::Authority => &[Silent, Equivocate, Censor, Frame],
             Self::Client => &[FalseIsolation, Malformed, Replay],
         }
     }

@@ -1,9 +1,12 @@
 //! Opens any node's machine, honest or hostile, as its plan says.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay};
+use lanternwire_adversary::client::{self as hostile_client, Mob};
+use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
+use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
 use lanternwire_directory::Authority;
 use lanternwire_inbox::Inbox;
 use lanternwire_machine::{Duration, Input, Io, Machine, Now, Steady};
@@ -19,6 +22,12 @@ use crate::{Adversary, Afflictions, Cast, Cheat, Cue, FaultKind, Node, Recorder,
 /// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
 /// it, and starts it again after the fault's length.
 pub const DRAINED: &str = "planned_drain_is_over";
+
+/// The rounds in which a hostile node cheats until it has learnt time 0.
+const NOT_YET: Range<Round> = Round(0)..Round(0);
+
+/// A hostile client's requests in an epoch, if its block doesn't say.
+const USUAL_PER_EPOCH: u32 = 10;
 
 pub type OpenError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -52,7 +61,7 @@ impl Stage {
                 Ok(Box::new(Desk::new(self.clone(), node, inbox)))
             }
             Role::Phones => Ok(Box::new(Sources::open(self.clone(), node, io)?)),
-            Role::Mob => self.mob(node, io),
+            Role::Mob => self.mob(node),
             Role::Observer => Ok(Box::new(Observer::new(self.clone(), node))),
         }
     }
@@ -120,7 +129,7 @@ impl Stage {
     ) -> Opened {
         let plan = hostile_relay::Plan {
             share: block.share,
-            rounds: Round(0)..Round(0),
+            rounds: NOT_YET,
             once: block.once,
             colluders: self.colluders(),
             ..hostile_relay::Plan::new(block.behaviour.to_string().parse()?)
@@ -130,10 +139,7 @@ impl Stage {
             if let Some(rounds) = stage.cast.rounds_from(from_s, &stage.cue) {
                 relay.set_rounds(rounds);
             }
-            let status = relay.status();
-            let [harmed, offences] =
-                ["harmed", "offences"].map(|key| status[key].as_u64().unwrap_or(0));
-            let first = status["first_offence"].as_u64().map(Round);
+            let Score { harmed, offences, first } = relay.score();
             let all = Cheat { harmed, offences, first };
             if all != told {
                 let more = Cheat {
@@ -169,11 +175,39 @@ impl Stage {
     fn witness(&self, node: Node, io: &mut Io) -> Opened {
         let (network, identity) = (self.cast.network().clone(), self.identity(node)?);
         let config = lanternwire_witness::Config { network, identity };
-        Ok(Box::new(Witness::open(config, io)?))
+        let Some(block) = self.cast.plan.hostile.get(&node) else {
+            return Ok(Box::new(Witness::open(config, io)?));
+        };
+        let behaviour = block.behaviour.to_string().parse()?;
+        let plan =
+            hostile_witness::Plan { behaviour, rounds: NOT_YET, colluders: self.colluders() };
+        self.cued(HostileWitness::open(config, plan, io)?, block, HostileWitness::set_rounds)
     }
 
-    fn mob(&self, _: Node, _: &mut Io) -> Opened {
-        Err("hostile clients can't be played yet".into())
+    fn mob(&self, node: Node) -> Opened {
+        let block = self.cast.plan.hostile.get(&node).ok_or(format!("the plan has no {node}"))?;
+        let plan = hostile_client::Plan {
+            network: self.cast.network().clone(),
+            behaviour: block.behaviour.to_string().parse()?,
+            count: block.count,
+            per_epoch: block.per_epoch.unwrap_or(USUAL_PER_EPOCH),
+            rounds: NOT_YET,
+        };
+        self.cued(Mob::new(plan), block, Mob::set_rounds)
+    }
+
+    /// Tells a hostile machine when to cheat, once time 0 is known.
+    fn cued<M: Machine + 'static>(
+        &self,
+        machine: M,
+        &Adversary { from_s, .. }: &Adversary,
+        set_rounds: fn(&mut M, Range<Round>),
+    ) -> Opened {
+        self.tend(machine, move |machine, stage, _, _| {
+            if let Some(rounds) = stage.cast.rounds_from(from_s, &stage.cue) {
+                set_rounds(machine, rounds);
+            }
+        })
     }
 }
 

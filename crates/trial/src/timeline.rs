@@ -25,6 +25,31 @@ pub struct Fault {
     pub ppm: f64,
 }
 
+/// One moment of a fault, for one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    CopyDisk,
+    Begin,
+    End,
+}
+
+impl Plan {
+    /// Every step in order, with its time, its index in [`Plan::faults`] and its node.
+    pub fn steps(&self) -> Vec<(Duration, Step, usize, Node)> {
+        let mut steps = Vec::new();
+        for (index, fault) in self.faults.iter().enumerate() {
+            let times = [fault.copied, Some(fault.start), fault.end];
+            for (time, step) in times.into_iter().zip([Step::CopyDisk, Step::Begin, Step::End]) {
+                steps.extend(
+                    fault.nodes.iter().filter_map(|node| Some((time?, step, index, *node))),
+                );
+            }
+        }
+        steps.sort();
+        steps
+    }
+}
+
 impl Fault {
     pub fn covers(&self, time: Duration) -> bool {
         self.start <= time && self.end.is_none_or(|end| time < end)
