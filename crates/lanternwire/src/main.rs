@@ -4,6 +4,7 @@ mod demo;
 mod server;
 mod source;
 mod typed;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -34,6 +35,8 @@ enum Command {
     Source(source::Args),
     #[command(flatten)]
     Server(server::Command),
+    /// Check a receipt, a verdict or a proof offline, and say what it shows
+    Verify(verify::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -43,6 +46,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => args.run(),
         Command::Source(args) => args.run(),
         Command::Server(command) => command.run(),
+        Command::Verify(args) => args.run(),
         Command::Completions { shell } => print_completions(shell),
     }
 }

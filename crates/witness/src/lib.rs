@@ -30,7 +30,7 @@ use lanternwire_machine::{Duration, Input, Io, Machine, NodeId};
 use lanternwire_mailbox::dated::DatedKeys;
 use lanternwire_mailbox::intake::Intake;
 use lanternwire_message::Docket;
-use lanternwire_protocol::{Bundle, Epoch, Identity, MailboxId, Network, Round};
+use lanternwire_protocol::{Bundle, Epoch, Identity, MailboxId, Network, Round, Seat};
 
 use cases::Cases;
 use closures::Closures;
@@ -106,6 +106,10 @@ impl Witness {
     /// The newest document, and the archive.
     pub fn liaison(&self) -> &Liaison {
         &self.station.liaison
+    }
+
+    pub fn seat(&self) -> Option<&Seat> {
+        Some(&self.station.follower.newest().seats[self.station.seat()?].body)
     }
 
     pub fn health(&self, epoch: Epoch, cascade: u16) -> Health {

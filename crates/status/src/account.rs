@@ -1,0 +1,271 @@
+//! What a checked exhibit shows, in words for someone who has not read the specification.
+
+use std::fmt;
+
+use lanternwire_evidence::{
+    BadClaim, Blame, Conviction, Outcome, check_acceptance, check_verdict, judge,
+};
+use lanternwire_protocol::{
+    BadDirectory, BatchId, Exhibit, MailboxId, Network, NodeId, Owed, Proof, Reason, Receipt,
+    Roster, Signed, Stall, Verdict,
+};
+use lanternwire_web::inert;
+
+/// It can only be made from something that has been checked.
+#[derive(Clone, Debug, serde::Serialize)]
+#[non_exhaustive]
+pub struct Account {
+    /// `accepted`, `delivered`, `returned`, `stalled`, `doubled` or `lie`.
+    pub kind: &'static str,
+    pub batch: BatchId,
+    pub headline: String,
+    /// What was signed, in order.
+    pub steps: Vec<String>,
+    pub meaning: &'static str,
+    /// The relays that it names as at fault or, for a link, as possibly so.
+    pub named: Vec<NodeId>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadExhibit {
+    #[error("{0}; check that the genesis is that of the network it came from")]
+    Directory(#[from] BadDirectory),
+    #[error("{0}; check that the genesis is that of the network it came from")]
+    Network(BadClaim),
+    #[error(transparent)]
+    Claim(BadClaim),
+}
+
+impl From<BadClaim> for BadExhibit {
+    fn from(cause: BadClaim) -> Self {
+        if cause == BadClaim::Network { Self::Network(cause) } else { Self::Claim(cause) }
+    }
+}
+
+impl Account {
+    pub fn check(network: &Network, exhibit: Exhibit) -> Result<Self, BadExhibit> {
+        match exhibit {
+            Exhibit::Proof(proof) => Ok(Self::of_lie(&judge(network.id(), &proof)?)),
+            Exhibit::Receipt { directory, packet, acceptance } => {
+                check_acceptance(&directory.verify(network)?, packet, &acceptance)?;
+                let receipt = &acceptance.receipt;
+                Ok(Self {
+                    kind: "accepted",
+                    batch: receipt.body.batch,
+                    headline: format!(
+                        "Relay {} accepted packet {}.",
+                        receipt.signer.short(),
+                        packet.short()
+                    ),
+                    steps: vec![
+                        signed_for(receipt),
+                        "The packet is among those that it took.".into(),
+                    ],
+                    meaning: "The packet must reach its mailbox within 10 rounds, or a verdict must name the link at fault.",
+                    named: Vec::new(),
+                })
+            }
+            Exhibit::Verdict { directory, verdict } => {
+                let roster = directory.verify(network)?;
+                let outcome = check_verdict(network, &roster, &verdict)?;
+                Ok(Self::of_verdict(&roster, &verdict, &outcome))
+            }
+        }
+    }
+
+    pub fn of_lie(conviction: &Conviction) -> Self {
+        let opened = "The packet's sender has revealed the secret of this one layer, so anyone can \
+                      work out what the relay had to";
+        let steps = match conviction.proof() {
+            Proof::Omission(omission) => vec![
+                signed_for(&omission.opening.receipt),
+                format!(
+                    "Packet number {} is among those that it took.",
+                    omission.opening.path.first + 1
+                ),
+                format!("{opened} pass on."),
+                "That is not among the packets that it signed for passing on.".into(),
+            ],
+            Proof::Garbling(garbling) => vec![
+                signed_for(&garbling.opening.receipt),
+                "It also signed for the answers that it took back, and those that it handed on."
+                    .into(),
+                format!("{opened} hand on."),
+                format!(
+                    "The answer that it signed for packet number {} is another.",
+                    garbling.opening.path.first + 1
+                ),
+            ],
+            Proof::ReceiptFork(both) => vec![
+                signed_for(&both[0]),
+                format!(
+                    "Without restarting, it signed a different receipt, {}.",
+                    both[1].digest().short()
+                ),
+            ],
+            Proof::ReturnFork(both) => vec![
+                format!(
+                    "It signed for one set of answers, in return {}.",
+                    both[0].digest().short()
+                ),
+                format!(
+                    "Without restarting, it signed for another, in return {}.",
+                    both[1].digest().short()
+                ),
+            ],
+        };
+        let (relay, hop) = (conviction.relay(), conviction.hop());
+        Self {
+            kind: "lie",
+            batch: *conviction.batch(),
+            headline: format!("Relay {}, at hop {hop}, {}.", relay.short(), conviction.lie()),
+            steps,
+            meaning: "No crash, delay or wrong clock can cause this. It expels the relay for good.",
+            named: vec![relay],
+        }
+    }
+
+    fn of_verdict(roster: &Roster, verdict: &Verdict, outcome: &Outcome) -> Self {
+        let (kind, headline, meaning, named) = match outcome {
+            Outcome::Lie(conviction) => return Self::of_lie(conviction),
+            Outcome::Delivered { packet, mailbox, .. } => (
+                "delivered",
+                format!("Packet {} reached {}.", packet.short(), mailbox_name(roster, *mailbox)),
+                "Every relay did its job. This file shows where the packet went, so keep it private.",
+                Vec::new(),
+            ),
+            Outcome::Returned { .. } => (
+                "returned",
+                "The entry says that the batch went to the mailboxes and came back.".into(),
+                "This blames nobody, and says nothing about any one packet.",
+                Vec::new(),
+            ),
+            Outcome::Doubled { relay, .. } => (
+                "doubled",
+                format!("Relay {} signed twice for one round, across a restart.", relay.short()),
+                "A restored disk could cause this, so it suspends the relay and doesn't expel it.",
+                vec![*relay],
+            ),
+            Outcome::Stalled { blame, .. } => {
+                let (headline, named) = stopped(roster, blame);
+                let meaning =
+                    "A crash or an outage looks the same as bad faith, so this expels nobody.";
+                ("stalled", headline, meaning, named)
+            }
+        };
+        Self {
+            kind,
+            batch: *outcome.batch(),
+            headline,
+            steps: steps(roster, verdict),
+            meaning,
+            named,
+        }
+    }
+}
+
+fn stopped(roster: &Roster, blame: &Blame) -> (String, Vec<NodeId>) {
+    match *blame {
+        Blame::Link(from, to) => (
+            format!("The batch stopped between relays {} and {}.", from.short(), to.short()),
+            vec![from, to],
+        ),
+        Blame::Relay(relay) => {
+            (format!("The batch stopped at relay {}.", relay.short()), vec![relay])
+        }
+        Blame::Slice { exit, mailbox } => {
+            let mailbox = mailbox_name(roster, mailbox);
+            (format!("Packets stopped between relay {} and {mailbox}.", exit.short()), vec![exit])
+        }
+    }
+}
+
+fn steps(roster: &Roster, verdict: &Verdict) -> Vec<String> {
+    let (receipts, last): (&[Signed<Receipt>], _) = match verdict {
+        Verdict::Delivered(one) => (
+            &one.receipts,
+            Some(format!("Replica {} signed for storing it.", one.delivery.signer.short())),
+        ),
+        Verdict::Returned(both) => {
+            let failed = both.1.body.failed.iter().map(|mailbox| mailbox_name(roster, *mailbox));
+            let but = failed.collect::<Vec<_>>().join(", ");
+            let but = if but.is_empty() { but } else { format!(", but none from {but}") };
+            (std::slice::from_ref(&both.0), Some(format!("It signed for the answers{but}.")))
+        }
+        Verdict::Doubled(both) => (&both[..], None),
+        Verdict::Stalled { receipts, stall } => (receipts, Some(stall_in_words(roster, stall))),
+        Verdict::Lie(_) => (&[], None),
+    };
+    receipts.iter().map(signed_for).chain(last).collect()
+}
+
+fn stall_in_words(roster: &Roster, stall: &Stall) -> String {
+    match stall {
+        Stall::Notice(Signed { body, .. }) => {
+            format!(
+                "Hop {} signed a notice that it never got {}.",
+                body.hop,
+                owed_in_words(body.missing)
+            )
+        }
+        Stall::Refusal(Signed { body, .. }) => {
+            let reason = match body.reason {
+                Reason::TooLate => "it came too late",
+                Reason::TooLarge => "it was too large",
+                Reason::Busy => "it was too busy",
+                Reason::DiskFull => "its disk was full",
+                Reason::NoMixKey => "it had lost its key",
+                Reason::Restarted => "it had restarted",
+                Reason::Invalid => "it didn't match its receipts",
+            };
+            format!("Hop {} signed a refusal of the batch, because {reason}.", body.hop)
+        }
+        Stall::Silence(reports) => {
+            let (count, report) = (reports.len(), &reports[0].body);
+            let owed = owed_in_words(report.owed);
+            format!(
+                "{count} witnesses signed that they asked hop {} for {owed}, and got nothing.",
+                report.hop
+            )
+        }
+        Stall::Slice(_, mailbox) => {
+            format!("The exit signed that {} never answered it.", mailbox_name(roster, *mailbox))
+        }
+    }
+}
+
+fn owed_in_words(owed: Owed) -> &'static str {
+    match owed {
+        Owed::Batch => "the batch",
+        Owed::Receipt => "a receipt for the batch",
+        Owed::Return => "the batch's answers",
+        Owed::Slice(_) => "a mailbox's part of the batch",
+    }
+}
+
+fn signed_for(receipt: &Signed<Receipt>) -> String {
+    let Receipt { hop, input, output, .. } = receipt.body;
+    let (relay, name) = (receipt.signer.short(), receipt.digest().short());
+    format!(
+        "Hop {hop}, relay {relay}, signed receipt {name}: {} packets in, {} out.",
+        input.count, output.count
+    )
+}
+
+fn mailbox_name(roster: &Roster, mailbox: MailboxId) -> String {
+    match roster.newsroom(mailbox) {
+        Some(newsroom) => format!("the mailbox of {}", inert::line(&newsroom.name, 80)),
+        None => "a witness's mailbox".into(),
+    }
+}
+
+impl fmt::Display for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "It holds. {}\n\nIn {}:", self.headline, self.batch)?;
+        for (number, step) in (1..).zip(&self.steps) {
+            writeln!(f, "  {number}. {step}")?;
+        }
+        write!(f, "\n{}", self.meaning)?;
+        self.named.iter().try_for_each(|relay| write!(f, "\nNamed: {relay}"))
+    }
+}

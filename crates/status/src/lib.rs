@@ -1,0 +1,10 @@
+//! The public's view: a witness's status page, and exhibits in plain words.
+
+mod account;
+mod page;
+mod server;
+mod suspicion;
+mod view;
+
+pub use account::{Account, BadExhibit};
+pub use server::serve;

@@ -1,0 +1,191 @@
+//! The status page. It has no script, and reloads itself.
+
+use lanternwire_protocol::{Epoch, Hop, NodeId};
+use lanternwire_web::page;
+use maud::{Markup, html};
+
+use crate::Account;
+use crate::view::{State, View};
+
+/// The newest cuts are listed, up to this many. `/status.json` has them all.
+const MAX_CUTS: usize = 100;
+
+pub fn render(view: &View) -> Markup {
+    let title = format!("{}: network status", view.network.name);
+    page(
+        &title,
+        &["/status.css"],
+        html! {
+            header {
+                span.brand { img src="/icon.svg" alt=""; "Lanternwire" }
+                span.muted {
+                    bdi { (view.network.name) }
+                    @if let Some(name) = &view.witness { ", as seen by the witness of " bdi { (name) } }
+                }
+            }
+            main {
+                (summary(view))
+                (cascades(view))
+                (expulsions(view))
+                div.pair { (suspensions(view)) (cuts(view)) }
+                (suspects(view))
+            }
+            footer.muted {
+                "Network " code { (view.network.id().short()) } " · "
+                a href="/genesis.bin" download { "Genesis" } " · " a href="/status.json" { "JSON" }
+                " · Compare the genesis with a copy from elsewhere before you rely on it."
+            }
+        },
+    )
+}
+
+fn summary(view: &View) -> Markup {
+    let (carrying, all, record) = (view.carrying(), view.health.len(), &view.document.record);
+    let headline = match carrying {
+        _ if all == 0 => "Waiting for the first cascades",
+        0 => "No cascade is carrying tips",
+        _ if carrying == all => "Every cascade is carrying tips",
+        _ => "Tips are flowing, round the cascades that are closed",
+    };
+    let figures = [
+        (format!("{carrying} of {all}"), "cascades open"),
+        (record.members.len().to_string(), "relays enrolled"),
+        (record.expelled().count().to_string(), "expelled"),
+        (record.suspended().count().to_string(), "suspended"),
+        (record.cuts.len().to_string(), "links cut"),
+    ];
+    html! {
+        section {
+            h1 { (headline) }
+            p.muted {
+                "Epoch " (view.running.epoch) ", round " (view.round) ". "
+                @if view.round <= view.running.due() {
+                    "The next epoch is due in round " (view.running.due()) "."
+                } @else if all > 0 {
+                    "The next epoch is overdue, so this one goes on."
+                }
+            }
+            @if !view.reaches_quorum {
+                p.notice.warn { "This witness can't reach a quorum of the authorities, so its view may be out of date." }
+            }
+            div.figures { @for (figure, label) in figures { div.card { b { (figure) } span.muted { (label) } } } }
+        }
+    }
+}
+
+fn cascades(view: &View) -> Markup {
+    html! {
+        section.card {
+            h2 { "Cascades" }
+            p.muted { "A packet passes five relays in turn. When a cascade closes, phones move to the next." }
+            div.wide { table {
+                thead { tr { th { "No." } @for hop in Hop::all() { th { "Hop " (hop) } } th { "State" } } }
+                tbody {
+                    @for (number, (relays, health)) in view.running.cascades.iter().zip(&view.health).enumerate() {
+                        @let State(class, words) = view.state(health);
+                        tr {
+                            td.muted { (number) }
+                            @for (hop, one) in Hop::all().zip(relays) {
+                                @let marked = health.closed.is_some_and(|closing| closing.hop == hop);
+                                td class=[marked.then_some(class)] { (relay(view, one.id)) }
+                            }
+                            td { span.badge.(class) { (words) } }
+                        }
+                    }
+                }
+            } }
+        }
+    }
+}
+
+fn expulsions(view: &View) -> Markup {
+    let mut proofs: Vec<_> = view.proofs.iter().collect();
+    proofs.sort_by_key(|(_, (epoch, _))| std::cmp::Reverse(epoch.unwrap_or(Epoch(u64::MAX))));
+    html! {
+        section.card {
+            h2 { "Expulsions" }
+            p.muted { "Only a lie that a relay has signed expels it. Anyone can check the proof offline." }
+            @if proofs.is_empty() { p { "No relay has been caught in a lie." } }
+            @for (index, (id, (epoch, conviction))) in proofs.into_iter().enumerate() {
+                @let account = Account::of_lie(conviction);
+                @let file = format!("{}.proof", id.short());
+                details open[index == 0] {
+                    summary {
+                        span { (account.headline) }
+                        @match epoch {
+                            Some(epoch) => span.badge.bad { "Expelled in epoch " (epoch) },
+                            None => span.badge.warn { "Awaits the next document" },
+                        }
+                    }
+                    p.muted { "Run by " bdi { (view.operator(*id)) } ". In " (account.batch) ":" }
+                    ol { @for step in &account.steps { li { (step) } } }
+                    p { (account.meaning) }
+                    p.check {
+                        a.button.primary href={ "/proofs/" (id) } download=(file) { "Download the proof" }
+                        code { "lanternwire verify " (file) " --genesis genesis.bin" }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn suspensions(view: &View) -> Markup {
+    let suspended = view.suspended();
+    html! {
+        section.card {
+            h2 { "Suspensions" }
+            p.muted { "A relay that falls silent sits out for a while. It may only have crashed." }
+            @if suspended.is_empty() { p { "No relay is suspended." } } @else {
+                table {
+                    thead { tr { th { "Relay" } th { "Back in" } } }
+                    tbody { @for (id, until) in suspended { tr { td { (relay(view, id)) } td { "epoch " (until) } } } }
+                }
+            }
+        }
+    }
+}
+
+fn cuts(view: &View) -> Markup {
+    let mut cuts = view.document.record.cuts.clone();
+    cuts.sort_by_key(|cut| std::cmp::Reverse(cut.epoch));
+    html! {
+        section.card {
+            h2 { "Cut links" }
+            p.muted { "Two relays whose link failed are kept apart. Either may be at fault, or neither." }
+            @if cuts.is_empty() { p { "No link is cut." } } @else {
+                table {
+                    thead { tr { th { "Between" } th { "And" } th { "Failed in" } } }
+                    tbody {
+                        @for cut in cuts.iter().take(MAX_CUTS) {
+                            tr { @for end in cut.ends { td { (relay(view, end)) } } td { "epoch " (cut.epoch) } }
+                        }
+                    }
+                }
+                @if cuts.len() > MAX_CUTS { p.muted { "And " (cuts.len() - MAX_CUTS) " older ones." } }
+            }
+        }
+    }
+}
+
+fn suspects(view: &View) -> Markup {
+    let groups = view.suspects();
+    html! {
+        section.card {
+            h2 { "Cuts that look suspicious together " span.badge { "For information only" } }
+            p.muted {
+                "These relays have far more cuts than most. Those in one row cut the same relays, or share an "
+                "operator, and spare each other. A poor connection or a victim looks the same, so no sanction "
+                "depends on this."
+            }
+            @if groups.is_empty() { p { "No relay stands out." } }
+            @for group in groups {
+                div.group { @for (id, count) in group { div { (relay(view, id)) span.badge.warn { (count) " cuts" } } } }
+            }
+        }
+    }
+}
+
+fn relay(view: &View, id: NodeId) -> Markup {
+    html! { span.relay title=(id) { code { (id.short()) } bdi.muted { (view.operator(id)) } } }
+}

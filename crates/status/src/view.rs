@@ -1,0 +1,145 @@
+//! Everything that the page shows, copied out of the witness once a round. It is all public: what
+//! the authorities signed, and which cascades are carrying batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lanternwire_directory::Document;
+use lanternwire_evidence::{Conviction, judge};
+use lanternwire_machine::Io;
+use lanternwire_protocol::{Epoch, Network, NodeId, Roster, Round, Standing};
+use lanternwire_witness::{Cause, Health, Witness};
+use serde_json::{Value, json};
+
+use crate::{Account, suspicion};
+
+/// A cascade is healthy while a batch has come back within this many rounds.
+const HEALTHY_ROUNDS: u64 = 5;
+
+/// Each convicted relay's proof, with the epoch whose document expelled it, if one has.
+pub type Proofs = BTreeMap<NodeId, (Option<Epoch>, Conviction)>;
+
+pub struct View {
+    pub network: Network,
+    pub witness: Option<String>,
+    pub round: Round,
+    pub running: Roster,
+    pub health: Vec<Health>,
+    pub document: Arc<Document>,
+    pub reaches_quorum: bool,
+    pub proofs: Proofs,
+}
+
+/// A cascade's state, as a CSS class and in words.
+pub struct State(pub &'static str, pub String);
+
+impl View {
+    /// Runs on the witness's thread, so it reads at most one archived document. `proofs` are the
+    /// last view's.
+    pub fn of(witness: &Witness, mut proofs: Proofs, io: &mut Io) -> Self {
+        let (follower, liaison) = (witness.follower(), witness.liaison());
+        let (network, round) = (follower.network().clone(), follower.round(io.now));
+        let (running, document) = (follower.running(round).clone(), liaison.latest().clone());
+        proofs.retain(|_, (epoch, _)| epoch.is_some());
+        let unread = document.record.members.iter().find_map(|member| match member.standing {
+            Standing::Expelled { epoch } if !proofs.contains_key(&member.id) => Some(epoch),
+            _ => None,
+        });
+        if let Some(archived) = unread.and_then(|epoch| liaison.document(epoch, io)) {
+            let judged = archived
+                .record
+                .expulsions
+                .iter()
+                .filter_map(|one| judge(network.id(), &one.proof).ok());
+            proofs.extend(judged.map(|one| (one.relay(), (unread, one))));
+        }
+        for pending in witness.convictions() {
+            proofs.entry(pending.relay()).or_insert_with(|| (None, pending.clone()));
+        }
+        let cascades = 0..running.cascades.len() as u16;
+        Self {
+            witness: witness.seat().map(|seat| seat.name.clone()),
+            health: cascades.map(|cascade| witness.health(running.epoch, cascade)).collect(),
+            reaches_quorum: liaison.reaches_quorum(io.now),
+            network,
+            round,
+            running,
+            document,
+            proofs,
+        }
+    }
+
+    pub fn state(&self, health: &Health) -> State {
+        let Some(closing) = health.closed else {
+            return match health.returned {
+                Some(round) if round + HEALTHY_ROUNDS >= self.round => {
+                    State("good", "Carrying".into())
+                }
+                None if self.running.starts + HEALTHY_ROUNDS >= self.round => {
+                    State("good", "Opening".into())
+                }
+                _ => State("warn", "Not answering".into()),
+            };
+        };
+        let hop = closing.hop;
+        match closing.cause {
+            Cause::Proof => State("bad", format!("Closed: hop {hop} lied")),
+            Cause::Doubled => State("bad", format!("Closed: hop {hop} signed twice")),
+            Cause::Notice => State("warn", format!("Closed: notice from hop {hop}")),
+            Cause::Refusal => State("warn", format!("Closed: hop {hop} refused")),
+            Cause::Drain => State("warn", format!("Closed: hop {hop} is stopping")),
+        }
+    }
+
+    pub fn carrying(&self) -> usize {
+        self.health.iter().filter(|health| self.state(health).0 == "good").count()
+    }
+
+    pub fn operator(&self, relay: NodeId) -> &str {
+        self.document.record.member(relay).map_or("", |member| &member.operator)
+    }
+
+    /// Each with the first epoch in which it may serve again.
+    pub fn suspended(&self) -> Vec<(NodeId, Epoch)> {
+        let members = self.document.record.members.iter();
+        let until = members.filter_map(|member| match member.standing {
+            Standing::Suspended { until } => Some((member.id, until)),
+            _ => None,
+        });
+        until.collect()
+    }
+
+    pub fn suspects(&self) -> Vec<Vec<(NodeId, usize)>> {
+        let record = &self.document.record;
+        let operators = record.members.iter().map(|one| (one.id, one.operator.as_str())).collect();
+        suspicion::groups(&record.cuts, &operators)
+    }
+
+    pub fn json(&self) -> Value {
+        let cascades = self.running.cascades.iter().zip(&self.health).map(|(relays, health)| {
+            let relays = relays.each_ref().map(|relay| relay.id);
+            json!({ "relays": relays, "state": self.state(health).1, "returned": health.returned })
+        });
+        let proofs = self.proofs.iter().map(|(relay, (epoch, conviction))| {
+            json!({ "relay": relay, "expelled_in": epoch, "account": Account::of_lie(conviction) })
+        });
+        let cuts = self
+            .document
+            .record
+            .cuts
+            .iter()
+            .map(|cut| json!({ "ends": cut.ends, "epoch": cut.epoch }));
+        json!({
+            "network": self.network.id(),
+            "round": self.round,
+            "epoch": self.running.epoch,
+            "document": self.document.epoch(),
+            "reaches_quorum": self.reaches_quorum,
+            "cascades": cascades.collect::<Value>(),
+            "proofs": proofs.collect::<Value>(),
+            "suspended": self.suspended(),
+            "cuts": cuts.collect::<Value>(),
+            "suspects": self.suspects(),
+        })
+    }
+}
