@@ -172,7 +172,7 @@ fn refused(item: &Item) -> BadBasis {
 
 impl Checked {
     /// Joins single reports, given in order of seat.
-    pub(crate) fn merge(singles: &[&Self]) -> Self {
+    pub fn merge(singles: &[&Self]) -> Self {
         let all = singles.iter().flat_map(|one| one.digests.iter().zip(&one.basis.items));
         let items: BTreeMap<_, _> = all.collect();
         let report = |one: &&Self| {

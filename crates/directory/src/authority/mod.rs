@@ -154,7 +154,7 @@ impl Authority {
         Duration::from_millis(wall.saturating_sub(self.ledger().network().start_ms))
     }
 
-    fn round(&self, now: Now) -> Round {
+    pub fn round(&self, now: Now) -> Round {
         Round(self.time(now).as_millis() as u64 / self.clerk.params().round_ms)
     }
 

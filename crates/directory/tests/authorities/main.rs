@@ -1,0 +1,5 @@
+//! Nine authorities and their witnesses' liaisons in a seeded world. The relays are stand-ins that
+//! only offer to serve, and sign what a test asks of them.
+
+mod agreement;
+mod rig;

@@ -1,0 +1,237 @@
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use lanternwire_adversary::authority::{Behaviour, HostileAuthority, Plan};
+use lanternwire_crypto::merkle::Commitment;
+use lanternwire_crypto::{MixKey, Rng};
+use lanternwire_directory::{Config, Document, Liaison};
+use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
+use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::*;
+use lanternwire_world::{Handle, Node, Place, World};
+use rand::SeedableRng;
+
+pub const ROUND: Duration = Duration::from_millis(300);
+pub const EPOCH_ROUNDS: u32 = 15;
+pub const EPOCH: Duration = ROUND.saturating_mul(EPOCH_ROUNDS);
+
+pub struct Rig {
+    pub world: World,
+    pub coalition: Coalition,
+    pub authorities: Vec<Handle<HostileAuthority>>,
+    pub witnesses: Vec<Handle<Watcher>>,
+    pub relays: Rc<RefCell<Relays>>,
+    /// Every epoch's document, as first seen anywhere.
+    pub documents: BTreeMap<Epoch, Arc<Document>>,
+}
+
+#[derive(Default)]
+pub struct Relays {
+    pub keys: BTreeMap<NodeId, Identity>,
+    pub down: BTreeSet<NodeId>,
+    offers: BTreeMap<(Epoch, NodeId), Signed<Descriptor>>,
+}
+
+/// A witness's liaison, which hears from each relay once a round.
+pub struct Watcher {
+    pub liaison: Liaison,
+    relays: Rc<RefCell<Relays>>,
+    next_round: Steady,
+}
+
+pub fn spec(authorities: usize, relays: usize) -> Spec {
+    let params = Params { round_ms: 300, epoch_rounds: EPOCH_ROUNDS.into(), ..Params::default() };
+    Spec::named(params, authorities, relays, 1)
+}
+
+impl Rig {
+    pub fn honest(seed: u64) -> Self {
+        Self::new(seed, spec(9, 20), &[])
+    }
+
+    pub fn new(seed: u64, spec: Spec, liars: &[(usize, Behaviour)]) -> Self {
+        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(seed)).unwrap();
+        let keys = coalition.relays.iter().map(|key| (key.id(), key.clone())).collect();
+        let mut rig = Self {
+            world: World::new(seed, 0),
+            coalition,
+            authorities: Vec::new(),
+            witnesses: Vec::new(),
+            relays: Rc::new(RefCell::new(Relays { keys, ..Relays::default() })),
+            documents: BTreeMap::new(),
+        };
+        for (seat, keys) in rig.coalition.authorities.clone().into_iter().enumerate() {
+            let lie = liars.iter().find(|(at, _)| *at == seat).map(|(_, behaviour)| *behaviour);
+            rig.add_seat(keys, lie);
+        }
+        rig
+    }
+
+    pub fn add_seat(&mut self, keys: AuthorityKeys, lie: Option<Behaviour>) {
+        let network = self.coalition.network.clone();
+        let config =
+            Config { network: network.clone(), identity: keys.authority, beacon: keys.beacon };
+        let plan = Plan {
+            behaviour: lie.unwrap_or(Behaviour::Silent),
+            rounds: Round(0)..Round(lie.map_or(0, |_| u64::MAX)),
+            witness: keys.witness.clone(),
+            colluders: BTreeSet::new(),
+        };
+        let place = Place::server(config.identity.id());
+        let open = move |io: &mut Io| HostileAuthority::open(config.clone(), plan.clone(), io);
+        self.authorities.push(self.world.add(place, open));
+        let (id, relays) = (keys.witness.id(), self.relays.clone());
+        self.witnesses.push(self.world.add(Place::server(id), move |io| {
+            let liaison = Liaison::open(&network, id, io)?;
+            io.actions.push(Action::Admit(liaison.peers()));
+            let watcher = Watcher { liaison, relays: relays.clone(), next_round: io.now.steady };
+            Ok::<_, lanternwire_store::Error>(watcher)
+        }));
+    }
+
+    /// An authority and its witness.
+    pub fn seat(&self, seat: usize) -> [Node; 2] {
+        [self.authorities[seat].0, self.witnesses[seat].0]
+    }
+
+    pub fn seats(&self, seats: impl IntoIterator<Item = usize>) -> Vec<Node> {
+        seats.into_iter().flat_map(|seat| self.seat(seat)).collect()
+    }
+
+    pub fn crash(&mut self, seats: impl IntoIterator<Item = usize>) {
+        self.seats(seats).into_iter().for_each(|node| self.world.crash(node));
+    }
+
+    pub fn start(&mut self, seats: impl IntoIterator<Item = usize>) {
+        self.seats(seats).into_iter().for_each(|node| self.world.start(node).unwrap());
+    }
+
+    /// Runs, and fails if two nodes ever hold different documents for one epoch.
+    pub fn run(&mut self, time: Duration) {
+        let end = self.world.elapsed() + time;
+        while self.world.elapsed() < end {
+            self.world.run_for(Duration::from_millis(20).min(end - self.world.elapsed()));
+            let authorities = self.authorities.iter().filter_map(|one| self.world.get(*one));
+            let witnesses = self.witnesses.iter().filter_map(|one| self.world.get(*one));
+            let ledgers = authorities.map(|one| one.honest().ledger());
+            for ledger in ledgers.chain(witnesses.map(|one| one.liaison.ledger())) {
+                let first = self.documents.entry(ledger.epoch()).or_insert(ledger.latest().clone());
+                assert_eq!(first.directory().record, ledger.roster().record, "two documents");
+            }
+        }
+    }
+
+    pub fn latest(&self) -> Arc<Document> {
+        self.documents.values().last().expect("the rig has run").clone()
+    }
+
+    /// Runs until there is one more document, for at most this many epochs' time.
+    pub fn next_within(&mut self, epochs: u32) -> Arc<Document> {
+        self.run(Duration::from_millis(1));
+        let (last, end) = (self.latest().epoch(), self.world.elapsed() + EPOCH * epochs);
+        while self.latest().epoch() == last {
+            assert!(self.world.elapsed() < end, "stuck after epoch {last}: {:#?}", self.states());
+            self.run(Duration::from_millis(20));
+        }
+        self.latest()
+    }
+
+    /// The next document, once everyone who is up has had time to hear of it.
+    pub fn next(&mut self) -> Arc<Document> {
+        let document = self.next_within(2);
+        self.run(ROUND * 2);
+        document
+    }
+
+    /// Runs until this long before the reports for the next epoch are due.
+    pub fn run_to_reports(&mut self, before: Duration) {
+        let due = self.latest().directory().due() - self.coalition.network.params.lead_rounds;
+        self.run((ROUND * due.0 as u32 - before).saturating_sub(self.world.elapsed()));
+    }
+
+    pub fn epoch_at(&self, seat: usize) -> Epoch {
+        self.world.get(self.authorities[seat]).unwrap().honest().ledger().epoch()
+    }
+
+    pub fn status(&self, seat: usize) -> serde_json::Value {
+        self.world.status(self.authorities[seat])
+    }
+
+    fn states(&self) -> Vec<String> {
+        let state =
+            |one: serde_json::Value| format!("{} {} {}", one["epoch"], one["view"], one["state"]);
+        (0..self.authorities.len()).map(|seat| state(self.status(seat))).collect()
+    }
+
+    pub fn submit(&mut self, seat: usize, evidence: Evidence) {
+        self.world.with(self.witnesses[seat], |one, _| one.liaison.submit(evidence)).unwrap();
+    }
+
+    /// A place in the first cascade of the newest document, with its relay's key.
+    pub fn place(&self, hop: usize) -> (BatchId, Hop, Identity) {
+        let roster = self.latest().verify(&self.coalition.network).unwrap();
+        let key = self.relays.borrow().keys[&roster.cascades[0][hop].id].clone();
+        (roster.batch(0, roster.starts), Hop::new(hop).unwrap(), key)
+    }
+
+    /// A receipt of the relay at `hop`, for a batch of `count` packets.
+    pub fn receipt(&self, hop: usize, boot: u8, count: u32) -> Signed<Receipt> {
+        let (batch, hop, key) = self.place(hop);
+        let list = Commitment { root: Digest::default(), count };
+        let (boot, mix_key) = (BootId([boot; 16]), MixKey::default());
+        let receipt =
+            Receipt { batch, hop, boot, mix_key, mailboxes: 10, input: list, output: list };
+        Signed::new(receipt, &key)
+    }
+
+    /// A relay that signs two receipts for one round, and the proof of it.
+    pub fn fork(&self, hop: usize) -> (NodeId, Evidence) {
+        let both = [self.receipt(hop, 0, 1), self.receipt(hop, 0, 2)];
+        (both[0].signer, Evidence::Proof(Proof::ReceiptFork(Box::new(both))))
+    }
+}
+
+impl Relays {
+    fn offer(&mut self, network: Digest, epoch: Epoch, relay: NodeId) -> Signed<Descriptor> {
+        let offer = self.offers.entry((epoch, relay)).or_insert_with(|| {
+            let peers = Address { host: relay.short(), port: 1 };
+            let (mix_key, endpoint) = (MixKey::default(), Endpoint { peers, public_port: 2 });
+            let descriptor = Descriptor { network, epoch, issued: Round(0), mix_key, endpoint };
+            Signed::new(descriptor, &self.keys[&relay])
+        });
+        offer.clone()
+    }
+}
+
+impl Machine for Watcher {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Input::Peer { from, bytes } = input
+            && let Ok(Message::Private(private)) = codec::decode(&bytes)
+            && self.liaison.handle(from, &private, io).is_some()
+        {
+            io.actions.push(Action::Admit(self.liaison.peers()));
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        if io.now.steady >= self.next_round {
+            self.next_round = io.now.steady + self.liaison.ledger().network().params.round();
+            let mut relays = self.relays.borrow_mut();
+            let ledger = self.liaison.ledger();
+            let (network, epoch) = (ledger.network().id(), ledger.next_epoch());
+            let up: Vec<_> =
+                relays.keys.keys().filter(|id| !relays.down.contains(id)).copied().collect();
+            for relay in up {
+                self.liaison.heard(relay, Some(relays.offer(network, epoch, relay)), io);
+            }
+        }
+        self.liaison.poll(io).min(self.next_round - io.now.steady)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
