@@ -32,7 +32,7 @@ impl Ledger {
 
     /// A ledger that starts in the middle of the chain. It is whole once it has been given
     /// [`Self::WINDOW`] documents in all.
-    pub(crate) fn resume(network: &Network, from: Arc<Document>) -> Result<Self, BadDocument> {
+    pub fn resume(network: &Network, from: Arc<Document>) -> Result<Self, BadDocument> {
         let rosters = [from.verify(network)?].into();
         Ok(Self { network: network.clone(), latest: from, rosters })
     }

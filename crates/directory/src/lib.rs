@@ -6,6 +6,7 @@
 
 mod agreement;
 mod archive;
+mod audit;
 mod authority;
 mod basis;
 mod build;
@@ -20,6 +21,7 @@ pub mod talk;
 
 pub use agreement::proposer;
 pub use archive::Archive;
+pub use audit::{Fault, audit};
 pub use authority::{Authority, Config, OpenError};
 pub use basis::{BadBasis, Basis, Bits, Checked, Report};
 pub use build::{Candidate, build, place};

@@ -1,10 +1,14 @@
 //! The keys and the genesis of a coalition.
 //!
 //! [`Coalition::generate`] makes every key in one process, for demos and tests. A real coalition
-//! holds a ceremony instead, in which each authority's secrets stay on its own machine.
+//! holds a [`Ceremony`] instead, in which each authority's secrets stay on its own machine.
 
 mod beacon;
+mod ceremony;
 mod coalition;
+mod petition;
 
 pub use beacon::{BadBeacon, Beacon, BeaconShare, SeedSignature};
+pub use ceremony::{BadCeremony, Card, Ceremony, Charter, Deal};
 pub use coalition::{AuthorityKeys, Coalition, NewsroomKeys, NewsroomSpec, SeatSpec, Spec};
+pub use petition::{Petition, Ticket};

@@ -1,0 +1,87 @@
+//! Rebuilds a published document from the one before it, trusting only the genesis.
+
+use std::collections::HashSet;
+
+use lanternwire_evidence::{BadClaim, Conviction, judge};
+use lanternwire_founding::Beacon;
+use lanternwire_protocol::NodeId;
+
+use crate::{BadBasis, BadDocument, Document, Ledger, build};
+
+/// Why a document fails the audit.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error(transparent)]
+    Document(#[from] BadDocument),
+    #[error("its reports don't check: {0}")]
+    Basis(#[from] BadBasis),
+    #[error("its seed is not the authorities' threshold signature on the epoch")]
+    Seed,
+    #[error("the proof that expels {} is false: {cause}", relay.short())]
+    Proof { relay: NodeId, cause: BadClaim },
+    #[error("it expels {} without a proof against that relay", .0.short())]
+    Unproven(NodeId),
+    #[error("it is not what its reports and seed lead to: {0}")]
+    Differs(&'static str),
+}
+
+/// Checks all that `document` says, as the one after `ledger`, except for its certificate, which
+/// [`Ledger::append`] checks. Returns the convictions behind its expulsions.
+pub fn audit(
+    ledger: &Ledger,
+    beacon: &Beacon,
+    document: &Document,
+) -> Result<Vec<Conviction>, Fault> {
+    let (got, want) = (document.epoch(), ledger.next_epoch());
+    if got != want {
+        return Err(BadDocument::Epoch { got, want }.into());
+    }
+    if document.directory().previous != ledger.roster().digest() {
+        return Err(BadDocument::Chain.into());
+    }
+    let convictions = convictions(ledger, document)?;
+    let record = &document.record;
+    let checked =
+        record.basis.clone().check(ledger, ledger.network().quorum(), &mut HashSet::new())?;
+    if !beacon.verify(got, &record.beacon) {
+        return Err(Fault::Seed);
+    }
+    match difference(&build(ledger, &checked, record.beacon), document) {
+        Some(part) => Err(Fault::Differs(part)),
+        None => Ok(convictions),
+    }
+}
+
+fn convictions(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Fault> {
+    let mut convictions = Vec::new();
+    for expulsion in &document.record.expulsions {
+        let judged = judge(ledger.network().id(), &expulsion.proof);
+        convictions.push(judged.map_err(|cause| Fault::Proof { relay: expulsion.relay, cause })?);
+    }
+    let proven = |relay: &NodeId| {
+        ledger.record().member(*relay).is_some_and(|member| member.is_expelled())
+            || convictions.iter().any(|conviction| conviction.relay() == *relay)
+    };
+    match document.record.expelled().find(|relay| !proven(relay)) {
+        Some(relay) => Err(Fault::Unproven(relay)),
+        None => Ok(convictions),
+    }
+}
+
+fn difference(built: &Document, given: &Document) -> Option<&'static str> {
+    let (ours, theirs) = (built.directory(), given.directory());
+    let parts = [
+        (built.record.expulsions == given.record.expulsions, "the expulsions differ"),
+        (built.record.members == given.record.members, "the members or their sanctions differ"),
+        (built.record.cuts == given.record.cuts, "the cuts differ"),
+        (ours.seed == theirs.seed, "the seed differs"),
+        (ours.cascades == theirs.cascades, "the cascades differ"),
+        (ours.starts == theirs.starts, "the starting round differs"),
+        (ours.seats == theirs.seats, "the authorities' seats differ"),
+        (ours.newsrooms == theirs.newsrooms, "the newsrooms differ"),
+        (ours.params == theirs.params, "the parameters differ"),
+        (built.record == given.record, "the record differs"),
+        (ours == theirs, "the directory differs"),
+    ];
+    parts.into_iter().find(|(same, _)| !same).map(|(_, part)| part)
+}

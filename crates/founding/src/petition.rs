@@ -1,0 +1,63 @@
+//! A change to the coalition, as a file that goes from one authority to the next for signatures.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Rng, Secret};
+use lanternwire_protocol::{
+    Admission, BadGenesis, Change, Identity, Invitation, Network, NodeId, Redemption, Round, Seat,
+    Signed, SignedGenesis, Statement,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Petition {
+    Relay(Box<Ticket>),
+    Newsroom { admission: Admission, sponsors: Vec<Signed<Admission>> },
+    Seat(Signed<Seat>),
+}
+
+/// All that a volunteer needs to enrol one relay. Whoever holds it can use it, once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ticket {
+    genesis: SignedGenesis,
+    key: Secret,
+    pub invitation: Invitation,
+    pub sponsors: Vec<Signed<Invitation>>,
+}
+
+impl Petition {
+    /// Adds an authority's signature, unless it is there already. A seat takes none.
+    pub fn endorse(&mut self, authority: &Identity) {
+        fn add<T: Statement + Clone>(body: &T, sponsors: &mut Vec<Signed<T>>, key: &Identity) {
+            sponsors.retain(|sponsor| sponsor.signer != key.id());
+            sponsors.push(Signed::new(body.clone(), key));
+        }
+        match self {
+            Self::Relay(ticket) => add(&ticket.invitation, &mut ticket.sponsors, authority),
+            Self::Newsroom { admission, sponsors } => add(admission, sponsors, authority),
+            Self::Seat(_) => {}
+        }
+    }
+}
+
+impl Ticket {
+    /// An invitation that no authority has signed yet.
+    pub fn new(network: &Network, operator: String, expires: Round, rng: &mut Rng) -> Self {
+        let key = Identity::generate(rng);
+        Self {
+            genesis: network.signed().clone(),
+            key: Secret(*key.seed()),
+            invitation: Invitation { network: network.id(), ticket: key.id(), operator, expires },
+            sponsors: Vec::new(),
+        }
+    }
+
+    pub fn network(&self) -> Result<Network, BadGenesis> {
+        self.genesis.clone().verify()
+    }
+
+    /// The change that makes `relay` a member. Any witness takes it.
+    pub fn redeem(&self, relay: NodeId) -> Change {
+        let redemption = Redemption { network: self.invitation.network, relay };
+        let redemption = Signed::new(redemption, &Identity::from_seed(self.key.0));
+        Change::Relay { invitations: self.sponsors.clone(), redemption }
+    }
+}
