@@ -14,6 +14,7 @@ mod output;
 mod page;
 mod run;
 mod setup;
+mod simulate;
 mod supervisor;
 mod tape;
 mod uplink;
@@ -35,6 +36,8 @@ enum Command {
     /// Runs a scenario. Exits with 0 if every promise held, 1 if one broke or nothing arrived,
     /// and 2 if it could not run.
     Run(Box<run::Args>),
+    /// Runs scenarios in the deterministic simulator. Exits as `run` does.
+    Simulate(simulate::Args),
     /// One node of a run. `run` starts these.
     #[command(hide = true)]
     Node(child::Args),
@@ -43,6 +46,7 @@ enum Command {
 fn main() -> ExitCode {
     let done = match Cli::parse().command {
         Command::Run(args) => args.run(),
+        Command::Simulate(args) => args.run(),
         Command::Node(args) => args.run(),
     };
     done.unwrap_or_else(|error| {

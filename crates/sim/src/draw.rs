@@ -1,0 +1,117 @@
+//! Draws a small scenario from a seed, within what the threat model allows.
+
+use lanternwire_machine::Rng;
+use lanternwire_trial::{
+    Adversary, FaultBlock, FaultKind, FaultRole, HostileRole, Scenario, Sizes, Traffic,
+};
+use rand::seq::IndexedRandom as _;
+use rand::{Rng as _, SeedableRng as _};
+
+const ROUNDS: u64 = 40;
+const PACKETS_A_ROUND: f64 = 12.0;
+
+/// The scenario of one seed. The lab runs it too, once it is saved as TOML.
+pub fn draw(seed: u64) -> Scenario {
+    let rng = &mut Rng::seed_from_u64(seed);
+    let network = Sizes {
+        relays: pick(rng, &[15, 17, 21]),
+        authorities: pick(rng, &[4, 4, 4, 9]),
+        newsrooms: pick(rng, &[1, 2]),
+        round_ms: pick(rng, &[300, 500, 4000]),
+        epoch_rounds: pick(rng, &[15, 15, 20, 30]),
+    };
+    let round_s = network.round_ms as f64 / 1000.0;
+    let adversaries = adversaries(&network, round_s, rng);
+    Scenario {
+        name: format!("seed-{seed}"),
+        seed,
+        duration_s: ROUNDS as f64 * round_s,
+        traffic: Traffic {
+            phones: 24,
+            rate: PACKETS_A_ROUND / round_s,
+            tip_share: 0.15,
+            reply_share: 0.4,
+            newsroom_zipf: 1.0,
+            source_zipf: 0.5,
+            tip_bytes: [30, 1500],
+            share_connections: false,
+        },
+        spikes: Vec::new(),
+        faults: faults(&network, &adversaries, round_s, rng),
+        params: toml::toml! { relay_loops = 1
+        witness_loops = 1 },
+        at_least: Default::default(),
+        at_most: Default::default(),
+        adversaries,
+        network,
+    }
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there are choices")
+}
+
+/// Up to four relays, the authorities that the quorum tolerates, and any clients.
+fn adversaries(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<Adversary> {
+    let liars = (network.authorities - 1) / 3;
+    let roles = [
+        (HostileRole::Relay, 0.5, 2),
+        (HostileRole::Relay, 0.3, 2),
+        (HostileRole::Authority, 0.3, liars),
+        (HostileRole::Client, 0.2, 5),
+    ];
+    let mut blocks = Vec::new();
+    for (role, chance, most) in roles {
+        if rng.random_bool(chance) {
+            blocks.push(Adversary {
+                role,
+                behaviour: pick(rng, role.behaviours()),
+                count: rng.random_range(1..=most),
+                from_s: rng.random_range(0..ROUNDS / 2) as f64 * round_s,
+                share: pick(rng, &[1.0, 1.0, 0.3]),
+                per_epoch: (role == HostileRole::Client).then_some(4),
+                once: false,
+            });
+        }
+    }
+    blocks
+}
+
+fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -> Vec<FaultBlock> {
+    use FaultRole::{Authority, Mailbox, Newsroom, Relay};
+    let liars = hostile.iter().filter(|block| block.role == HostileRole::Authority);
+    let honest_seats = network.authorities - liars.map(|block| block.count).sum::<u32>();
+    let mut blocks: Vec<FaultBlock> = Vec::new();
+    for _ in 0..rng.random_range(0..=5) {
+        let role = pick(rng, &[Relay, Relay, Relay, Authority, Authority, Mailbox, Newsroom]);
+        let kind = pick(rng, FaultKind::ALL);
+        // What is stored on two disks survives the loss of one, and so do an authority's votes.
+        let loses_only_copy = kind.loses_disk() && role != Relay;
+        let second_loss = blocks.iter().any(|one| one.role == role && one.kind.loses_disk());
+        if kind == FaultKind::Drain && role != Relay || loses_only_copy && second_loss {
+            continue;
+        }
+        let most = match role {
+            _ if loses_only_copy => 1,
+            Relay => 6,
+            Authority => honest_seats,
+            Mailbox => 3,
+            _ => network.newsrooms,
+        };
+        let rounds = pick(rng, &[0.3, 0.45, 1.0, 2.5, 6.0, 15.0]);
+        let repeats = !loses_only_copy && rng.random_bool(0.25);
+        let sign = pick(rng, &[-1.0, 1.0]);
+        blocks.push(FaultBlock {
+            at_s: rng.random_range(0..ROUNDS * 80) as f64 * round_s / 100.0,
+            kind,
+            role,
+            count: rng.random_range(1..=most),
+            for_s: Some(rounds * round_s),
+            every_s: repeats.then_some((rounds + pick(rng, &[2.0, 7.0])) * round_s),
+            ms: (kind == FaultKind::ClockSkew).then_some(sign * pick(rng, &[200.0, 5e3, 3.6e6])),
+            ppm: (kind == FaultKind::ClockDrift).then_some(sign * pick(rng, &[200.0, 5000.0])),
+            in_turn: false,
+        });
+    }
+    blocks
+}

@@ -1,0 +1,177 @@
+//! The deterministic simulator: whole scenarios on the shipped state machines, with the lab's own
+//! load, adversaries and checker. See `docs/simulator.md`.
+
+mod draw;
+mod faults;
+mod seeds;
+mod tap;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use lanternwire_machine::{Duration, Machine, Wall};
+use lanternwire_trial::{
+    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run, Scenario,
+    Stage,
+};
+use lanternwire_world::{Fate, Handle, Passing, Place, World};
+use rand::Rng as _;
+
+pub use draw::draw;
+pub use seeds::{Failure, run_seeds, threads};
+
+use faults::Faults;
+use tap::Tap;
+
+/// When every simulated network is founded, in milliseconds since 1970.
+const START_MS: u64 = 1_800_000_000_000;
+/// The authorities start this many rounds after the rest, so that epoch 1 places every relay.
+const ASSEMBLY_ROUNDS: u64 = 6;
+/// Faults and the conductor are looked at this many times a round.
+const LOOKS_A_ROUND: u32 = 8;
+
+pub type Driven = Box<dyn Machine>;
+
+/// One scenario, running.
+pub struct Simulation {
+    pub world: World,
+    pub stage: Stage,
+    nodes: BTreeMap<Node, Handle<Driven>>,
+    conductor: Conductor,
+    phase: Phase,
+    faults: Faults,
+    tap: Rc<RefCell<Tap>>,
+    /// What went wrong that the checker's record doesn't show.
+    broken: Vec<String>,
+}
+
+impl Simulation {
+    /// Founds the network and starts every node.
+    pub fn new(scenario: Scenario) -> Result<Self, BadScenario> {
+        let plan = Plan::new(scenario)?;
+        let cast = Cast::named(plan, START_MS).expect("a plan's genesis is valid");
+        let (cast, cue, recorder) = (Arc::new(cast), Cue::default(), Recorder::default());
+        let mut world = World::new(cast.plan.scenario.seed, START_MS);
+        let slowest = cast.plan.params.round() / cast.plan.rng("delay").random_range(30..200);
+        world.set_delay(slowest / 4..=slowest);
+        let mut simulation = Self {
+            world,
+            nodes: BTreeMap::new(),
+            conductor: Conductor::default(),
+            phase: Phase::Starting,
+            faults: Faults::new(&cast.plan),
+            tap: Rc::new(RefCell::new(Tap::new(cast.clone()))),
+            broken: Vec::new(),
+            stage: Stage { cast: cast.clone(), cue, recorder },
+        };
+        simulation.watch(|_| Fate::Pass);
+        let plan = &cast.plan;
+        plan.nodes()
+            .filter(|node| node.role != Role::Authority)
+            .for_each(|one| simulation.add(one));
+        simulation.world.run_for(plan.params.rounds(ASSEMBLY_ROUNDS));
+        plan.nodes_of(Role::Authority).for_each(|node| simulation.add(node));
+        Ok(simulation)
+    }
+
+    /// # Panics
+    /// If the text is not a valid scenario.
+    pub fn of(scenario: &str) -> Self {
+        Scenario::parse(scenario).and_then(Self::new).expect("the scenario is valid")
+    }
+
+    fn add(&mut self, node: Node) {
+        let stage = self.stage.clone();
+        let place = Place { id: stage.cast.id(node), public: stage.cast.public(node) };
+        let handle = self.world.add(place, move |io| stage.open_afflicted(node, io));
+        self.tap.borrow_mut().name(handle.into(), node);
+        self.nodes.insert(node, handle);
+    }
+
+    pub fn cast(&self) -> &Cast {
+        &self.stage.cast
+    }
+
+    /// A node as the world knows it.
+    pub fn node(&self, node: Node) -> Handle<Driven> {
+        self.nodes[&node]
+    }
+
+    /// Lets a test see, lose or delay each message, after the simulator's own checks.
+    pub fn watch(&mut self, mut watcher: impl FnMut(&Passing) -> Fate + 'static) {
+        let tap = self.tap.clone();
+        self.world.watch(move |passing| {
+            tap.borrow_mut().see(passing);
+            watcher(passing)
+        });
+    }
+
+    /// The true wall clock, in milliseconds since 1970.
+    pub fn now_ms(&self) -> u64 {
+        START_MS + self.world.elapsed().as_millis() as u64
+    }
+
+    /// The time since time 0, once that has come.
+    pub fn time(&self) -> Option<Duration> {
+        self.stage.cue.time(Wall(Duration::from_millis(self.now_ms())))
+    }
+
+    /// Runs for a fraction of a round. Returns whether the run goes on.
+    pub fn step(&mut self) -> bool {
+        let params = self.cast().plan.params;
+        let look = params.round() / LOOKS_A_ROUND;
+        let next_fault =
+            self.faults.next().zip(self.time()).map(|(at, now)| at.saturating_sub(now));
+        self.world.run_for(next_fault.unwrap_or(look).clamp(Duration::from_millis(1), look));
+        self.apply_faults();
+        self.question_relays();
+        let (stage, now_ms) = (&self.stage, self.now_ms());
+        self.phase = stage.recorder.with(|record| self.conductor.step(&stage.cast, record, now_ms));
+        if let Some(zero_ms) = self.conductor.zero_ms() {
+            stage.cue.start_at(Wall(Duration::from_millis(zero_ms)));
+        }
+        if self.phase >= Phase::Closing {
+            stage.cue.close();
+        }
+        let never_began = self.phase == Phase::Starting
+            && self.world.elapsed() > params.rounds(40 + 2 * params.epoch_rounds);
+        self.phase != Phase::Over && !never_began
+    }
+
+    /// Runs until this long after time 0.
+    ///
+    /// # Panics
+    /// If the run ends first.
+    pub fn run_to(&mut self, time: Duration) {
+        while self.time().is_none_or(|now| now < time) {
+            assert!(self.step(), "the run ended before {time:?}");
+        }
+    }
+
+    /// Runs to the end, and checks the record against the promises.
+    pub fn finish(&mut self) -> Report {
+        while self.step() {}
+        let zero_ms = self.conductor.zero_ms().unwrap_or(START_MS);
+        let stage = &self.stage;
+        let mut report =
+            stage.recorder.with(|record| Run::new(&stage.cast, record, zero_ms).check());
+        if self.phase == Phase::Starting {
+            report.broken.push("no epoch with cascades began".to_owned());
+        }
+        report.broken.append(&mut self.broken);
+        report.broken.extend(self.tap.borrow().findings());
+        report.broken.extend(self.progress(&report));
+        report
+    }
+
+    /// With every fault healed, what was sent must arrive.
+    fn progress(&self, report: &Report) -> Option<String> {
+        let plan = &self.cast().plan;
+        let share = report.messages.messages_arrived_share;
+        let healed = !plan.nodes().any(|node| plan.stays_dead(node));
+        (healed && share < 0.99)
+            .then(|| format!("only {share:.3} of messages arrived after healing"))
+    }
+}
