@@ -316,7 +316,11 @@ impl Links {
         }
     }
 
-    /// Ends handshakes that have taken too long. Called about once a second.
+    fn queued(&self) -> impl Iterator<Item = usize> {
+        self.links.iter().map(|(_, link)| link.outbox.len())
+    }
+
+    /// Ends slow handshakes, and links that hold too much between them. Called about once a second.
     pub fn sweep(&mut self, net: &mut Net) {
         let late = |link: &Link| {
             !matches!(link.state, State::Open { .. })
@@ -326,6 +330,11 @@ impl Links {
             self.links.iter().filter(|(_, link)| late(link)).map(|(slot, _)| slot).collect();
         for slot in slots {
             self.close(slot, &Broken::Other("it didn't answer in time"), net);
+        }
+        while self.queued().sum::<usize>() > 4 * net.options.limits.message {
+            let longest = self.links.iter().max_by_key(|(_, link)| link.outbox.len());
+            let slot = longest.expect("queued bytes belong to a link").0;
+            self.close(slot, &Broken::Other("it is too far behind"), net);
         }
         // An error from `accept` leaves connections waiting, and no event will announce them.
         self.knocked = self.listener.is_some();
