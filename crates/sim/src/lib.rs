@@ -13,8 +13,7 @@ use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Machine, Wall};
 use lanternwire_trial::{
-    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run, Scenario,
-    Stage,
+    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Run, Scenario, Stage,
 };
 use lanternwire_world::{Fate, Handle, Passing, Place, World};
 use rand::Rng as _;
@@ -27,7 +26,7 @@ use tap::Tap;
 
 /// When every simulated network is founded, in milliseconds since 1970.
 const START_MS: u64 = 1_800_000_000_000;
-/// The authorities start this many rounds after the rest, so that epoch 1 places every relay.
+/// Authorities and phones start this many rounds after the rest, so that epoch 1 places every relay.
 const ASSEMBLY_ROUNDS: u64 = 6;
 /// Faults and the conductor are looked at this many times a round.
 const LOOKS_A_ROUND: u32 = 8;
@@ -68,11 +67,9 @@ impl Simulation {
         };
         simulation.watch(|_| Fate::Pass);
         let plan = &cast.plan;
-        plan.nodes()
-            .filter(|node| node.role != Role::Authority)
-            .for_each(|one| simulation.add(one));
+        plan.nodes().filter(|node| !node.role.starts_late()).for_each(|one| simulation.add(one));
         simulation.world.run_for(plan.params.rounds(ASSEMBLY_ROUNDS));
-        plan.nodes_of(Role::Authority).for_each(|node| simulation.add(node));
+        plan.nodes().filter(|node| node.role.starts_late()).for_each(|one| simulation.add(one));
         Ok(simulation)
     }
 
