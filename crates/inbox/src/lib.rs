@@ -184,6 +184,11 @@ impl Inbox {
         }
     }
 
+    /// What the next [`Inbox::show`] will offer.
+    pub fn events(&self) -> &[Event] {
+        &self.events
+    }
+
     /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
     /// again under the same `id`, and the source still sees it once.
     pub fn reply(&mut self, thread: &ThreadKey, id: MessageId, text: &str) -> Result<(), BadText> {
@@ -239,6 +244,7 @@ impl Inbox {
     pub fn is_idle(&self) -> bool {
         self.caught_up
             && self.events.is_empty()
+            && self.publisher.is_published(&self.feeds)
             && self.feeds.iter().all(|feed| feed.wanted.iter().all(|tip| self.has(tip.name)))
             && self.outbox.threads() + self.outbox.unsynced() == 0
     }

@@ -65,6 +65,12 @@ impl Publisher {
         true
     }
 
+    /// Whether enough replicas list the card and every key that has been made.
+    pub(crate) fn is_published(&self, feeds: &[Feed]) -> bool {
+        let holders = feeds.iter().filter(|feed| feed.card == self.card).count();
+        self.compared && !self.rotate && self.unlisted.is_empty() && holders >= copies(feeds.len())
+    }
+
     /// Makes the keys that no replica has, and sends each replica that has just reported what it lacks.
     pub(crate) fn supply(&mut self, config: &Config, feeds: &mut [Feed], now: Round, io: &mut Io) {
         let (params, enough) = (&config.network.params, copies(feeds.len()));

@@ -1,6 +1,7 @@
 //! The command line. Each group of commands is a module with a `clap` type and its `run`.
 
 mod demo;
+mod desk;
 mod server;
 mod source;
 mod typed;
@@ -33,6 +34,8 @@ enum Command {
     Demo(demo::Args),
     /// Send tips and read replies, as a source
     Source(source::Args),
+    /// Read and answer tips, as a journalist
+    Desk(desk::Args),
     #[command(flatten)]
     Server(server::Command),
     /// Check a receipt, a verdict or a proof offline, and say what it shows
@@ -45,6 +48,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(args) => args.run(),
         Command::Source(args) => args.run(),
+        Command::Desk(args) => args.run(),
         Command::Server(command) => command.run(),
         Command::Verify(args) => args.run(),
         Command::Completions { shell } => print_completions(shell),

@@ -26,6 +26,22 @@ impl Passphrase {
             )
         })
     }
+
+    /// A new passphrase. If it is typed, it is typed twice.
+    pub fn choose(&self) -> Result<String> {
+        let given =
+            self.passphrase_file.is_some() || std::env::var_os("LANTERNWIRE_PASSPHRASE").is_some();
+        if given { self.read() } else { ask_twice("New passphrase: ") }
+    }
+}
+
+pub fn ask_twice(prompt: &str) -> Result<String> {
+    let ask = |prompt| {
+        rpassword::prompt_password(prompt).context("can't ask for a passphrase; give it in a file")
+    };
+    let first = ask(prompt)?;
+    anyhow::ensure!(first == ask("And again: ")?, "the two passphrases differ; try again");
+    Ok(first)
 }
 
 #[derive(clap::Args)]

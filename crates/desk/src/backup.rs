@@ -1,0 +1,61 @@
+//! A desk in one file. It holds the folder's files as they are, still encrypted, so it opens with
+//! the passphrases of the day on which it was made.
+
+use std::path::Path;
+
+use lanternwire_crypto::Digest;
+use lanternwire_machine::{Disk, Io};
+use lanternwire_protocol::codec;
+
+use crate::desk::{OWED, SETTINGS};
+use crate::{Desk, Error, Login, service, staff, store};
+
+const LABEL: &str = "lanternwire/1/desk-backup";
+
+type Files = Vec<(String, Vec<u8>)>;
+
+impl Desk {
+    pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
+        self.check_admin(login)?;
+        (self.settings.backed_up, self.unsaved.settings) = (Some(self.today), true);
+        self.save(io)?;
+        let mut files = Files::new();
+        for name in io.disk.list()?.into_iter().filter(|name| belongs(name)) {
+            let len = io.disk.size(&name)?.unwrap_or(0);
+            files.push((name.clone(), io.disk.read(&name, 0, len as usize)?));
+        }
+        // The staff file is restored last, so a restore that is cut short leaves no desk.
+        files.sort_by_key(|(name, _)| name == staff::FILE);
+        let body = codec::encode(&files);
+        Ok([LABEL.as_bytes(), &Digest::of(LABEL, &[&body]).0, &body].concat())
+    }
+
+    /// Writes a backup's files to an empty disk.
+    pub fn unpack(backup: &[u8], disk: &mut dyn Disk) -> Result<(), Error> {
+        for (name, bytes) in files(backup)? {
+            disk.write(&name, 0, &bytes)?;
+            disk.sync(&name)?;
+        }
+        Ok(())
+    }
+}
+
+/// Makes a desk in `home` from a backup. Tips that came later return from the mailbox, for 30 days.
+pub fn restore(home: &Path, backup: &[u8]) -> Result<(), Error> {
+    Desk::unpack(backup, &mut service::empty_disk(home)?)
+}
+
+fn files(backup: &[u8]) -> Result<Files, Error> {
+    let (sum, body) = backup
+        .strip_prefix(LABEL.as_bytes())
+        .and_then(<[u8]>::split_first_chunk)
+        .ok_or(Error::BadBackup)?;
+    let files: Option<Files> =
+        (Digest::of(LABEL, &[body]).0 == *sum).then(|| codec::decode(body).ok()).flatten();
+    files.filter(|files| files.iter().all(|(name, _)| belongs(name))).ok_or(Error::BadBackup)
+}
+
+fn belongs(name: &str) -> bool {
+    [staff::FILE, SETTINGS, OWED].contains(&name)
+        || name.strip_prefix(store::PREFIX).is_some_and(|page| page.parse::<u32>().is_ok())
+}

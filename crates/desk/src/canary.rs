@@ -1,0 +1,132 @@
+//! A tip that the desk sends itself through the whole network, as a phone would. If it arrives,
+//! an empty inbox means a quiet day and not an outage.
+
+use lanternwire_client::{Config, Mail, PhoneId, Phones};
+use lanternwire_crypto::{Digest, Identity, Secret};
+use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_message::{Conversation, ThreadId};
+use lanternwire_protocol::{MailboxId, Network, Params, Round};
+use serde::Serialize;
+
+/// The hashes of work done in one step, so that the desk stays responsive.
+const WORK_STEP: u64 = 100_000;
+
+/// A canary that hasn't arrived within this many slots is missing.
+const PATIENCE_SLOTS: u64 = 10;
+
+const PHONE: PhoneId = PhoneId(0);
+
+pub(crate) struct Canary {
+    params: Params,
+    conversation: Conversation,
+    /// Only a desk that stays open flies one.
+    phone: Option<Phones>,
+    /// The round from which one has been awaited, and that in which the last was sent, which is
+    /// also its text.
+    awaited: Option<Round>,
+    flying: Option<Round>,
+    arrived: Option<Round>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum CanaryReport {
+    /// It flies while `lanternwire desk serve` runs.
+    Off,
+    OnItsWay,
+    Arrived {
+        minutes_ago: u64,
+    },
+    Missing {
+        minutes: u64,
+    },
+}
+
+impl Canary {
+    pub(crate) fn new(params: Params, root: &Identity, mailbox: MailboxId) -> Self {
+        let secret = Secret(Digest::of("lanternwire/1/canary", &[root.seed()]).0);
+        let conversation = Conversation::new(&secret, mailbox, 0);
+        Self { params, conversation, phone: None, awaited: None, flying: None, arrived: None }
+    }
+
+    pub(crate) fn start(
+        &mut self,
+        network: Network,
+        io: &mut Io,
+    ) -> Result<(), lanternwire_store::Error> {
+        self.phone = Some(Phones::open(Config::new(network), io)?);
+        Ok(())
+    }
+
+    /// Returns whether the tip is a canary, which is not to be stored.
+    pub(crate) fn catch(&mut self, thread: ThreadId, text: &str, now: Option<Round>) -> bool {
+        let ours = thread == self.conversation.thread();
+        if ours && self.flying.is_some_and(|sent| sent.to_string() == text) {
+            (self.awaited, self.flying, self.arrived) = (None, None, now);
+        }
+        ours
+    }
+
+    pub(crate) fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Some(phone) = &mut self.phone {
+            phone.handle(input, io);
+        }
+    }
+
+    /// Sends one each epoch's worth of rounds, and another whenever one is missing.
+    pub(crate) fn poll(&mut self, now: Option<Round>, io: &mut Io) -> Duration {
+        let patience = self.patience();
+        let Some(phone) = &mut self.phone else { return Duration::MAX };
+        let wait = phone.poll(io);
+        phone.events().for_each(drop);
+        let Some(now) =
+            now.filter(|now| self.arrived.is_none_or(|at| *now >= at + self.params.epoch_rounds))
+        else {
+            return wait;
+        };
+        self.awaited.get_or_insert(now);
+        let due = self.flying.is_none_or(|sent| now > sent + patience);
+        let Some(card) = phone.card(self.conversation.mailbox()).ok().filter(|_| due) else {
+            return wait;
+        };
+        if !self.conversation.work(card, WORK_STEP) {
+            return Duration::ZERO;
+        }
+        *phone.mail(PHONE) = Mail::default();
+        let thread = phone.open_thread(PHONE, self.conversation.clone());
+        self.flying = thread
+            .and_then(|thread| phone.follow_up(PHONE, thread, &now.to_string(), io))
+            .ok()
+            .map(|_| now);
+        wait
+    }
+
+    pub(crate) fn report(&self, now: Option<Round>) -> CanaryReport {
+        let now = now.unwrap_or_default();
+        let minutes = |since: Round| self.params.rounds((now - since.0).0).as_secs() / 60;
+        match (self.awaited.filter(|since| now > *since + self.patience()), self.arrived) {
+            _ if self.phone.is_none() => CanaryReport::Off,
+            (Some(since), _) => CanaryReport::Missing { minutes: minutes(since) },
+            (None, Some(at)) => CanaryReport::Arrived { minutes_ago: minutes(at) },
+            (None, None) => CanaryReport::OnItsWay,
+        }
+    }
+
+    fn patience(&self) -> u64 {
+        PATIENCE_SLOTS * self.params.slot_rounds + 2 * Params::DELIVERY_ROUNDS
+    }
+}
+
+impl std::fmt::Display for CanaryReport {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Off => f.write_str("The canary flies only while the desk is being served"),
+            Self::OnItsWay => f.write_str("A test tip is on its way"),
+            Self::Arrived { minutes_ago: 0 } => f.write_str("A test tip arrived just now"),
+            Self::Arrived { minutes_ago } => write!(f, "A test tip arrived {minutes_ago} min ago"),
+            Self::Missing { minutes } => {
+                write!(f, "A test tip has been missing for {} min", minutes.max(&1))
+            }
+        }
+    }
+}

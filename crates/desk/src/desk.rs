@@ -1,0 +1,342 @@
+//! The desk's state machine: an inbox, with the store as its owner.
+//!
+//! A tip is on disk before the inbox is told so, and a reply is on disk before it is posted.
+
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, Identity, Secret};
+use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox, Shown};
+use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_message::{MessageId, ThreadId, ThreadKey};
+use lanternwire_protocol::{MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
+use rand::Rng as _;
+
+use crate::canary::Canary;
+use crate::pseudonym::Pseudonym;
+use crate::staff::Keyholes;
+use crate::store::Store;
+use crate::thread::{Author, Day, Message, State, Thread};
+use crate::vault::Vault;
+use crate::{Error, Login, Member};
+
+pub(crate) const SETTINGS: &str = "settings";
+pub(crate) const OWED: &str = "owed";
+
+const DEFAULT_RETENTION_DAYS: u32 = 90;
+
+/// A thread that grows past this goes on under a new name, so that no page grows without limit.
+const MAX_THREAD_BYTES: usize = 2 << 20;
+
+/// What a new desk is made from.
+pub struct Setup {
+    pub network: Network,
+    /// A directory that lists the newsroom, if the genesis doesn't.
+    pub directory: Option<Roster>,
+    pub keys: DeskKeys,
+    pub work_bits: u8,
+}
+
+pub struct Desk {
+    pub(crate) inbox: Inbox,
+    pub(crate) canary: Canary,
+    pub(crate) vault: Vault,
+    pub(crate) settings: Settings,
+    pub(crate) store: Store,
+    pub(crate) owed: Owed,
+    pub(crate) unsaved: Unsaved,
+    /// The replies that are not yet stored, each with its thread.
+    pub(crate) queued: HashMap<MessageId, ThreadId>,
+    pub(crate) order: u64,
+    pub(crate) today: Day,
+    pub(crate) network: Network,
+    root: Identity,
+    /// The day on which retention last ran.
+    pub(crate) swept: Option<Day>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Settings {
+    genesis: SignedGenesis,
+    mailbox: MailboxId,
+    pub(crate) newsroom: Newsroom,
+    pub(crate) keys: DeskKeys,
+    pub(crate) work_bits: u8,
+    pub(crate) retention_days: u32,
+    pub(crate) staff: Vec<Member>,
+    pub(crate) backed_up: Option<Day>,
+}
+
+/// What the mailbox has yet to be told. The inbox holds it in memory only.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Owed {
+    pub(crate) read: Vec<(ThreadKey, MessageId)>,
+    pub(crate) deleted: Vec<MessageId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Unsaved {
+    pub(crate) settings: bool,
+    pub(crate) owed: bool,
+    pub(crate) keyholes: bool,
+    pub(crate) failing: bool,
+}
+
+impl Desk {
+    /// Writes a new desk to an empty disk. The staff file comes last, so a desk that has one is whole.
+    pub fn create(setup: Setup, founder: Member, io: &mut Io) -> Result<(), Error> {
+        let Setup { network, directory, keys, work_bits } = setup;
+        crate::manage::check_settings(DEFAULT_RETENTION_DAYS, work_bits)?;
+        let directory = directory.unwrap_or_else(|| Roster::founding(&network));
+        let inbox::Config { network, mailbox, newsroom, keys, .. } =
+            inbox::Config::listed_in(&directory, network, keys)?;
+        let settings = Settings {
+            genesis: network.signed().clone(),
+            mailbox,
+            newsroom,
+            keys,
+            work_bits,
+            retention_days: DEFAULT_RETENTION_DAYS,
+            staff: vec![founder],
+            backed_up: None,
+        };
+        let vault = Vault(vec![Secret(io.rng.random())]);
+        vault.save(SETTINGS, &settings, io)?;
+        vault.save(OWED, &Owed::default(), io)?;
+        Ok(Keyholes::seal(&settings.staff, &vault.0, io.rng).save(io.disk)?)
+    }
+
+    /// Opens the desk on this disk with a member's passphrase.
+    pub fn unlock(name: &str, passphrase: &str, io: &mut Io) -> Result<(Self, Login), Error> {
+        let (login, keys) = Keyholes::load(io.disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
+        let vault = Vault(keys);
+        let settings = vault.load(SETTINGS, io.disk)?;
+        let desk = Self::open(vault, settings, io)?;
+        desk.member(&login)?;
+        Ok((desk, login))
+    }
+
+    pub(crate) fn open(vault: Vault, settings: Settings, io: &mut Io) -> Result<Self, Error> {
+        let (network, root, mailbox) =
+            (settings.network()?, settings.keys.root(), settings.mailbox);
+        let (newsroom, keys, work_bits) =
+            (settings.newsroom.clone(), settings.keys.clone(), settings.work_bits);
+        let store = Store::open(&vault, io.disk)?;
+        let mut desk = Self {
+            inbox: Inbox::open(
+                inbox::Config { network: network.clone(), mailbox, newsroom, keys, work_bits },
+                io,
+            )?,
+            canary: Canary::new(network.params, &root, mailbox),
+            owed: vault.load(OWED, io.disk)?,
+            order: store.all().map(|thread| thread.order).max().unwrap_or(0),
+            today: Day::of(io.now.wall.0.as_millis() as u64),
+            unsaved: Unsaved::default(),
+            queued: HashMap::new(),
+            swept: None,
+            vault,
+            settings,
+            store,
+            network,
+            root,
+        };
+        desk.resume()?;
+        Ok(desk)
+    }
+
+    /// Takes up what was under way when the desk last stopped.
+    fn resume(&mut self) -> Result<(), Error> {
+        self.owed.read.iter().for_each(|(thread, tip)| self.inbox.mark_read(thread, *tip));
+        self.owed.deleted.iter().for_each(|tip| self.inbox.mark_deleted(*tip));
+        for thread in self.store.all() {
+            for reply in thread.messages.iter().filter(|one| one.state == State::Queued) {
+                self.inbox.reply(&thread.key, reply.id, &reply.text)?;
+                self.queued.insert(reply.id, thread.id);
+            }
+        }
+        if self.vault.0.len() > 1 {
+            self.rewrite_all();
+        }
+        Ok(())
+    }
+
+    /// Starts the canary, for a desk that will stay open.
+    pub fn start_canary(&mut self, io: &mut Io) -> Result<(), Error> {
+        Ok(self.canary.start(self.network.clone(), io)?)
+    }
+
+    /// Whether everything at the mailbox has been fetched, and everything for it is stored there.
+    pub fn is_idle(&self) -> bool {
+        self.inbox.is_idle()
+    }
+
+    /// Rises whenever a thread changes.
+    pub fn version(&self) -> u64 {
+        self.store.version
+    }
+
+    pub(crate) fn member(&self, login: &Login) -> Result<&Member, Error> {
+        self.settings
+            .staff
+            .iter()
+            .find(|one| one.has_passphrase_of(&login.member))
+            .ok_or(Error::Locked)
+    }
+
+    pub(crate) fn rewrite_all(&mut self) {
+        self.store.touch_all();
+        (self.unsaved.settings, self.unsaved.owed) = (true, true);
+    }
+
+    /// Writes whatever has changed. After a failure the changes stay in memory, and each poll tries again.
+    pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), Error> {
+        let result = self.write(io);
+        if let (false, Err(error)) =
+            (std::mem::replace(&mut self.unsaved.failing, result.is_err()), &result)
+        {
+            tracing::error!(%error, "the desk leaves new tips at the mailbox until it can store them");
+        }
+        result.map_err(Error::Unsaved)
+    }
+
+    fn write(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        // A new key reaches the staff before any file needs it.
+        if self.unsaved.keyholes {
+            Keyholes::seal(&self.settings.staff, &self.vault.0, io.rng).save(io.disk)?;
+            self.unsaved.keyholes = false;
+        }
+        if self.unsaved.settings {
+            self.vault.save(SETTINGS, &self.settings, io)?;
+            self.unsaved.settings = false;
+        }
+        // Deleting threads is how a full disk gets room, so it doesn't wait on this file.
+        let owed = if self.unsaved.owed { self.vault.save(OWED, &self.owed, io) } else { Ok(()) };
+        self.unsaved.owed = owed.is_err();
+        self.store.save(&self.vault, io).and(owed)?;
+        if self.vault.0.len() > 1 {
+            Keyholes::seal(&self.settings.staff, &self.vault.0[..1], io.rng).save(io.disk)?;
+            self.vault.0.truncate(1);
+        }
+        Ok(())
+    }
+
+    /// Taking the same events again changes nothing.
+    pub fn take(&mut self, events: &[Event], io: &mut Io) -> Result<(), Error> {
+        for event in events {
+            match event {
+                Event::Tip(tip) => self.take_tip(tip),
+                Event::ReplyStored(id) => {
+                    let thread =
+                        self.queued.remove(id).and_then(|thread| self.store.get_mut(thread));
+                    let replies = thread.into_iter().flat_map(|thread| &mut thread.messages);
+                    replies
+                        .filter(|one| one.id == *id && one.state == State::Queued)
+                        .for_each(|one| one.state = State::Stored);
+                }
+                Event::KeysChanged => {
+                    (self.settings.keys, self.unsaved.settings) = (self.inbox.keys().clone(), true)
+                }
+            }
+        }
+        self.save(io)
+    }
+
+    fn take_tip(&mut self, tip: &Shown) {
+        let mut id = tip.thread.id();
+        if self.canary.catch(id, &tip.text, self.inbox.summary().round)
+            || self.owed.deleted.contains(&tip.id)
+        {
+            return;
+        }
+        while let Some(thread) = self.store.get(id) {
+            if thread.messages.iter().any(|one| one.id == tip.id) {
+                return;
+            } else if thread.size() < MAX_THREAD_BYTES {
+                break;
+            }
+            id = ThreadId(
+                *Digest::of("lanternwire/1/thread-part", &[&id.0])
+                    .0
+                    .first_chunk()
+                    .expect("16 of 32"),
+            );
+        }
+        self.order += 1;
+        let state = if tip.fresh { State::Unread } else { State::Recovered };
+        let message = Message {
+            id: tip.id,
+            day: self.today,
+            from: Author::Source(tip.number),
+            state,
+            text: tip.text.clone(),
+        };
+        let Some(thread) = self.store.get_mut(id) else {
+            let first = self.store.get(tip.thread.id());
+            return self.store.insert(Thread {
+                id,
+                key: tip.thread.clone(),
+                name: Pseudonym::of(&self.root, id),
+                order: self.order,
+                starred: false,
+                muted: first.is_some_and(|first| first.muted),
+                held: false,
+                junk: !tip.worked,
+                assignee: None,
+                notes: String::new(),
+                messages: vec![message],
+            });
+        };
+        if let Some(seen) = thread.messages.iter().position(|one| Some(one.id) == tip.seen) {
+            thread.messages[..=seen]
+                .iter_mut()
+                .filter(|one| !one.is_tip())
+                .for_each(|one| one.state = State::Seen);
+        }
+        thread.order = self.order;
+        thread.add_tip(message, tip.number);
+    }
+
+    /// By the network's time, so that a wrong clock here deletes nothing early.
+    pub(crate) fn day_of(&self, round: Round) -> Day {
+        Day::of(
+            self.network
+                .start_ms
+                .saturating_add(round.0.saturating_mul(self.network.params.round_ms)),
+        )
+    }
+}
+
+impl Settings {
+    pub(crate) fn network(&self) -> Result<Network, Error> {
+        self.genesis.clone().verify().map_err(|_| Error::Damaged(SETTINGS.to_owned()))
+    }
+}
+
+impl Machine for Desk {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        match input {
+            Input::Peer { .. } => self.inbox.handle(input, io),
+            _ => self.canary.handle(input, io),
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let wait = self.inbox.poll(io);
+        let round = self.inbox.summary().round;
+        if let Some(round) = round {
+            self.today = self.day_of(round);
+            self.apply_retention();
+        }
+        if self.inbox.is_idle() && !(self.owed.read.is_empty() && self.owed.deleted.is_empty()) {
+            (self.owed, self.unsaved.owed) = (Owed::default(), true);
+        }
+        let events = self.inbox.events().to_vec();
+        let kept = self.take(&events, io).is_ok();
+        self.inbox.show(io, |_| kept);
+        wait.min(self.canary.poll(round, io))
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.inbox.status()
+    }
+}

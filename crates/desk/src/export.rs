@@ -1,0 +1,98 @@
+//! Threads as files. JSON is exact; text and CSV disarm what would command a terminal or a
+//! spreadsheet. No export holds a thread's key.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_web::inert;
+
+use crate::{MessageView, State, ThreadView};
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    Txt,
+    Json,
+    Csv,
+}
+
+impl Format {
+    pub fn extension(self) -> &'static str {
+        match self {
+            Self::Txt => "txt",
+            Self::Json => "json",
+            Self::Csv => "csv",
+        }
+    }
+
+    pub fn write(self, threads: &[ThreadView]) -> String {
+        match self {
+            Self::Txt => threads.iter().map(text).collect::<Vec<_>>().join("\n"),
+            Self::Json => {
+                inert::json(&serde_json::to_string_pretty(threads).expect("views are plain values"))
+                    + "\n"
+            }
+            Self::Csv => csv(threads),
+        }
+    }
+}
+
+impl std::str::FromStr for Format {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, &'static str> {
+        let found = [Self::Txt, Self::Json, Self::Csv]
+            .into_iter()
+            .find(|one| one.extension().eq_ignore_ascii_case(name));
+        found.ok_or("the formats are txt, json and csv")
+    }
+}
+
+impl State {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Unread => "new",
+            Self::Recovered => "recovered",
+            Self::Read => "read",
+            Self::Queued => "queued",
+            Self::Stored => "waiting for the source",
+            Self::Seen => "seen by the source",
+        }
+    }
+}
+
+/// Every line of a message is quoted, so that no tip can pass for a heading or for a reply.
+fn text(thread: &ThreadView) -> String {
+    let mut out = format!("{} ({})\n", thread.name, thread.id);
+    let mut quote = |heading: String, text: &str| {
+        out += &format!("\n{heading}\n");
+        out.extend(inert::terminal(text).split('\n').flat_map(|line| ["| ", line, "\n"]));
+    };
+    for MessageView { day, by, state, text, .. } in &thread.messages {
+        let who = by.as_ref().map_or("From the source".into(), |name| format!("Reply by {name}"));
+        quote(format!("{who}, {day}, {}", state.describe()), text);
+    }
+    if !thread.notes.is_empty() {
+        quote("Notes".into(), &thread.notes);
+    }
+    out
+}
+
+/// The byte order mark tells spreadsheets that it is UTF-8.
+fn csv(threads: &[ThreadView]) -> String {
+    let mut out = String::from("\u{feff}thread,day,from,by,state,text\r\n");
+    for thread in threads {
+        for MessageView { day, from, by, state, text, .. } in &thread.messages {
+            let fields = [
+                &thread.name,
+                &day.to_string(),
+                *from,
+                by.as_deref().unwrap_or(""),
+                state.describe(),
+                text,
+            ];
+            out += &(fields.map(inert::csv_field).join(",") + "\r\n");
+        }
+    }
+    out
+}

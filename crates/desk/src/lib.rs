@@ -1,0 +1,35 @@
+//! The journalists' program: threads in an encrypted store, and the pages that show them.
+//!
+//! [`Desk`] is the state machine, an inbox with a store behind it. [`Service`] locks and unlocks
+//! one and runs it on a node, and [`web`] serves it on loopback. Without a member's passphrase, the
+//! folder gives away the staff's names and the store's size, and nothing else.
+
+mod backup;
+mod canary;
+mod desk;
+mod error;
+mod export;
+mod manage;
+mod pseudonym;
+mod search;
+mod service;
+mod staff;
+mod store;
+mod thread;
+mod triage;
+mod vault;
+pub mod web;
+
+pub use backup::restore;
+pub use canary::CanaryReport;
+pub use desk::{Desk, Setup};
+pub use error::Error;
+pub use export::Format;
+pub use lanternwire_inbox::DeskKeys;
+pub use lanternwire_message::{DEFAULT_WORK_BITS, ThreadId};
+pub use manage::Report;
+pub use search::{Folder, Listing, Query, Row};
+pub use service::{Service, create};
+pub use staff::{Login, Member};
+pub use thread::{Day, MessageView, State, ThreadView};
+pub use triage::Change;

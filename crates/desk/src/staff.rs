@@ -1,0 +1,117 @@
+//! Who may open the desk. Each member's passphrase yields a key pair, and the store's keys are
+//! sealed to each public half. So they can be replaced without anyone's passphrase.
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{MixKey, MixSecret, Rng, Secret, hpke};
+use lanternwire_machine::Disk;
+use lanternwire_protocol::codec;
+use lanternwire_store::snapshot;
+use unicode_normalization::UnicodeNormalization;
+use zeroize::Zeroizing;
+
+use crate::Error;
+
+pub(crate) const MIN_PASSPHRASE: usize = 12;
+pub(crate) const MAX_NAME: usize = 40;
+pub(crate) const MAX_STAFF: usize = 64;
+pub(crate) const FILE: &str = "staff";
+
+const INFO: &[u8] = b"lanternwire/1/desk-keys";
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    pub name: String,
+    /// May change staff and settings, rotate keys and make backups.
+    pub admin: bool,
+    salt: [u8; 16],
+    key: MixKey,
+}
+
+/// Proof that someone gave a member's passphrase. It stops working if that member is removed or
+/// changes it.
+#[derive(Clone, Debug)]
+pub struct Login {
+    pub(crate) member: Member,
+}
+
+/// The file `staff`, which is not encrypted. Who is an administrator is decided by the copy inside
+/// the store, and the keys are only ever sealed to that copy's members.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Keyholes(Vec<(Member, Vec<u8>)>);
+
+impl Member {
+    /// Takes a fifth of a second and 64 MiB, as each guess at the passphrase will.
+    pub fn new(name: &str, passphrase: &str, admin: bool) -> Result<Self, Error> {
+        let name: String = name.trim().nfc().collect();
+        let plain = name.chars().all(|c| c.is_alphanumeric() || " .-".contains(c));
+        if !plain || !(1..=MAX_NAME).contains(&name.chars().count()) {
+            return Err(Error::BadName);
+        }
+        if passphrase.trim().chars().count() < MIN_PASSPHRASE {
+            return Err(Error::WeakPassphrase);
+        }
+        let salt = rand::random();
+        Ok(Self { name, admin, salt, key: stretch(passphrase, &salt).public() })
+    }
+
+    pub(crate) fn is_called(&self, name: &str) -> bool {
+        self.name.to_lowercase() == name.trim().nfc().collect::<String>().to_lowercase()
+    }
+
+    pub(crate) fn has_passphrase_of(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Login {
+    pub fn name(&self) -> &str {
+        &self.member.name
+    }
+}
+
+impl Keyholes {
+    pub(crate) fn seal(staff: &[Member], keys: &[Secret], rng: &mut Rng) -> Self {
+        let plain = Zeroizing::new(codec::bare(&keys));
+        Self(
+            staff
+                .iter()
+                .map(|one| (one.clone(), hpke::seal(&one.key, INFO, &plain, rng)))
+                .collect(),
+        )
+    }
+
+    pub(crate) fn load(disk: &mut dyn Disk) -> Result<Option<Self>, Error> {
+        Ok(snapshot::load(disk, FILE, 1)?)
+    }
+
+    pub(crate) fn save(&self, disk: &mut dyn Disk) -> Result<(), lanternwire_store::Error> {
+        snapshot::save(disk, FILE, 1, self)
+    }
+
+    /// An unknown name costs as much as a wrong passphrase, and gets the same error. A desk with
+    /// one member needs no name.
+    pub(crate) fn open(&self, name: &str, passphrase: &str) -> Result<(Login, Vec<Secret>), Error> {
+        let found = match (name.trim(), &self.0[..]) {
+            ("", [only]) => Some(only),
+            ("", _) => return Err(Error::WhoAreYou),
+            _ => self.0.iter().find(|(member, _)| member.is_called(name)),
+        };
+        let secret = stretch(passphrase, &found.map_or([0; 16], |(member, _)| member.salt));
+        let (member, sealed) = found.ok_or(Error::Login)?;
+        let plain = Zeroizing::new(hpke::open(&secret, INFO, sealed).ok_or(Error::Login)?);
+        Ok((Login { member: member.clone() }, borsh::from_slice(&plain).map_err(|_| Error::Login)?))
+    }
+}
+
+/// Spacing, and how a keyboard composes accents, don't count.
+fn stretch(passphrase: &str, salt: &[u8; 16]) -> MixSecret {
+    let spaced = Zeroizing::new(passphrase.split_whitespace().collect::<Vec<_>>().join(" "));
+    let composed = Zeroizing::new(spaced.nfkc().collect::<String>());
+    let params = Params::new(64 << 10, 3, 1, Some(32)).expect("the costs are in range");
+    let mut key = Zeroizing::new([0; 32]);
+    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
+        .hash_password_into(composed.as_bytes(), salt, &mut *key)
+        .expect("the salt and the output have good lengths");
+    MixSecret::from_bytes(*key)
+}

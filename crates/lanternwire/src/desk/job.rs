@@ -1,0 +1,206 @@
+//! One command's work on an unlocked desk, wherever that desk is running.
+
+use std::fmt::Write as _;
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_desk::{
+    Change, Day, Desk, Error, Format, Listing, Login, Member, Query, Report, Service, State,
+    ThreadId,
+};
+use lanternwire_machine::Io;
+use lanternwire_web::inert;
+use serde::Serialize;
+use serde_json::json;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Job {
+    pub name: String,
+    pub passphrase: String,
+    pub json: bool,
+    pub timeout: u64,
+    pub action: Action,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    List(Query),
+    Read(String),
+    Reply(String, String),
+    Change(Vec<String>, Change),
+    Delete(Vec<String>),
+    Export(Vec<String>, Format),
+    Status,
+    Set(Option<u32>, Option<u8>),
+    Rotate,
+    AddStaff(Member),
+    RemoveStaff(String),
+    Backup,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Done {
+    pub output: Vec<u8>,
+    pub warning: Option<String>,
+    /// The point of the command was to reach the mailbox, and it didn't.
+    pub unfinished: bool,
+}
+
+impl Job {
+    pub fn run(self, service: &Service, show_progress: bool) -> Result<Done, Error> {
+        let Self { name, passphrase, json, timeout, action } = self;
+        let (login, patience) =
+            (service.sign_in(&name, &passphrase)?, Duration::from_secs(timeout));
+        let progress = |waiting| {
+            if show_progress && waiting > 1000 && std::io::stderr().is_terminal() {
+                eprint!("Fetching tips: {waiting} to go \x1b[K\r");
+            }
+        };
+        let mut reached = service.settle(patience, progress)?;
+        let needs_mailbox = matches!(action, Action::Reply(..) | Action::Rotate);
+        let who = login.clone();
+        let (mut output, reply) =
+            service.with(move |desk, io| action.perform(desk, &who, json, io))?;
+        reached = reached && service.settle(patience, progress)?;
+        if let Some(thread) = reply {
+            let view = service.with(move |desk, _| desk.thread(&login, thread))?;
+            let queued = view.messages.iter().any(|one| one.state == State::Queued);
+            let state = if queued { State::Queued } else { State::Stored };
+            output = say(
+                json,
+                &json!({ "thread": thread, "state": state }),
+                format!("The reply to {} is {}.", view.name, state.describe()),
+            );
+        }
+        let warning = format!(
+            "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
+        );
+        Ok(Done {
+            output,
+            warning: (!reached).then_some(warning),
+            unfinished: needs_mailbox && !reached,
+        })
+    }
+}
+
+impl Action {
+    /// Returns what to print, or the thread of a reply whose state is to be printed later.
+    fn perform(
+        self,
+        desk: &mut Desk,
+        login: &Login,
+        json: bool,
+        io: &mut Io,
+    ) -> Result<(Vec<u8>, Option<ThreadId>), Error> {
+        let find = |desk: &Desk, names: &[String]| {
+            names.iter().map(|name| desk.find(name)).collect::<Result<Vec<_>, _>>()
+        };
+        let done = |()| say(json, &json!({ "done": true }), "Done.".into());
+        let output = match self {
+            Self::List(query) => {
+                desk.list(login, &query).map(|found| say(json, &found, list(&found)))?
+            }
+            Self::Read(name) => {
+                let thread = desk.read(login, desk.find(&name)?, io)?;
+                say(json, &thread, Format::Txt.write(std::slice::from_ref(&thread)))
+            }
+            Self::Reply(name, text) => {
+                let thread = desk.find(&name)?;
+                return desk.reply(login, thread, &text, io).map(|_| (Vec::new(), Some(thread)));
+            }
+            Self::Change(names, change) => {
+                desk.change(login, &find(desk, &names)?, change, io).map(done)?
+            }
+            Self::Delete(names) => {
+                let deleted = desk.delete(login, &find(desk, &names)?, io)?;
+                let spared = if deleted < names.len() { " Threads on hold are kept." } else { "" };
+                say(
+                    json,
+                    &json!({ "deleted": deleted }),
+                    format!("Deleted {deleted} of {}.{spared}", names.len()),
+                )
+            }
+            Self::Export(names, format) => {
+                let threads: Result<Vec<_>, _> =
+                    find(desk, &names)?.into_iter().map(|id| desk.thread(login, id)).collect();
+                (if json { Format::Json } else { format }).write(&threads?).into_bytes()
+            }
+            Self::Status => desk.report(login).map(|report| say(json, &report, status(&report)))?,
+            Self::Set(days, bits) => {
+                let now = desk.report(login)?;
+                desk.configure(
+                    login,
+                    days.unwrap_or(now.retention_days),
+                    bits.unwrap_or(now.work_bits),
+                    io,
+                )
+                .map(done)?
+            }
+            Self::Rotate => desk.rotate(login).map(done)?,
+            Self::AddStaff(member) => desk.add_member(login, member, io).map(done)?,
+            Self::RemoveStaff(name) => desk.remove_member(login, &name, io).map(done)?,
+            Self::Backup => desk.backup(login, io)?,
+        };
+        Ok((output, None))
+    }
+}
+
+fn say(json: bool, value: &impl Serialize, text: String) -> Vec<u8> {
+    let text =
+        if json { inert::json(&serde_json::to_string(value).expect("plain values")) } else { text };
+    format!("{}\n", text.trim_end_matches('\n')).into_bytes()
+}
+
+fn list(listing: &Listing) -> String {
+    let mut out = String::new();
+    for row in &listing.threads {
+        let flags = [
+            (row.follow_up, '!'),
+            (row.unread > 0, 'N'),
+            (row.starred, '*'),
+            (row.held, 'H'),
+            (row.replied, 'R'),
+        ];
+        let flags: String = flags.into_iter().filter_map(|(on, flag)| on.then_some(flag)).collect();
+        let (id, preview) = (row.id.to_string(), inert::line(&row.preview, 60));
+        writeln!(out, "{}  {:<21} {}  {flags:<4} {preview}", &id[..8], row.name, row.day).ok();
+    }
+    match listing.total {
+        0 => "No threads.".into(),
+        total => format!(
+            "{out}\n{} of {total}. ! follow-up, N new, * starred, H on hold, R replied",
+            listing.threads.len()
+        ),
+    }
+}
+
+fn status(report: &Report) -> String {
+    let day =
+        |day: Option<Day>, otherwise: &str| day.map_or(otherwise.into(), |day| day.to_string());
+    let staff = report
+        .staff
+        .iter()
+        .map(|(name, admin)| if *admin { format!("{name} (administrator)") } else { name.clone() });
+    let lines = [
+        ("Newsroom", inert::line(&report.newsroom, 80)),
+        ("Mailbox", format!("{} of {} replicas answer", report.replicas_up, report.replicas)),
+        ("Canary", report.canary.to_string()),
+        ("Threads", format!("{}, kept for {} days", report.threads, report.retention_days)),
+        ("Replies queued", report.replies_queued.to_string()),
+        ("Reading key until", day(report.reading_key_lapses, "unknown")),
+        ("Mailbox keys until", day(report.mailbox_keys_until, "unknown")),
+        ("First contact", format!("{} bits of work", report.work_bits)),
+        (
+            "Last backup",
+            day(report.backed_up, "never; make one with `lanternwire desk backup FILE`"),
+        ),
+        ("Staff", staff.collect::<Vec<_>>().join(", ")),
+    ];
+    let warnings = report.warnings.iter().map(|warning| ("Warning", warning.clone()));
+    lines
+        .into_iter()
+        .chain(warnings)
+        .map(|(label, value)| format!("{label:<19} {value}\n"))
+        .collect()
+}

@@ -1,0 +1,306 @@
+//! `lanternwire desk`: the journalists' commands, and the server of their pages.
+
+mod job;
+mod socket;
+
+use std::io::Write as _;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lanternwire_crypto::Rng;
+use lanternwire_desk::{
+    Change, DEFAULT_WORK_BITS, DeskKeys, Folder, Format, Member, Query, Service, Setup,
+};
+use lanternwire_node::files;
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Network, Roster};
+use rand::SeedableRng;
+
+use self::job::{Action, Job};
+use crate::typed::{Passphrase, Text};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Each command first fetches what is new at the mailbox. They work whether or not `serve` is running.
+A THREAD is a pseudonym, such as \"Amber Heron 4127\", or the first digits of its id.")]
+pub struct Args {
+    /// The desk's folder
+    #[arg(long, env = "LANTERNWIRE_DESK", default_value = "lanternwire-desk", global = true)]
+    home: PathBuf,
+    /// Who you are, if the desk has several staff
+    #[arg(long, env = "LANTERNWIRE_NAME", global = true)]
+    name: Option<String>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Go on without the mailbox after this many seconds of silence. Nothing is lost
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, global = true)]
+    timeout: u64,
+    #[command(flatten)]
+    passphrase: Passphrase,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a desk, with you as its administrator
+    Init {
+        /// The coalition's genesis file
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        /// The newsroom's root key file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// A first contact costs its sender 2 to this power hashes
+        #[arg(long, default_value_t = DEFAULT_WORK_BITS)]
+        work_bits: u8,
+    },
+    /// Serve the desk's pages on loopback, and print their address
+    Serve {
+        #[arg(long, default_value = "127.0.0.1:7410")]
+        listen: SocketAddr,
+        /// Unlock now, and fetch tips without waiting for someone to sign in
+        #[arg(long)]
+        unlock: bool,
+    },
+    /// List threads: unread follow-ups first, then the newest
+    List {
+        /// Show only threads that have all of these words
+        words: Vec<String>,
+        /// inbox, live, unread, starred, mine, held, muted, junk or all [default: inbox, or all for a search]
+        #[arg(long)]
+        folder: Option<Folder>,
+        #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..=1000))]
+        limit: u16,
+        #[arg(long, default_value_t = 0)]
+        offset: usize,
+    },
+    /// Show a thread, and tell its source that it was read
+    Read { thread: String },
+    /// Answer a thread, and wait until the mailbox has stored the reply
+    Reply {
+        thread: String,
+        #[command(flatten)]
+        text: Text,
+    },
+    /// Star, hold or mute threads, or undo that
+    Mark {
+        mark: Mark,
+        #[arg(required = true)]
+        threads: Vec<String>,
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Give a thread to a colleague, or to nobody
+    Assign { thread: String, colleague: Option<String> },
+    /// Replace a thread's notes
+    Note {
+        thread: String,
+        #[command(flatten)]
+        text: Text,
+    },
+    /// Delete threads for good, but for those on hold
+    Delete {
+        #[arg(required = true)]
+        threads: Vec<String>,
+    },
+    /// Print threads, not encrypted, without marking them as read
+    Export {
+        #[arg(required = true)]
+        threads: Vec<String>,
+        /// txt, json or csv
+        #[arg(long, default_value = "txt")]
+        format: Format,
+    },
+    /// Show the mailbox's health, the keys' dates, the staff and any warnings
+    Status,
+    /// Change how long threads are kept, or what a first contact costs
+    #[command(arg_required_else_help = true)]
+    Set {
+        #[arg(long)]
+        retention_days: Option<u32>,
+        #[arg(long)]
+        work_bits: Option<u8>,
+    },
+    /// Replace the reading key now. Tips sealed to the old one still open
+    Rotate,
+    /// Add a colleague
+    AddStaff {
+        colleague: String,
+        /// Let them change staff and settings, and make backups
+        #[arg(long)]
+        admin: bool,
+        /// Read their passphrase from this file. Otherwise it is asked for
+        #[arg(long, value_name = "FILE")]
+        their_passphrase_file: Option<PathBuf>,
+    },
+    /// Remove a colleague, and encrypt the store under a new key
+    RemoveStaff { colleague: String },
+    /// Write the keys and every thread to one new, encrypted file
+    Backup { file: PathBuf },
+    /// Make a desk from a backup
+    Restore { file: PathBuf },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Mark {
+    Star,
+    Hold,
+    Mute,
+    Unread,
+    Junk,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let Self { home, name, json, timeout, passphrase, command } = self;
+        let (action, file) = match command {
+            Command::Init { genesis, key, work_bits } => {
+                let (network, root) = (files::read_genesis(&genesis)?, files::read_identity(&key)?);
+                let founding = network.newsrooms.iter().any(|one| one.root == root.id());
+                let directory = if founding { None } else { Some(newest_directory(&network)?) };
+                let keys = DeskKeys::generate(&root, &mut Rng::from_os_rng());
+                let (setup, name) = (
+                    Setup { network, directory, keys, work_bits },
+                    name.as_deref().unwrap_or("editor"),
+                );
+                lanternwire_desk::create(&home, setup, name, &passphrase.choose()?)?;
+                return made(
+                    &home,
+                    json,
+                    "Next, `lanternwire desk serve --unlock` publishes the newsroom's keys.\nThen make a backup: nobody can reset a passphrase or replace these keys.",
+                );
+            }
+            Command::Restore { file } => {
+                let backup = std::fs::read(&file)
+                    .with_context(|| format!("can't read {}", file.display()))?;
+                lanternwire_desk::restore(&home, &backup)?;
+                return made(
+                    &home,
+                    json,
+                    "It opens with the passphrases of the day of the backup.",
+                );
+            }
+            Command::Serve { listen, unlock } => {
+                return serve(&home, listen, unlock.then_some((name, passphrase)));
+            }
+            Command::Backup { file } => (Action::Backup, Some(file)),
+            other => (other.action()?, None),
+        };
+        let service = Service::new(&home, false)?;
+        let job = Job {
+            name: name.unwrap_or_default(),
+            passphrase: passphrase.read()?,
+            json,
+            timeout,
+            action,
+        };
+        let done = match socket::connect(&home) {
+            Some(server) => socket::hand_over(server, &job)?,
+            None => job.run(&service, true)?,
+        };
+        match file {
+            Some(file) => files::write_secret(&file, &done.output)?,
+            None => std::io::stdout().write_all(&done.output)?,
+        }
+        done.warning.iter().for_each(|warning| eprintln!("lanternwire: {warning}"));
+        ensure!(
+            !done.unfinished,
+            "that is saved here, and reaches the mailbox when the desk next does"
+        );
+        Ok(())
+    }
+}
+
+impl Command {
+    fn action(self) -> Result<Action> {
+        Ok(match self {
+            Self::List { words, folder, limit, offset } => {
+                let folder =
+                    folder.unwrap_or(if words.is_empty() { Folder::Inbox } else { Folder::All });
+                Action::List(Query { folder, search: words.join(" "), offset, limit: limit.into() })
+            }
+            Self::Read { thread } => Action::Read(thread),
+            Self::Reply { thread, text } => Action::Reply(thread, text.read()?),
+            Self::Mark { mark, threads, undo } => {
+                let change = match mark {
+                    Mark::Star => Change::Star,
+                    Mark::Hold => Change::Hold,
+                    Mark::Mute => Change::Mute,
+                    Mark::Unread => Change::Unread,
+                    Mark::Junk => Change::Junk,
+                };
+                Action::Change(threads, change(!undo))
+            }
+            Self::Assign { thread, colleague } => {
+                Action::Change(vec![thread], Change::Assign(colleague))
+            }
+            Self::Note { thread, text } => {
+                Action::Change(vec![thread], Change::Notes(text.read()?))
+            }
+            Self::Delete { threads } => Action::Delete(threads),
+            Self::Export { threads, format } => Action::Export(threads, format),
+            Self::Status => Action::Status,
+            Self::Set { retention_days, work_bits } => Action::Set(retention_days, work_bits),
+            Self::Rotate => Action::Rotate,
+            Self::AddStaff { colleague, admin, their_passphrase_file } => {
+                let passphrase = match their_passphrase_file {
+                    Some(file) => files::read_text(&file)?,
+                    None => crate::typed::ask_twice("Their passphrase: ")
+                        .context("use --their-passphrase-file")?,
+                };
+                Action::AddStaff(Member::new(&colleague, &passphrase, admin)?)
+            }
+            Self::RemoveStaff { colleague } => Action::RemoveStaff(colleague),
+            Self::Init { .. } | Self::Serve { .. } | Self::Backup { .. } | Self::Restore { .. } => {
+                unreachable!("`run` does these itself")
+            }
+        })
+    }
+}
+
+fn made(home: &Path, json: bool, advice: &str) -> Result<()> {
+    match json {
+        true => println!("{}", serde_json::json!({ "home": home })),
+        false => println!("The desk is in {}. {advice}", home.display()),
+    }
+    Ok(())
+}
+
+fn serve(
+    home: &Path,
+    listen: SocketAddr,
+    unlock: Option<(Option<String>, Passphrase)>,
+) -> Result<()> {
+    let (service, server) =
+        (Arc::new(Service::new(home, true)?), lanternwire_web::Server::bind(listen)?);
+    socket::listen(home, service.clone())?;
+    if let Some((name, passphrase)) = unlock {
+        service.sign_in(&name.unwrap_or_default(), &passphrase.read()?)?;
+    }
+    println!("{}", server.url());
+    let routes = lanternwire_desk::web::routes(service, server.address().port());
+    Ok(server.run(routes)?)
+}
+
+/// For a newsroom that was admitted after the genesis.
+fn newest_directory(network: &Network) -> Result<Roster> {
+    let ask = |seat: &lanternwire_protocol::Signed<lanternwire_protocol::Seat>| {
+        let (witness, patience) = (seat.body.witness_address.public(), Duration::from_secs(5));
+        match lanternwire_node::ask(&witness, &Request::Directory(None), patience) {
+            Ok(Response::Directory(certified)) => certified.verify(network).ok(),
+            _ => None,
+        }
+    };
+    let newest = network
+        .seats
+        .iter()
+        .filter_map(ask)
+        .take(network.some_honest())
+        .max_by_key(|roster| roster.epoch);
+    newest.context("that key is no founding newsroom's, and no witness answered to say whether it joined later; check the key file and the connection")
+}
