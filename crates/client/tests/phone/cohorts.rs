@@ -1,0 +1,89 @@
+//! Slots, the order of cascades, and retries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_adversary::relay::{Behaviour, Plan};
+use lanternwire_client::{Event, Order, PhoneId};
+use lanternwire_founding::Spec;
+use lanternwire_protocol::wire::{Decline, Request, Response, Status};
+use lanternwire_protocol::{Directory, Params, Round};
+
+use crate::rig::{Rig, params};
+
+#[test]
+fn lanes_spread_evenly_and_never_start_on_one_cascade_twice_running() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    let small = rig.roster(phone);
+    for count in [2, 3, 7, 60] {
+        let cascades = vec![small.cascades[0].clone(); count];
+        let directory = Directory { cascades, params: Params::default(), ..(*small).clone() };
+        for round in (0..200).map(Round) {
+            let [now, next] = [round, round + 12].map(|round| Order::new(&directory, round));
+            for step in 0..count {
+                let mut load = vec![0; count];
+                (0..60).for_each(|lane| load[usize::from(now.cascade(lane, step))] += 1);
+                assert!(load.iter().all(|lanes| [60 / count, 60 / count + 1].contains(lanes)));
+            }
+            let tried: Vec<_> = (0..count).map(|step| now.cascade(5, step)).collect();
+            assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), count);
+            assert!(!tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(5, 0)));
+        }
+    }
+}
+
+#[test]
+fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
+    let mut rig = Rig::new(Params { lanes: 3, slot_rounds: 2, ..params() }, 30);
+    let phones = rig.phones(120);
+    let roster = rig.roster(phones);
+    let entry = |cascade: usize| roster.cascades[cascade][0].id;
+    let (closed, dead) = ([entry(0), entry(1), entry(2)], entry(3));
+    rig.world.kill(rig.node(dead));
+    rig.lie(move |node, request| {
+        let refuses = closed.contains(&node) && matches!(request, Request::Submit { .. });
+        refuses.then(|| Response::Declined(Decline::Closed, Status::default()))
+    });
+    rig.run(5);
+    rig.world.with(phones, |one, _| one.events.clear());
+    rig.run(40);
+    let mut paths = BTreeMap::<PhoneId, Vec<_>>::new();
+    for event in &rig.phone(phones).events {
+        if let Event::Accepted { id, sent, .. } = event {
+            paths.entry(id.slot.phone).or_default().push((sent.batch.round, sent.batch.cascade));
+        }
+    }
+    assert_eq!(paths.len(), 120);
+    assert!(paths.values().collect::<BTreeSet<_>>().len() <= 3 * 2, "one path a cohort");
+    let waits = rig.phone(phones).waits();
+    assert!(waits.len() >= 120 * 19 && waits.iter().all(|wait| *wait < rig.params.round() * 3 / 2));
+}
+
+#[test]
+fn a_cascade_that_swallows_packets_costs_its_phones_under_three_rounds() {
+    for behaviour in [Behaviour::DropNoAck, Behaviour::Withhold] {
+        let mut slowest = Vec::new();
+        for cheat in 0..10 {
+            let plan = Plan { rounds: Round(20)..Round(u64::MAX), ..Plan::new(behaviour) };
+            let spec = Spec::named(Params { lanes: 2, ..params() }, 4, 10, 1);
+            let mut rig = Rig::of(spec, [(cheat, plan)].into());
+            let phones = rig.phones(6);
+            rig.run(25);
+            rig.world.with(phones, |one, _| one.phones.set_awake(|_, _| false));
+            rig.until(40, "every try ends", |rig| rig.phone(phones).phones.in_flight() == 0);
+            let phones = rig.phone(phones);
+            assert_eq!(phones.count(|event| matches!(event, Event::Unconfirmed(_))), 0);
+            let unexplained = |event: &Event| {
+                matches!(
+                    event,
+                    Event::Ended { ending: lanternwire_client::Ending::Unexplained, .. }
+                )
+            };
+            assert_eq!(phones.count(unexplained), 0, "{behaviour} at relay {cheat}");
+            slowest.push(phones.waits().into_iter().max().unwrap());
+        }
+        let round = params().round();
+        assert!(slowest.iter().all(|wait| *wait < 3 * round), "{behaviour}: {slowest:?}");
+        assert!(slowest.iter().any(|wait| *wait > round * 3 / 2), "{behaviour} had no effect");
+    }
+}

@@ -1,0 +1,115 @@
+//! Damage to one packet: who is convicted, and what an observer sees.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lanternwire_adversary::relay::{Behaviour, Plan};
+use lanternwire_client::{Ending, Event, State};
+use lanternwire_evidence::{Outcome, check_verdict};
+use lanternwire_founding::Spec;
+use lanternwire_protocol::{Finding, Round, Verdict};
+use lanternwire_world::{Fate, Handle, Node};
+
+use crate::rig::{Phone, Rig, params};
+
+const OFFENCE: Round = Round(20);
+
+/// One cascade, of which one relay harms one packet.
+fn harmed_once(cheat: usize, behaviour: Behaviour) -> Rig {
+    let plan = Plan { rounds: OFFENCE..Round(u64::MAX), once: true, ..Plan::new(behaviour) };
+    Rig::of(Spec::named(params(), 4, 5, 1), [(cheat, plan)].into())
+}
+
+fn convicted(phone: &Phone) -> bool {
+    phone.count(|e| matches!(e, Event::Complained { finding: Some(Finding::Convicted), .. })) > 0
+}
+
+fn trace_last(rig: &mut Rig, phone: Handle<Phone>, pick: fn(&Ending) -> bool) -> Outcome {
+    let sent = rig.phone(phone).all(|event| match event {
+        Event::Ended { sent, ending, .. } if pick(ending) => Some(sent.clone()),
+        _ => None,
+    });
+    rig.world.with(phone, |one, _| one.phones.trace(sent.last().unwrap().clone()));
+    let verdicts = |rig: &Rig| -> Vec<Verdict> {
+        rig.phone(phone)
+            .all(|e| if let Event::Traced { verdict, .. } = e { verdict.clone() } else { None })
+    };
+    rig.until(20, "the trace ends", |rig| !verdicts(rig).is_empty());
+    check_verdict(&rig.coalition.network, &rig.roster(phone), &verdicts(rig)[0]).unwrap()
+}
+
+#[test]
+fn one_harmed_loop_is_traced_to_its_relay_at_any_position() {
+    for behaviour in [Behaviour::AckThenDrop, Behaviour::Corrupt, Behaviour::GarbleAnswer] {
+        for cheat in 0..5 {
+            let mut rig = harmed_once(cheat, behaviour);
+            let phone = rig.phones(1);
+            let what = format!("{behaviour} at relay {cheat} is convicted");
+            let id = rig.coalition.relays[cheat].id();
+            let proved = |rig: &Rig| {
+                rig.witnesses.iter().all(|witness| {
+                    let closings = rig.world.status(rig.node(*witness))["closings"].to_string();
+                    closings.contains("proof")
+                })
+            };
+            rig.until(40, &what, proved);
+            let outcome =
+                trace_last(&mut rig, phone, |ending| matches!(ending, Ending::Damaged(_)));
+            match outcome {
+                Outcome::Lie(lie) => assert_eq!(lie.relay(), id, "{what}"),
+                // Only the answer was harmed, and a trace follows the packet.
+                Outcome::Delivered { .. } => assert_eq!(behaviour, Behaviour::GarbleAnswer),
+                other => panic!("{what}: {other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn an_unharmed_phone_never_complains_and_its_trace_shows_delivery() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    rig.run(40);
+    assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Complained { .. })), 0);
+    let outcome = trace_last(&mut rig, phone, |_| true);
+    assert!(matches!(outcome, Outcome::Delivered { .. }));
+}
+
+#[test]
+fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
+    let mut complained = 0;
+    for cheat in 0..5 {
+        let plan = Plan {
+            rounds: OFFENCE..Round(u64::MAX),
+            once: true,
+            ..Plan::new(Behaviour::AckThenDrop)
+        };
+        let mut rig = Rig::of(Spec::named(params(), 4, 10, 1), [(cheat, plan)].into());
+        let phones = [(); 3].map(|()| rig.add_phones(1));
+        rig.until(20, "round 18", |rig| rig.world.elapsed() >= rig.params.rounds(18));
+        let seen = Rc::new(RefCell::new(BTreeMap::<Node, Vec<_>>::new()));
+        let (log, round) = (seen.clone(), rig.params.round().as_millis());
+        rig.world.watch(move |passing| {
+            let call = (passing.at.as_millis() / round, passing.to, passing.bytes.len());
+            log.borrow_mut().entry(passing.from).or_default().push(call);
+            Fate::Pass
+        });
+        rig.send(phones[0], &"tip ".repeat(2000));
+        rig.run(40);
+        assert!(rig.phone(phones[0]).states().contains(&State::Stored));
+        complained += phones.iter().filter(|phone| convicted(rig.phone(**phone))).count();
+        // Within the round in which the cascade closes, a phone's moment decides where it lands.
+        let differing = |a: usize, b: usize| {
+            let seen = seen.borrow();
+            let [a, b] = [a, b].map(|n| &seen[&phones[n].0]);
+            let in_round = |calls: &[_], round| -> Vec<(u128, Node, usize)> {
+                calls.iter().copied().filter(|call: &(u128, _, _)| call.0 == round).collect()
+            };
+            (18..58).filter(|round| in_round(a, *round) != in_round(b, *round)).count()
+        };
+        assert!(seen.borrow()[&phones[0].0].len() >= 40);
+        assert!(differing(0, 1) <= 1 && differing(1, 2) <= 1, "relay {cheat}");
+    }
+    assert_eq!(complained, 5);
+}

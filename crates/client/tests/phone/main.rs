@@ -1,0 +1,8 @@
+//! Phones on a whole simulated network.
+
+mod cohorts;
+mod complaints;
+mod cost;
+mod messages;
+mod rig;
+mod view;

@@ -1,0 +1,125 @@
+//! Time, directories and epoch boundaries.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternwire_client::Event;
+use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
+use lanternwire_protocol::{Certified, Epoch, Params, codec};
+use lanternwire_world::{Fate, Via};
+
+use crate::rig::{Rig, params};
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn short_epochs() -> Params {
+    Params { epoch_rounds: 15, lead_rounds: 5, ..params() }
+}
+
+#[test]
+fn a_wrong_clock_and_a_lying_server_cost_no_packet() {
+    let mut rig = Rig::new(params(), 5);
+    let liars = [rig.witnesses[0], rig.relays[0]];
+    rig.lie(move |node, request| {
+        let lie = Status { time_ms: u64::MAX, epoch: Epoch(u64::MAX), keys: [9; 8] };
+        (liars.contains(&node) && *request == Request::Status).then_some(Response::Status(lie))
+    });
+    let phone = rig.add_phones(1);
+    rig.world.skew(phone, YEAR_MS);
+    rig.world.drift(phone, 2000);
+    rig.connect(phone);
+    rig.run(20);
+    rig.world.skew(phone, -30 * YEAR_MS);
+    rig.run(300);
+    let phone = rig.phone(phone);
+    assert!(phone.waits().len() > 310);
+    assert_eq!(phone.count(|event| matches!(event, Event::Unconfirmed(_))), 0);
+    assert!(phone.waits().iter().all(|wait| *wait < rig.params.round() * 3 / 2));
+}
+
+#[test]
+fn a_missing_under_signed_or_old_directory_sends_the_phone_elsewhere() {
+    for kind in 0..3 {
+        let mut rig = Rig::new(short_epochs(), 5);
+        let early = rig.phones(1);
+        let old = rig.roster(early).certified().clone();
+        rig.until(40, "epoch 2", |rig| rig.roster(early).epoch == Epoch(2));
+        let mut forged: Certified = rig.roster(early).certified().clone();
+        forged.directory.epoch = Epoch(1000);
+        let bad = [
+            Response::Declined(Decline::Unknown, Status::default()),
+            Response::Directory(Box::new(forged)),
+            Response::Directory(Box::new(old)),
+        ][kind]
+            .clone();
+        let (honest, told) = (rig.witnesses[3], Rc::new(Cell::new(0)));
+        let count = told.clone();
+        rig.world.kill(early);
+        rig.lie(move |node, request| {
+            let lies = node != honest && matches!(request, Request::Directory(_));
+            count.set(count.get() + u32::from(lies));
+            lies.then(|| bad.clone())
+        });
+        let late = rig.phones(1);
+        rig.send(late, "through");
+        rig.until(60, "the tip arrives", |rig| rig.texts() == ["through"]);
+        rig.until(90, "epoch 5", |rig| rig.roster(late).epoch >= Epoch(5));
+        assert!(told.get() > 0 && rig.roster(late).epoch < Epoch(20), "kind {kind}");
+    }
+}
+
+#[test]
+fn a_phone_never_rolls_back_even_across_a_restart() {
+    let mut rig = Rig::new(short_epochs(), 5);
+    let phone = rig.phones(1);
+    let old = Box::new(rig.roster(phone).certified().clone());
+    rig.until(60, "epoch 3", |rig| rig.roster(phone).epoch == Epoch(3));
+    let asked = Rc::new(Cell::new(false));
+    let flag = asked.clone();
+    rig.lie(move |_, request| {
+        let lies = matches!(request, Request::Directory(_));
+        flag.set(flag.get() || lies);
+        lies.then(|| Response::Directory(old.clone()))
+    });
+    rig.world.crash(phone);
+    rig.world.start(phone).unwrap();
+    rig.run(30);
+    assert!(asked.get());
+    assert_eq!(rig.roster(phone).epoch, Epoch(3));
+}
+
+#[test]
+fn nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
+    let mut rig = Rig::new(Params { lanes: 2, slot_rounds: 2, ..short_epochs() }, 10);
+    let phones = rig.phones(20);
+    // Each of these relays gets no directory until two rounds after it has started.
+    let (late, round) =
+        (rig.relays[..5].iter().map(|id| rig.node(*id)).collect::<Vec<_>>(), rig.params.round());
+    let withheld = Rc::new(Cell::new(0));
+    let count = withheld.clone();
+    rig.world.watch(move |passing| {
+        if passing.via == Via::Link
+            && late.contains(&passing.to)
+            && let Ok(Message::Directory(certified)) = codec::decode(passing.bytes)
+            && passing.at < round * (certified.directory.starts.0 as u32 + 2)
+        {
+            count.set(count.get() + 1);
+            return Fate::Lose;
+        }
+        Fate::Pass
+    });
+    let mut sent = Vec::new();
+    while rig.roster(phones).epoch < Epoch(22) {
+        sent.push(format!("tip {}", sent.len()));
+        rig.send(phones, sent.last().unwrap());
+        rig.run(13);
+    }
+    rig.world.with(phones, |one, _| one.phones.set_awake(|_, busy| busy));
+    rig.until(60, "every tip is shown", |rig| {
+        rig.texts().len() == sent.len() && rig.phone(phones).phones.in_flight() == 0
+    });
+    assert!(withheld.get() >= 100);
+    assert_eq!(rig.texts(), sent);
+    let phones = rig.phone(phones);
+    assert_eq!(phones.waits().len(), phones.count(|event| matches!(event, Event::Offered(_))));
+}
