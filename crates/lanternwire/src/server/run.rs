@@ -9,6 +9,7 @@ use lanternwire_machine::{Io, Machine};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
 use lanternwire_protocol::{Params, codec};
 use lanternwire_relay::Relay;
+use lanternwire_witness::Witness;
 
 use super::allowance::Allowance;
 use super::{At, Process};
@@ -38,7 +39,7 @@ pub fn run(home: &Home) -> Result<()> {
         }
         Role::Witness => {
             let config = lanternwire_witness::Config { network, identity };
-            serve(home, |io| lanternwire_witness::Witness::open(config, io), stop_on_signal)
+            serve(home, |io| Witness::open(config, io), |witness| tend_witness(witness, home))
         }
     }
 }
@@ -63,6 +64,16 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
 
 fn stop_on_signal<M: Machine + 'static>(node: Handle<M>) -> Result<()> {
     Ok(node.stop_on_signal(|_| {})?)
+}
+
+fn tend_witness(witness: Handle<Witness>, home: &Home) -> Result<()> {
+    if let Some(page) = home.settings.page {
+        let address = lanternwire_status::serve(page, witness.clone()).with_context(|| {
+            format!("can't serve the status page on {page}; set another `page` in node.toml")
+        })?;
+        tracing::info!("the status page is at http://{address}/");
+    }
+    stop_on_signal(witness)
 }
 
 fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
