@@ -4,6 +4,9 @@
 //! decide what that means. Any other failure of the library stops the process, because a relay
 //! that took it for a bad packet would sign a false receipt.
 
+#[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
+mod ifma;
+
 use std::sync::Arc;
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
@@ -28,6 +31,7 @@ crate::hex32::hex32! {
 }
 
 /// The sender's side of an exchange.
+#[derive(Clone, Default)]
 pub struct Offer {
     /// The ephemeral public value.
     pub public: MixKey,
@@ -66,6 +70,10 @@ impl MixSecret {
 
     /// The shared secret with each peer.
     pub fn agree_all(&self, peers: &[MixKey]) -> Vec<Secret> {
+        #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
+        if let Some(ifma) = ifma::Ifma::for_batch(peers.len()) {
+            return ifma.agree_all(&self.0.scalar, peers);
+        }
         peers.iter().map(|peer| self.agree(peer)).collect()
     }
 }
@@ -79,6 +87,10 @@ impl Offer {
 
     /// An offer for each ephemeral secret and recipient.
     pub fn all(pairs: &[(&Secret, MixKey)]) -> Vec<Self> {
+        #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
+        if let Some(ifma) = ifma::Ifma::for_batch(pairs.len()) {
+            return ifma.offer_all(pairs);
+        }
         pairs.iter().map(|(ephemeral, recipient)| Self::new(ephemeral, recipient)).collect()
     }
 }
@@ -96,16 +108,17 @@ impl MixKey {
 /// Every 255-bit encoding of a point whose order divides 8, on the curve or on its twist:
 /// 0, 1, the two of order 8, p - 1, p and p + 1.
 const LOW_ORDER: [[u8; 32]; 7] = [
-    point(0, 0),
-    point(0, 1),
-    point(0x00b8495f16056286fdb1329ceb8d09da, 0x6ac49ff1fae35616aeb8413b7c7aebe0),
-    point(0x57119fd0dd4e22d8868e1c58c45c4404, 0x5bef839c55b1d0b1248c50a3bc959c5f),
-    point(u128::MAX >> 1, u128::MAX - 19),
-    point(u128::MAX >> 1, u128::MAX - 18),
-    point(u128::MAX >> 1, u128::MAX - 17),
+    number(0, 0),
+    number(0, 1),
+    number(0x00b8495f16056286fdb1329ceb8d09da, 0x6ac49ff1fae35616aeb8413b7c7aebe0),
+    number(0x57119fd0dd4e22d8868e1c58c45c4404, 0x5bef839c55b1d0b1248c50a3bc959c5f),
+    number(u128::MAX >> 1, u128::MAX - 19),
+    number(u128::MAX >> 1, u128::MAX - 18),
+    number(u128::MAX >> 1, u128::MAX - 17),
 ];
 
-const fn point(high: u128, low: u128) -> [u8; 32] {
+/// Little-endian bytes, from a number's two halves.
+const fn number(high: u128, low: u128) -> [u8; 32] {
     let mut bytes = [0; 32];
     let (first, second) = bytes.split_at_mut(16);
     first.copy_from_slice(&low.to_le_bytes());

@@ -1,0 +1,278 @@
+//! Arithmetic modulo p = 2^255 - 19 on eight numbers at once.
+//!
+//! A number is five limbs in radix 2^51, and each vector holds one limb of all eight. IFMA reads
+//! only the low 52 bits of a factor, so two types keep the bounds:
+//!
+//! | Type | Every limb is below | Comes from | Can be |
+//! | --- | --- | --- | --- |
+//! | [`Tight`] | 2^52 | a carry | multiplied |
+//! | [`Loose`] | 2^61 - 2^15 | a product | added, subtracted, carried |
+//!
+//! No branch and no address depends on a value.
+
+use std::arch::x86_64::{
+    __m512i, __mmask8, _mm256_extract_epi64 as extract, _mm512_add_epi64 as add,
+    _mm512_and_si512 as and, _mm512_cmpeq_epi64_mask, _mm512_extracti64x4_epi64 as half,
+    _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64,
+    _mm512_permutexvar_epi64, _mm512_set1_epi64 as splat, _mm512_setr_epi64,
+    _mm512_slli_epi64 as shift_left, _mm512_srli_epi64 as shift_right, _mm512_srlv_epi64,
+    _mm512_sub_epi64 as sub,
+};
+
+use zeroize::Zeroize;
+
+pub const LANES: usize = 8;
+const MASK: i64 = (1 << 51) - 1;
+
+#[derive(Clone, Copy, Zeroize)]
+pub struct Tight([__m512i; 5]);
+
+#[derive(Clone, Copy)]
+pub struct Loose([__m512i; 5]);
+
+impl Tight {
+    #[target_feature(enable = "avx512ifma")]
+    pub fn small(number: u32) -> Self {
+        Self([splat(number.into()), splat(0), splat(0), splat(0), splat(0)])
+    }
+
+    /// Reads little-endian numbers without their top bit. Each limb is below 2^51.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn load(lanes: [&[u8; 32]; LANES]) -> Self {
+        Self(std::array::from_fn(|limb| {
+            let start = (51 * limb / 8).min(24);
+            let [a, b, c, d, e, f, g, h] = lanes.map(|bytes| {
+                let word = u64::from_le_bytes(*bytes[start..].first_chunk().expect("8 of 32"));
+                (word >> (51 * limb - 8 * start)) as i64 & MASK
+            });
+            _mm512_setr_epi64(a, b, c, d, e, f, g, h)
+        }))
+    }
+
+    /// Writes the residues below p.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn store(&self) -> [[u8; 32]; LANES] {
+        let limbs = self.canonical().0.map(|limb| {
+            [half::<0>(limb), half::<1>(limb)]
+                .map(|v| [extract::<0>(v), extract::<1>(v), extract::<2>(v), extract::<3>(v)])
+        });
+        std::array::from_fn(|lane| {
+            let [a, b, c, d, e] = limbs.map(|limb| limb[lane / 4][lane % 4] as u128);
+            let halves = [a | b << 51 | c << 102, c >> 26 | d << 25 | e << 76];
+            halves.map(u128::to_le_bytes).as_flattened().try_into().expect("twice 16 bytes")
+        })
+    }
+
+    /// IFMA splits a product at bit 52, so the high half counts twice in the next column.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn mul(&self, other: &Self) -> Loose {
+        let (a, b, mut columns) = (&self.0, &other.0, [splat(0); 10]);
+        for i in 0..5 {
+            for j in 0..5 {
+                columns[i + j + 1] = add_high(columns[i + j + 1], a[i], b[j]);
+            }
+        }
+        double(&mut columns);
+        for i in 0..5 {
+            for j in 0..5 {
+                columns[i + j] = add_low(columns[i + j], a[i], b[j]);
+            }
+        }
+        fold(&columns)
+    }
+
+    /// The columns of [`Self::mul`], from the terms that count four times, twice and once.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn square(&self) -> Loose {
+        const PAIRS: [(usize, usize); 10] =
+            [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
+        let (a, mut columns) = (&self.0, [splat(0); 10]);
+        for &(i, j) in &PAIRS {
+            columns[i + j + 1] = add_high(columns[i + j + 1], a[i], a[j]);
+        }
+        double(&mut columns);
+        for &(i, j) in &PAIRS {
+            columns[i + j] = add_low(columns[i + j], a[i], a[j]);
+        }
+        for i in 0..5 {
+            columns[2 * i + 1] = add_high(columns[2 * i + 1], a[i], a[i]);
+        }
+        double(&mut columns);
+        for i in 0..5 {
+            columns[2 * i] = add_low(columns[2 * i], a[i], a[i]);
+        }
+        fold(&columns)
+    }
+
+    /// `self * factor + term`. The columns stay below 4 * 2^52.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn mul_small_add(&self, factor: u32, term: &Self) -> Loose {
+        let (factor, mut columns) = (splat(factor.into()), [splat(0); 10]);
+        for i in 0..5 {
+            let high = add_high(splat(0), self.0[i], factor);
+            columns[i] = add(columns[i], add_low(term.0[i], self.0[i], factor));
+            columns[i + 1] = add(high, high);
+        }
+        fold(&columns)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn times(&self, other: &Self) -> Self {
+        self.mul(other).carry()
+    }
+
+    pub fn loose(&self) -> Loose {
+        Loose(self.0)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn twice(mut self) -> Loose {
+        double(&mut self.0);
+        self.loose()
+    }
+
+    /// The power (p - 5) / 8 = 2^252 - 3, from which come inverses and square roots.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn power_p58(&self) -> Self {
+        self.power_of_ones(250).squared(2).times(self)
+    }
+
+    /// The power p - 2: the inverse, or zero for zero.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn inverse(&self) -> Self {
+        self.power_p58().squared(3).times(&self.power_of_ones(2))
+    }
+
+    /// The power 2^count - 1.
+    #[target_feature(enable = "avx512ifma")]
+    fn power_of_ones(&self, count: u32) -> Self {
+        match count {
+            1 => *self,
+            _ if count % 2 == 1 => self.power_of_ones(count - 1).squared(1).times(self),
+            _ => {
+                let half = self.power_of_ones(count / 2);
+                half.squared(count / 2).times(&half)
+            }
+        }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn squared(mut self, times: u32) -> Self {
+        for _ in 0..times {
+            self = self.square().carry();
+        }
+        self
+    }
+
+    /// The lanes that are zero modulo p.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn zeros(&self) -> __mmask8 {
+        let [a, b, c, d, e] = self.canonical().0;
+        _mm512_cmpeq_epi64_mask(add(add(add(a, b), add(c, d)), e), splat(0))
+    }
+
+    /// `other` in the lanes of `mask`, and `self` in the rest.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn or_where(mut self, mask: __mmask8, other: &Self) -> Self {
+        for i in 0..5 {
+            self.0[i] = _mm512_mask_blend_epi64(mask, self.0[i], other.0[i]);
+        }
+        self
+    }
+
+    /// In each lane, the lane of `self` that the low three bits of `index` name. This is a
+    /// shuffle between registers, so the cache learns nothing.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn pick(mut self, index: __m512i) -> Self {
+        for i in 0..5 {
+            self.0[i] = _mm512_permutexvar_epi64(index, self.0[i]);
+        }
+        self
+    }
+
+    /// For a loaded number, its bits from `position` to the end of that limb.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn bits_from(&self, position: usize) -> __m512i {
+        _mm512_srlv_epi64(self.0[position / 51], splat((position % 51) as i64))
+    }
+
+    /// After a carry the number is below 2p, and it reaches p exactly if adding 19 reaches 2^255.
+    /// In that case, adding 19 and dropping bit 255 subtracts p.
+    #[target_feature(enable = "avx512ifma")]
+    fn canonical(&self) -> Self {
+        let mut limbs = self.loose().carry().0;
+        let mut excess = splat(19);
+        for limb in limbs {
+            excess = shift_right::<51>(add(limb, excess));
+        }
+        let mut carry = add_low(splat(0), excess, splat(19));
+        for limb in &mut limbs {
+            let sum = add(*limb, carry);
+            (*limb, carry) = (and(sum, splat(MASK)), shift_right::<51>(sum));
+        }
+        Self(limbs)
+    }
+}
+
+impl Loose {
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn plus(mut self, other: &Self) -> Tight {
+        for i in 0..5 {
+            self.0[i] = add(self.0[i], other.0[i]);
+        }
+        self.carry()
+    }
+
+    /// Adds 2^10 * p first. Its limbs exceed any loose limb, and the sums stay below 2^62.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn minus(mut self, other: &Self) -> Tight {
+        for i in 0..5 {
+            let p = if i == 0 { MASK - 18 } else { MASK };
+            self.0[i] = sub(add(self.0[i], splat(p << 10)), other.0[i]);
+        }
+        self.carry()
+    }
+
+    /// Carries all limbs at once. Any 64-bit limbs end below 2^51 + 19 * 2^13.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn carry(&self) -> Tight {
+        let mut limbs = self.0;
+        for (i, limb) in limbs.iter_mut().enumerate() {
+            let (kept, carry) = (and(*limb, splat(MASK)), shift_right::<51>(self.0[(i + 4) % 5]));
+            *limb = if i == 0 { add_low(kept, carry, splat(19)) } else { add(kept, carry) };
+        }
+        Tight(limbs)
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn double<const N: usize>(columns: &mut [__m512i; N]) {
+    for column in columns {
+        *column = add(*column, *column);
+    }
+}
+
+/// Folds the upper five columns down, as 2^255 = 19. A column has at most five low halves and
+/// five doubled high halves, so it is below 15 * 2^52, and a limb is below 300 * 2^52 < 2^61 - 2^15.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn fold(columns: &[__m512i; 10]) -> Loose {
+    let mut limbs = [splat(0); 5];
+    for i in 0..5 {
+        let (low, high) = (columns[i], columns[i + 5]);
+        limbs[i] = add(add(low, high), add(shift_left::<1>(high), shift_left::<4>(high)));
+    }
+    Loose(limbs)
+}
