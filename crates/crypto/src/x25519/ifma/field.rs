@@ -14,9 +14,8 @@ use std::arch::x86_64::{
     __m512i, __mmask8, _mm256_extract_epi64 as extract, _mm512_add_epi64 as add,
     _mm512_and_si512 as and, _mm512_cmpeq_epi64_mask, _mm512_extracti64x4_epi64 as half,
     _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64,
-    _mm512_permutexvar_epi64, _mm512_set1_epi64 as splat, _mm512_setr_epi64,
-    _mm512_slli_epi64 as shift_left, _mm512_srli_epi64 as shift_right, _mm512_srlv_epi64,
-    _mm512_sub_epi64 as sub,
+    _mm512_mullo_epi64, _mm512_permutexvar_epi64, _mm512_set1_epi64 as splat, _mm512_setr_epi64,
+    _mm512_srli_epi64 as shift_right, _mm512_srlv_epi64, _mm512_sub_epi64 as sub,
 };
 
 use zeroize::Zeroize;
@@ -31,13 +30,13 @@ pub struct Tight([__m512i; 5]);
 pub struct Loose([__m512i; 5]);
 
 impl Tight {
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn small(number: u32) -> Self {
         Self([splat(number.into()), splat(0), splat(0), splat(0), splat(0)])
     }
 
     /// Reads little-endian numbers without their top bit. Each limb is below 2^51.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn load(lanes: [&[u8; 32]; LANES]) -> Self {
         Self(std::array::from_fn(|limb| {
             let start = (51 * limb / 8).min(24);
@@ -50,7 +49,7 @@ impl Tight {
     }
 
     /// Writes the residues below p.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn store(&self) -> [[u8; 32]; LANES] {
         let limbs = self.canonical().0.map(|limb| {
             [half::<0>(limb), half::<1>(limb)]
@@ -65,7 +64,7 @@ impl Tight {
 
     /// IFMA splits a product at bit 52, so the high half counts twice in the next column.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn mul(&self, other: &Self) -> Loose {
         let (a, b, mut columns) = (&self.0, &other.0, [splat(0); 10]);
         for i in 0..5 {
@@ -84,7 +83,7 @@ impl Tight {
 
     /// The columns of [`Self::mul`], from the terms that count four times, twice and once.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn square(&self) -> Loose {
         const PAIRS: [(usize, usize); 10] =
             [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
@@ -108,7 +107,7 @@ impl Tight {
 
     /// `self * factor + term`. The columns stay below 4 * 2^52.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn mul_small_add(&self, factor: u32, term: &Self) -> Loose {
         let (factor, mut columns) = (splat(factor.into()), [splat(0); 10]);
         for i in 0..5 {
@@ -120,7 +119,7 @@ impl Tight {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn times(&self, other: &Self) -> Self {
         self.mul(other).carry()
     }
@@ -130,26 +129,26 @@ impl Tight {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn twice(mut self) -> Loose {
         double(&mut self.0);
         self.loose()
     }
 
     /// The power (p - 5) / 8 = 2^252 - 3, from which come inverses and square roots.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn power_p58(&self) -> Self {
         self.power_of_ones(250).squared(2).times(self)
     }
 
     /// The power p - 2: the inverse, or zero for zero.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn inverse(&self) -> Self {
         self.power_p58().squared(3).times(&self.power_of_ones(2))
     }
 
     /// The power 2^count - 1.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn power_of_ones(&self, count: u32) -> Self {
         match count {
             1 => *self,
@@ -161,7 +160,7 @@ impl Tight {
         }
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn squared(mut self, times: u32) -> Self {
         for _ in 0..times {
             self = self.square().carry();
@@ -170,7 +169,7 @@ impl Tight {
     }
 
     /// The lanes that are zero modulo p.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn zeros(&self) -> __mmask8 {
         let [a, b, c, d, e] = self.canonical().0;
         _mm512_cmpeq_epi64_mask(add(add(add(a, b), add(c, d)), e), splat(0))
@@ -178,7 +177,7 @@ impl Tight {
 
     /// `other` in the lanes of `mask`, and `self` in the rest.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn or_where(mut self, mask: __mmask8, other: &Self) -> Self {
         for i in 0..5 {
             self.0[i] = _mm512_mask_blend_epi64(mask, self.0[i], other.0[i]);
@@ -189,7 +188,7 @@ impl Tight {
     /// In each lane, the lane of `self` that the low three bits of `index` name. This is a
     /// shuffle between registers, so the cache learns nothing.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn pick(mut self, index: __m512i) -> Self {
         for i in 0..5 {
             self.0[i] = _mm512_permutexvar_epi64(index, self.0[i]);
@@ -199,14 +198,14 @@ impl Tight {
 
     /// For a loaded number, its bits from `position` to the end of that limb.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn bits_from(&self, position: usize) -> __m512i {
         _mm512_srlv_epi64(self.0[position / 51], splat((position % 51) as i64))
     }
 
     /// After a carry the number is below 2p, and it reaches p exactly if adding 19 reaches 2^255.
     /// In that case, adding 19 and dropping bit 255 subtracts p.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn canonical(&self) -> Self {
         let mut limbs = self.loose().carry().0;
         let mut excess = splat(19);
@@ -224,7 +223,7 @@ impl Tight {
 
 impl Loose {
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn plus(mut self, other: &Self) -> Tight {
         for i in 0..5 {
             self.0[i] = add(self.0[i], other.0[i]);
@@ -234,7 +233,7 @@ impl Loose {
 
     /// Adds 2^10 * p first. Its limbs exceed any loose limb, and the sums stay below 2^62.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn minus(mut self, other: &Self) -> Tight {
         for i in 0..5 {
             let p = if i == 0 { MASK - 18 } else { MASK };
@@ -245,7 +244,7 @@ impl Loose {
 
     /// Carries all limbs at once. Any 64-bit limbs end below 2^51 + 19 * 2^13.
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn carry(&self) -> Tight {
         let mut limbs = self.0;
         for (i, limb) in limbs.iter_mut().enumerate() {
@@ -257,7 +256,7 @@ impl Loose {
 }
 
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn double<const N: usize>(columns: &mut [__m512i; N]) {
     for column in columns {
         *column = add(*column, *column);
@@ -267,12 +266,11 @@ fn double<const N: usize>(columns: &mut [__m512i; N]) {
 /// Folds the upper five columns down, as 2^255 = 19. A column has at most five low halves and
 /// five doubled high halves, so it is below 15 * 2^52, and a limb is below 300 * 2^52 < 2^61 - 2^15.
 #[inline]
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn fold(columns: &[__m512i; 10]) -> Loose {
     let mut limbs = [splat(0); 5];
     for i in 0..5 {
-        let (low, high) = (columns[i], columns[i + 5]);
-        limbs[i] = add(add(low, high), add(shift_left::<1>(high), shift_left::<4>(high)));
+        limbs[i] = add(columns[i], _mm512_mullo_epi64(columns[i + 5], splat(19)));
     }
     Loose(limbs)
 }

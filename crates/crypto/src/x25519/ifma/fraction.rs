@@ -11,7 +11,7 @@ pub struct Fraction {
 }
 
 /// Each fraction's value, and zero where its bottom is zero.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn divide_all(fractions: Vec<Fraction>) -> Zeroizing<Vec<Tight>> {
     let mut fractions = Zeroizing::new(fractions);
     let mut values = Zeroizing::new(Vec::with_capacity(fractions.len()));

@@ -6,7 +6,7 @@ use super::field::Tight;
 use super::fraction::Fraction;
 
 /// `scalars * u`. The scalars are clamped, so the last bit leaves nothing to swap back.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 pub fn multiply(scalars: &Tight, u: &Tight) -> Fraction {
     let (zero, one) = (Tight::small(0).loose(), Tight::small(1).loose());
     let (mut x2, mut z2, mut x3, mut z3) = (one, zero, u.loose(), one);

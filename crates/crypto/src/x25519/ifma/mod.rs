@@ -26,25 +26,26 @@ const WORTH_A_TABLE: usize = 3 * LANES;
 #[derive(Clone, Copy)]
 pub struct Ifma(());
 
-#[expect(unsafe_code, reason = "calls code for a processor feature that was found at run time")]
+#[expect(unsafe_code, reason = "calls code for processor features that were found at run time")]
 impl Ifma {
     /// Eight lanes cost as much as one exchange by the library, so that takes a batch of one.
     pub fn for_batch(len: usize) -> Option<Self> {
-        (len > 1 && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
+        let found = is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
+        (found && len > 1).then_some(Self(()))
     }
 
     pub fn agree_all(self, secret: &Secret, peers: &[MixKey]) -> Vec<Secret> {
-        // SAFETY: `self` exists only where the feature does.
+        // SAFETY: `self` exists only where the features do.
         unsafe { agree_all(secret, peers) }
     }
 
     pub fn offer_all(self, pairs: &[(&Secret, MixKey)]) -> Vec<Offer> {
-        // SAFETY: `self` exists only where the feature does.
+        // SAFETY: `self` exists only where the features do.
         unsafe { offer_all(pairs) }
     }
 }
 
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn agree_all(secret: &Secret, peers: &[MixKey]) -> Vec<Secret> {
     let scalars = clamped([secret; LANES]);
     let multiply = |peers: &[MixKey]| {
@@ -55,7 +56,7 @@ fn agree_all(secret: &Secret, peers: &[MixKey]) -> Vec<Secret> {
     shared
 }
 
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn offer_all(pairs: &[(&Secret, MixKey)]) -> Vec<Offer> {
     static BASE: OnceLock<Table> = OnceLock::new();
     let base = BASE.get_or_init(|| Table::new(&number(0, 9)).expect("9 is on the curve"));
@@ -103,7 +104,7 @@ fn fill<T>(group: &[T]) -> [&T; LANES] {
     std::array::from_fn(|lane| &group[lane.min(group.len() - 1)])
 }
 
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn clamped(secrets: [&Secret; LANES]) -> Zeroizing<Tight> {
     let mut scalars = secrets.map(Secret::clone);
     for Secret(bytes) in &mut scalars {
@@ -114,7 +115,7 @@ fn clamped(secrets: [&Secret; LANES]) -> Zeroizing<Tight> {
 }
 
 /// The value in every lane of every fraction.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn finish(fractions: Vec<Fraction>) -> Vec<Secret> {
     let mut results = Vec::with_capacity(LANES * fractions.len());
     for value in divide_all(fractions).iter() {

@@ -31,7 +31,7 @@ struct Addend([Tight; 3]);
 
 impl Table {
     /// `None` if `u` is on the twist. This takes about as long as two ladders.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn new(u: &[u8; 32]) -> Option<Self> {
         let base = lift(&Tight::load([u; LANES]))?;
         let mut row = Point::neutral();
@@ -53,7 +53,7 @@ impl Table {
     }
 
     /// The u-coordinate of each clamped scalar times the point. Every row is read whole.
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn multiply(&self, scalars: &Tight) -> Fraction {
         let mut sum = Point::neutral();
         for (row, Addend([a, b, c])) in self.0.iter().enumerate() {
@@ -66,7 +66,7 @@ impl Table {
 
 /// Either Edwards point with this u-coordinate, as in RFC 8032, section 5.1.3. The order-4 point
 /// u = -1 lands on y = 0, which has order 4 too.
-#[target_feature(enable = "avx512ifma")]
+#[target_feature(enable = "avx512ifma,avx512dq")]
 fn lift(u: &Tight) -> Option<Addend> {
     let one = Tight::small(1).loose();
     let y = u.loose().minus(&one).times(&u.loose().plus(&one).inverse());
@@ -79,7 +79,7 @@ fn lift(u: &Tight) -> Option<Addend> {
 }
 
 impl Addend {
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn new(x: &Tight, y: &Tight) -> Self {
         let dxy = x.times(y).mul(&Tight::load([&D; LANES]));
         Self([y.loose().plus(&x.loose()), y.loose().minus(&x.loose()), dxy.plus(&dxy)])
@@ -87,21 +87,21 @@ impl Addend {
 }
 
 impl Point {
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn neutral() -> Self {
         let (zero, one) = (Tight::small(0), Tight::small(1));
         Self { x: zero.loose(), y: one.loose(), z: one, t: zero }
     }
 
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn plus(&self, Addend([sum, difference, dxy2]): &Addend) -> Self {
         let (a, b) = (self.y.minus(&self.x).mul(difference), self.y.plus(&self.x).mul(sum));
         let (c, d) = (self.t.mul(dxy2), self.z.twice());
         Self::complete(&b.minus(&a), &d.minus(&c), &d.plus(&c), &b.plus(&a))
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn doubled(&self) -> Self {
         let (xx, yy) = (self.x.carry().square(), self.y.carry().square());
         let (g, h) = (xx.minus(&yy), xx.plus(&yy));
@@ -111,7 +111,7 @@ impl Point {
 
     /// The point (e / g, h / f).
     #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
     fn complete(e: &Tight, f: &Tight, g: &Tight, h: &Tight) -> Self {
         Self { x: e.mul(f), y: g.mul(h), z: f.times(g), t: e.times(h) }
     }
