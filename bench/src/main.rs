@@ -11,7 +11,11 @@ use lanternwire_crypto::Rng;
 use rand::SeedableRng;
 use stopwatch::Stopwatch;
 
-const PASSES: usize = 9;
+const PASSES: usize = 15;
+
+/// The programs' allocator. The peers run on it too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let mut rng = Rng::from_os_rng();
@@ -25,8 +29,9 @@ fn main() {
     println!();
     for task in ["hop", "build"] {
         for peer in ["nym-outfox", "sphinx-packet"] {
-            let ratio = watch.median(&format!("{peer} {task}")) / watch.median(task);
-            println!("{task}: {ratio:.2} times as fast as {peer}");
+            let (theirs, ours) = (watch.spread(&format!("{peer} {task}")), watch.spread(task));
+            let (median, best) = (theirs.median / ours.median, theirs.best / ours.best);
+            println!("{task}: {median:.2} times as fast as {peer} (best against best: {best:.2})");
         }
     }
 }

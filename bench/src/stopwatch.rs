@@ -7,6 +7,12 @@ use std::time::Instant;
 #[derive(Default)]
 pub struct Stopwatch(Vec<(&'static str, Vec<f64>)>);
 
+pub struct Spread {
+    pub median: f64,
+    pub best: f64,
+    pub worst: f64,
+}
+
 impl Stopwatch {
     /// Times `work` on `count` packets. It may time its own parts.
     pub fn time<T>(
@@ -27,15 +33,19 @@ impl Stopwatch {
         result
     }
 
-    pub fn median(&self, name: &str) -> f64 {
+    pub fn spread(&self, name: &str) -> Spread {
         let (_, samples) = self.0.iter().find(|row| row.0 == name).expect("the step has run");
-        samples[samples.len() / 2]
+        Spread {
+            median: samples[samples.len() / 2],
+            best: samples[0],
+            worst: samples[samples.len() - 1],
+        }
     }
 
     pub fn print(&self) {
         println!("{:32} {:>8} {:>8} {:>8}", "µs a packet", "median", "best", "worst");
-        for (name, samples) in &self.0 {
-            let (median, best, worst) = (self.median(name), samples[0], samples[samples.len() - 1]);
+        for (name, _) in &self.0 {
+            let Spread { median, best, worst } = self.spread(name);
             println!("{name:32} {median:8.2} {best:8.2} {worst:8.2}");
         }
     }

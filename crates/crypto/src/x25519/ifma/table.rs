@@ -39,11 +39,12 @@ impl Table {
             let [a, b, c] = Addend::new(&Tight::small(0), &Tight::small(1)).0;
             let [d, e, f] = &base.0;
             let addend = [a.or_where(lanes, d), b.or_where(lanes, e), c.or_where(lanes, f)];
-            row = row.doubled().plus(&Addend(addend));
+            row.double();
+            row.add(&Addend(addend));
         }
         let mut coordinates = Vec::with_capacity(2 * DIGITS);
         for _ in 0..DIGITS {
-            row = row.doubled().doubled().doubled();
+            (0..3).for_each(|_| row.double());
             coordinates.push(Fraction { top: row.x.carry(), bottom: row.z });
             coordinates.push(Fraction { top: row.y.carry(), bottom: row.z });
         }
@@ -58,7 +59,7 @@ impl Table {
         let mut sum = Point::neutral();
         for (row, Addend([a, b, c])) in self.0.iter().enumerate() {
             let digit = scalars.bits_from(3 * row + 3);
-            sum = sum.plus(&Addend([a.pick(digit), b.pick(digit), c.pick(digit)]));
+            sum.add(&Addend([a.pick(digit), b.pick(digit), c.pick(digit)]));
         }
         Fraction { top: sum.z.loose().plus(&sum.y), bottom: sum.z.loose().minus(&sum.y) }
     }
@@ -95,24 +96,27 @@ impl Point {
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn plus(&self, Addend([sum, difference, dxy2]): &Addend) -> Self {
+    fn add(&mut self, Addend([sum, difference, dxy2]): &Addend) {
         let (a, b) = (self.y.minus(&self.x).mul(difference), self.y.plus(&self.x).mul(sum));
         let (c, d) = (self.t.mul(dxy2), self.z.twice());
-        Self::complete(&b.minus(&a), &d.minus(&c), &d.plus(&c), &b.plus(&a))
+        self.set(&b.minus(&a), &d.minus(&c), &d.plus(&c), &b.plus(&a));
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn doubled(&self) -> Self {
+    fn double(&mut self) {
         let (xx, yy) = (self.x.carry().square(), self.y.carry().square());
         let (g, h) = (xx.minus(&yy), xx.plus(&yy));
         let e = h.loose().minus(&self.x.plus(&self.y).square());
-        Self::complete(&e, &self.z.squared(1).twice().plus(&g.loose()), &g, &h)
+        self.set(&e, &self.z.squared(1).twice().plus(&g.loose()), &g, &h);
     }
 
-    /// The point (e / g, h / f).
+    /// Becomes the point (e / g, h / f).
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn complete(e: &Tight, f: &Tight, g: &Tight, h: &Tight) -> Self {
-        Self { x: e.mul(f), y: g.mul(h), z: f.times(g), t: e.times(h) }
+    fn set(&mut self, e: &Tight, f: &Tight, g: &Tight, h: &Tight) {
+        self.x = e.mul(f);
+        self.y = g.mul(h);
+        self.z = f.times(g);
+        self.t = e.times(h);
     }
 }
