@@ -13,7 +13,9 @@ use stopwatch::Stopwatch;
 
 const PASSES: usize = 15;
 
-/// The programs' allocator. The peers run on it too.
+/// glibc's gives a batch's buffers back to the kernel and faults them in again for the next. The
+/// peers run on the same allocator.
+#[cfg(not(feature = "system-allocator"))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -31,6 +31,9 @@ pub fn pass(watch: &mut Stopwatch, rng: &mut Rng) {
     let payload = vec![7; params.room_in.into()];
     let routes = vec![(route, &payload[..]); BATCH];
     let mut sent = watch.time("build", BATCH, |_| build_all(&params, &routes, rng));
+    watch.time("build, 16 at a time", BATCH, |_| {
+        routes.chunks(16).map(|routes| build_all(&params, routes, rng)).collect::<Vec<_>>()
+    });
     watch.time("build, one at a time", SINGLES, |_| {
         (0..SINGLES).map(|_| build(&params, &route, &payload, rng)).collect::<Vec<_>>()
     });

@@ -91,8 +91,7 @@ fn unseal(context: &Context, sealed: &[u8]) -> Option<Peeled> {
     Some(Peeled { packet, key: AnswerKey::of(context) })
 }
 
-/// Runs `open` on each packet with the secret that it shares with `secret`. No packet is given
-/// up on the word of the batched arithmetic: a fault there must not become a signed omission.
+/// Runs `open` on each packet with the secret that it shares with `secret`.
 fn exchange_all(
     secret: &MixSecret,
     packets: &[&[u8]],
@@ -102,10 +101,19 @@ fn exchange_all(
     let peers: Vec<MixKey> = packets.iter().map(|one| peer(one).unwrap_or_default()).collect();
     let shared = secret.agree_all(&peers);
     let each = packets.iter().zip(&peers).zip(&shared);
-    each.map(|((packet, peer), shared)| {
-        open(shared, packet).or_else(|| open(&secret.agree(peer), packet))
-    })
-    .collect()
+    each.map(|((packet, peer), shared)| retry(secret, peer, shared, |shared| open(shared, packet)))
+        .collect()
+}
+
+/// No packet is given up on the word of the batched arithmetic: a fault there must not become a
+/// signed omission.
+fn retry<T>(
+    secret: &MixSecret,
+    peer: &MixKey,
+    batched: &Secret,
+    open: impl Fn(&Secret) -> Option<T>,
+) -> Option<T> {
+    open(batched).or_else(|| open(&secret.agree(peer)))
 }
 
 impl Layer {
@@ -124,4 +132,18 @@ impl Layer {
 pub(super) fn mailbox_schedule(batch: &BatchId, mailbox: MailboxId) -> Schedule {
     let context = codec::bare(&(batch, mailbox));
     Schedule::new(Kem::XWing, &[&b"lanternwire/1/mailbox"[..], &context].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_result_from_the_batch_loses_no_packet() {
+        let secret = MixSecret::from_bytes([1; 32]);
+        let offer = Offer::new(&Secret([2; 32]), &secret.public());
+        let open = |shared: &Secret| (*shared == offer.shared).then_some(());
+        assert!(retry(&secret, &offer.public, &Secret([3; 32]), open).is_some());
+        assert!(retry(&secret, &secret.public(), &Secret([3; 32]), open).is_none());
+    }
 }

@@ -274,3 +274,47 @@ fn fold(columns: &[__m512i; 10]) -> Loose {
     }
     Loose(limbs)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Random inputs never come near the bounds, so this puts every limb on them.
+    #[test]
+    #[expect(unsafe_code, reason = "calls code for processor features that were found")]
+    fn limbs_at_their_bounds_give_what_reduced_limbs_give() {
+        if super::super::Ifma::for_batch(LANES).is_some() {
+            // SAFETY: an `Ifma` exists only where the features do.
+            unsafe { compare_at_the_bounds() }
+        }
+    }
+
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn compare_at_the_bounds() {
+        let (tight, loose) = ((1 << 52) - 1, (1 << 61) - (1 << 15) - 1);
+        let below = |limbs: [__m512i; 5], most: i64| {
+            let holds = |&limb| std::arch::x86_64::_mm512_cmple_epu64_mask(limb, splat(most)) == !0;
+            assert!(limbs.iter().all(holds));
+        };
+        // Each limb full or empty, in every combination.
+        let corner =
+            |bits: u32, full| std::array::from_fn(|i| splat(full * i64::from(bits >> i & 1)));
+        for (left, right) in (0..32).flat_map(|left| (0..32).map(move |right| (left, right))) {
+            let (a, b) = (Tight(corner(left, tight)), Tight(corner(right, tight)));
+            let products = |a: &Tight, b: &Tight| [a.mul(b), a.square(), a.mul_small_add(!0, b)];
+            let reduced = products(&a.canonical(), &b.canonical());
+            for (got, want) in products(&a, &b).iter().zip(reduced) {
+                below(got.0, loose);
+                assert_eq!(got.carry().store(), want.carry().store());
+            }
+
+            let (a, b) = (Loose(corner(left, loose)), Loose(corner(right, loose)));
+            let sums = |a: &Loose, b: &Loose| [a.plus(b), a.minus(b)];
+            let reduced = sums(&a.carry().canonical().loose(), &b.carry().canonical().loose());
+            for (got, want) in sums(&a, &b).iter().zip(reduced) {
+                below(got.0, tight);
+                assert_eq!(got.store(), want.store());
+            }
+        }
+    }
+}
