@@ -13,12 +13,6 @@ use stopwatch::Stopwatch;
 
 const PASSES: usize = 15;
 
-/// glibc's gives a batch's buffers back to the kernel and faults them in again for the next. The
-/// peers run on the same allocator.
-#[cfg(not(feature = "system-allocator"))]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() {
     let mut rng = Rng::from_os_rng();
     let mut watch = Stopwatch::default();
