@@ -87,6 +87,9 @@ impl Cheat {
 impl Mixer for Cheat {
     fn mix(&mut self, mut load: Load) -> Mixed {
         use Behaviour::*;
+        if self.plan.is_dormant() {
+            return load.shuffle();
+        }
         let behaviour = self.plan.behaviour;
         // It sends no loops, so that all that its colluders harm is honest. Packets that it kept
         // take their room.

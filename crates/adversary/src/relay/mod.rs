@@ -16,7 +16,7 @@ use lanternwire_protocol::{BatchId, Identity, Round};
 use lanternwire_relay::{Config, Error, Relay};
 use mixer::Cheat;
 pub use mixer::Score;
-pub use plan::{Behaviour, Plan, UnknownBehaviour};
+pub use plan::{Behaviour, Plan};
 
 pub struct HostileRelay {
     relay: Relay<Cheat>,
@@ -52,12 +52,19 @@ impl HostileRelay {
         self.relay.mixer_mut().plan = plan;
     }
 
+    pub fn drain(&mut self) {
+        self.relay.drain();
+    }
+
     pub fn score(&self) -> Score {
         self.relay.mixer().score
     }
 
     /// Runs the honest relay, and filters what it does.
     fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Relay<Cheat>, &mut Io) -> T) -> T {
+        if self.relay.mixer().plan.is_dormant() {
+            return work(&mut self.relay, io);
+        }
         let (behind, last) = &mut self.stalled;
         let passed = io.now.awake - std::mem::replace(last, io.now.awake);
         if self.relay.mixer().plan.behaviour == Behaviour::LateForward && !self.held.is_empty() {
@@ -77,7 +84,7 @@ impl HostileRelay {
 
 impl Machine for HostileRelay {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        if self.hears(&input, io) {
+        if self.relay.mixer().plan.is_dormant() || self.hears(&input, io) {
             self.run(io, |relay, io| relay.handle(input, io));
         }
     }

@@ -1,11 +1,11 @@
 //! What a hostile relay is told to do.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::ops::Range;
-use std::str::FromStr;
 
 use lanternwire_protocol::{NodeId, Round};
+
+use crate::names::behaviours;
 
 /// One hostile relay's orders.
 #[derive(Clone, Debug)]
@@ -27,29 +27,19 @@ impl Plan {
         let rounds = Round(0)..Round(u64::MAX);
         Self { behaviour, share: 1.0, rounds, once: false, colluders: BTreeSet::new() }
     }
-}
 
-macro_rules! behaviours {
-    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
-        /// A way to cheat, by its name in a scenario.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-        pub enum Behaviour {
-            $($(#[$doc])* $variant,)*
-        }
+    /// No orders yet. Until it gets some, the relay is honest in every way.
+    pub fn dormant() -> Self {
+        Self { rounds: Round(0)..Round(0), ..Self::new(Behaviour::Accomplice) }
+    }
 
-        impl Behaviour {
-            pub const ALL: &[Self] = &[$(Self::$variant),*];
-
-            pub fn name(self) -> &'static str {
-                match self {
-                    $(Self::$variant => $name,)*
-                }
-            }
-        }
-    };
+    pub(super) fn is_dormant(&self) -> bool {
+        self.rounds.is_empty() && self.colluders.is_empty()
+    }
 }
 
 behaviours! {
+    "relay";
     /// Leaves packets out of its output.
     AckThenDrop = "ack_then_drop",
     /// Moves packets to the next round's output.
@@ -88,15 +78,6 @@ behaviours! {
     Shirk = "shirk",
 }
 
-/// A name that is not a relay behaviour.
-#[derive(Debug, thiserror::Error)]
-#[error("{0:?} is not a relay behaviour; choose from {all}", all = names())]
-pub struct UnknownBehaviour(String);
-
-fn names() -> String {
-    Behaviour::ALL.iter().map(|one| one.name()).collect::<Vec<_>>().join(", ")
-}
-
 impl Behaviour {
     /// Whether it signs one of the three lies, so that any harm must end in expulsion.
     pub fn lies(self) -> bool {
@@ -111,20 +92,5 @@ impl Behaviour {
                 | TargetSource
                 | Equivocate
         )
-    }
-}
-
-impl FromStr for Behaviour {
-    type Err = UnknownBehaviour;
-
-    fn from_str(text: &str) -> Result<Self, UnknownBehaviour> {
-        let found = Self::ALL.iter().find(|one| one.name() == text);
-        found.copied().ok_or_else(|| UnknownBehaviour(text.to_owned()))
-    }
-}
-
-impl fmt::Display for Behaviour {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.name())
     }
 }

@@ -1,0 +1,220 @@
+//! Crashes, disks and partitions may cost links, but never a second signature or a silent loss.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use lanternwire_machine::{Duration, Input, Machine};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{BatchId, Evidence, HOPS, Hop, Params, Reason, codec};
+use lanternwire_store::MemoryDisk;
+use lanternwire_world::Fate;
+
+use crate::rig::{ROUND, Rig, at_each, params};
+
+/// One cascade, which therefore reopens after any cut.
+fn alone(seed: u64) -> Rig {
+    Rig::with(seed, Params { epoch_rounds: 2000, ..params() }, 5, 4)
+}
+
+fn run_until_open(rig: &mut Rig) {
+    let before = rig.tally.confirmed;
+    rig.run_until(80, |rig| {
+        rig.tally.confirmed > before + 4 && rig.status(0)["cascades"][0]["state"] == "open"
+    });
+}
+
+/// Asks as a witness would, twice, and returns the batches for which it showed its receipt.
+fn shown_receipts(rig: &mut Rig, hop: usize, batches: &[BatchId]) -> BTreeSet<BatchId> {
+    let (id, node, shown) = (rig.id(hop), rig.at(hop), Rc::new(RefCell::new(BTreeSet::new())));
+    let seen = shown.clone();
+    rig.meddle(move |passing, message| {
+        let receipt = match message {
+            Message::Evidence(Evidence::Receipt(one)) => Some(&**one),
+            Message::Trail(trail) => trail.receipts.get(hop),
+            _ => None,
+        };
+        let own = receipt.filter(|one| passing.from == node.into() && one.signer == id);
+        seen.borrow_mut().extend(own.map(|one| one.body.batch));
+        Fate::Pass
+    });
+    let from = rig.network.seats[0].body.witness;
+    for _ in 0..2 {
+        for batch in batches {
+            let bytes = codec::encode(&Message::WantTrail(*batch));
+            rig.world.with(node, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+        }
+        rig.run(1);
+    }
+    shown.take()
+}
+
+fn acknowledged(rig: &Rig, hop: usize) -> Vec<BatchId> {
+    let tap = rig.tap();
+    let own = tap.receipts.keys().filter(|(id, _)| *id == rig.id(hop));
+    own.map(|(_, batch)| *batch).rev().take(4).collect()
+}
+
+#[test]
+fn a_relay_killed_just_after_its_receipt_still_answers_for_it_and_sends_the_batch_on() {
+    at_each(0..HOPS - 1, |hop| {
+        let mut rig = alone(hop as u64);
+        let (node, batch) = (rig.at(hop), rig.roster.batch(0, rig.round()));
+        rig.meddle(move |passing, message| match message {
+            Message::Batch(_) if passing.from == node.into() => Fate::Lose,
+            _ => Fate::Pass,
+        });
+        rig.run_into_round(ROUND / 8);
+        rig.world.crash(node);
+        rig.meddle(|_, _| Fate::Pass);
+        rig.world.start(node).unwrap();
+        assert_eq!(shown_receipts(&mut rig, hop, &[batch]), [batch].into());
+        assert!(rig.tap().receipts.contains_key(&(rig.id(HOPS - 1), batch)), "it reached the exit");
+        assert_eq!(rig.tap().refusals[&(batch, Hop::new(hop).unwrap())], Reason::Restarted);
+        run_until_open(&mut rig);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn an_old_disk_yields_no_second_receipt_and_no_second_set_of_answers() {
+    at_each(1..HOPS - 1, |hop| {
+        let mut rig = alone(hop as u64);
+        let (node, kept) = (rig.at(hop), Rc::new(RefCell::new(Vec::new())));
+        let before = rig.world.disk(node).clone();
+        // The second copy is made between a receipt and its return.
+        let (keep, senders) =
+            (kept.clone(), [hop - 1, hop + 1].map(|hop| (rig.at(hop), rig.id(hop))));
+        rig.meddle(move |passing, message| {
+            let from = senders
+                .iter()
+                .find(|one| passing.from == one.0.into() && passing.to == node.into());
+            keep.borrow_mut().extend(from.map(|one| (one.1, passing.bytes.clone())));
+            let slow = from.is_some() && matches!(message, Message::Answers(_));
+            if slow { Fate::Delay(ROUND / 4) } else { Fate::Pass }
+        });
+        rig.run_into_round(ROUND / 8);
+        let between = rig.world.disk(node).clone();
+        rig.run_for(ROUND / 2);
+        let (replays, signed) = (kept.take(), rig.tap().returns.len());
+        for disk in [between, before] {
+            rig.world.kill(node);
+            *rig.world.disk(node) = disk;
+            rig.world.start(node).unwrap();
+            rig.run_for(ROUND / 16);
+            for (from, bytes) in replays.iter().cloned() {
+                rig.world.with(node, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+            }
+            rig.run_for(ROUND / 16);
+        }
+        assert!(replays.len() >= 3 && rig.tap().returns.len() == signed);
+        assert!(rig.tap().refusals.values().any(|reason| *reason == Reason::Restarted));
+        run_until_open(&mut rig);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn a_wiped_relay_answers_from_its_neighbours_copies_and_is_back_in_the_next_epoch() {
+    at_each([0, 2, 4], |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.run_into_round(ROUND / 2);
+        let (node, batches) = (rig.at(hop), acknowledged(&rig, hop));
+        rig.world.kill(node);
+        *rig.world.disk(node) = MemoryDisk::new();
+        rig.world.start(node).unwrap();
+        rig.run(1);
+        assert_eq!(shown_receipts(&mut rig, hop, &batches), batches.iter().copied().collect());
+        assert!(rig.status(hop)["advice"].as_str().unwrap().contains("mix key was lost"));
+        assert!(rig.tap().refusals.values().any(|reason| *reason == Reason::NoMixKey));
+        let epoch = rig.next_document().epoch();
+        assert_eq!(acknowledged(&rig, hop), batches);
+        rig.run_until(10, |rig| acknowledged(rig, hop)[0].epoch == epoch);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn a_full_disk_signs_no_receipt_and_service_resumes_when_there_is_room() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = alone(hop as u64);
+        rig.run_into_round(ROUND / 2);
+        let before = acknowledged(&rig, hop);
+        rig.world.disk(rig.at(hop)).set_full(true);
+        rig.run(8);
+        assert_eq!(acknowledged(&rig, hop), before);
+        assert!(rig.tap().refusals.values().any(|reason| *reason == Reason::DiskFull));
+        assert_eq!(rig.status(hop)["disk_failed"], true);
+        rig.world.disk(rig.at(hop)).set_full(false);
+        run_until_open(&mut rig);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn a_dead_relay_loses_its_own_links_and_phones_wait_under_four_rounds() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.run_into_round(ROUND / 2);
+        rig.world.kill(rig.at(hop));
+        rig.run(12);
+        assert_eq!(rig.tap().cuts(), [hop.max(1)].into());
+        assert!(
+            rig.tally.unconfirmed == 0 && rig.tally.longest_wait < ROUND * 4,
+            "{:?}",
+            rig.tally
+        );
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn one_cut_among_many_cascades_is_final_for_the_epoch() {
+    let mut rig = Rig::with(1, params(), 20, 12);
+    rig.world.pause(rig.at(2), ROUND * 4);
+    rig.run(20);
+    assert_eq!(rig.status(0)["cascades"][0]["state"], "closed");
+    rig.world.kill(rig.at(0));
+    rig.world.start(rig.at(0)).unwrap();
+    rig.run(4);
+    assert_eq!(rig.status(0)["cascades"][0]["state"], "closed");
+}
+
+#[test]
+fn traffic_is_back_within_ten_rounds_of_a_partition_healing() {
+    for seed in 0..3 {
+        let mut rig = Rig::with(seed, Params { epoch_rounds: 200, ..params() }, 20, 12);
+        let relays = rig.relays.values().step_by(2).map(|relay| (*relay).into());
+        let seats = rig.witnesses.iter().take(2).map(|one| (*one).into());
+        let half: Vec<_> =
+            relays.chain(seats).chain(rig.authorities[..2].iter().copied()).collect();
+        rig.run_into_round(Duration::from_millis(10));
+        rig.world.partition(half);
+        rig.run(15);
+        rig.world.heal();
+        rig.run(10);
+        let (confirmed, unconfirmed) = (rig.tally.confirmed, rig.tally.unconfirmed);
+        rig.run(10);
+        assert!(
+            rig.tally.confirmed >= confirmed + 54 && rig.tally.unconfirmed == unconfirmed,
+            "{:?}",
+            rig.tally
+        );
+        rig.assert_promises();
+    }
+}
+
+#[test]
+fn a_rolling_upgrade_under_load_costs_no_link() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 30, ..params() }, 15, 12);
+    for (turn, relay) in rig.relays.values().copied().collect::<Vec<_>>().into_iter().enumerate() {
+        rig.world.with(relay, |relay, _| relay.drain());
+        rig.run_until(20, |rig| rig.world.status(relay)["drained"] == true);
+        rig.world.kill(relay);
+        rig.run_for(ROUND * (turn as u32 % 4) * 3 + Duration::from_millis(300));
+        rig.world.start(relay).unwrap();
+        rig.run(3);
+    }
+    assert!(rig.document().epoch().0 > 3);
+    rig.assert_spotless();
+}

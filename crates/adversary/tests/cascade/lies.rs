@@ -1,0 +1,163 @@
+//! The three lies end in expulsion, and what only looks like one doesn't.
+
+use lanternwire_adversary::relay::Behaviour::{self, *};
+use lanternwire_adversary::relay::Plan;
+use lanternwire_protocol::{HOPS, Params};
+
+use crate::rig::{ROUND, Rig, at_each, params};
+
+fn short_epochs() -> Params {
+    Params { epoch_rounds: 24, ..params() }
+}
+
+/// No server sends loops, so whatever is harmed is a phone's and only a complaint can show it.
+fn phones_only(seed: u64) -> Rig {
+    Rig::with(seed, Params { relay_loops: 0, witness_loops: 0, ..short_epochs() }, 10, 12)
+}
+
+fn once(behaviour: Behaviour) -> Plan {
+    Plan { once: true, ..Plan::new(behaviour) }
+}
+
+#[track_caller]
+fn assert_expelled_alone(rig: &mut Rig, hop: usize) {
+    let expelled: Vec<_> = rig.next_document().record.expelled().collect();
+    assert!(rig.score(hop).offences > 0);
+    assert_eq!(expelled, [rig.id(hop)]);
+    rig.assert_blame_stops_at(&[hop]);
+}
+
+fn is_expelled_at_every_position(behaviour: Behaviour) {
+    at_each(0..HOPS, |hop| {
+        let mut rig = Rig::with(hop as u64, short_epochs(), 10, 12);
+        rig.corrupt_one(hop, behaviour);
+        rig.run_until(4, |rig| rig.tap().proofs.contains_key(&rig.id(hop)));
+        assert_expelled_alone(&mut rig, hop);
+    });
+}
+
+fn one_offence_is_enough(behaviour: Behaviour) {
+    at_each(0..HOPS, |hop| {
+        let mut rig = phones_only(hop as u64);
+        rig.corrupt([(hop, once(behaviour))]);
+        assert_expelled_alone(&mut rig, hop);
+        assert_eq!((rig.score(hop).harmed, rig.tally.damaged), (1, 1));
+    });
+}
+
+#[test]
+fn honest_relays_with_the_same_traffic_go_free() {
+    for mut rig in [phones_only(1), Rig::with(1, short_epochs(), 10, 12)] {
+        assert_eq!(rig.next_document().record.expelled().count(), 0);
+        rig.assert_spotless();
+    }
+}
+
+#[test]
+fn a_relay_that_drops_is_expelled() {
+    is_expelled_at_every_position(AckThenDrop);
+}
+
+#[test]
+fn a_relay_that_corrupts_is_expelled() {
+    is_expelled_at_every_position(Corrupt);
+}
+
+#[test]
+fn a_relay_that_garbles_answers_is_expelled() {
+    is_expelled_at_every_position(GarbleAnswer);
+}
+
+#[test]
+fn a_relay_that_drops_and_answers_no_query_is_expelled() {
+    is_expelled_at_every_position(Stonewall);
+}
+
+#[test]
+fn a_relay_that_signs_two_receipts_is_expelled() {
+    is_expelled_at_every_position(Equivocate);
+}
+
+#[test]
+fn dropping_one_phones_packet_once_expels() {
+    one_offence_is_enough(AckThenDrop);
+}
+
+#[test]
+fn delaying_one_phones_packet_by_a_round_expels() {
+    one_offence_is_enough(AckThenDelay);
+}
+
+#[test]
+fn garbling_one_phones_answer_once_expels() {
+    one_offence_is_enough(GarbleAnswer);
+}
+
+#[test]
+fn an_entry_that_targets_one_address_is_expelled() {
+    let mut rig = phones_only(1);
+    rig.corrupt([(0, once(TargetSource))]);
+    assert_expelled_alone(&mut rig, 0);
+}
+
+#[test]
+fn one_honest_relay_convicts_the_cheat_among_four_mute_colluders() {
+    for (honest, cheat) in [(0, 4), (0, 1), (1, 0), (2, 4), (3, 1), (4, 0), (4, 3)] {
+        println!("honest {honest}, cheat {cheat}");
+        let mut rig = phones_only(cheat as u64);
+        let plan = |hop| once(if hop == cheat { Stonewall } else { Accomplice });
+        rig.corrupt((0..HOPS).filter(|hop| *hop != honest).map(|hop| (hop, plan(hop))));
+        let expelled: Vec<_> = rig.next_document().record.expelled().collect();
+        assert_eq!((expelled, rig.score(cheat).harmed), (vec![rig.id(cheat)], 1));
+        rig.assert_promises();
+    }
+}
+
+#[test]
+fn a_relays_own_loop_convicts_with_no_witness_in_reach() {
+    let mut rig = Rig::new(1);
+    rig.witnesses.clone().into_iter().for_each(|witness| rig.world.pause(witness, ROUND * 4));
+    rig.corrupt_one(3, AckThenDrop);
+    rig.run_until(3, |rig| rig.status(0)["cascades"][0]["state"] == "closed");
+    assert!(rig.status(0)["cascades"][0]["why"].as_str().unwrap().contains("signed a lie"));
+}
+
+#[test]
+fn an_entry_that_ignores_a_proof_is_stopped_by_the_first_honest_hop() {
+    let mut rig = Rig::new(1);
+    rig.corrupt([(0, Plan::new(Accomplice)), (1, Plan::new(AckThenDrop))]);
+    rig.run(12);
+    let harmed = rig.score(1).harmed;
+    rig.run(6);
+    assert_eq!(rig.score(1).harmed, harmed);
+    rig.assert_blame_stops_at(&[1]);
+}
+
+#[test]
+fn a_false_notice_doesnt_hide_a_dropped_loop() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = Rig::with(hop as u64, short_epochs(), 10, 12);
+        rig.corrupt_one(hop, DropThenNotice);
+        assert_expelled_alone(&mut rig, hop);
+    });
+}
+
+#[test]
+fn a_feigned_restart_makes_no_neighbour_sign_twice_and_suspends_its_signer() {
+    at_each(0..HOPS - 1, |hop| {
+        let mut rig = Rig::with(hop as u64, short_epochs(), 10, 12);
+        rig.corrupt_one(hop, FeignRestart);
+        let document = rig.next_document();
+        assert_eq!(document.record.suspended().collect::<Vec<_>>(), [rig.id(hop)]);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn replayed_packets_and_batches_change_nothing() {
+    let mut rig = Rig::new(1);
+    rig.corrupt([0, 2, 4].map(|hop| (hop, Plan::new(Replay))));
+    rig.run(26);
+    assert!(rig.score(2).offences > 20);
+    rig.assert_spotless();
+}

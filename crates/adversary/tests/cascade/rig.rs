@@ -1,0 +1,296 @@
+//! A small network of real machines, whose relays take their orders once they are placed.
+
+use std::cell::{Ref, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use lanternwire_adversary::relay::{Behaviour, HostileRelay, Plan, Score};
+use lanternwire_client::{Ending, Event, Phones};
+use lanternwire_directory::{Authority, Document};
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_inbox::Inbox;
+use lanternwire_machine::{Duration, Io, Rng};
+use lanternwire_mailbox::Mailbox;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Address, Endpoint, HOPS, Network, NodeId, Params, Roster, Round};
+use lanternwire_witness::Witness;
+use lanternwire_world::{Fate, Handle, Node, Passing, Place, World};
+use rand::SeedableRng;
+
+use crate::tap::Tap;
+
+pub const ROUND: Duration = Duration::from_secs(4);
+
+pub struct Rig {
+    pub world: World,
+    pub network: Network,
+    /// The first epoch's directory. Positions are those of its cascade 0.
+    pub roster: Roster,
+    pub relays: BTreeMap<NodeId, Handle<HostileRelay>>,
+    pub witnesses: Vec<Handle<Witness>>,
+    pub authorities: Vec<Node>,
+    pub mailboxes: Vec<Node>,
+    pub phones: Handle<Phones>,
+    pub tally: Tally,
+    hostile: BTreeSet<NodeId>,
+    tap: Rc<RefCell<Tap>>,
+}
+
+/// What became of the phones' packets.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub confirmed: usize,
+    pub unconfirmed: usize,
+    pub longest_wait: Duration,
+    /// Accepted tries, by how they ended.
+    pub damaged: usize,
+    pub batch_failed: usize,
+    pub slice_failed: usize,
+    pub unexplained: usize,
+}
+
+pub fn params() -> Params {
+    Params {
+        epoch_rounds: 40,
+        slot_rounds: 2,
+        lanes: 2,
+        witness_loops: 1,
+        relay_loops: 2,
+        ..Params::default()
+    }
+}
+
+impl Rig {
+    /// Two cascades, with traffic flowing.
+    pub fn new(seed: u64) -> Self {
+        Self::with(seed, params(), 10, 12)
+    }
+
+    pub fn with(seed: u64, params: Params, relays: usize, phones: u32) -> Self {
+        let spec = Spec::named(params, 4, relays, 1);
+        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(seed)).unwrap();
+        let (mut world, network) = (World::new(seed, 0), coalition.network.clone());
+        let tap = Rc::new(RefCell::new(Tap::default()));
+        let watcher = tap.clone();
+        world.watch(move |passing| watcher.borrow_mut().see(passing));
+        let config = lanternwire_client::Config {
+            phones,
+            ..lanternwire_client::Config::new(network.clone())
+        };
+        let mut rig = Self {
+            phones: world.add(Place::default(), move |io| Phones::open(config.clone(), io)),
+            roster: Roster::founding(&network),
+            relays: BTreeMap::new(),
+            witnesses: Vec::new(),
+            authorities: Vec::new(),
+            mailboxes: Vec::new(),
+            tally: Tally::default(),
+            hostile: BTreeSet::new(),
+            world,
+            network,
+            tap,
+        };
+        rig.add_relays(&coalition);
+        rig.add_others(&coalition);
+        rig.run_until(30, |rig| rig.document().directory().cascades.len() == relays / HOPS);
+        rig.roster = rig.document().verify(&rig.network).unwrap();
+        rig.run_until(30, |rig| rig.tally.confirmed > 0);
+        rig.run(2);
+        rig.tally = Tally::default();
+        rig
+    }
+
+    fn add_relays(&mut self, coalition: &Coalition) {
+        for (index, identity) in coalition.relays.iter().cloned().enumerate() {
+            let peers = Address { host: format!("relay-{index}"), port: 1 };
+            let (id, endpoint) = (identity.id(), Endpoint { peers, public_port: 2 });
+            let place = Place::public(id, endpoint.public());
+            let config =
+                lanternwire_relay::Config { network: self.network.clone(), identity, endpoint };
+            let open = move |io: &mut Io| HostileRelay::open(config.clone(), Plan::dormant(), io);
+            self.relays.insert(id, self.world.add(place, open));
+        }
+    }
+
+    fn add_others(&mut self, coalition: &Coalition) {
+        let (world, network) = (&mut self.world, &self.network);
+        for (keys, seat) in coalition.authorities.iter().zip(&network.seats) {
+            let config = lanternwire_witness::Config {
+                network: network.clone(),
+                identity: keys.witness.clone(),
+            };
+            let place = Place::public(keys.witness.id(), seat.body.witness_address.public());
+            self.witnesses.push(world.add(place, move |io| Witness::open(config.clone(), io)));
+            let (network, keys) = (network.clone(), keys.clone());
+            let place = Place::server(keys.authority.id());
+            let open = move |io: &mut Io| {
+                let (network, identity, beacon) =
+                    (network.clone(), keys.authority.clone(), keys.beacon.clone());
+                Authority::open(lanternwire_directory::Config { network, identity, beacon }, io)
+            };
+            self.authorities.push(world.add(place, open).into());
+        }
+        let newsroom = &coalition.newsrooms[0];
+        for identity in newsroom.replicas.iter().cloned() {
+            let (place, network) = (Place::server(identity.id()), network.clone());
+            let open = move |io: &mut Io| {
+                let (network, identity) = (network.clone(), identity.clone());
+                Mailbox::open(lanternwire_mailbox::Config { network, identity }, io)
+            };
+            self.mailboxes.push(world.add(place, open).into());
+        }
+        let (network, root) = (network.clone(), newsroom.root.clone());
+        world.add(Place::server(root.id()), move |io| {
+            Inbox::open(lanternwire_inbox::Config::new(network.clone(), root.clone()).unwrap(), io)
+        });
+    }
+
+    pub fn id(&self, hop: usize) -> NodeId {
+        self.roster.cascades[0][hop].id
+    }
+
+    pub fn at(&self, hop: usize) -> Handle<HostileRelay> {
+        self.relays[&self.id(hop)]
+    }
+
+    pub fn status(&self, hop: usize) -> serde_json::Value {
+        self.world.status(self.at(hop))
+    }
+
+    pub fn score(&self, hop: usize) -> Score {
+        self.world.get(self.at(hop)).unwrap().score()
+    }
+
+    pub fn round(&self) -> Round {
+        Round(self.world.elapsed().as_secs() / ROUND.as_secs())
+    }
+
+    pub fn tap(&self) -> Ref<'_, Tap> {
+        self.tap.borrow()
+    }
+
+    pub fn meddle(&mut self, meddler: impl FnMut(&Passing, &Message) -> Fate + 'static) {
+        self.tap.borrow_mut().meddler = Some(Box::new(meddler));
+    }
+
+    /// The newest document that a running witness holds.
+    pub fn document(&self) -> Arc<Document> {
+        let held = self.witnesses.iter().filter_map(|one| self.world.get(*one));
+        let newest = held.map(|one| one.liaison().latest()).max_by_key(|one| one.epoch());
+        Arc::new(Document::clone(newest.unwrap()))
+    }
+
+    /// Gives orders for the rest of this epoch. All who are given orders in one call collude.
+    pub fn corrupt(&mut self, orders: impl IntoIterator<Item = (usize, Plan)>) {
+        let orders: Vec<_> = orders.into_iter().collect();
+        self.hostile.extend(orders.iter().map(|(hop, _)| self.roster.cascades[0][*hop].id));
+        for (hop, plan) in orders {
+            let rounds = self.round()..self.roster.due();
+            let plan = Plan { rounds, colluders: self.hostile.clone(), ..plan };
+            self.world.with(self.at(hop), |relay, _| relay.set_plan(plan));
+        }
+    }
+
+    pub fn corrupt_one(&mut self, hop: usize, behaviour: Behaviour) {
+        self.corrupt([(hop, Plan::new(behaviour))]);
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.world.run_for(time);
+        let events = self.world.with(self.phones, |phones, _| phones.events().collect::<Vec<_>>());
+        events.unwrap().into_iter().for_each(|event| self.tally.count(event));
+    }
+
+    pub fn run(&mut self, rounds: u32) {
+        self.run_for(ROUND * rounds);
+    }
+
+    /// Runs to this long after the start of the next round.
+    pub fn run_into_round(&mut self, time: Duration) {
+        self.run_for(ROUND * (self.round().0 as u32 + 1) + time - self.world.elapsed());
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, most_rounds: u32, done: impl Fn(&Self) -> bool) {
+        for _ in 0..4 * most_rounds {
+            if done(self) {
+                return;
+            }
+            self.run_for(ROUND / 4);
+        }
+        assert!(done(self), "it didn't happen in {most_rounds} rounds: {:?}", self.tally);
+    }
+
+    /// Runs until the next document is agreed.
+    pub fn next_document(&mut self) -> Arc<Document> {
+        let epoch = self.document().epoch();
+        self.run_until(self.network.params.epoch_rounds as u32 + 10, |rig| {
+            rig.document().epoch() > epoch
+        });
+        self.document()
+    }
+
+    /// The promises that hold whatever a test does.
+    #[track_caller]
+    pub fn assert_promises(&self) {
+        let (tap, document) = (self.tap(), self.document());
+        let honest = |id: &NodeId| !self.hostile.contains(id);
+        let mut signed = tap.receipts.iter().chain(&tap.returns);
+        assert!(signed.all(|((id, _), all)| all.len() == 1 || !honest(id)), "it signed twice");
+        assert!(!tap.proofs.keys().chain(&tap.doubled).any(honest), "an honest relay is accused");
+        assert!(!document.record.expelled().any(|id| honest(&id)), "an honest relay is expelled");
+        assert_eq!(self.tally.unexplained, 0, "a packet was lost silently");
+    }
+
+    /// No link is cut but those of these hops, and nobody else is suspended.
+    #[track_caller]
+    pub fn assert_blame_stops_at(&self, hops: &[usize]) {
+        self.assert_promises();
+        let cuts = self.tap().cuts();
+        let theirs = |link: &usize| hops.iter().any(|hop| [*hop, hop + 1].contains(link));
+        assert!(cuts.iter().all(theirs), "links {cuts:?} are cut because of hops {hops:?}");
+        let theirs = |id: NodeId| hops.iter().any(|hop| self.id(*hop) == id);
+        assert!(self.document().record.suspended().all(theirs), "a sound relay is suspended");
+    }
+
+    /// Nothing at all went wrong.
+    #[track_caller]
+    pub fn assert_spotless(&self) {
+        self.assert_blame_stops_at(&[]);
+        let Tally { confirmed, unconfirmed, damaged, batch_failed, slice_failed, .. } = self.tally;
+        assert!(
+            confirmed > 0 && unconfirmed + damaged + batch_failed + slice_failed == 0,
+            "{:?}",
+            self.tally
+        );
+    }
+}
+
+impl Tally {
+    fn count(&mut self, event: Event) {
+        match event {
+            Event::Confirmed { wait, .. } => {
+                self.confirmed += 1;
+                self.longest_wait = self.longest_wait.max(wait);
+            }
+            Event::Unconfirmed(_) => self.unconfirmed += 1,
+            Event::Ended { ending, .. } => match ending {
+                Ending::Answered => {}
+                Ending::Damaged(_) => self.damaged += 1,
+                Ending::Batch(_) => self.batch_failed += 1,
+                Ending::SliceFailed => self.slice_failed += 1,
+                Ending::Unexplained => self.unexplained += 1,
+            },
+            _ => {}
+        }
+    }
+}
+
+/// Runs a case at each of these positions.
+pub fn at_each(hops: impl IntoIterator<Item = usize>, case: impl Fn(usize)) {
+    for hop in hops {
+        println!("hop index {hop}");
+        case(hop);
+    }
+}

@@ -1,0 +1,206 @@
+//! Silence and lateness cost links, and only the links of the relay that caused them.
+
+use lanternwire_adversary::relay::Behaviour::*;
+use lanternwire_adversary::relay::Plan;
+use lanternwire_machine::{Duration, Input, Machine};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{HOPS, MailboxId, Owed, Params, Reason, codec};
+use lanternwire_world::Fate;
+
+use crate::rig::{ROUND, Rig, at_each, params};
+
+#[test]
+fn ignoring_a_batch_costs_the_link_after_one_round() {
+    at_each(1..HOPS, |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.corrupt_one(hop, DropNoAck);
+        rig.run(8);
+        let tap = rig.tap();
+        let ((batch, filer, owed), filed) = tap.notices.first_key_value().unwrap();
+        assert_eq!((filer.index(), *owed), (hop - 1, Owed::Receipt));
+        let waited = *filed - tap.forwarded[&(*batch, hop - 1)];
+        assert!((ROUND..ROUND + ROUND / 100).contains(&waited), "{waited:?}");
+        assert_eq!(rig.tally.unconfirmed, 0);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn an_entry_that_ignores_phones_loses_them_to_the_next_cascade() {
+    let mut rig = Rig::new(1);
+    rig.corrupt_one(0, DropNoAck);
+    rig.run(12);
+    assert!(rig.tally.confirmed >= 48 && rig.tally.unconfirmed == 0, "{:?}", rig.tally);
+    rig.assert_blame_stops_at(&[0]);
+}
+
+#[test]
+fn withholding_a_batch_costs_the_link_and_a_suspension() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.corrupt_one(hop, Withhold);
+        let document = rig.next_document();
+        assert_eq!(document.record.suspended().collect::<Vec<_>>(), [rig.id(hop)]);
+        assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
+        assert_eq!((document.record.expelled().count(), rig.tally.unconfirmed), (0, 0));
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn a_false_notice_costs_the_filers_link_and_no_packet() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.corrupt_one(hop, FalseNotice);
+        let document = rig.next_document();
+        assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
+        assert_eq!((document.record.suspended().count(), rig.tally.unconfirmed), (0, 0));
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn forwarding_around_a_deadline_never_harms_the_next_hop() {
+    for seed in 0..15 {
+        let (mut rig, hop) = (Rig::new(seed), seed as usize % HOPS);
+        println!("seed {seed}");
+        rig.corrupt_one(hop, LateForward);
+        rig.next_document();
+        assert!(rig.score(hop).offences > 0);
+        rig.assert_blame_stops_at(&[hop]);
+    }
+}
+
+#[test]
+fn a_batch_taken_in_its_last_moment_is_in_time_for_every_later_hop() {
+    for (late, reason) in [(false, None), (true, Some(Reason::TooLate))] {
+        let mut rig = Rig::new(1);
+        let (first, sender) = (rig.round(), rig.at(1).into());
+        let deadline = ROUND * (params().last_round(first, 2).0 as u32 + 1);
+        let arrives = if late { deadline + ROUND / 50 } else { deadline - ROUND / 50 };
+        rig.meddle(move |passing, message| match message {
+            Message::Batch(_) if passing.from == sender => {
+                Fate::Delay(arrives.saturating_sub(passing.at))
+            }
+            _ => Fate::Pass,
+        });
+        rig.run(14);
+        let (tap, batch) = (rig.tap(), rig.roster.batch(0, first));
+        assert_eq!(tap.refusals.iter().find(|one| one.0.0 == batch).map(|one| *one.1), reason);
+        assert_eq!(tap.returns.contains_key(&(rig.id(4), batch)), !late);
+        rig.assert_blame_stops_at(&[1]);
+    }
+}
+
+#[test]
+fn dribbled_receipts_dont_set_honest_hops_against_each_other() {
+    at_each(1..HOPS, |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.corrupt_one(hop, Dribble);
+        rig.run(20);
+        assert_eq!(rig.tap().cuts(), [hop].into());
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn ignoring_knocks_cant_keep_a_cascade_shut() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 20, ..params() }, 5, 4);
+    let plan = Plan { rounds: rig.round()..rig.round() + 100, ..Plan::new(Shirk) };
+    for relay in rig.relays.values().copied().collect::<Vec<_>>() {
+        rig.world.with(relay, |relay, _| relay.set_plan(plan.clone()));
+    }
+    let starts = rig.next_document().directory().starts;
+    rig.run_until(20, |rig| rig.round() > starts + 6);
+    let confirmed = rig.tally.confirmed;
+    rig.run(2);
+    assert!(rig.tally.confirmed > confirmed);
+}
+
+#[test]
+fn two_second_pauses_on_every_relay_in_turn_cut_no_link() {
+    let mut rig = Rig::new(1);
+    for hop in 0..HOPS {
+        rig.world.drift(rig.at(hop), if hop % 2 == 0 { 200 } else { -200 });
+    }
+    // Back to back and in both directions, so that one batch meets several pauses.
+    for (turn, hop) in (0..HOPS).chain((0..HOPS).rev()).cycle().take(200).enumerate() {
+        rig.world.pause(rig.at(hop), ROUND / 2);
+        rig.run_for(ROUND / 2 + Duration::from_millis(turn as u64 % 7 * 10));
+        if hop == 0 || hop == HOPS - 1 {
+            rig.run_for(Duration::from_millis(2130));
+        }
+    }
+    rig.assert_blame_stops_at(&[]);
+    assert_eq!((rig.tally.unconfirmed, rig.tally.batch_failed), (0, 0));
+}
+
+#[test]
+fn a_long_pause_cuts_only_the_sleepers_links_and_expels_nobody() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = Rig::new(hop as u64);
+        rig.run_into_round(Duration::from_millis(4 * hop as u64));
+        rig.world.pause(rig.at(hop), ROUND * 5);
+        let document = rig.next_document();
+        assert!(!rig.tap().cuts().is_empty() && document.record.expelled().count() == 0);
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn losing_any_one_message_costs_no_link() {
+    let kinds: [fn(&Message) -> bool; 5] = [
+        |message| matches!(message, Message::Batch(_)),
+        |message| matches!(message, Message::Progress(_)),
+        |message| matches!(message, Message::Answers(_)),
+        |message| matches!(message, Message::Slice(_)),
+        |message| matches!(message, Message::Delivery(..)),
+    ];
+    let mut rig = Rig::with(1, Params { epoch_rounds: 200, ..params() }, 5, 4);
+    for (kind, nth) in kinds.into_iter().flat_map(|kind| (0..10).map(move |nth| (kind, nth))) {
+        let mut seen = 0;
+        rig.meddle(move |_, message| {
+            seen += u32::from(kind(message));
+            if kind(message) && seen == nth + 1 { Fate::Lose } else { Fate::Pass }
+        });
+        rig.run(3);
+    }
+    assert!((0..HOPS).all(|hop| hop == HOPS - 1 || rig.status(hop)["resends"] != 0));
+    rig.assert_spotless();
+}
+
+#[test]
+fn a_witness_cant_make_a_relay_sign_anything_by_asking() {
+    let mut rig = Rig::new(1);
+    rig.run(20);
+    let from = rig.network.seats[0].body.witness;
+    for hop in 0..HOPS {
+        for round in (0..30).map(|age| rig.round() + 4 - age).collect::<Vec<_>>() {
+            for owed in [Owed::Batch, Owed::Receipt, Owed::Return, Owed::Slice(MailboxId(0))] {
+                let bytes = codec::encode(&Message::Produce(rig.roster.batch(0, round), owed));
+                rig.world
+                    .with(rig.at(hop), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+            }
+        }
+    }
+    rig.run(6);
+    rig.assert_spotless();
+}
+
+#[test]
+fn the_exit_turns_to_another_replica_and_stops_waiting_for_a_dead_newsroom() {
+    let mut rig = Rig::with(1, params(), 10, 40);
+    for replica in rig.mailboxes.clone() {
+        rig.world.kill(replica);
+        rig.run(4);
+        rig.world.start(replica).unwrap();
+        rig.run(2);
+    }
+    rig.assert_spotless();
+    rig.mailboxes.clone().into_iter().for_each(|replica| rig.world.kill(replica));
+    rig.run(4);
+    rig.run_into_round(ROUND * 3 / 8);
+    assert!(rig.tally.slice_failed > 0 && rig.tally.batch_failed == 0);
+    assert_eq!(rig.status(0)["batches_in_flight"], 0);
+    rig.assert_blame_stops_at(&[]);
+}

@@ -1,0 +1,82 @@
+//! What an observer of every link has seen relays sign.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_evidence::accused;
+use lanternwire_machine::Duration;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    BatchId, Digest, Evidence, Hop, NodeId, Owed, Reason, Receipt, Signed, codec,
+};
+use lanternwire_world::{Fate, Passing, Via};
+
+type Meddler = Box<dyn FnMut(&Passing, &Message) -> Fate>;
+
+#[derive(Default)]
+pub struct Tap {
+    /// Every version of each relay's receipt, and of its return.
+    pub receipts: BTreeMap<(NodeId, BatchId), BTreeSet<Digest>>,
+    pub returns: BTreeMap<(NodeId, BatchId), BTreeSet<Digest>>,
+    /// Each of these with the time at which it was first sent.
+    pub notices: BTreeMap<(BatchId, Hop, Owed), Duration>,
+    pub proofs: BTreeMap<NodeId, Duration>,
+    pub forwarded: BTreeMap<(BatchId, usize), Duration>,
+    pub refusals: BTreeMap<(BatchId, Hop), Reason>,
+    pub doubled: BTreeSet<NodeId>,
+    pub meddler: Option<Meddler>,
+}
+
+impl Tap {
+    pub fn see(&mut self, passing: &Passing) -> Fate {
+        let (Via::Link, Ok(message)) = (passing.via, codec::decode(passing.bytes)) else {
+            return Fate::Pass;
+        };
+        match &message {
+            Message::Batch(batch) => {
+                batch.receipts.iter().for_each(|one| self.receipt(one));
+                let key = (batch.receipts[0].body.batch, batch.receipts.len() - 1);
+                self.forwarded.entry(key).or_insert(passing.at);
+            }
+            Message::Progress(all) => all.receipts.iter().for_each(|one| self.receipt(&one.0)),
+            Message::Answers(answers) => {
+                for one in &answers.back.returns {
+                    let versions = self.returns.entry((one.signer, one.body.batch)).or_default();
+                    versions.insert(one.digest());
+                }
+            }
+            Message::Evidence(evidence) => self.evidence(evidence, passing.at),
+            _ => {}
+        }
+        self.meddler.as_mut().map_or(Fate::Pass, |meddle| meddle(passing, &message))
+    }
+
+    fn receipt(&mut self, one: &Signed<Receipt>) {
+        self.receipts.entry((one.signer, one.body.batch)).or_default().insert(one.digest());
+    }
+
+    fn evidence(&mut self, evidence: &Evidence, at: Duration) {
+        match evidence {
+            Evidence::Notice(Signed { body, .. }) => {
+                self.notices.entry((body.batch, body.hop, body.missing)).or_insert(at);
+            }
+            Evidence::Refusal(Signed { body, .. }) => {
+                self.refusals.insert((body.batch, body.hop), body.reason);
+            }
+            Evidence::Proof(proof) => _ = self.proofs.entry(accused(proof).0).or_insert(at),
+            Evidence::Doubled(both) => _ = self.doubled.insert(both[0].signer),
+            Evidence::Receipt(one) => self.receipt(one),
+            _ => {}
+        }
+    }
+
+    /// The links that notices and refusals have named, each by its downstream hop's index. An
+    /// entry's refusal is 0.
+    pub fn cuts(&self) -> BTreeSet<usize> {
+        let by_notice = self.notices.keys().filter_map(|(_, hop, owed)| match owed {
+            Owed::Batch => Some(hop.index()),
+            Owed::Receipt | Owed::Return => Some(hop.index() + 1),
+            Owed::Slice(_) => None,
+        });
+        by_notice.chain(self.refusals.keys().map(|(_, hop)| hop.index())).collect()
+    }
+}
