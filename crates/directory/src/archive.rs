@@ -27,6 +27,10 @@ impl Archive {
         format!("document-{:010}", epoch.0)
     }
 
+    pub fn epoch_of(file_name: &str) -> Option<Epoch> {
+        file_name.strip_prefix("document-")?.parse().ok().map(Epoch)
+    }
+
     /// Reads one stored document, unchecked.
     pub fn load(disk: &mut dyn Disk, epoch: Epoch) -> Result<Option<Document>, store::Error> {
         snapshot::load(disk, &Self::file_name(epoch), VERSION)

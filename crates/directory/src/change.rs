@@ -32,6 +32,8 @@ pub enum BadChange {
     Used,
     #[error("it has already taken effect")]
     Applied,
+    #[error("a later change has replaced it; make a new one, with new keys")]
+    Replaced,
     #[error("the network has as many {0} as it can hold")]
     Full(&'static str),
 }
@@ -99,10 +101,10 @@ impl Ledger {
             || !replicas.iter().all(|replica| replica.address.is_well_formed())
         {
             Err(BadChange::Malformed("the newsroom's name or its replicas are out of range"))
-        } else if listed.contains(&admission.newsroom)
-            || self.record().admitted.contains(&admission_digest(admission))
-        {
+        } else if listed.contains(&admission.newsroom) {
             Err(BadChange::Applied)
+        } else if self.record().admitted.contains(&admission_digest(admission)) {
+            Err(BadChange::Replaced)
         } else if listed.iter().any(|one| one.name == *name && one.root != *root) {
             Err(BadChange::Malformed("another newsroom has that name"))
         } else if listed.iter().all(|one| one.root != *root)
@@ -124,17 +126,16 @@ impl Ledger {
         // Taking another seat's key would let a liar silence it.
         let others = seats.iter().filter(|seat| seat.signer != new.signer);
         let mut taken = others.flat_map(|one| [one.signer, one.body.authority, one.body.witness]);
-        if *serial <= seats[at].body.serial {
+        if *new == seats[at] {
             Err(BadChange::Applied)
+        } else if *serial <= seats[at].body.serial {
+            Err(BadChange::Replaced)
         } else if !is_name(name)
             || !authority_address.is_well_formed()
             || !witness_address.peers.is_well_formed()
         {
             Err(BadChange::Malformed("the seat's name or an address is out of range"))
-        } else if authority == witness
-            || taken.any(|key| key == *authority || key == *witness)
-            || [authority, witness].iter().any(|key| self.record().member(**key).is_some())
-        {
+        } else if authority == witness || taken.any(|key| key == *authority || key == *witness) {
             Err(BadChange::Malformed("one of its keys already has another role"))
         } else {
             Ok(Slot::Seat(at as u8))

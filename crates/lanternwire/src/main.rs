@@ -1,5 +1,7 @@
 //! The command line. Each group of commands is a module with a `clap` type and its `run`.
 
+mod audit;
+mod coalition;
 mod demo;
 mod desk;
 mod server;
@@ -40,6 +42,11 @@ enum Command {
     Server(server::Command),
     /// Check a receipt, a verdict or a proof offline, and say what it shows
     Verify(verify::Args),
+    /// Found a coalition, and let in relays, newsrooms and new keys
+    #[command(subcommand)]
+    Coalition(coalition::Command),
+    /// Rebuild every document from the public archive, and check every expulsion
+    Audit(audit::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -51,6 +58,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Desk(args) => args.run(),
         Command::Server(command) => command.run(),
         Command::Verify(args) => args.run(),
+        Command::Coalition(command) => command.run(),
+        Command::Audit(args) => args.run(),
         Command::Completions { shell } => print_completions(shell),
     }
 }

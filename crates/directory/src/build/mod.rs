@@ -1,6 +1,7 @@
 //! The next document, as a pure function of the ledger, the agreed reports and the seed.
 //! `docs/spec/documents.md` gives the same rules.
 
+mod changes;
 mod placement;
 mod sanctions;
 
@@ -8,14 +9,11 @@ use std::collections::BTreeMap;
 
 use lanternwire_founding::SeedSignature;
 use lanternwire_protocol::{
-    Certified, Change, Descriptor, Directory, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Params,
-    RelayEntry, Round, Standing,
+    Certified, Descriptor, Directory, NodeId, Params, RelayEntry, Round, Standing,
 };
 
 pub use placement::{Candidate, place};
 
-use crate::change::admission_digest;
-use crate::item::Slot;
 use crate::{Checked, Document, Item, Ledger, Membership, Record};
 
 /// The document that follows `ledger`, without its certificate's signatures.
@@ -50,7 +48,7 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     let candidates = record.members.iter().filter_map(candidate).collect();
     directory.cascades = place(candidates, &record.cuts, &directory.seed);
 
-    apply_changes(ledger, checked, &items, &mut directory, &mut record);
+    changes::apply(ledger, checked, &items, &mut directory, &mut record);
     directory.record = record.digest();
     Document { certified: Certified { directory, signatures: Vec::new() }, record }
 }
@@ -86,58 +84,4 @@ fn live<'a>(ledger: &Ledger, checked: &'a Checked) -> BTreeMap<NodeId, &'a Descr
     let enough =
         seen.into_iter().filter(|(_, (count, _))| *count >= ledger.network().some_honest());
     enough.map(|(relay, (_, descriptor))| (relay, descriptor)).collect()
-}
-
-/// Of two changes that collide, the one with the lower digest wins.
-fn apply_changes(
-    ledger: &Ledger,
-    checked: &Checked,
-    items: &[(Slot, &Item)],
-    directory: &mut Directory,
-    record: &mut Record,
-) {
-    let mut done = Vec::new();
-    for (slot, item) in items {
-        let Item::Change(change) = item else { continue };
-        if done.contains(slot) {
-            continue;
-        }
-        match (change, *slot) {
-            (Change::Relay { invitations, redemption }, Slot::Ticket(ticket)) => {
-                let id = redemption.body.relay;
-                let room = record.members.len() - record.expelled().count() < MAX_RELAYS;
-                if let Err(at) = record.members.binary_search_by_key(&id, |member| member.id)
-                    && room
-                {
-                    let member = Member { id, operator: invitations[0].body.operator.clone() };
-                    record.members.insert(at, Membership::new(member, Some(ticket)));
-                }
-            }
-            (Change::Newsroom(admissions), _) => {
-                let new = admissions[0].body.newsroom.clone();
-                let room = usize::from(directory.mailbox_count()) < MAX_MAILBOXES;
-                let newsrooms = &mut directory.newsrooms;
-                if newsrooms.iter().any(|one| one.name == new.name && one.root != new.root) {
-                    continue;
-                }
-                match newsrooms.iter_mut().find(|one| one.root == new.root) {
-                    Some(listed) => *listed = new,
-                    None if room => newsrooms.push(new),
-                    None => continue,
-                }
-                record.admitted.push(admission_digest(&admissions[0].body));
-            }
-            (Change::Seat(seat), Slot::Seat(at)) => {
-                // The certificate takes the new key, which isn't in service yet. So one seat
-                // changes at a time, and only while a quorum of the others is there to sign.
-                let others = checked.seats().iter().filter(|seat| **seat != at).count();
-                if others < ledger.network().quorum() || directory.seats != ledger.roster().seats {
-                    continue;
-                }
-                directory.seats[usize::from(at)] = seat.clone();
-            }
-            _ => unreachable!("a change fills a slot of its own kind"),
-        }
-        done.push(*slot);
-    }
 }

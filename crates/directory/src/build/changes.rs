@@ -1,0 +1,80 @@
+//! New relays, newsrooms and seats. Of two changes that collide, the lower digest wins.
+
+use std::collections::BTreeMap;
+
+use lanternwire_protocol::{
+    Admission, Change, Directory, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Seat, Signed,
+};
+
+use crate::change::admission_digest;
+use crate::item::Slot;
+use crate::{Checked, Item, Ledger, Membership, Record};
+
+pub(super) fn apply(
+    ledger: &Ledger,
+    checked: &Checked,
+    items: &[(Slot, &Item)],
+    directory: &mut Directory,
+    record: &mut Record,
+) {
+    let mut changes = BTreeMap::new();
+    for (slot, item) in items {
+        if let Item::Change(change) = item {
+            changes.entry(*slot).or_insert(change);
+        }
+    }
+    let mut seats = Vec::new();
+    for (slot, change) in changes {
+        match (change, slot) {
+            (Change::Relay { invitations, redemption }, Slot::Ticket(ticket)) => {
+                let operator = invitations[0].body.operator.clone();
+                enrol(record, Member { id: redemption.body.relay, operator }, ticket);
+            }
+            (Change::Newsroom(admissions), _) => admit(directory, record, &admissions[0].body),
+            (Change::Seat(seat), Slot::Seat(at)) => seats.push((at, seat)),
+            _ => unreachable!("a change fills a slot of its own kind"),
+        }
+    }
+    reseat(ledger, checked, seats, directory);
+}
+
+fn enrol(record: &mut Record, member: Member, ticket: NodeId) {
+    if record.members.len() - record.expelled().count() < MAX_RELAYS
+        && let Err(at) = record.members.binary_search_by_key(&member.id, |one| one.id)
+    {
+        record.members.insert(at, Membership::new(member, Some(ticket)));
+    }
+}
+
+/// A newsroom that is listed already gets new replicas, and keeps its mailbox.
+fn admit(directory: &mut Directory, record: &mut Record, admission: &Admission) {
+    let new = admission.newsroom.clone();
+    let room = usize::from(directory.mailbox_count()) < MAX_MAILBOXES;
+    let newsrooms = &mut directory.newsrooms;
+    if newsrooms.iter().any(|one| one.name == new.name && one.root != new.root) {
+        return;
+    }
+    match newsrooms.iter_mut().find(|one| one.root == new.root) {
+        Some(listed) => *listed = new,
+        None if room => newsrooms.push(new),
+        None => return,
+    }
+    record.admitted.push(admission_digest(admission));
+}
+
+/// The certificate counts only the new key, which isn't in service yet. So one seat changes at a
+/// time, and only while a quorum of the others is there to sign. The seat with the lowest serial
+/// goes first, so that a liar can't keep the turn by changing again and again.
+fn reseat(
+    ledger: &Ledger,
+    checked: &Checked,
+    seats: Vec<(u8, &Signed<Seat>)>,
+    directory: &mut Directory,
+) {
+    let others = |at: u8| checked.seats().iter().filter(|seat| **seat != at).count();
+    let possible = seats.into_iter().filter(|(at, _)| others(*at) >= ledger.network().quorum());
+    let serial = |at: u8| directory.seats[usize::from(at)].body.serial;
+    if let Some((at, seat)) = possible.min_by_key(|(at, _)| serial(*at)) {
+        directory.seats[usize::from(at)] = seat.clone();
+    }
+}

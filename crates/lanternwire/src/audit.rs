@@ -1,0 +1,221 @@
+//! `lanternwire audit`: rebuilds the chain of documents from the genesis. See `docs/audit.md`.
+
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternwire_directory::{Archive, Document, Ledger, audit};
+use lanternwire_evidence::{Conviction, Lie};
+use lanternwire_founding::Beacon;
+use lanternwire_machine::Disk;
+use lanternwire_node::{Home, files};
+use lanternwire_protocol::{Address, Epoch, Network};
+use lanternwire_store::{self as store, FileDisk, MemoryDisk};
+use serde_json::json;
+
+use crate::coalition::{Genesis, Witnesses, in_parallel};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+With neither --witness nor --folder, it reads from a witness that has the newest document.
+
+Exit codes: 0 every document holds, 1 one doesn't or can't be read, 2 wrong arguments.")]
+pub struct Args {
+    #[command(flatten)]
+    genesis: Genesis,
+    /// Read the archive from this witness's public port
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "folder")]
+    witness: Option<Address>,
+    /// Read it offline, from a saved archive or the folder of a witness or an authority
+    #[arg(long, value_name = "DIR")]
+    folder: Option<PathBuf>,
+    /// Keep a copy of each document that passes
+    #[arg(long, value_name = "DIR", conflicts_with = "folder")]
+    save: Option<PathBuf>,
+    /// Print JSON, also when the audit fails
+    #[arg(long)]
+    json: bool,
+}
+
+enum Source {
+    Witnesses(Witnesses),
+    Folder(PathBuf, Epoch),
+}
+
+/// What has passed so far.
+struct Audited {
+    ledger: Ledger,
+    expulsions: Vec<(Epoch, Conviction)>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let network = self.genesis.read()?;
+        let mut audited = Audited { ledger: Ledger::founding(&network), expulsions: Vec::new() };
+        let outcome = self.source(&network).and_then(|source| self.audit(&source, &mut audited));
+        match (&outcome, self.json) {
+            (_, true) => println!("{}", audited.json(outcome.as_ref().err())),
+            (Ok(()), false) => audited.print(),
+            (Err(_), false) => {}
+        }
+        outcome
+    }
+
+    fn source(&self, network: &Network) -> Result<Source> {
+        Ok(match (&self.folder, &self.witness) {
+            (Some(folder), _) => Source::folder(folder)?,
+            (_, Some(at)) => Source::Witnesses(Witnesses::only(network, at.clone())?),
+            (None, None) => Source::Witnesses(Witnesses::find(network)?),
+        })
+    }
+
+    fn audit(&self, source: &Source, audited: &mut Audited) -> Result<()> {
+        let beacon = Beacon::of(audited.ledger.network())?;
+        let mut copy = self.save.as_ref().map(FileDisk::open).transpose()?;
+        let at_once = std::thread::available_parallelism().map_or(1, usize::from).min(16);
+        let mut shown = Instant::now();
+        while audited.ledger.epoch() < source.last() {
+            let rest = audited.ledger.next_epoch().0..=source.last().0;
+            let epochs: Vec<_> = rest.take(at_once).map(Epoch).collect();
+            let documents = in_parallel(&epochs, |epoch| source.read(*epoch).map(Arc::new));
+            for (document, convictions) in check(&mut audited.ledger, &beacon, documents, source)? {
+                audited
+                    .expulsions
+                    .extend(convictions.into_iter().map(|one| (document.epoch(), one)));
+                copy.iter_mut().try_for_each(|copy| Archive::save(copy, &document))?;
+            }
+            let pause = Duration::from_secs(if std::io::stderr().is_terminal() { 1 } else { 10 });
+            if shown.elapsed() >= pause {
+                eprintln!("Rebuilt {} of {} documents", audited.ledger.epoch(), source.last());
+                shown = Instant::now();
+            }
+        }
+        if let Source::Witnesses(witnesses) = source {
+            let same = witnesses.newest.digest() == audited.ledger.roster().digest();
+            ensure!(same, "the authorities certified two directories for epoch {}", source.last());
+        }
+        Ok(())
+    }
+}
+
+type Passed = (Arc<Document>, Vec<Conviction>);
+
+/// Follows the certificates in order, then rebuilds the documents side by side. A failed rebuild
+/// is reported ahead of a failed certificate, because it says what was changed.
+fn check(
+    ledger: &mut Ledger,
+    beacon: &Beacon,
+    documents: Vec<Result<Arc<Document>>>,
+    source: &Source,
+) -> Result<Vec<Passed>> {
+    let fails = |epoch: Epoch| format!("the document of epoch {epoch} {} FAILS", source.place());
+    let (mut head, mut steps, mut broken) = (ledger.clone(), Vec::new(), Ok(()));
+    for document in documents {
+        let epoch = head.next_epoch();
+        broken = document.and_then(|document| {
+            steps.push((head.clone(), document.clone()));
+            Ok(head.append(document)?)
+        });
+        if broken.is_err() {
+            broken = broken.with_context(|| fails(epoch));
+            break;
+        }
+    }
+    let rebuilt = in_parallel(&steps, |(before, document)| {
+        let convictions =
+            audit(before, beacon, document).with_context(|| fails(before.next_epoch()))?;
+        Ok((document.clone(), convictions))
+    });
+    let passed = rebuilt.into_iter().collect::<Result<_>>()?;
+    broken?;
+    *ledger = head;
+    Ok(passed)
+}
+
+impl Source {
+    fn folder(path: &Path) -> Result<Self> {
+        let data = path.join(Home::DATA);
+        let path = if data.is_dir() { data } else { path.to_owned() };
+        let entries = path.read_dir().with_context(|| format!("can't list {}", path.display()))?;
+        let epochs =
+            entries.flatten().filter_map(|one| Archive::epoch_of(one.file_name().to_str()?));
+        match epochs.max() {
+            Some(last) => Ok(Self::Folder(path, last)),
+            None => bail!("{} holds no documents; make an archive with --save", path.display()),
+        }
+    }
+
+    fn last(&self) -> Epoch {
+        match self {
+            Self::Witnesses(witnesses) => witnesses.newest.epoch,
+            Self::Folder(_, last) => *last,
+        }
+    }
+
+    fn place(&self) -> String {
+        match self {
+            Self::Witnesses(witnesses) => format!("at {}", witnesses.addresses[0]),
+            Self::Folder(path, _) => format!("in {}", path.display()),
+        }
+    }
+
+    fn read(&self, epoch: Epoch) -> Result<Document> {
+        let folder = match self {
+            Self::Witnesses(witnesses) => {
+                return Witnesses::document(&witnesses.addresses[0], epoch);
+            }
+            Self::Folder(folder, _) => folder,
+        };
+        // A running server holds its folder's lock, so the file is read through memory.
+        let (name, mut disk) = (Archive::file_name(epoch), MemoryDisk::new());
+        ensure!(folder.join(&name).exists(), "it is missing from the archive");
+        disk.write(&name, 0, &files::read(&folder.join(&name))?)?;
+        match Archive::load(&mut disk, epoch) {
+            Err(store::Error::Damaged { what, .. }) => Err(anyhow!("its file is damaged: {what}")),
+            loaded => loaded?.context("its file is empty"),
+        }
+    }
+}
+
+impl Audited {
+    fn print(&self) {
+        for (epoch, conviction) in &self.expulsions {
+            let (relay, hop, batch) =
+                (conviction.relay().short(), conviction.hop(), conviction.batch());
+            println!(
+                "Epoch {epoch} expels {relay}, which {} as hop {hop} in {batch}.",
+                deed(conviction)
+            );
+        }
+        let roster = self.ledger.roster();
+        println!(
+            "PASSED. Documents rebuilt: {}. Expulsions proven: {}.",
+            roster.epoch,
+            self.expulsions.len()
+        );
+        println!("The newest, from round {}, has the digest {}.", roster.starts, roster.digest());
+    }
+
+    fn json(&self, error: Option<&anyhow::Error>) -> serde_json::Value {
+        let expulsions = self.expulsions.iter().map(|(epoch, one)| {
+            json!({ "epoch": epoch, "relay": one.relay(), "deed": deed(one), "batch": one.batch() })
+        });
+        json!({
+            "holds": error.is_none(),
+            "error": error.map(|error| format!("{error:#}")),
+            "epoch": self.ledger.epoch(),
+            "digest": self.ledger.roster().digest(),
+            "expulsions": expulsions.collect::<Vec<_>>(),
+        })
+    }
+}
+
+fn deed(conviction: &Conviction) -> &'static str {
+    match conviction.lie() {
+        Lie::Omission => "left out a packet that it had signed for",
+        Lie::Garbling => "altered an answer",
+        Lie::Fork => "signed two different statements",
+    }
+}

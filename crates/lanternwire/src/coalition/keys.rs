@@ -1,0 +1,161 @@
+//! An authority's private folder, and the two servers' folders that are made from it.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use lanternwire_founding::{BeaconShare, Petition};
+use lanternwire_node::{Home, Role, Settings, files};
+use lanternwire_protocol::{Address, Endpoint, Identity, Network, Seat, Signed, codec};
+
+use super::{make_folder, read_value, rng};
+
+/// `root.key`, `beacon.key`, the genesis, and the newest seat with its online keys.
+pub struct Keys<'a>(pub &'a Path);
+
+#[derive(clap::Args)]
+pub struct Rekey {
+    /// The authority's private folder, from the ceremony
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// Where to make the new folders `authority` and `witness`, and `seat.petition`
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// A new address for the authority
+    #[arg(long, value_name = "HOST:PORT")]
+    authority: Option<Address>,
+    /// A new address for the witness
+    #[arg(long, value_name = "HOST:PORT")]
+    witness: Option<Address>,
+    /// A new public port for the witness
+    #[arg(long, value_name = "PORT")]
+    public_port: Option<u16>,
+}
+
+impl Keys<'_> {
+    const SEAT: &'static str = "seat.bin";
+
+    /// Reads a key, or makes it if there is none, so that a step can be run again.
+    pub fn key(&self, name: &str) -> Result<Identity> {
+        let path = self.0.join(format!("{name}.key"));
+        if !path.exists() {
+            make_folder(self.0, 0o700)?;
+            files::write_identity(&path, &Identity::generate(&mut rng()))?;
+        }
+        Ok(files::read_identity(&path)?)
+    }
+
+    pub fn root(&self) -> Result<Identity> {
+        files::read_identity(&self.0.join("root.key")).context("name the folder that `join` made")
+    }
+
+    fn online(&self, serial: u32) -> Result<[Identity; 2]> {
+        Ok([self.key(&format!("authority-{serial}"))?, self.key(&format!("witness-{serial}"))?])
+    }
+
+    /// Makes a seat with online keys of its own, and remembers it as the newest.
+    pub fn seat(
+        &self,
+        serial: u32,
+        name: String,
+        at: Address,
+        witness_at: Endpoint,
+    ) -> Result<Seat> {
+        let ports = [at.port, witness_at.peers.port, witness_at.public_port];
+        ensure!(
+            !ports.contains(&0)
+                && ports[1] != ports[2]
+                && at != witness_at.peers
+                && at != witness_at.public(),
+            "the authority, the witness and the public each need a port of their own, and not 0"
+        );
+        let [authority, witness] = self.online(serial)?.map(|key| key.id());
+        let seat = Seat {
+            serial,
+            name,
+            authority,
+            authority_address: at,
+            witness,
+            witness_address: witness_at,
+        };
+        files::write(&self.0.join(Self::SEAT), &codec::encode(&seat))?;
+        Ok(seat)
+    }
+
+    pub fn keep(&self, network: &Network, share: &BeaconShare) -> Result<()> {
+        write_share(self.0, share)?;
+        Ok(files::write_genesis(&self.0.join(Home::GENESIS), network)?)
+    }
+
+    /// Writes the folders that go to the servers. Neither holds the root key.
+    pub fn write_homes(&self, out: &Path, network: &Network, seat: &Seat) -> Result<()> {
+        let [authority, witness] = self.online(seat.serial)?;
+        ensure!(
+            (authority.id(), witness.id()) == (seat.authority, seat.witness),
+            "{} has lost the online keys of its card; restore it from your backup",
+            self.0.display()
+        );
+        let settings = Settings::new(Role::Authority, listen(&seat.authority_address));
+        let home = Home::create(&out.join("authority"), settings, network, &authority)?;
+        write_share(&home.path, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)?;
+        let settings = Settings {
+            listen_public: Some(listen(&seat.witness_address.public())),
+            ..Settings::new(Role::Witness, listen(&seat.witness_address.peers))
+        };
+        Home::create(&out.join("witness"), settings, network, &witness)?;
+        Ok(())
+    }
+}
+
+impl Rekey {
+    pub fn run(self) -> Result<()> {
+        let keys = Keys(&self.keys);
+        let root = keys.root()?;
+        let network = files::read_genesis(&self.keys.join(Home::GENESIS))
+            .context("run `coalition finish` with this folder first")?;
+        ensure!(
+            network.seats.len() > network.quorum(),
+            "the others must make a quorum while a seat changes, so it takes at least 3 authorities"
+        );
+        ensure!(
+            !self.out.join("authority").exists(),
+            "{} is in use; choose a new folder",
+            self.out.display()
+        );
+        let old: Seat = read_value(&self.keys.join(Keys::SEAT), "a seat")?;
+        let witness = Endpoint {
+            peers: self.witness.unwrap_or(old.witness_address.peers),
+            public_port: self.public_port.unwrap_or(old.witness_address.public_port),
+        };
+        let authority = self.authority.unwrap_or(old.authority_address);
+        let seat = keys.seat(old.serial + 1, old.name, authority, witness)?;
+        keys.write_homes(&self.out, &network, &seat)?;
+        let petition = self.out.join("seat.petition");
+        files::write(&petition, &codec::encode(&Petition::Seat(Signed::new(seat, &root))))?;
+        println!("Wrote new folders for both servers in {}.", self.out.display());
+        println!("Next: `lanternwire coalition submit --wait {}`,", petition.display());
+        println!(
+            "then stop the old servers and run the new ones. Back up {} again.",
+            self.keys.display()
+        );
+        Ok(())
+    }
+}
+
+fn write_share(folder: &Path, share: &BeaconShare) -> Result<()> {
+    let (path, bytes) = (folder.join(Home::BEACON), codec::encode(share));
+    if !files::read(&path).is_ok_and(|held| held == bytes) {
+        files::write_secret(&path, &bytes)?;
+    }
+    Ok(())
+}
+
+/// The address's port on every interface, unless the address is on loopback.
+pub fn listen(address: &Address) -> SocketAddr {
+    let ip = match address.host.parse() {
+        Ok(ip) if IpAddr::is_loopback(&ip) => ip,
+        Ok(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, address.port)
+}

@@ -1,0 +1,177 @@
+//! Invitations for relays and petitions from newsrooms: making, reading and signing them.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternwire_founding::{Petition, Ticket};
+use lanternwire_node::{Home, Role, Settings, files};
+use lanternwire_protocol::{Address, Admission, Change, Network, Replica, Round, codec};
+
+use super::keys::{Keys, listen};
+use super::{Genesis, Sponsor, name, now_ms, quoted, read_value, rng, witnesses};
+
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(clap::Args)]
+pub struct Newsroom {
+    #[command(flatten)]
+    genesis: Genesis,
+    /// The name that sources see
+    #[arg(long, value_parser = name)]
+    name: String,
+    /// Where servers reach one replica of its mailbox. Give three
+    #[arg(long = "replica", value_name = "HOST:PORT", required = true)]
+    replicas: Vec<Address>,
+    /// The newsroom's private folder. Name the same one again to move its replicas
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+impl Newsroom {
+    pub fn run(self) -> Result<()> {
+        let network = self.genesis.read()?;
+        let distinct = self.replicas.iter().collect::<BTreeSet<_>>().len();
+        ensure!(
+            distinct == 3 && self.replicas.len() == 3,
+            "give --replica three times, with three different addresses"
+        );
+        let keys = Keys(&self.out);
+        let root = keys.key("root")?.id();
+        let mut replicas = Vec::new();
+        for (number, address) in (1..).zip(self.replicas) {
+            let path = self.out.join(format!("mailbox-{number}"));
+            let key = Keys(&path).key("identity")?;
+            Home::create(&path, Settings::new(Role::Mailbox, listen(&address)), &network, &key)?;
+            replicas.push(Replica { id: key.id(), address });
+        }
+        let newsroom = lanternwire_protocol::Newsroom { name: self.name, root, replicas };
+        let admission = Admission { network: network.id(), newsroom };
+        let path = self.out.join("newsroom.petition");
+        let petition = Petition::Newsroom { admission, sponsors: Vec::new() };
+        files::write(&path, &codec::encode(&petition))?;
+        println!("Wrote root.key and three mailbox folders in {}.", self.out.display());
+        println!("{}: {}", path.display(), describe(&network, &petition)?);
+        Ok(())
+    }
+}
+
+impl Sponsor {
+    pub fn invite(&self, operator: String, days: u64, out: &Path) -> Result<()> {
+        let Home { network, identity, .. } = self.open()?;
+        let expires = round_at(&network, now_ms() + days * DAY_MS);
+        let mut petition =
+            Petition::Relay(Box::new(Ticket::new(&network, operator, expires, &mut rng())));
+        petition.endorse(&identity);
+        files::write_secret(out, &codec::encode(&petition))?;
+        println!("{}: {}", out.display(), describe(&network, &petition)?);
+        Ok(())
+    }
+
+    pub fn endorse(&self, paths: &[PathBuf]) -> Result<()> {
+        let Home { network, identity, .. } = self.open()?;
+        for path in paths {
+            let mut petition = read(path)?;
+            petition.endorse(&identity);
+            let told = describe(&network, &petition).with_context(|| path.display().to_string())?;
+            // An invitation stays private, so it is replaced by a file of the same kind.
+            let draft = path.with_added_extension("signed");
+            files::write_secret(&draft, &codec::encode(&petition))?;
+            std::fs::rename(&draft, path)
+                .with_context(|| format!("can't replace {}", path.display()))?;
+            println!("{}: {told}", path.display());
+        }
+        Ok(())
+    }
+
+    fn open(&self) -> Result<Home> {
+        let home = Home::open(&self.home)?;
+        let role = home.settings.role;
+        ensure!(role == Role::Authority, "that is a {role}'s folder; name an authority's");
+        Ok(home)
+    }
+}
+
+#[allow(dead_code, reason = "for `init`")]
+pub fn read_ticket(path: &Path) -> Result<Ticket> {
+    match read(path)? {
+        Petition::Relay(ticket) => Ok(*ticket),
+        _ => bail!("{} is a petition for a newsroom or a seat, not an invitation", path.display()),
+    }
+}
+
+pub fn show(network: &Network, path: &Path) -> Result<()> {
+    println!("{}", describe(network, &read(path)?)?);
+    Ok(())
+}
+
+pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
+    let petition = read(path)?;
+    let told = describe(network, &petition)?;
+    let change = match petition {
+        Petition::Relay(_) => bail!("this is an invitation; its volunteer runs `lanternwire init`"),
+        Petition::Newsroom { sponsors, .. } => Change::Newsroom(sponsors),
+        Petition::Seat(seat) => Change::Seat(seat),
+    };
+    let mut applied = witnesses::submit(network, &change).with_context(|| told.clone())?;
+    if wait && !applied {
+        eprintln!("The witnesses have it. Waiting for the next document...");
+    }
+    while wait && !applied {
+        std::thread::sleep(network.params.rounds(3));
+        applied = witnesses::submit(network, &change)?;
+    }
+    match applied {
+        true => println!("It has taken effect."),
+        false => println!("The witnesses have it. It takes effect with the next document."),
+    }
+    Ok(())
+}
+
+fn read(path: &Path) -> Result<Petition> {
+    read_value(path, "an invitation or a petition")
+}
+
+fn round_at(network: &Network, ms: u64) -> Round {
+    Round(ms.saturating_sub(network.start_ms) / network.params.round_ms)
+}
+
+/// What it asks for, and what to do with it next.
+fn describe(network: &Network, petition: &Petition) -> Result<String> {
+    let next = |signed: usize, then: &str| match network.some_honest().saturating_sub(signed) {
+        0 => format!("It has enough signatures. Next: {then}."),
+        1 => "Next: 1 more authority runs `lanternwire coalition endorse` on it.".to_owned(),
+        more => format!("Next: {more} more authorities run `lanternwire coalition endorse` on it."),
+    };
+    let (ours, text) = match petition {
+        Petition::Relay(ticket) => {
+            let invitation = &ticket.invitation;
+            let left = (invitation.expires - round_at(network, now_ms()).0).0;
+            let days = left.saturating_mul(network.params.round_ms).div_ceil(DAY_MS);
+            let next = next(ticket.sponsors.len(), "send it privately to the volunteer");
+            let operator = quoted(&invitation.operator);
+            let text = format!(
+                "an invitation for one relay of {operator}, with {days} days left.\n{next}"
+            );
+            (invitation.network == network.id(), text)
+        }
+        Petition::Newsroom { admission, sponsors } => {
+            let newsroom = &admission.newsroom;
+            let at: Vec<_> =
+                newsroom.replicas.iter().map(|one| quoted(&one.address.to_string())).collect();
+            let (name, root, at) = (quoted(&newsroom.name), newsroom.root, at.join(", "));
+            let next = next(sponsors.len(), "`lanternwire coalition submit`");
+            let text = format!(
+                "a petition for the newsroom {name}, at {at},\nwith the root key {root}.\n{next}"
+            );
+            (admission.network == network.id(), text)
+        }
+        Petition::Seat(seat) => {
+            let (name, serial) = (quoted(&seat.body.name), seat.body.serial);
+            let text = format!("new keys, number {serial}, for the authority {name}.");
+            (network.seats.iter().any(|one| one.signer == seat.signer), text)
+        }
+    };
+    ensure!(ours, "it was made for another network than {}", quoted(&network.name));
+    Ok(text)
+}

@@ -1,0 +1,165 @@
+//! Asking the witnesses' public ports. None is trusted: whatever comes back is checked.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanternwire_directory::{BadChange, Document, Ledger};
+use lanternwire_node::ask;
+use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_protocol::{Address, Change, Epoch, Network, Roster, Standing, codec};
+
+use super::quoted;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A witness that is busy is asked again this often, this far apart.
+const TRIES: usize = 20;
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// The witnesses that answer, and the newest directory that any of them holds.
+pub struct Witnesses {
+    /// Those that hold the newest come first.
+    pub addresses: Vec<Address>,
+    pub newest: Roster,
+}
+
+impl Witnesses {
+    /// Asks those in the genesis, and then any that have moved since.
+    pub fn find(network: &Network) -> Result<Self> {
+        let mut newest = Roster::founding(network);
+        let (mut asked, mut answered) = (BTreeSet::new(), Vec::new());
+        loop {
+            let listed = newest.seats.iter().map(|seat| seat.body.witness_address.public());
+            let new: Vec<_> = listed.filter(|address| asked.insert(address.clone())).collect();
+            if new.is_empty() {
+                break;
+            }
+            let ask = |at: &Address| Some((at.clone(), directory_at(network, at).ok()?));
+            for (address, roster) in in_parallel(&new, ask).into_iter().flatten() {
+                answered.push((std::cmp::Reverse(roster.epoch), address));
+                if roster.supersedes(&newest) {
+                    newest = roster;
+                }
+            }
+        }
+        ensure!(
+            !answered.is_empty(),
+            "no witness answers; check the network, and that they are running"
+        );
+        answered.sort();
+        Ok(Self { addresses: answered.into_iter().map(|(_, address)| address).collect(), newest })
+    }
+
+    pub fn only(network: &Network, address: Address) -> Result<Self> {
+        let newest =
+            directory_at(network, &address).with_context(|| format!("the witness at {address}"))?;
+        Ok(Self { addresses: vec![address], newest })
+    }
+
+    /// One epoch's document from one witness, unchecked.
+    pub fn document(at: &Address, epoch: Epoch) -> Result<Document> {
+        match patiently(at, &Request::Document(epoch))? {
+            Response::Document(bytes) => codec::decode(&bytes).context("it doesn't decode"),
+            _ => bail!("it is missing from the archive"),
+        }
+    }
+
+    /// The newest document. It is enough to judge a change by.
+    fn ledger(&self, network: &Network) -> Result<Ledger> {
+        let fetch = |at: &Address| {
+            let document = Self::document(at, self.newest.epoch).ok()?;
+            let ledger = Ledger::resume(network, Arc::new(document)).ok()?;
+            (ledger.epoch() == self.newest.epoch).then_some(ledger)
+        };
+        self.addresses
+            .iter()
+            .find_map(fetch)
+            .context("no witness gave the newest document; try again")
+    }
+}
+
+/// Hands a change to every witness that answers. Returns whether it had already taken effect.
+pub fn submit(network: &Network, change: &Change) -> Result<bool> {
+    let witnesses = Witnesses::find(network)?;
+    let has_applied = |witnesses: &Witnesses| match witnesses.ledger(network)?.check_change(change)
+    {
+        Ok(()) => Ok(false),
+        Err(BadChange::Applied) => Ok(true),
+        Err(refused) => Err(anyhow!(refused)),
+    };
+    if has_applied(&witnesses)? {
+        return Ok(true);
+    }
+    let request = Request::Change(Box::new(change.clone()));
+    let takes = |at: &Address| matches!(patiently(at, &request), Ok(Response::Done));
+    if in_parallel(&witnesses.addresses, takes).contains(&true) {
+        return Ok(false);
+    }
+    // A document may have applied it in the meantime.
+    ensure!(has_applied(&Witnesses::find(network)?)?, "no witness took it; try again");
+    Ok(true)
+}
+
+pub fn show(network: &Network) -> Result<()> {
+    let witnesses = Witnesses::find(network)?;
+    let ledger = witnesses.ledger(network)?;
+    let roster = ledger.roster();
+    println!("{}, with the id {}", quoted(&network.name), network.id());
+    println!(
+        "Epoch {}, from round {}. Cascades: {}",
+        roster.epoch,
+        roster.starts,
+        roster.cascades.len()
+    );
+    println!("\nAuthorities ({} make a quorum):", network.quorum());
+    for seat in roster.seats.iter().map(|seat| &seat.body) {
+        let public = seat.witness_address.public();
+        let state =
+            if witnesses.addresses.contains(&public) { "answers" } else { "DOESN'T ANSWER" };
+        let (key, name, at) =
+            (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
+        println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);
+    }
+    println!("\nNewsrooms:");
+    for newsroom in &roster.newsrooms {
+        println!("  {}  {}", newsroom.root.short(), quoted(&newsroom.name));
+    }
+    println!("\nRelays:");
+    for member in &ledger.record().members {
+        let standing = match (member.standing, roster.place_of(member.id)) {
+            (Standing::Expelled { epoch }, _) => format!("expelled in epoch {epoch}"),
+            (Standing::Suspended { until }, _) => format!("suspended until epoch {until}"),
+            (_, Some((cascade, hop))) => format!("hop {hop} of cascade {cascade}"),
+            (_, None) => "not placed".to_owned(),
+        };
+        println!("  {}  {}, {standing}", member.id.short(), quoted(&member.operator));
+    }
+    Ok(())
+}
+
+fn directory_at(network: &Network, at: &Address) -> Result<Roster> {
+    match patiently(at, &Request::Directory(None))? {
+        Response::Directory(certified) => Ok(certified.verify(network)?),
+        _ => bail!("it gave no directory"),
+    }
+}
+
+fn patiently(at: &Address, request: &Request) -> Result<Response> {
+    for _ in 0..TRIES {
+        match ask(at, request, TIMEOUT).context("it doesn't answer")? {
+            Response::Declined(Decline::Busy, _) => std::thread::sleep(PAUSE),
+            response => return Ok(response),
+        }
+    }
+    bail!("it is too busy; try later")
+}
+
+/// Does each piece of work on a thread of its own.
+pub fn in_parallel<T: Sync, U: Send>(all: &[T], work: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = all.iter().map(|one| scope.spawn(|| work(one))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the work doesn't panic")).collect()
+    })
+}
