@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Duration, Now, Steady};
+use lanternwire_machine::{Disk, Duration, Io, Now, Steady};
 use lanternwire_protocol::{Network, Round};
+use lanternwire_store::snapshot;
 
 /// The clock corrects itself by at most this fraction of the time that passes.
 const SLEW: i64 = 8;
@@ -14,6 +15,8 @@ const SLEW: i64 = 8;
 const OWN_SLEW: i64 = 2000;
 /// A sample counts for this many rounds.
 const FRESH_ROUNDS: i64 = 4;
+/// Samples agree if they are this many microseconds from their median, or a round if that is more.
+const AGREEMENT: i64 = 5_000_000;
 
 /// The network's time as one node knows it. Once locked, it never runs backwards.
 #[derive(Clone, Debug)]
@@ -33,8 +36,8 @@ pub struct RoundClock {
     samples: BTreeMap<usize, (i64, i64)>,
 }
 
-/// The time that a witness tells. It depends on no other witness, so that liars can't lead the
-/// median away a little each round.
+/// The time that a witness tells. While it is within a round of the network's it depends on no
+/// other witness, so that liars can't lead the median away a little each round.
 #[derive(Clone, Debug)]
 pub struct OwnTime {
     offset: i64,
@@ -83,7 +86,7 @@ impl RoundClock {
         self.round_of(duration(self.booted + self.offset - self.start))
     }
 
-    /// Whether a majority has ever told it the time. The first time they do, the clock steps.
+    /// Whether a majority has ever agreed on the time. The first time they do, the clock steps.
     pub fn is_locked(&self) -> bool {
         self.steered.is_some()
     }
@@ -111,22 +114,28 @@ impl RoundClock {
         if self.samples.len() >= self.majority {
             let mut offsets: Vec<i64> = self.samples.values().map(|sample| sample.0).collect();
             offsets.sort_unstable();
-            self.steer(offsets[offsets.len() / 2], at);
+            let median = offsets[offsets.len() / 2];
+            offsets.retain(|offset| (offset - median).abs() <= self.round.max(AGREEMENT));
+            self.steer(median, offsets.len() >= self.majority, at);
         }
     }
 
-    fn steer(&mut self, target: i64, at: i64) {
+    /// It steps only when a majority of all seats agree: the median of the first few to answer
+    /// may be a wrong clock's, and there is no stepping back.
+    fn steer(&mut self, target: i64, agreed: bool, at: i64) {
         let error = target - self.offset;
-        match self.steered.replace(at) {
+        match self.steered {
+            None if !agreed => return,
             None => self.offset = target,
             // The steady clock stood still, as it does in a suspended virtual machine.
-            Some(_) if error > 2 * self.round => self.offset = target,
+            Some(_) if agreed && error > 2 * self.round => self.offset = target,
             Some(last) => {
                 self.floor = self.reading(at);
                 let most = (at - last).min(self.round) / SLEW;
                 self.offset += error.clamp(-most, most);
             }
         }
+        self.steered = Some(at);
     }
 
     fn reading(&self, steady: i64) -> i64 {
@@ -143,6 +152,13 @@ impl OwnTime {
         Self { offset: micros(now.wall.0) - micros(now.steady.0), read: micros(now.steady.0) }
     }
 
+    /// Moves to the network's time if it is over a round away, as after a start on a wrong clock.
+    pub fn rejoin(&mut self, clock: &RoundClock) {
+        if clock.is_locked() && (clock.offset - self.offset).abs() > clock.round {
+            self.offset = clock.offset;
+        }
+    }
+
     /// Microseconds since 1970.
     pub fn read(&mut self, now: Now) -> u64 {
         let steady = micros(now.steady.0);
@@ -150,5 +166,34 @@ impl OwnTime {
         self.read += most * OWN_SLEW;
         self.offset += (micros(now.wall.0) - steady - self.offset).clamp(-most, most);
         (steady + self.offset).max(0).unsigned_abs()
+    }
+}
+
+/// How far the wall clock was ahead when last compared with the network's time. It outlives the
+/// process, so that a wrong wall clock doesn't move rounds even if every witness restarts at once.
+pub struct WallError(i64);
+
+impl WallError {
+    const FILE: &str = "wall-error";
+    const VERSION: u16 = 1;
+
+    pub fn load(disk: &mut dyn Disk) -> Self {
+        Self(snapshot::load(disk, Self::FILE, Self::VERSION).ok().flatten().unwrap_or(0))
+    }
+
+    pub fn correct(&self, mut now: Now) -> Now {
+        now.wall.0 = duration(micros(now.wall.0).saturating_sub(self.0.saturating_mul(1000)));
+        now
+    }
+
+    /// Writes only when the error has moved by a quarter of a round.
+    pub fn keep(&mut self, clock: &RoundClock, io: &mut Io) {
+        let error = clock.wall_error_ms(io.now);
+        if clock.is_locked()
+            && error.abs_diff(self.0) > (clock.round / 4000).unsigned_abs()
+            && snapshot::save(io.disk, Self::FILE, Self::VERSION, &error).is_ok()
+        {
+            self.0 = error;
+        }
     }
 }

@@ -51,6 +51,12 @@ impl Follower {
         }
     }
 
+    fn ask_for_older(&mut self, peer: NodeId, io: &mut Io) {
+        if let Some(epoch) = self.shelf.gap() {
+            self.ask(peer, epoch, io);
+        }
+    }
+
     fn allow(&mut self, peer: NodeId) -> bool {
         let spent = self.spent.entry(peer).or_default();
         *spent = spent.saturating_add(1);
@@ -62,10 +68,8 @@ impl Follower {
         if self.shelf.lacks(epoch)
             && self.allow(from)
             && certified.verify(&self.network).is_ok_and(|roster| self.adopt(roster, io))
-            && epoch == self.newest().epoch
         {
-            // The epoch before may still be running.
-            self.ask(from, epoch - 1, io);
+            self.ask_for_older(from, io);
         }
     }
 
@@ -81,7 +85,7 @@ impl Follower {
             }
             self.behind_since.get_or_insert(now.steady);
         } else {
-            self.ask(from, self.newest().epoch - 1, io);
+            self.ask_for_older(from, io);
         }
         pong.closed.1.truncate(MAX_RELAYS / HOPS);
         let fetched = self.heard.get(&from).and_then(|heard| heard.fetched);
@@ -100,6 +104,8 @@ impl Follower {
         }
         self.shelf.save(io.disk);
         self.keys.save(io.disk);
+        self.wall_error.keep(&self.clock, io);
+        self.own_time.rejoin(&self.clock);
 
         let sent = u64::try_from(now.steady.0.as_micros()).unwrap_or(u64::MAX);
         let ping = Ping { sent, descriptor: self.descriptor.clone() };

@@ -18,6 +18,7 @@ use lanternwire_protocol::{
     codec,
 };
 
+use clock::WallError;
 pub use clock::{OwnTime, RoundClock};
 use keys::Keys;
 use shelf::Shelf;
@@ -30,6 +31,7 @@ pub struct Follower {
     me: NodeId,
     clock: RoundClock,
     own_time: OwnTime,
+    wall_error: WallError,
     shelf: Shelf,
     keys: Keys,
     descriptor: Option<Signed<Descriptor>>,
@@ -56,15 +58,17 @@ struct Heard {
 }
 
 impl Follower {
-    /// Reads the files `directory-*` and `key-ring`, and admits the servers that they list.
+    /// Reads the files `directory-*`, `key-ring` and `wall-error`, and admits the servers that they list.
     pub fn open(network: Network, me: NodeId, io: &mut Io) -> Self {
-        let clock = RoundClock::new(&network, io.now);
+        let wall_error = WallError::load(io.disk);
+        let clock = RoundClock::new(&network, wall_error.correct(io.now));
         let shelf = Shelf::open(&network, io.disk);
         let round = clock.round(io.now);
         let follower = Self {
             keys: Keys::open(io.disk, shelf.newest(), round),
             period: network.params.key_period(round),
-            own_time: OwnTime::new(io.now),
+            own_time: OwnTime::new(wall_error.correct(io.now)),
+            wall_error,
             descriptor: None,
             others: Vec::new(),
             heard: BTreeMap::new(),

@@ -9,8 +9,6 @@ use lanternwire_store::snapshot;
 
 /// The most directories held, besides the founding one.
 const HELD: usize = 16;
-/// Servers of this many of the newest directories may connect.
-const ADMITTED: usize = 3;
 const FILE: &str = "directory-";
 const VERSION: u16 = 1;
 
@@ -61,6 +59,23 @@ impl Shelf {
         epoch > newest || fills && self.get(epoch).is_none()
     }
 
+    /// The directories whose batches may be running, or whose lists are still kept. Newest first.
+    fn recent(&self) -> impl Iterator<Item = &Roster> {
+        let newest = self.newest();
+        let kept = move |ended: Round| ended + newest.params.list_rounds > newest.starts;
+        self.all().rev().scan(newest.starts, move |ended, roster| {
+            kept(std::mem::replace(ended, roster.starts)).then_some(roster)
+        })
+    }
+
+    /// The newest of the recent epochs whose directory is missing.
+    pub fn gap(&self) -> Option<Epoch> {
+        let newest = self.newest();
+        let follows_gap = self.recent().find(|roster| self.lacks(roster.epoch - 1))?;
+        (follows_gap.starts + newest.params.list_rounds > newest.starts)
+            .then(|| follows_gap.epoch - 1)
+    }
+
     /// Takes a newer directory, or an older one that its successor names.
     pub fn take(&mut self, roster: Roster) -> bool {
         let named = self.get(roster.epoch + 1).is_some_and(|next| next.previous == roster.digest());
@@ -92,7 +107,7 @@ impl Shelf {
     /// Every server that may connect, at its newest address.
     pub fn servers(&self) -> Vec<Peer> {
         let newest = self.newest();
-        let recent = self.all().filter(|roster| roster.epoch + ADMITTED as u64 > newest.epoch);
+        let recent = self.recent().collect::<Vec<_>>().into_iter().rev();
         let relays = recent.flat_map(|roster| roster.cascades.iter().flatten());
         let replicas = newest.mailbox_ids().flat_map(|mailbox| newest.replicas(mailbox));
         let addresses: BTreeMap<_, _> = relays
