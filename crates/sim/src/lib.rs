@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Machine, Wall};
+use lanternwire_protocol::Params;
 use lanternwire_trial::{
     BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Run, Scenario, Stage,
 };
@@ -150,6 +151,13 @@ impl Simulation {
     /// Runs to the end, and checks the record against the promises.
     pub fn finish(&mut self) -> Report {
         while self.step() {}
+        // A relay may have started again in the run's last moment.
+        for _ in 0..Params::DELIVERY_ROUNDS {
+            if !self.tap.borrow().findings().is_empty() {
+                self.question_relays();
+                self.world.run_for(self.cast().plan.params.round());
+            }
+        }
         let zero_ms = self.conductor.zero_ms().unwrap_or(START_MS);
         let stage = &self.stage;
         let mut report =
