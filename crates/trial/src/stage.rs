@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use lanternwire_adversary::authority::{self as hostile_authority, HostileAuthority};
 use lanternwire_adversary::client::{self as hostile_client, Mob};
 use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
 use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
@@ -17,7 +18,7 @@ use lanternwire_witness::Witness;
 use serde_json::Value;
 
 use crate::load::{Desk, Observer, Sources};
-use crate::{Adversary, Afflictions, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
+use crate::{Adversary, Afflictions, Behaviour, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
 
 /// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
 /// it, and starts it again after the fault's length.
@@ -159,8 +160,17 @@ impl Stage {
             identity: self.identity(node)?,
             beacon: self.cast.coalition.authorities[node.index as usize].beacon.clone(),
         };
-        if !self.cast.plan.is_honest(node) {
-            return Err("hostile authorities can't be played yet".into());
+        // Framing is the witness's work, and its authority stays honest.
+        let block = self.cast.plan.hostile.get(&node);
+        if let Some(block) = block.filter(|block| block.behaviour != Behaviour::Frame) {
+            let plan = hostile_authority::Plan {
+                behaviour: block.behaviour.to_string().parse()?,
+                rounds: NOT_YET,
+                witness: self.identity(Role::Witness.node(node.index))?,
+                colluders: self.colluders(),
+            };
+            let authority = HostileAuthority::open(config, plan, io)?;
+            return self.cued(authority, block, HostileAuthority::set_rounds);
         }
         self.tend(Authority::open(config, io)?, move |authority, stage, _, _| {
             let status = authority.status();

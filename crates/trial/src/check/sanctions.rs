@@ -21,6 +21,8 @@ pub struct Sanctions {
     pub cheats: Vec<Caught>,
     /// The worst of the cheats that harmed packets.
     pub rounds_to_closed_cascade: Option<u64>,
+    /// The worst of the cheats that were expelled.
+    pub documents_to_expulsion: Option<u64>,
     pub harmed: u64,
 }
 
@@ -79,6 +81,10 @@ impl Run<'_> {
             epochs: self.epochs.len(),
             sound_links_cut: cuts.iter().filter(unprovoked).count(),
             rounds_to_closed_cascade: harmful.filter_map(|one| one.rounds_to_closed_cascade).max(),
+            documents_to_expulsion: cheats
+                .iter()
+                .filter_map(|one| one.documents_to_expulsion)
+                .max(),
             harmed: cheats.iter().map(|cheat| cheat.harmed).sum(),
             expelled,
             suspended,
@@ -157,9 +163,8 @@ impl Run<'_> {
         });
         let is_entry = place.is_some_and(|(_, hop)| hop == 0);
         match behaviour {
-            AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource => {
-                (cheat.harmed > 0).then_some("was not expelled")
-            }
+            AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource
+            | DropThenNotice => (cheat.harmed > 0).then_some("was not expelled"),
             Equivocate => (cheat.offences > 0).then_some("was not expelled"),
             DropNoAck if is_entry => None,
             Withhold | DropNoAck | FalseNotice if alone && !cut => Some("lost no link"),
