@@ -9,3 +9,9 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 30: two of four witnesses restarted with wall clocks an hour slow. Others locked to the median of the first
   three answers, dropped their keys, and named sound links. A clock now steps only when a majority of all seats
   agree, servers remember their wall clock's error, and a witness that is a round out rejoins the network's time.
+- **Phone, a seed among 0 to 47.** A count of open tries went below zero. The only way to that is a slot given twice,
+  which a clock set back by more than two rounds allowed: the second flight replaced the first. A slot that is still in
+  flight is now skipped (`a_clock_that_every_server_sets_back_stops_nothing`).
+- **Phone, at the start of a run.** A phone that started before the desks stayed without their keys for over 100 rounds.
+  It learned of new keys only from answers, and took no slots until it had them. While any key is missing it now asks
+  eight times unprompted (`a_sleeping_phone_that_started_before_the_desk_gets_its_key`).

@@ -1,7 +1,7 @@
 //! Hands out each phone's slots as they come due.
 //!
-//! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. No round's
-//! slots are given twice, and a phone that was asleep misses its slots.
+//! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. A phone that
+//! was asleep misses its slots.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

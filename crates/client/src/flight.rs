@@ -198,7 +198,7 @@ impl Flights {
             flight.budget = (round, most.min(cascades));
         }
         let Some(left) = flight.budget.1.checked_sub(1) else {
-            view.freshen(round, true, now);
+            view.doubt();
             return Err(early_in(round + 1, clock, io));
         };
         let order = self.orders.entry((slot.round, roster.epoch));

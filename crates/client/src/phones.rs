@@ -254,8 +254,9 @@ impl Phones {
             if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
                 continue;
             }
-            self.view.freshen(slot.round, false, now);
-            if self.view.running(slot.round).is_none() {
+            self.view.freshen(now);
+            // A clock that was set back far can bring a slot round again while it is in flight.
+            if self.view.running(slot.round).is_none() || self.flights.get(slot).is_some() {
                 continue;
             }
             let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };

@@ -229,7 +229,7 @@ impl Tries {
         let batch = one.sent.batch;
         let setback = match decline {
             Decline::WrongRound => {
-                view.doubt_clock();
+                view.doubt();
                 let missed = status.time_ms / one.roster.params.round_ms > batch.round.0;
                 if missed { Setback::Missed } else { Setback::Elsewhere }
             }

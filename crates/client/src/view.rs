@@ -49,8 +49,8 @@ pub struct View {
     time: Pace,
     directory: Pace,
     keys_pace: Pace,
-    /// A server that claimed to hold a newer directory.
-    tipped_off_by: Option<Address>,
+    /// A newer epoch that a server spoke of, and that server.
+    rumour: Option<(Epoch, Option<Address>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,7 +106,7 @@ impl View {
             time: Pace::default(),
             directory: Pace::default(),
             keys_pace: Pace::default(),
-            tipped_off_by: None,
+            rumour: None,
         })
     }
 
@@ -170,27 +170,23 @@ impl View {
     /// Takes a server's status as a reason to ask others, and as nothing more.
     pub fn hear(&mut self, status: &Status, from: impl FnOnce() -> Option<Address>, io: &mut Io) {
         self.time.wanted |= self.clock.is_some_and(|c| c.is_behind(status.time_ms, io.now.steady));
-        self.keys_pace.wanted |= status.keys != self.keys_digest;
+        self.keys_pace.wanted |= self.reachable.0.is_some() && status.keys != self.keys_digest;
         if status.epoch > self.newest().epoch && !self.is_fetching_directory() {
             self.directory.wanted = true;
-            self.tipped_off_by = from();
+            self.rumour = Some((status.epoch, from()));
             self.fetch_directory(io);
         }
     }
 
-    pub fn doubt_clock(&mut self) {
+    /// Asks several servers for their status, which also shows whether a directory was missed.
+    pub fn doubt(&mut self) {
         self.time.wanted = true;
     }
 
-    /// Notes that a slot has come, or that nobody would take its packet. An idle phone fetches
-    /// nothing.
-    pub fn freshen(&mut self, round: Round, stuck: bool, now: Steady) {
+    /// Notes that a slot has come. A phone that takes no slots asks nobody for the time.
+    pub fn freshen(&mut self, now: Steady) {
         let stale = self.params().rounds(SURVEY_ROUNDS);
         self.time.wanted |= self.time.last.is_none_or(|last| now - last > stale);
-        // While an epoch runs over, answers say when the next one comes.
-        let quiet = self.params().rounds(self.params().epoch_rounds);
-        let unasked = self.directory.last.is_none_or(|last| now - last > quiet);
-        self.directory.wanted |= stuck || unasked && round >= self.newest().due();
     }
 
     /// Takes the response to one of its calls, or `None` if the call failed.
@@ -221,6 +217,7 @@ impl View {
                     self.keys_pace.misses = 0;
                 }
                 if changed || self.has_every_key() {
+                    self.keys_pace.wanted = false;
                     self.errands.finish(Need::Keys, io);
                 }
             }
@@ -257,7 +254,7 @@ impl View {
         self.rosters.retain(|held| held.epoch + 1 == roster.epoch);
         self.rosters.push_back(roster.clone());
         self.reachable.0 = None;
-        self.directory.misses = 0;
+        (self.directory.wanted, self.directory.misses) = (false, 0);
         self.errands.finish(Need::Directory, io);
         let held: Vec<_> = self.rosters.iter().map(Roster::certified).collect();
         // On a full disk the phone goes on, and catches up again after its next start.
@@ -321,12 +318,13 @@ impl View {
     }
 
     fn fetch_directory(&mut self, io: &mut Io) {
-        let doublings = if self.newest().epoch == Epoch(0) { 1 } else { 4 };
         let gap = self.params().round() / 2;
-        if !self.is_fetching_directory() && self.directory.start(gap, doublings, io.now.steady) {
-            let first = self.tipped_off_by.take();
-            let servers = first.into_iter().chain(self.sources(io.rng)).collect();
-            let request = Request::Directory(None);
+        if !self.is_fetching_directory() && self.directory.start(gap, 0, io.now.steady) {
+            // Asking for the epoch by number makes a false rumour cheap: honest servers decline.
+            let rumour = self.rumour.take().filter(|_| !self.newest().cascades.is_empty());
+            let (epoch, first) = rumour.unzip();
+            let servers = first.flatten().into_iter().chain(self.sources(io.rng)).collect();
+            let request = Request::Directory(epoch);
             self.errands.start(Need::Directory, &request, servers, self.patience());
         }
     }
@@ -340,7 +338,10 @@ impl View {
         } else {
             (params.round(), 10)
         };
-        self.keys_pace.wanted |= self.reachable().is_empty();
+        // A network that is just starting is asked a few times unprompted. After that, a server's
+        // status says when there is something new.
+        let starting = !self.has_every_key() && self.keys_pace.misses < 8;
+        self.keys_pace.wanted |= starting || self.reachable().is_empty();
         if !self.errands.is_open(Need::Keys) && self.keys_pace.start(gap, doublings, io.now.steady)
         {
             let servers = self.sources(io.rng);

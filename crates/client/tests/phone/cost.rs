@@ -18,7 +18,7 @@ use crate::rig::Rig;
 #[ignore = "a measurement, which takes minutes"]
 fn a_phones_data_and_computing() {
     // One lane of 2,667 phones a round makes the batch of the steady load.
-    let params = Params { epoch_rounds: 40, lanes: 1, witness_loops: 0, ..Params::default() };
+    let params = Params { epoch_rounds: 24, lanes: 1, witness_loops: 0, ..Params::default() };
     let mut rig = Rig::of(Spec::named(params, 9, 300, 40), BTreeMap::new());
     let crowd = rig.phones(2667 * 12);
     rig.run(4);
@@ -52,7 +52,7 @@ fn a_phones_data_and_computing() {
     };
     rig.connect(phone);
     report(&mut rig, "first start");
-    for slots in 1..=4 {
+    for slots in 1..=3 {
         rig.until(30, "a slot", |rig| rig.phone(phone).waits().len() == slots);
         let what = format!("slot {slots}, in epoch {}", rig.roster(phone).epoch);
         report(&mut rig, &what);
@@ -61,7 +61,7 @@ fn a_phones_data_and_computing() {
     let sent = rig
         .phone(phone)
         .all(|e| if let Event::Ended { sent, .. } = e { Some(sent.clone()) } else { None });
-    rig.world.with(phone, |one, _| one.phones.trace(sent[3].clone()));
+    rig.world.with(phone, |one, _| one.phones.trace(sent[2].clone()));
     rig.until(5, "the trace", |rig| {
         rig.phone(phone).count(|event| matches!(event, Event::Traced { verdict: Some(_), .. })) == 1
     });

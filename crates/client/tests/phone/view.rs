@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
+use lanternwire_machine::Machine;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{Certified, Epoch, Params, codec};
 use lanternwire_world::{Fate, Via};
@@ -122,4 +123,41 @@ fn nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
     assert_eq!(rig.texts(), sent);
     let phones = rig.phone(phones);
     assert_eq!(phones.waits().len(), phones.count(|event| matches!(event, Event::Offered(_))));
+}
+
+#[test]
+fn a_clock_that_every_server_sets_back_stops_nothing() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    // Without answers, each slot is still in flight when its round comes again.
+    let lost = Rc::new(Cell::new(true));
+    let losing = lost.clone();
+    rig.world.watch(move |passing| {
+        let answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
+        if losing.get() && passing.to == phone.0 && answer { Fate::Lose } else { Fate::Pass }
+    });
+    rig.run(8);
+    let time_ms = (rig.world.elapsed() - rig.params.rounds(4)).as_millis() as u64;
+    let status = Status { time_ms, ..Status::default() };
+    rig.lie(move |_, request| (*request == Request::Status).then_some(Response::Status(status)));
+    rig.world.skew(phone, YEAR_MS);
+    rig.run(1);
+    assert!(rig.phone(phone).phones.status()["round"].as_u64() < Some(time_ms / 400 + 2));
+    rig.run(8);
+    rig.lie(|_, _| None);
+    lost.set(false);
+    rig.run(40);
+    assert!(rig.phone(phone).waits().len() > 25);
+}
+
+#[test]
+fn a_sleeping_phone_that_started_before_the_desk_gets_its_key() {
+    let mut rig = Rig::new(params(), 5);
+    rig.world.kill(rig.desks[0]);
+    let phone = rig.add_phones(1);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
+    rig.run(20);
+    assert!(rig.phone(phone).phones.card(rig.newsroom()).is_err());
+    rig.world.start(rig.desks[0]).unwrap();
+    rig.connect(phone);
 }
