@@ -15,3 +15,6 @@ the commit that found it, since any change to a machine moves the run.
 - **Phone, at the start of a run.** A phone that started before the desks stayed without their keys for over 100 rounds.
   It learned of new keys only from answers, and took no slots until it had them. While any key is missing it now asks
   eight times unprompted (`a_sleeping_phone_that_started_before_the_desk_gets_its_key`).
+- Seeds 17 and 28 (`4ce90b2`): sound exits were suspended after a mailbox fault. A delivery that came after the exit had
+  given up made it drop the slice, and it then had nothing to show the witnesses that asked for it. The exit now keeps
+  a slice that it gave up on for the whole 16 rounds.

@@ -114,9 +114,8 @@ impl Post {
             self.mailboxes.preferred.insert(mailbox, replica);
             self.mailboxes.down.remove(&mailbox);
         }
-        if flight.wiring.is_none() {
-            flight.parcels.retain(|parcel| parcel.delivered.is_none());
-        } else if flight.parcels.iter().all(|parcel| parcel.delivered.is_some()) {
+        // A slice that was given up on is kept even now: witnesses will ask for it.
+        if flight.wiring.is_some() && flight.parcels.iter().all(|one| one.delivered.is_some()) {
             self.gather(batch.round, cx);
         }
     }

@@ -13,8 +13,9 @@ use crate::mix::Wiring;
 use crate::node::Cx;
 use crate::timers::{self, HOLD_ROUNDS, RESEND_ROUNDS, Watch};
 
-/// How often one large message is sent again to a neighbour, and to a witness.
-const RESENDS: (u8, u8) = (4, 2);
+/// How often one peer is sent the same packets again, and the same answers or lists. Packets are
+/// held only while a batch is stuck, and failing to show them can suspend.
+const RESENDS: (u8, u8) = (8, 3);
 
 pub struct Flight {
     pub chain: Chain,
@@ -106,10 +107,8 @@ impl Flight {
     /// request is a few bytes and a batch is megabytes.
     pub fn may_resend(&mut self, to: NodeId, what: Owed, version: usize, cx: &mut Cx) -> bool {
         let (params, now) = (cx.params(), cx.io.now.steady);
-        let (most, gap) = match cx.is_witness(to) {
-            false => (RESENDS.0, timers::nudge(&params) / 2),
-            true => (RESENDS.1, params.round() / 2),
-        };
+        let gap = if cx.is_witness(to) { params.round() } else { timers::nudge(&params) / 2 };
+        let most = if matches!(what, Owed::Batch | Owed::Slice(_)) { RESENDS.0 } else { RESENDS.1 };
         let (count, next) = self.resent.entry((to, what, version)).or_default();
         let allowed = *count < most && now >= *next;
         if allowed {

@@ -132,7 +132,7 @@ impl Rig {
             self.authorities.push(world.add(place, open).into());
         }
         let newsroom = &coalition.newsrooms[0];
-        for identity in newsroom.replicas.iter().cloned() {
+        for identity in newsroom.replicas.clone() {
             let (place, network) = (Place::server(identity.id()), network.clone());
             let open = move |io: &mut Io| {
                 let (network, identity) = (network.clone(), identity.clone());
