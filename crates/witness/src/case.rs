@@ -315,8 +315,6 @@ impl Case {
         let mute = |hop: &Hop| !self.heard[hop.index()];
         silent.extend(match self.position {
             _ if self.waited < PATIENCE => None,
-            Position::Unseen => Some((Hop::ENTRY, Owed::Batch))
-                .filter(|(hop, _)| self.entry_is_accused() && mute(hop)),
             Position::Outward(hop) if !self.dossier.excuses(hop) => Some((hop, Owed::Batch)),
             Position::Outward(hop) if self.dossier.has_notice((hop, Owed::Receipt)) => {
                 hop.next().filter(mute).map(|to| (to, Owed::Receipt))
