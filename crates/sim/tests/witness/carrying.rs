@@ -1,0 +1,102 @@
+//! A notice is no way to drop traffic.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternwire_evidence::Outcome;
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_trial::Role;
+use lanternwire_world::Fate;
+
+use crate::network::{Net, ROUND};
+
+#[test]
+fn a_batch_crosses_any_broken_link_and_neither_end_is_sanctioned() {
+    for sender in 0..4 {
+        let mut net = Net::start("");
+        let batch = net.batch();
+        net.sever(vec![net.relay(sender)], vec![net.relay(sender + 1)]);
+        net.run(12);
+        let outcome = net.outcome(&Request::Verdict(batch), 1);
+        assert!(matches!(outcome, Some(Outcome::Returned { .. })), "{sender}: {outcome:?}");
+        net.run_to_next_epoch();
+        assert_eq!((net.total("silences"), net.sanctioned().len()), (0, 0), "{sender}");
+    }
+}
+
+#[test]
+fn a_whole_cascade_needs_no_carrying() {
+    let mut net = Net::start("");
+    net.run(12);
+    assert_eq!(
+        (net.total("carried"), net.total("cases_opened"), net.total("trails_fetched")),
+        (0, 0, 0)
+    );
+}
+
+#[test]
+fn a_deaf_receiver_cannot_make_every_witness_pull_the_batch() {
+    let mut net = Net::start("");
+    let (batch, sender, deaf, pulls) =
+        (net.batch(), net.relay(1), net.relay(2), Rc::new(Cell::new(0)));
+    let (counter, witnesses) = (pulls.clone(), net.all(Role::Witness));
+    net.lose(move |from, to, message| {
+        let Message::Batch(sent) = message else { return false };
+        let pulled =
+            from == sender && witnesses.contains(&to) && sent.receipts[0].body.batch == batch;
+        counter.set(counter.get() + usize::from(pulled));
+        to == deaf
+    });
+    net.run_to_next_epoch();
+    assert!((3..=4).contains(&pulls.get()), "{} pulls", pulls.get());
+    assert_eq!(net.total("silences"), 0);
+}
+
+#[test]
+fn a_slice_that_the_exit_cannot_deliver_is_carried_to_its_mailbox() {
+    let mut net = Net::start("");
+    net.sever(vec![net.relay(4)], net.all(Role::Mailbox));
+    let (witnesses, stored) = (net.all(Role::Witness), Rc::new(Cell::new(0)));
+    let (counter, mailboxes) = (stored.clone(), net.all(Role::Mailbox));
+    net.lose(move |from, to, message| {
+        let signed = matches!(message, Message::Delivery(..));
+        counter.set(
+            counter.get()
+                + usize::from(signed && mailboxes.contains(&from) && witnesses.contains(&to)),
+        );
+        false
+    });
+    net.run_to_next_epoch();
+    assert!(stored.get() >= 20, "{} deliveries", stored.get());
+    assert_eq!((net.total("silences"), net.sanctioned().len()), (0, 0));
+}
+
+#[test]
+fn mailboxes_that_answer_only_the_exit_and_too_late_cannot_frame_it() {
+    let mut net = Net::start("");
+    let (mailboxes, exit, witnesses) =
+        (net.all(Role::Mailbox), net.relay(4), net.all(Role::Witness));
+    net.sim.watch(move |passing| match codec::decode(passing.bytes) {
+        Ok(Message::Delivery(..)) if mailboxes.contains(&passing.from) && passing.to == exit => {
+            Fate::Delay(3 * ROUND / 2)
+        }
+        Ok(Message::Delivery(..)) if witnesses.contains(&passing.to) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    net.run(20);
+    assert!(net.total("cases_opened") > 0);
+    assert_eq!(net.total("silences"), 0);
+}
+
+#[test]
+fn an_exit_that_keeps_a_failed_slice_from_the_witnesses_is_suspended() {
+    let mut net = Net::start("");
+    let exit = net.relay(4);
+    let newsroom = |mailbox: u16| mailbox >= 9;
+    net.lose(move |from, _, message| {
+        from == exit && matches!(message, Message::Slice(slice) if newsroom(slice.mailbox.0))
+    });
+    net.run_to_next_epoch();
+    assert_eq!(net.sanctioned(), [net.id(4)].into());
+}

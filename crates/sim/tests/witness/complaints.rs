@@ -1,0 +1,81 @@
+//! Loops and complaints convict cheats, whatever else the witnesses are sent.
+
+use lanternwire_sim::Simulation;
+use lanternwire_trial::{Report, Role};
+
+use crate::network::{ROUND, adversary, scenario};
+
+/// Only phones' complaints can then find a cheat.
+const NO_LOOPS: &str = "[params]\nwitness_loops = 0\nrelay_loops = 0\n";
+
+/// The report, and the witnesses' total of one figure.
+fn run(seed: u64, more: &str, figure: &str) -> (Report, u64) {
+    let mut sim = Simulation::of(&scenario(seed, 30, more));
+    let report = sim.finish();
+    assert_eq!(report.broken, Vec::<String>::new(), "seed {seed}: {more}");
+    let witnesses = sim.cast().plan.nodes_of(Role::Witness);
+    (report, witnesses.map(|one| sim.world.status(sim.node(one))[figure].as_u64().unwrap()).sum())
+}
+
+#[test]
+fn one_complaint_expels_a_relay_that_harmed_one_packet_though_two_witnesses_lie() {
+    for (seed, behaviour) in
+        (1..).zip(["ack_then_drop", "ack_then_delay", "corrupt", "garble_answer"])
+    {
+        let cheats = adversary("relay", behaviour, 1, "once = true")
+            + &adversary("authority", "censor", 2, "");
+        let (report, complaints) = run(seed, &(cheats + NO_LOOPS), "complaints");
+        assert_eq!(
+            (report.sanctions.harmed, report.sanctions.expelled.len()),
+            (1, 1),
+            "{behaviour}"
+        );
+        assert!(complaints >= 1);
+    }
+}
+
+#[test]
+fn every_witness_has_the_proof_in_the_round_after_a_drop_that_hits_their_loops() {
+    let cheat = adversary("relay", "ack_then_drop", 1, "share = 0.2");
+    let mut sim = Simulation::of(&scenario(5, 10, &(cheat + "[params]\nrelay_loops = 0")));
+    sim.run_to(8 * ROUND);
+    let offence =
+        sim.stage.recorder.with(|record| record.cheats.values().next().unwrap().first.unwrap());
+    for witness in sim.cast().plan.nodes_of(Role::Witness) {
+        let status = sim.world.status(sim.node(witness));
+        let closing = &status["closings"][0];
+        assert_eq!(
+            (&closing["cause"], &closing["round"]),
+            (&"proof".into(), &(offence.0 + 1).into())
+        );
+    }
+}
+
+#[test]
+fn false_complaints_and_proofs_sanction_nobody() {
+    let mob = adversary("client", "false_isolation", 100, "per_epoch = 40");
+    let (report, examined) = run(6, &mob, "examined");
+    assert!(examined >= 100, "{examined} examined");
+    let sanctions = report.sanctions;
+    assert_eq!(sanctions.expelled.len() + sanctions.suspended.len() + sanctions.cuts.len(), 0);
+}
+
+#[test]
+fn one_real_complaint_gets_through_a_flood_of_false_ones() {
+    // The flood begins just after the drop, so that the one packet dropped is a real phone's.
+    let mob = adversary("client", "false_isolation", 100, "per_epoch = 100")
+        .replace("from_s = 2", "from_s = 2.5");
+    let cheat = adversary("relay", "ack_then_drop", 1, "once = true");
+    let (report, _) = run(7, &(mob + &cheat + NO_LOOPS), "complaints");
+    assert_eq!(report.sanctions.cheats[0].documents_to_expulsion, Some(1));
+}
+
+#[test]
+fn malformed_and_replayed_requests_and_mute_or_two_faced_witnesses_harm_nothing() {
+    let mobs = adversary("client", "malformed", 50, "per_epoch = 40")
+        + &adversary("client", "replay", 50, "per_epoch = 40");
+    let liars =
+        adversary("authority", "silent", 1, "") + &adversary("authority", "equivocate", 1, "");
+    let (report, _) = run(8, &(mobs + &liars), "requests");
+    assert_eq!((report.sanctions.cuts.len(), report.messages.messages_arrived_share), (0, 1.0));
+}

@@ -1,0 +1,7 @@
+//! Isolation and silence on a whole simulated network. Each cheat has an honest twin.
+
+mod carrying;
+mod complaints;
+mod network;
+mod silence;
+mod verdicts;

@@ -1,0 +1,168 @@
+//! A running network of two cascades, with the means to cut its links and speak for its nodes.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use lanternwire_evidence::{Outcome, check_verdict};
+use lanternwire_machine::{Action, Duration, Input, Machine, NodeId, Origin, RequestId};
+use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::{BatchId, HOPS, Identity, Roster, Round, codec};
+use lanternwire_sim::Simulation;
+use lanternwire_trial::{Node, Role};
+use lanternwire_world::{Fate, Node as Place, Via};
+
+pub const ROUND: Duration = Duration::from_millis(500);
+
+/// `more` is further TOML: faults, adversaries and parameters.
+pub fn scenario(seed: u64, rounds: u64, more: &str) -> String {
+    format!(
+        "name = 'witness'\nseed = {seed}\nduration_s = {}\n\
+         [network]\nrelays = 10\nauthorities = 9\nnewsrooms = 2\nround_ms = 500\nepoch_rounds = 40\n\
+         [traffic]\nphones = 60\nrate = 60\ntip_share = 0.1\n{more}",
+        rounds / 2
+    )
+}
+
+pub fn adversary(role: &str, behaviour: &str, count: u32, more: &str) -> String {
+    format!(
+        "[[adversary]]\nrole = '{role}'\nbehaviour = '{behaviour}'\ncount = {count}\nfrom_s = 2\n{more}\n"
+    )
+}
+
+type Rule = Box<dyn FnMut(Place, Place, &Message) -> bool>;
+
+pub struct Net {
+    pub sim: Simulation,
+    /// The first epoch's directory.
+    pub roster: Roster,
+    /// A message between servers is lost if any of these says so.
+    rules: Rc<RefCell<Vec<Rule>>>,
+}
+
+impl Net {
+    /// Runs until the first epoch is three rounds old.
+    pub fn start(more: &str) -> Self {
+        let mut sim = Simulation::of(&scenario(1, 200, more));
+        sim.run_to(3 * ROUND);
+        let certified = sim
+            .stage
+            .recorder
+            .with(|record| record.epochs().pop_last().unwrap().1.certified.clone());
+        let roster = certified.verify(sim.cast().network()).unwrap();
+        let rules = Rc::<RefCell<Vec<Rule>>>::default();
+        let shared = rules.clone();
+        sim.watch(move |passing| {
+            let Some(Ok(message)) =
+                (passing.via == Via::Link).then(|| codec::decode(passing.bytes))
+            else {
+                return Fate::Pass;
+            };
+            let lost =
+                shared.borrow_mut().iter_mut().any(|rule| rule(passing.from, passing.to, &message));
+            if lost { Fate::Lose } else { Fate::Pass }
+        });
+        Self { sim, roster, rules }
+    }
+
+    pub fn lose(&mut self, rule: impl FnMut(Place, Place, &Message) -> bool + 'static) {
+        self.rules.borrow_mut().push(Box::new(rule));
+    }
+
+    /// Loses everything between two groups.
+    pub fn sever(&mut self, one: Vec<Place>, other: Vec<Place>) {
+        self.lose(move |from, to, _| {
+            one.contains(&from) && other.contains(&to) || one.contains(&to) && other.contains(&from)
+        });
+    }
+
+    pub fn run(&mut self, rounds: u32) {
+        self.sim.run_to(self.sim.time().unwrap() + rounds * ROUND);
+    }
+
+    /// Runs until the second epoch has begun.
+    pub fn run_to_next_epoch(&mut self) {
+        self.sim.run_to(44 * ROUND);
+    }
+
+    pub fn round(&self) -> Round {
+        self.sim.cast().round_at(self.sim.now_ms())
+    }
+
+    /// The first cascade's batch that is being gathered.
+    pub fn batch(&self) -> BatchId {
+        self.roster.batch(0, self.round())
+    }
+
+    /// The relay at a position of the first cascade.
+    pub fn id(&self, hop: usize) -> NodeId {
+        self.roster.cascades[0][hop].id
+    }
+
+    pub fn relay(&self, hop: usize) -> Place {
+        self.sim.world.node_of(self.id(hop)).unwrap()
+    }
+
+    pub fn relays(&self) -> Vec<Place> {
+        (0..HOPS).map(|hop| self.relay(hop)).collect()
+    }
+
+    pub fn identity(&self, hop: usize) -> Identity {
+        let cast = self.sim.cast();
+        cast.identity(cast.node(self.id(hop)).unwrap()).unwrap().clone()
+    }
+
+    pub fn all(&self, role: Role) -> Vec<Place> {
+        self.sim.cast().plan.nodes_of(role).map(|node| self.sim.node(node).into()).collect()
+    }
+
+    /// A total over every witness.
+    pub fn total(&self, key: &str) -> u64 {
+        self.all(Role::Witness)
+            .into_iter()
+            .filter_map(|one| self.sim.world.status(one)[key].as_u64())
+            .sum()
+    }
+
+    /// Every relay that any document has suspended or expelled.
+    pub fn sanctioned(&self) -> BTreeSet<NodeId> {
+        self.sim.stage.recorder.with(|record| {
+            let documents = record.documents.values();
+            documents.flat_map(|one| one.suspended.union(&one.expelled).copied()).collect()
+        })
+    }
+
+    /// Hands every witness a message in a relay's name.
+    pub fn tell_witnesses(&mut self, from: NodeId, message: &Message) {
+        for witness in self.sim.cast().plan.nodes_of(Role::Witness) {
+            let input = Input::Peer { from, bytes: codec::encode(message) };
+            self.sim.world.with(self.sim.node(witness), |machine, io| machine.handle(input, io));
+        }
+    }
+
+    /// A witness's immediate response.
+    pub fn ask(&mut self, witness: Node, request: &Request) -> Response {
+        let (id, bytes) = (RequestId(u64::MAX), codec::encode(request));
+        let response = self.sim.world.with(self.sim.node(witness), |machine, io| {
+            machine.handle(Input::Request { request: id, origin: Origin(0), crowded: false, bytes }, io);
+            machine.poll(io);
+            let ours = |action: &mut Action| matches!(action, Action::Respond { request, .. } if *request == id);
+            io.actions.extract_if(.., ours).next()
+        });
+        let Some(Some(Action::Respond { bytes, .. })) = response else { panic!("no response") };
+        codec::decode(&bytes).unwrap()
+    }
+
+    /// Asks the first witness once a round until it gives a verdict, and checks that.
+    pub fn outcome(&mut self, request: &Request, rounds: u32) -> Option<Outcome> {
+        for _ in 0..rounds {
+            if let Response::Verdict(verdict) = self.ask(Role::Witness.node(0), request) {
+                return Some(
+                    check_verdict(self.sim.cast().network(), &self.roster, &verdict).unwrap(),
+                );
+            }
+            self.run(1);
+        }
+        None
+    }
+}

@@ -1,0 +1,91 @@
+//! Who is reported, and who never is.
+
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Evidence, Hop, Notice, Owed, Signed};
+use lanternwire_sim::Simulation;
+use lanternwire_store::MemoryDisk;
+use lanternwire_trial::Role;
+
+use crate::network::{Net, ROUND, adversary, scenario};
+
+/// Makes a relay acknowledge batches and say nothing more, though it goes on pinging.
+fn withhold(net: &mut Net, hop: usize) {
+    let relay = net.relay(hop);
+    net.lose(move |from, _, message| {
+        from == relay && !matches!(message, Message::Ping(_) | Message::Progress(_))
+    });
+}
+
+#[test]
+fn a_relay_that_acknowledges_and_falls_silent_is_suspended_at_any_hop() {
+    for hop in 0..5 {
+        let mut net = Net::start("");
+        withhold(&mut net, hop);
+        net.run_to_next_epoch();
+        assert_eq!(net.sanctioned(), [net.id(hop)].into(), "hop {hop}");
+    }
+}
+
+#[test]
+fn a_relay_that_wakes_from_a_long_pause_clears_itself_at_any_hop() {
+    for hop in 0..5 {
+        let mut net = Net::start("");
+        net.sim.world.pause(net.relay(hop), 16 * ROUND);
+        net.run_to_next_epoch();
+        assert!(net.total("silences") >= 4, "hop {hop} was never reported");
+        assert_eq!(net.sanctioned(), [].into(), "hop {hop}");
+    }
+}
+
+#[test]
+fn witnesses_that_cannot_reach_the_authorities_report_nobody() {
+    let mut net = Net::start("");
+    withhold(&mut net, 2);
+    net.sever(net.all(Role::Witness), net.all(Role::Authority).split_off(5));
+    net.run(30);
+    assert_eq!(net.total("silences"), 0);
+}
+
+#[test]
+fn neighbours_that_file_notices_and_answer_nothing_cannot_frame_the_relay_between() {
+    for wiped in [false, true] {
+        let mut net = Net::start("");
+        let old = net.batch();
+        net.run(3);
+        let (victim, hostile) = (net.relay(2), [0, 1, 3, 4].map(|hop| net.relay(hop)));
+        if wiped {
+            net.sim.world.kill(victim);
+            *net.sim.world.disk(victim) = MemoryDisk::default();
+            net.sim.world.start(victim).unwrap();
+        }
+        // The hop before shows the victim's receipt, and nobody shows any after it.
+        net.lose(move |from, _, message| {
+            hostile.contains(&from) && !matches!(message, Message::Ping(_))
+        });
+        for batch in [old, net.roster.batch(0, net.round() + 2)] {
+            for (hop, missing) in [(1, Owed::Receipt), (1, Owed::Return), (3, Owed::Batch)] {
+                let notice = Notice { batch, hop: Hop::new(hop).unwrap(), missing };
+                let notice = Evidence::Notice(Signed::new(notice, &net.identity(hop)));
+                net.tell_witnesses(net.id(hop), &Message::Evidence(notice));
+            }
+        }
+        net.run_to_next_epoch();
+        assert!(!net.sanctioned().contains(&net.id(2)), "wiped: {wiped}");
+    }
+}
+
+#[test]
+fn two_framing_witnesses_cut_no_link_and_suspend_nobody() {
+    let report = Simulation::of(&scenario(2, 90, &adversary("authority", "frame", 2, ""))).finish();
+    assert_eq!(report.broken, Vec::<String>::new());
+    assert_eq!((report.sanctions.cuts.len(), report.sanctions.suspended.len()), (0, 0));
+    assert!(report.packets.confirmed_share > 0.999);
+}
+
+#[test]
+fn two_framing_witnesses_cannot_shield_a_withholder() {
+    let cheats = adversary("authority", "frame", 2, "") + &adversary("relay", "withhold", 1, "");
+    let report = Simulation::of(&scenario(3, 30, &cheats)).finish();
+    assert_eq!(report.broken, Vec::<String>::new());
+    assert_eq!(report.sanctions.suspended.len(), 1);
+}

@@ -1,0 +1,103 @@
+//! Every batch that an entry signed for has a verdict, whoever dies or lies.
+
+use lanternwire_evidence::{Blame, Outcome};
+use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_protocol::{BatchId, BootId, Receipt, Signed, Verdict};
+use lanternwire_store::MemoryDisk;
+use lanternwire_trial::Role;
+
+use crate::network::Net;
+
+/// The entry's receipt for a batch that has come back.
+fn receipt(net: &mut Net) -> Signed<Receipt> {
+    let batch = net.batch();
+    net.run(3);
+    match net.ask(Role::Witness.node(0), &Request::Verdict(batch)) {
+        Response::Verdict(Verdict::Returned(both)) => both.0,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_verdict_outlives_the_whole_cascade_and_the_witness_s_own_power() {
+    let mut net = Net::start("");
+    let (batch, witness) = (net.batch(), net.all(Role::Witness)[0]);
+    net.sim.world.kill(net.relay(3));
+    net.run(6);
+    net.relays().into_iter().for_each(|relay| net.sim.world.kill(relay));
+    net.run(80);
+    net.sim.world.crash(witness);
+    net.sim.world.start(witness).unwrap();
+    let blame = Blame::Link(net.id(2), net.id(3));
+    assert_eq!(net.outcome(&Request::Verdict(batch), 1), Some(Outcome::Stalled { batch, blame }));
+}
+
+#[test]
+fn a_witness_that_lost_its_disk_asks_the_relays_again_epochs_later() {
+    let mut net = Net::start("");
+    let (batch, witness) = (net.batch(), net.all(Role::Witness)[0]);
+    net.sim.world.kill(net.relay(3));
+    net.run(6);
+    net.sim.world.kill(net.relay(0));
+    net.run(125);
+    net.sim.world.kill(witness);
+    *net.sim.world.disk(witness) = MemoryDisk::default();
+    net.sim.world.start(witness).unwrap();
+    let blame = Blame::Link(net.id(2), net.id(3));
+    assert_eq!(net.outcome(&Request::Verdict(batch), 8), Some(Outcome::Stalled { batch, blame }));
+}
+
+#[test]
+fn an_entry_that_acknowledges_a_batch_and_tells_nobody_is_named_on_its_receipt() {
+    let mut net = Net::start("");
+    let real = receipt(&mut net);
+    // With the cascade down, no second hop expects a batch and no witness has a loop in one.
+    net.relays().into_iter().for_each(|relay| net.sim.world.kill(relay));
+    net.run(2);
+    let batch = net.batch();
+    let secret = Signed::new(Receipt { batch, ..real.body }, &net.identity(0));
+    assert_eq!(net.outcome(&Request::Verdict(batch), 6), None);
+    let blame = Blame::Relay(net.id(0));
+    assert_eq!(
+        net.outcome(&Request::Inquire(Box::new(secret)), 16),
+        Some(Outcome::Stalled { batch, blame })
+    );
+}
+
+#[test]
+fn a_phone_s_receipt_convicts_an_entry_that_forked_and_no_other() {
+    let mut net = Net::start("");
+    let real = receipt(&mut net);
+    let other = Receipt { output: real.body.input, ..real.body.clone() };
+    let mut ask = |receipt| net.outcome(&Request::Inquire(Box::new(receipt)), 1);
+    assert!(matches!(ask(real.clone()), Some(Outcome::Returned { .. })));
+    assert_eq!(ask(Signed { body: other.clone(), ..real }), None);
+    let restarted =
+        Signed::new(Receipt { boot: BootId([7; 16]), ..other.clone() }, &net.identity(0));
+    let outcome = net.outcome(&Request::Inquire(Box::new(restarted)), 1);
+    assert!(matches!(outcome, Some(Outcome::Doubled { .. })));
+    assert_eq!(net.total("proofs"), 0);
+    let forked = Signed::new(other, &net.identity(0));
+    assert!(matches!(net.outcome(&Request::Inquire(Box::new(forked)), 1), Some(Outcome::Lie(_))));
+    net.run(1);
+    assert_eq!(net.total("proofs"), 9);
+}
+
+#[test]
+fn questions_about_old_batches_spend_a_budget_that_recent_ones_do_not_need() {
+    let mut net = Net::start("[params]\nwitness_loops = 0");
+    net.run(60);
+    let (first, witness) = (net.roster.batch(0, net.roster.starts), Role::Witness.node(0));
+    let why = |net: &mut Net, round| match net
+        .ask(witness, &Request::Verdict(BatchId { round, ..first }))
+    {
+        Response::Declined(why, _) => why,
+        other => panic!("{other:?}"),
+    };
+    let old: Vec<_> = (1..7).map(|step| why(&mut net, first.round + step)).collect();
+    assert_eq!(old, [[Decline::Pending; 4].as_slice(), &[Decline::Busy; 2]].concat());
+    let recent = net.round() - 22;
+    assert_eq!(why(&mut net, recent), Decline::Pending);
+    let outcome = net.outcome(&Request::Verdict(BatchId { round: first.round + 6, ..first }), 4);
+    assert!(matches!(outcome, Some(Outcome::Returned { .. })));
+}
