@@ -102,7 +102,7 @@ fn a_volunteer_checks_drains_and_restarts_a_relay() {
         serde_json::from_slice::<Value>(&output.stdout).unwrap()
     };
     assert_eq!(status()["listing"]["standing"], "good");
-    assert!(passes(folder, "status --home relay-0").contains("of 5, in epoch"));
+    assert!(passes(folder, "status --home relay-0").contains("of 5;"));
     assert!(passes(folder, "doctor --home relay-0").contains("4 of 4 answer"));
     assert!(fails(folder, "run --home relay-0").contains("another Lanternwire process"));
 
@@ -124,4 +124,30 @@ fn a_volunteer_checks_drains_and_restarts_a_relay() {
         let text = fs::read_to_string(log.path()).unwrap();
         assert!(!text.contains(summary["tip"].as_str().unwrap()), "{text}");
     }
+}
+
+#[test]
+fn an_invitation_enrols_one_relay_whose_backup_restores_it() {
+    let (folder, _demo, _) = demo("demo --json --dir .");
+    let folder = folder.path();
+    let address = format!("127.0.0.1:{}", lanternwire_node::free_ports(1).unwrap()[0]);
+    let init = |home: &str| format!("init ticket --address {address} --home {home}");
+    passes(folder, "coalition invite --home authority-0 --operator Ada --out ticket");
+    assert!(fails(folder, &init("new")).contains("ask more to endorse it"));
+    passes(folder, "coalition endorse --home authority-1 ticket");
+    assert!(passes(folder, &init("new")).contains("is redeemed"));
+
+    passes(folder, "backup --home new saved.key");
+    assert!(fails(folder, "backup --home relay-0 saved.key").contains("already exists"));
+    assert!(fails(folder, &init("relay-0 --restore saved.key")).contains("another server"));
+    passes(
+        folder,
+        &format!("init genesis.bin --address {address} --home moved --restore saved.key"),
+    );
+    let key = |home: &str| fs::read(folder.join(home).join("identity.key")).unwrap();
+    assert_eq!(key("moved"), key("new"));
+
+    let standing = || String::from_utf8(run(folder, "status --home moved").stdout).unwrap();
+    eventually("it is a member", || standing().contains("standing   good"));
+    assert!(fails(folder, &init("second")).contains("used by another relay"));
 }

@@ -152,7 +152,7 @@ impl Home {
         let settings_path = path.join(Self::SETTINGS);
         if settings_path.try_exists().is_ok_and(|exists| !exists) {
             let problem = "no server lives here (there is no node.toml); name its folder with \
-                           --home, or make a relay with `lanternwire relay init`";
+                           --home, or make a relay with `lanternwire init`";
             return Err(FileError::new(path, problem));
         }
         let settings: Settings = files::read_toml(&settings_path)?;

@@ -18,7 +18,6 @@ use lanternwire_protocol::{Address, codec};
 use rand::SeedableRng;
 
 pub use witnesses::{Witnesses, in_parallel};
-#[allow(unused_imports, reason = "for `init`")]
 pub use {petitions::read_ticket, witnesses::submit};
 
 #[derive(Subcommand)]

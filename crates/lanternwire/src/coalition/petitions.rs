@@ -92,7 +92,6 @@ impl Sponsor {
     }
 }
 
-#[allow(dead_code, reason = "for `init`")]
 pub fn read_ticket(path: &Path) -> Result<Ticket> {
     match read(path)? {
         Petition::Relay(ticket) => Ok(*ticket),

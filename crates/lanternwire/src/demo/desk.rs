@@ -1,65 +1,63 @@
-//! The demo's newsroom.
+//! The demo's newsroom: a desk in a process of its own, used through its commands.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use lanternwire_desk::{DeskKeys, Setup};
 use lanternwire_founding::Coalition;
-use lanternwire_inbox::{Config, Event, Inbox, Shown};
-use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_message::MessageId;
-use lanternwire_node::{Node, Options, Running};
-use lanternwire_store::FileDisk;
+use serde_json::Value;
 
 use super::fleet::Fleet;
 
-pub struct Desk(Running<Tray>);
+pub const NAME: &str = "editor";
 
-struct Tray {
-    inbox: Inbox,
-    tips: Vec<Shown>,
+/// Enough to show the work, and too little to wait for.
+const WORK_BITS: u8 = 12;
+
+pub struct Desk {
+    home: PathBuf,
+    pub passphrase: String,
 }
 
 impl Desk {
-    pub fn start(folder: &Path, coalition: &Coalition, _: &mut Fleet) -> Result<Self> {
-        let root = coalition.newsrooms[0].root.clone();
-        let config =
-            Config { work_bits: 8, ..Config::new(coalition.network.clone(), root.clone())? };
-        let options = Options { identity: Some(root), ..Options::new(&coalition.network.params) };
-        let open = |io: &mut Io| Inbox::open(config, io).map(|inbox| Tray { inbox, tips: vec![] });
-        Ok(Self(Node::spawn(options, FileDisk::open(folder.join("desk"))?, open)?))
+    pub fn start(folder: &Path, coalition: &Coalition, fleet: &mut Fleet) -> Result<Self> {
+        let passphrase = lanternwire_source::new_passphrase();
+        let desk = Self { home: folder.join("lanternwire-desk"), passphrase };
+        let setup = Setup {
+            network: coalition.network.clone(),
+            directory: None,
+            keys: DeskKeys::from_root(&coalition.newsrooms[0].root),
+            work_bits: WORK_BITS,
+        };
+        lanternwire_desk::create(&desk.home, setup, NAME, &desk.passphrase)?;
+        fleet.start(
+            "desk",
+            desk.command()?.args(["serve", "--unlock", "--listen", "127.0.0.1:0"]),
+        )?;
+        Ok(desk)
     }
 
-    pub fn first_tip(&self) -> Result<Option<String>> {
-        Ok(self.0.with(|tray, _| tray.tips.first().map(|tip| tip.text.clone()))?)
+    fn command(&self) -> Result<Command> {
+        let mut command = Fleet::command()?;
+        command.args(["desk", "--name", NAME, "--home"]).arg(&self.home);
+        command.env("LANTERNWIRE_PASSPHRASE", &self.passphrase);
+        Ok(command)
     }
 
-    pub fn reply(&self, text: &'static str) -> Result<()> {
-        self.0.with(|tray, io| {
-            let tip = tray.tips.first().context("there is no tip to answer")?;
-            Ok(tray.inbox.reply(&tip.thread, MessageId::random(io.rng), text)?)
-        })?
-    }
-}
-
-impl Machine for Tray {
-    fn handle(&mut self, input: Input, io: &mut Io) {
-        self.inbox.handle(input, io);
+    fn ask(&self, args: &[&str]) -> Result<Value> {
+        Ok(serde_json::from_slice(&Fleet::finish(self.command()?.arg("--json").args(args))?)?)
     }
 
-    fn poll(&mut self, io: &mut Io) -> Duration {
-        let wait = self.inbox.poll(io);
-        self.inbox.show(io, |events| {
-            for event in events {
-                if let Event::Tip(tip) = event {
-                    self.tips.push(tip.clone());
-                }
-            }
-            true
-        });
-        wait
+    /// The first thread's id and its first message, once there is one.
+    pub fn first_tip(&self) -> Result<Option<(String, String)>> {
+        let list = self.ask(&["list"])?;
+        let Some(id) = list["threads"][0]["id"].as_str() else { return Ok(None) };
+        let thread = self.ask(&["read", id])?;
+        Ok(thread["messages"][0]["text"].as_str().map(|text| (id.into(), text.into())))
     }
 
-    fn status(&self) -> serde_json::Value {
-        self.inbox.status()
+    pub fn reply(&self, thread: &str, text: &str) -> Result<()> {
+        self.ask(&["reply", thread, text]).map(drop)
     }
 }

@@ -46,6 +46,9 @@ struct Summary {
     reply: String,
     receipts: Vec<lanternwire_source::HopReceipt>,
     source_url: String,
+    desk_url: String,
+    desk_name: &'static str,
+    desk_passphrase: String,
     status_url: String,
 }
 
@@ -92,7 +95,7 @@ impl Args {
 
 fn spec() -> Spec {
     let params =
-        Params { round_ms: 500, epoch_rounds: 120, slot_rounds: 1, lanes: 2, ..Params::default() };
+        Params { round_ms: 500, epoch_rounds: 40, slot_rounds: 1, lanes: 2, ..Params::default() };
     let mut spec = Spec::named(params, 4, 2 * HOPS, 1);
     spec.name = "Demo coalition".into();
     spec.newsrooms[0].name = NEWSROOM.into();
@@ -138,10 +141,11 @@ impl Demo {
         );
         files::write(&self.folder.join("tip.verdict"), &trace.exhibit)?;
 
-        let tip = self.fleet.wait_for("the tip to reach the desk", |_| desk.first_tip())?;
+        let (at_desk, tip) =
+            self.fleet.wait_for("the tip to reach the desk", |_| desk.first_tip())?;
         self.step(format!("The desk shows: {tip:?}"));
         ensure!(tip == TIP, "the tip was changed on its way");
-        desk.reply(REPLY)?;
+        desk.reply(&at_desk, REPLY)?;
         self.step("A journalist replies.");
 
         let reply = self.fleet.wait_for("the reply to reach the phone", |_| {
@@ -160,6 +164,9 @@ impl Demo {
             reply,
             receipts: trace.receipts,
             source_url: self.fleet.url_of("source-page")?,
+            desk_url: self.fleet.url_of("desk")?,
+            desk_name: desk::NAME,
+            desk_passphrase: desk.passphrase,
             status_url: format!("http://{}/", page.expect("a witness has a page")),
         })
     }
@@ -194,9 +201,10 @@ impl Demo {
 
 impl Summary {
     fn pages(&self) -> String {
-        let Self { source_url, status_url, .. } = self;
+        let Self { source_url, desk_url, desk_name, desk_passphrase, status_url, .. } = self;
         format!(
             "\n  Source's page   {source_url}\
+             \n  Desk            {desk_url}  as {desk_name}, with: {desk_passphrase}\
              \n  Status page     {status_url}\n"
         )
     }
@@ -210,6 +218,8 @@ impl Summary {
              \n  cd {folder}; alias lanternwire={program}\
              \n  lanternwire source init --genesis genesis.bin\
              \n  lanternwire source send --to '{NEWSROOM}' 'A tip of my own'\
+             \n  lanternwire desk list\
+             \n  lanternwire desk reply THREAD 'A reply of my own'\
              \n  lanternwire source read --wait\
              \n  lanternwire verify --genesis genesis.bin tip.verdict\
              \n  lanternwire status --home relay-0\

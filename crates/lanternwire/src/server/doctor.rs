@@ -3,17 +3,20 @@
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_node::{Home, Role};
 use lanternwire_protocol::Address;
+use lanternwire_protocol::wire::{Request, Response};
 
 use super::Process;
-use super::survey::Survey;
+use crate::coalition::{Witnesses, in_parallel};
 
 /// An entry holds a connection for each packet until its answer comes.
 const DESCRIPTORS: u64 = 16_384;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 const SPARE_GB: f64 = 5.0;
 
@@ -44,7 +47,6 @@ fn graded(good: bool, fact: String, advice: &str) -> Found {
 
 pub fn run(home: &Home, json: bool) -> Result<()> {
     let running = Process::find(&home.path)?;
-    let survey = std::cell::LazyCell::new(|| Survey::take(&home.network));
     let mut checks = Vec::new();
     let mut check = |name, found: Found| {
         let (result, detail) = found.unwrap_or_else(|error| (Grade::Fail, format!("{error:#}")));
@@ -57,8 +59,13 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     check("key", key(home));
     check("process", process(running.as_ref()));
     check("ports", ports(home, running.is_some()));
-    check("witnesses", witnesses(home, &survey));
-    check("clock", clock(home, &survey));
+    match Witnesses::find(&home.network) {
+        Ok(found) => {
+            check("witnesses", witnesses(&found));
+            check("clock", clock(home, &found));
+        }
+        Err(error) => check("witnesses", Err(error)),
+    }
     check("disk", disk(home));
     check("sync", sync(home));
     check("descriptors", descriptors(running.as_ref()));
@@ -106,7 +113,7 @@ fn ports(home: &Home, running: bool) -> Found {
         );
     }
     for address in &addresses {
-        lanternwire_node::connect(address, Duration::from_secs(5)).map_err(|cause| {
+        lanternwire_node::connect(address, TIMEOUT).map_err(|cause| {
             anyhow!("{address} doesn't lead here ({cause}); check its DNS record and the firewall")
         })?;
     }
@@ -133,20 +140,31 @@ fn advertised(home: &Home) -> Vec<Address> {
     found.unwrap_or_default()
 }
 
-fn witnesses(home: &Home, survey: &Survey) -> Found {
-    let (heard, all) = (survey.witnesses.len(), home.network.seats.len());
-    let fact = format!("{heard} of {all} answer");
-    ensure!(heard > all / 2, "{fact}; check that this machine may make outgoing connections");
-    let silent = format!("nothing from {:?}", survey.silent);
-    graded(survey.silent.is_empty(), fact, &silent)
+fn witnesses(found: &Witnesses) -> Found {
+    let seats = found.newest.seats.iter().map(|seat| &seat.body);
+    let silent = seats.filter(|seat| !found.addresses.contains(&seat.witness_address.public()));
+    let silent: Vec<_> = silent.map(|seat| &seat.name).collect();
+    let all = found.newest.seats.len();
+    let fact = format!("{} of {all} answer", all - silent.len());
+    ensure!(2 * silent.len() < all, "{fact}; check that this machine's connections can get out");
+    graded(silent.is_empty(), fact, &format!("nothing from {silent:?}"))
 }
 
-fn clock(home: &Home, survey: &Survey) -> Found {
-    let Some(error) = survey.clock_error_ms() else {
-        return graded(false, "not checked".into(), "no witness answered");
+/// Rounds don't depend on the wall clock once witnesses answer, but a start does.
+fn clock(home: &Home, found: &Witnesses) -> Found {
+    let ahead_ms = |at: &Address| match lanternwire_node::ask(at, &Request::Status, TIMEOUT) {
+        Ok(Response::Status(status)) => {
+            let ours = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128;
+            Some(ours - i128::from(home.network.start_ms) - i128::from(status.time_ms))
+        }
+        _ => None,
     };
-    let fact = format!("{:+} ms from the witnesses'", error);
-    let close = error.unsigned_abs() < home.network.params.round_ms / 2;
+    let mut errors: Vec<_> =
+        in_parallel(&found.addresses, ahead_ms).into_iter().flatten().collect();
+    errors.sort_unstable();
+    let error = errors.get(errors.len() / 2).context("no witness told the time; try again")?;
+    let close = error.unsigned_abs() < home.network.params.round().as_millis() / 2;
+    let fact = format!("{error:+} ms from the witnesses' median");
     graded(close, fact, "turn on time synchronisation: `timedatectl set-ntp true`")
 }
 

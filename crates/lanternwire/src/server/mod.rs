@@ -2,10 +2,10 @@
 
 mod allowance;
 mod doctor;
+mod init;
 mod process;
 mod run;
 mod status;
-mod survey;
 
 use std::path::PathBuf;
 
@@ -16,6 +16,8 @@ use self::process::Process;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Make a relay, and redeem its invitation
+    Init(init::Init),
     /// Run a relay, mailbox, authority or witness until it is told to stop
     ///
     /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link. A second signal
@@ -63,6 +65,7 @@ pub struct Report {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Init(init) => init.run(),
             Self::Run(at) => run::run(&at.open()?),
             Self::Doctor(report) => doctor::run(&report.at.open()?, report.json),
             Self::Status(report) => status::run(&report.at.open()?, report.json),

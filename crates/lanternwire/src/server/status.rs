@@ -1,13 +1,14 @@
-//! `status`: the running process's own figures, and for a relay what the signed document says.
+//! `status`: the running process's own account, and for a relay what the signed documents say.
 
 use anyhow::{Result, ensure};
 use lanternwire_directory::{Cut, Document};
 use lanternwire_node::{Home, Role};
-use lanternwire_protocol::{Epoch, NodeId, Standing};
+use lanternwire_protocol::{Epoch, Network, NodeId, Standing};
+use lanternwire_web::inert;
 use serde_json::Value;
 
 use super::Process;
-use super::survey::Survey;
+use crate::coalition::Witnesses;
 
 #[derive(serde::Serialize)]
 struct Status {
@@ -20,24 +21,13 @@ struct Status {
     node: Option<Value>,
 }
 
-/// A relay in the documents.
+/// A relay in the newest document, which may not have started yet.
 #[derive(serde::Serialize)]
 struct Listing {
     epoch: Epoch,
-    place: Option<Place>,
-    /// These three are from the newest document, which may not have started.
     standing: &'static str,
-    advice: String,
+    why: Option<String>,
     cuts: Vec<CutLink>,
-}
-
-#[derive(serde::Serialize)]
-struct Place {
-    cascade: u16,
-    /// From 1.
-    hop: usize,
-    previous: Option<NodeId>,
-    next: Option<NodeId>,
 }
 
 #[derive(serde::Serialize)]
@@ -54,7 +44,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         id,
         pid: process.as_ref().map(|process| process.pid),
         node: process.as_ref().map(Process::status).transpose()?,
-        listing: (role == Role::Relay).then(|| Listing::of(id, home)).flatten(),
+        listing: (role == Role::Relay).then(|| Listing::of(id, &home.network)).flatten(),
     };
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);
@@ -67,65 +57,66 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
 }
 
 impl Listing {
-    fn of(id: NodeId, home: &Home) -> Option<Self> {
-        let survey = Survey::take(&home.network);
-        let newest = survey.newest()?;
-        let waiting = newest.directory().starts > survey.round();
-        let earlier = waiting.then(|| survey.document(newest.epoch() - 1)).flatten();
-        let running = earlier.as_ref().unwrap_or(&newest).directory();
-        let place = running.place_of(id).map(|(cascade, hop)| {
-            let relay = |hop: lanternwire_protocol::Hop| {
-                running.cascades[usize::from(cascade)][hop.index()].id
-            };
-            let (previous, next) = (hop.previous().map(relay), hop.next().map(relay));
-            Place { cascade, hop: hop.index() + 1, previous, next }
-        });
-        let other = |cut: &Cut| match cut.ends {
+    fn of(id: NodeId, network: &Network) -> Option<Self> {
+        let witnesses = Witnesses::find(network).ok()?;
+        let document = |epoch| {
+            let holds =
+                |one: &Document| one.verify(network).is_ok_and(|roster| roster.epoch == epoch);
+            let fetch = |at| Witnesses::document(at, epoch).ok().filter(holds);
+            witnesses.addresses.iter().find_map(fetch)
+        };
+        let newest = document(witnesses.newest.epoch)?;
+        let (standing, why) = match newest.standing(id) {
+            Standing::Good => ("good", None),
+            Standing::Unknown => {
+                let why = "a redeemed invitation takes effect in the next epoch; if one has \
+                           passed, run `lanternwire init` again";
+                ("not a member", Some(why.into()))
+            }
+            Standing::Suspended { until } => ("suspended", Some(format!("until epoch {until}"))),
+            Standing::Expelled { epoch } => {
+                let mut all = document(epoch).into_iter().flat_map(|one| one.record.expulsions);
+                let why = all.find(|one| one.relay == id).map(|one| {
+                    let batch = lanternwire_evidence::accused(&one.proof).1;
+                    format!(
+                        "epoch {epoch}'s document proves that its key signed a lie about {batch}"
+                    )
+                });
+                ("expelled", why)
+            }
+        };
+        let ours = |cut: &Cut| match cut.ends {
             [one, with] | [with, one] if one == id => Some(CutLink { with, epoch: cut.epoch }),
             _ => None,
         };
-        let (standing, advice) = explain(id, &newest, &survey);
-        let cuts = newest.record.cuts.iter().filter_map(other).collect();
-        Some(Self { epoch: running.epoch, place, standing, advice, cuts })
+        let cuts = newest.record.cuts.iter().filter_map(ours).collect();
+        Some(Self { epoch: newest.epoch(), standing, why, cuts })
     }
-}
 
-/// A relay's standing, why it has it, and what to do.
-fn explain(id: NodeId, newest: &Document, survey: &Survey) -> (&'static str, String) {
-    match newest.standing(id) {
-        Standing::Good => ("good", "There is nothing to do.".into()),
-        Standing::Unknown => (
-            "not a member",
-            "A redeemed invitation takes effect in the next epoch. If one has passed, run \
-             `lanternwire init` again."
-                .into(),
-        ),
-        Standing::Suspended { until } => (
-            "suspended",
-            format!(
-                "Witnesses got no answer from it about a batch, or it signed for one round twice \
-                 across a restart. It serves again from epoch {until}, unaided. Run `lanternwire \
-                 doctor`, and use `lanternwire drain` before you stop it."
-            ),
-        ),
-        Standing::Expelled { epoch } => {
-            let expulsions = survey.document(epoch).map(|one| one.record.expulsions);
-            let proof = expulsions.into_iter().flatten().find(|one| one.relay == id);
-            let about = proof.map_or("a batch".into(), |one| {
-                lanternwire_evidence::accused(&one.proof).1.to_string()
-            });
-            let advice = format!(
-                "The document of epoch {epoch} holds proof that its key signed a lie about \
-                 {about}. An unaltered relay can't do that, so treat the key and this machine as \
-                 stolen. An expulsion is final: rebuild the machine and ask for a new invitation."
-            );
-            ("expelled", advice)
+    fn print(&self) {
+        let why = self.why.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
+        row("standing", format!("{}{why}", self.standing));
+        for CutLink { with, epoch } in &self.cuts {
+            let (with, lapse) = (with.short(), *epoch + Cut::LAPSE);
+            row("cut link", format!("with {with} in epoch {epoch}; lapses after epoch {lapse}"));
+        }
+        if !self.cuts.is_empty() {
+            row("", "A cut is no sanction. Many suggest a slow link: run `lanternwire doctor`.");
         }
     }
 }
 
-fn row(label: &str, text: impl std::fmt::Display) {
-    println!("{label:<10} {text}");
+/// Other servers choose their own names, and those reach this text.
+fn row(label: &str, text: impl ToString) {
+    println!("{label:<10} {}", inert::terminal(&text.to_string()));
+}
+
+fn plain(value: &Value) -> String {
+    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+}
+
+fn items(value: &Value) -> impl Iterator<Item = &Value> {
+    value.as_array().into_iter().flatten()
 }
 
 impl Status {
@@ -134,48 +125,34 @@ impl Status {
         row("process", self.pid.map_or("not running".into(), |pid| format!("running, id {pid}")));
         match &self.listing {
             Some(listing) => listing.print(),
-            None if self.role == Role::Relay => {
-                row("standing", "unknown: no witness answered. Run `lanternwire doctor`.");
-            }
+            None if self.role == Role::Relay => row("standing", "unknown: no witness answered"),
             None => {}
         }
-        let Some(Value::Object(fields)) = &self.node else { return };
-        let driver = &fields["driver"];
-        let mb = |names: [&str; 2]| {
-            names.iter().filter_map(|name| driver[name].as_f64()).sum::<f64>() / 1e6
-        };
-        let sent = mb(["link_bytes_sent", "public_bytes_sent"]);
-        let received = mb(["link_bytes_received", "public_bytes_received"]);
-        row("traffic", format!("{sent:.1} MB sent and {received:.1} MB received since it started"));
-        row("connected", format!("{} servers", driver["open_links"]));
-        println!();
-        let width = fields.keys().map(String::len).max().unwrap_or(0);
-        for (name, value) in fields.iter().filter(|(name, _)| *name != "driver") {
-            let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-            println!("{:<width$}  {text}", name.replace('_', " "));
+        let Some(node) = &self.node else { return };
+        if self.role == Role::Relay {
+            items(&node["cascades"]).for_each(print_cascade);
         }
+        for name in ["epoch", "round", "state", "advice"] {
+            node.get(name).into_iter().for_each(|value| row(name, plain(value)));
+        }
+        items(&node["problems"]).for_each(|problem| row("problem", plain(problem)));
+        let driver = &node["driver"];
+        let mb = |way: &str| {
+            let bytes =
+                ["link", "public"].map(|port| driver[format!("{port}_bytes_{way}")].as_f64());
+            bytes.iter().flatten().sum::<f64>() / 1e6
+        };
+        let (sent, received) = (mb("sent"), mb("received"));
+        row("traffic", format!("{sent:.1} MB sent and {received:.1} MB received since it started"));
+        row("connected", format!("to {} servers; --json has every figure", driver["open_links"]));
     }
 }
 
-impl Listing {
-    fn print(&self) {
-        let Self { epoch, standing, advice, .. } = self;
-        match &self.place {
-            None => row("cascade", format!("none in epoch {epoch}")),
-            Some(Place { cascade, hop, previous, next }) => {
-                row("cascade", format!("{cascade}, hop {hop} of 5, in epoch {epoch}"));
-                let from = previous.map_or("phones".into(), |id| id.short());
-                let to = next.map_or("the mailboxes".into(), |id| id.short());
-                row("links", format!("from {from}, to {to}"));
-            }
-        }
-        for CutLink { with, epoch } in &self.cuts {
-            let (with, lapse) = (with.short(), *epoch + Cut::LAPSE);
-            row("cut link", format!("with {with} in epoch {epoch}; lapses after epoch {lapse}"));
-        }
-        if !self.cuts.is_empty() {
-            row("", "A cut is no sanction. Many suggest a slow link: run `lanternwire doctor`.");
-        }
-        row("standing", format!("{standing}. {advice}"));
-    }
+fn print_cascade(post: &Value) {
+    let [cascade, hop, epoch, state] =
+        ["cascade", "hop", "epoch", "state"].map(|n| plain(&post[n]));
+    let why = post["why"].as_str().map(|why| format!(": {why}")).unwrap_or_default();
+    row("cascade", format!("{cascade} of epoch {epoch}, as hop {hop} of 5; {state}{why}"));
+    let end = |name, or: &str| post[name].as_str().map_or(or.into(), |id| format!("relay {id:.8}"));
+    row("links", format!("from {} to {}", end("previous", "phones"), end("next", "the mailboxes")));
 }
