@@ -18,3 +18,8 @@ the commit that found it, since any change to a machine moves the run.
 - Seeds 17 and 28 (`4ce90b2`): sound exits were suspended after a mailbox fault. A delivery that came after the exit had
   given up made it drop the slice, and it then had nothing to show the witnesses that asked for it. The exit now keeps
   a slice that it gave up on for the whole 16 rounds.
+- **Phone, a witness's disk wiped.** The witness published a new mailbox key, and phones kept the old one for a quarter of
+  a key period, so their packets to it went unanswered. Keys are now fetched once three statuses in a row differ
+  (`a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf`).
+- **Phone, authorities killed.** Cover kept going to the dead witnesses' mailboxes: with three of 17 down, 82% of packets
+  were confirmed. A cohort now avoids, with every kind of packet, the mailboxes that its last return listed as failed.

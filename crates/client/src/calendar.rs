@@ -21,7 +21,7 @@ const WINDOW: std::ops::Range<u32> = 20..80;
 const CATCH_UP: u64 = 2;
 
 pub struct Calendar {
-    pub cohorts: Vec<Cohort>,
+    cohorts: Vec<Cohort>,
     /// Phones that are given a slot in every round.
     pub hurried: BTreeSet<PhoneId>,
     slot_rounds: u64,
@@ -69,9 +69,13 @@ impl Calendar {
         self.next_round = Some(round);
     }
 
+    pub fn cohort(&self, phone: PhoneId) -> Cohort {
+        self.cohorts[phone.0 as usize]
+    }
+
     /// Whether a slot is out of its phone's phase.
     pub fn is_extra(&self, slot: Slot) -> bool {
-        let phase = u64::from(self.cohorts[slot.phone.0 as usize].phase);
+        let phase = u64::from(self.cohort(slot.phone).phase);
         phase % self.slot_rounds != slot.round.0 % self.slot_rounds
     }
 

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Directory, Round};
+use lanternwire_protocol::{Directory, Params, Round};
 use rand::Rng as _;
 
 /// Two random numbers, which the directory's `lanes` and `slot_rounds` reduce.
@@ -19,6 +19,11 @@ pub struct Cohort {
 impl Cohort {
     pub fn draw(rng: &mut Rng) -> Self {
         Self { lane: rng.random(), phase: rng.random() }
+    }
+
+    /// Equal for the phones that share their batches.
+    pub(crate) fn reduced(self, params: &Params) -> (u32, u64) {
+        (self.lane % u32::from(params.lanes), u64::from(self.phase) % params.slot_rounds)
     }
 }
 

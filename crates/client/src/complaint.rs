@@ -76,10 +76,15 @@ impl Complaints {
             let case = self.queue.front_mut()?;
             let forgotten = cx.round > case.sent.batch.round + case.roster.params.list_rounds;
             match case.witnesses.last().filter(|_| !forgotten) {
-                Some(witness) if cx.view.reachable().contains(witness) => {
+                Some(witness) if cx.reaches(*witness) => {
                     self.out = true;
                     let payload = case.filing.payload(cx.view.params());
                     return Some(Cargo::new(*witness, Purpose::Complaint, &payload, cx.rng));
+                }
+                // One entry's word that a witness is down must not use that witness up.
+                Some(_) if case.idle < IDLE_SLOTS => {
+                    case.idle += IDLE_SLOTS / 4;
+                    return None;
                 }
                 Some(_) => case.next_witness(),
                 None => {

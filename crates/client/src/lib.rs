@@ -18,6 +18,7 @@ mod event;
 mod flight;
 mod inquiry;
 mod mail;
+mod outage;
 mod phones;
 mod post;
 mod timers;

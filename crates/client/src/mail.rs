@@ -67,9 +67,17 @@ pub(crate) struct Context<'a> {
     pub phone: PhoneId,
     pub view: &'a View,
     pub round: Round,
+    pub avoided: &'a [MailboxId],
     pub backoff_slots: u64,
     pub rng: &'a mut Rng,
     pub events: &'a mut Vec<Event>,
+}
+
+impl Context<'_> {
+    /// Whether any packet, cover or not, may go to this mailbox now.
+    pub fn reaches(&self, mailbox: MailboxId) -> bool {
+        self.view.reachable().contains(&mailbox) && !self.avoided.contains(&mailbox)
+    }
 }
 
 impl Turn {
@@ -192,12 +200,11 @@ impl Mail {
         }
     }
 
-    /// The fragment or poll that has been due longest, if its mailbox has a key.
+    /// The fragment or poll that has been due longest, among those whose mailbox is within reach.
     pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let (view, round, polling) = (cx.view, cx.round, !self.hold_polls);
-        let keyed =
-            self.threads.iter_mut().filter(|(_, one)| view.reachable().contains(&one.mailbox));
+        let keyed = self.threads.iter_mut().filter(|(_, one)| cx.reaches(one.mailbox));
         let turns = keyed.flat_map(|(&thread, Thread { kept, poll, .. })| {
             let fragments = kept.iter_mut().flat_map(move |(&number, kept)| {
                 let purpose = move |index| Purpose::Fragment { thread, number, index };

@@ -19,6 +19,7 @@ use crate::clock::Clock;
 use crate::flight::{Flight, Flights};
 use crate::inquiry::Inquiries;
 use crate::mail::Context;
+use crate::outage::Outages;
 use crate::post::Post;
 use crate::tries::{Outcome, Report, Tries};
 use crate::view::View;
@@ -52,7 +53,8 @@ impl Config {
     }
 }
 
-/// Any number of phones. The host drains [`Phones::events`] after each call.
+/// Any number of phones. The host drains [`Phones::events`] after each call, and names only phones
+/// below [`Config::phones`].
 pub struct Phones {
     config: Config,
     view: View,
@@ -60,6 +62,7 @@ pub struct Phones {
     flights: Flights,
     tries: Tries,
     inquiries: Inquiries,
+    outages: Outages,
     post: Post,
     awake: Box<dyn FnMut(Slot, bool) -> bool + Send>,
     events: Vec<Event>,
@@ -83,6 +86,11 @@ macro_rules! context {
             phone: $phone,
             view: &$phones.view,
             round: $phones.round,
+            avoided: $phones.outages.avoided(
+                $phones.calendar.cohort($phone),
+                $phones.view.params(),
+                $phones.round,
+            ),
             backoff_slots: $phones.config.backoff_slots,
             rng: $rng,
             events: &mut $phones.events,
@@ -109,6 +117,7 @@ impl Phones {
             flights: Flights::default(),
             tries: Tries::new(0),
             inquiries: Inquiries::new(INQUIRY_CALLS),
+            outages: Outages::default(),
             post: Post::default(),
             awake: Box::new(|_, _| true),
             round: Round(0),
@@ -224,7 +233,6 @@ impl Phones {
     /// For the end of a test: [`Phones::poll_now`], and from then on a slot in every round in which
     /// the phone is busy. That shows any observer that it has something to say.
     pub fn hurry(&mut self, phone: PhoneId) {
-        assert!(phone.0 < self.config.phones, "the phone is one of this machine's");
         self.poll_now(phone);
         self.calendar.hurried.insert(phone);
     }
@@ -266,7 +274,7 @@ impl Phones {
                 let message = MessageId { phone: slot.phone, thread, number };
                 self.events.push(Event::Carries(slot, message));
             }
-            self.flights.begin(slot, self.calendar.cohorts[slot.phone.0 as usize].lane, due, cargo);
+            self.flights.begin(slot, self.calendar.cohort(slot.phone).lane, due, cargo);
         }
     }
 
@@ -312,7 +320,7 @@ impl Phones {
         io: &mut Io,
     ) -> Option<Ending> {
         let phone = id.slot.phone;
-        let (answer, slice_failed) = match outcome {
+        let (answer, failed) = match outcome {
             Outcome::NotAccepted => return None,
             Outcome::Verdict(None) => return Some(Ending::Unexplained),
             Outcome::Verdict(Some(verdict)) => {
@@ -321,8 +329,11 @@ impl Phones {
                 }
                 return Some(Ending::Batch(verdict));
             }
-            Outcome::Answer { answer, slice_failed } => (answer, slice_failed),
+            Outcome::Answer { answer, failed } => (answer, failed),
         };
+        let slice_failed = failed.contains(&packet.0.mailbox);
+        let (cohort, round) = (self.calendar.cohort(phone), packet.0.batch.round);
+        self.outages.note(cohort, self.view.params(), round, failed);
         let flight = self.flights.get(id.slot).expect("a flight outlives its tries");
         flight.landed = true;
         match packet.0.open(&answer) {
@@ -334,7 +345,7 @@ impl Phones {
                 }
                 // A poll that was retried into the next period asked for tags that had changed.
                 let stale = matches!(flight.cargo.purpose, Purpose::Poll(_))
-                    && period(packet.0.batch.round) != period(id.slot.round);
+                    && period(round) != period(id.slot.round);
                 if flight.cargo.rides_try(id.number) && !stale {
                     self.post.settle(flight, Some(&plain), context!(self, phone, io.rng));
                 }

@@ -35,7 +35,12 @@ impl Post {
     /// Fills a slot. Complaints go first, since relays keep their lists for hours only. `None` if
     /// no mailbox has a key.
     pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
-        let anywhere = *cx.view.reachable().choose(cx.rng)?;
+        let keyed = cx.view.reachable();
+        if keyed.iter().all(|mailbox| cx.avoided.contains(mailbox)) {
+            cx.avoided = &[];
+        }
+        let mut draws = std::iter::from_fn(|| keyed.choose(cx.rng).copied());
+        let anywhere = draws.find(|mailbox| !cx.avoided.contains(mailbox))?;
         let complaint = self.with_complaints(cx.phone, |held| held.load(cx));
         let cargo = complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(cx));
         cargo

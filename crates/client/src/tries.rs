@@ -10,8 +10,8 @@ use lanternwire_machine::{Address, Bytes, CallId, Io, Steady};
 use lanternwire_protocol::packet::{Sent, answer_digest};
 use lanternwire_protocol::wire::{Answered, Decline, Request, Response, Status};
 use lanternwire_protocol::{
-    Acceptance, BatchId, ByRelay, Digest, Hop, Receipt, Return, Roster, Round, Signed, Verdict,
-    codec,
+    Acceptance, BatchId, ByRelay, Digest, Hop, MailboxId, Receipt, Return, Roster, Round, Signed,
+    Verdict, codec,
 };
 use rand::Rng as _;
 
@@ -47,7 +47,7 @@ pub enum Setback {
 
 pub enum Outcome {
     NotAccepted,
-    Answer { answer: Bytes, slice_failed: bool },
+    Answer { answer: Bytes, failed: Vec<MailboxId> },
     Verdict(Option<Arc<Verdict>>),
 }
 
@@ -207,9 +207,9 @@ impl Tries {
         let batch = one.sent.batch;
         let checked = &mut self.checked.entry((batch.round, batch)).or_default().returned;
         if placed && (checked.as_ref() == Some(&returned) || one.is_by_entry(&returned)) {
-            let slice_failed = returned.body.failed.contains(&one.sent.mailbox);
+            let failed = returned.body.failed.clone();
             *checked = Some(returned);
-            self.finish(call, Outcome::Answer { answer, slice_failed }, io);
+            self.finish(call, Outcome::Answer { answer, failed }, io);
         }
     }
 

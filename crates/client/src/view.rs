@@ -43,6 +43,8 @@ pub struct View {
     reachable: (Option<u64>, Vec<MailboxId>),
     stored_keys: Option<Bundle>,
     keys_digest: [u8; 8],
+    /// How many statuses in a row have named another key ring.
+    other_keys: u32,
     errands: Errands<Need>,
     survey: Option<Survey>,
     sleep: SleepWatch,
@@ -100,6 +102,7 @@ impl View {
             reachable: (None, Vec::new()),
             stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION)?,
             keys_digest: [0; 8],
+            other_keys: 0,
             errands: Errands::new(first_call),
             survey: None,
             sleep: SleepWatch::default(),
@@ -170,7 +173,8 @@ impl View {
     /// Takes a server's status as a reason to ask others, and as nothing more.
     pub fn hear(&mut self, status: &Status, from: impl FnOnce() -> Option<Address>, io: &mut Io) {
         self.time.wanted |= self.clock.is_some_and(|c| c.is_behind(status.time_ms, io.now.steady));
-        self.keys_pace.wanted |= self.reachable.0.is_some() && status.keys != self.keys_digest;
+        let differs = self.reachable.0.is_some() && status.keys != self.keys_digest;
+        self.other_keys = if differs { self.other_keys.saturating_add(1) } else { 0 };
         if status.epoch > self.newest().epoch && !self.is_fetching_directory() {
             self.directory.wanted = true;
             self.rumour = Some((status.epoch, from()));
@@ -210,14 +214,12 @@ impl View {
                 self.take_directory(*certified, events, io);
             }
             (Some(Need::Keys), Some(Response::Keys(bundle))) => {
-                let changed = self.take_keys(bundle, io.now.steady);
-                if changed {
+                if self.take_keys(bundle, io.now.steady) {
                     // The cache only saves a download, so a full disk is no reason to stop.
                     let _ = snapshot::save(io.disk, KEYS_FILE, VERSION, &self.keys.bundle());
-                    self.keys_pace.misses = 0;
                 }
-                if changed || self.has_every_key() {
-                    self.keys_pace.wanted = false;
+                // The next fetch asks another server, so only a phone with no keys goes on now.
+                if !self.reachable().is_empty() {
                     self.errands.finish(Need::Keys, io);
                 }
             }
@@ -266,6 +268,9 @@ impl View {
         let Some(round) = self.clock.map(|clock| clock.round(now)) else { return false };
         let roster = self.newest().clone();
         let changed = self.keys.merge(bundle, &roster, round);
+        if changed {
+            (self.keys_pace.misses, self.other_keys) = (0, 0);
+        }
         self.keys_digest.copy_from_slice(&self.keys.digest().0[..8]);
         let period = roster.params.key_period(round);
         let keyed = roster.mailbox_ids().filter(|id| self.keys.key(*id, period).is_some());
@@ -330,20 +335,18 @@ impl View {
     }
 
     fn fetch_keys(&mut self, io: &mut Io) {
-        let params = self.params();
-        let (gap, doublings) = if self.reachable().is_empty() {
-            (params.round() / 2, 2)
-        } else if self.has_every_key() {
-            (params.rounds(params.key_rounds / 4), 0)
-        } else {
-            (params.round(), 10)
-        };
-        // A network that is just starting is asked a few times unprompted. After that, a server's
-        // status says when there is something new.
-        let starting = !self.has_every_key() && self.keys_pace.misses < 8;
-        self.keys_pace.wanted |= starting || self.reachable().is_empty();
+        let (misses, round) = (self.keys_pace.misses, self.params().round());
+        // Each fetch that brings nothing doubles the run of statuses that the next one takes. Liars
+        // can't keep up a long run, and can't hold up the fetch after a real change either.
+        let told = self.other_keys >= 3 << misses.min(10);
+        // A network that is just starting is asked a few times unprompted.
+        let starting = misses < 8 && !self.has_every_key();
+        let keyless = self.reachable().is_empty();
+        self.keys_pace.wanted = told || starting || keyless;
+        let (gap, doublings) = if keyless { (round / 2, 2) } else { (round, 5) };
         if !self.errands.is_open(Need::Keys) && self.keys_pace.start(gap, doublings, io.now.steady)
         {
+            self.other_keys = 0;
             let servers = self.sources(io.rng);
             self.errands.start(Need::Keys, &Request::Keys, servers, 4 * self.patience());
         }

@@ -121,6 +121,25 @@ fn a_locked_phone_finishes_sending_and_takes_no_reply_until_it_is_unlocked() {
 }
 
 #[test]
+fn cover_and_tips_alike_avoid_a_mailbox_that_is_down_and_return_to_it() {
+    let mut rig = Rig::new(Params { witness_loops: 8, ..params() }, 5);
+    let (phones, newsroom) = (rig.phones(50), rig.newsroom());
+    rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
+    rig.run(6);
+    rig.world.with(phones, |one, _| one.events.clear());
+    rig.send(phones, "held");
+    rig.run(10);
+    let to_newsroom = |rig: &Rig| {
+        let to = |e: &Event| matches!(e, Event::Accepted { sent, .. } if sent.mailbox == newsroom);
+        rig.phone(phones).count(to)
+    };
+    assert_eq!(to_newsroom(&rig), 0);
+    assert!(rig.phone(phones).waits().len() >= 450);
+    rig.replicas.clone().into_iter().for_each(|replica| rig.world.start(replica).unwrap());
+    rig.until(40, "both return", |rig| rig.texts() == ["held"] && to_newsroom(rig) > 20);
+}
+
+#[test]
 fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires() {
     let mut rig = Rig::new(Params { keep_rounds: 600, list_rounds: 30, ..params() }, 5);
     let phone = rig.phones(1);

@@ -161,3 +161,24 @@ fn a_sleeping_phone_that_started_before_the_desk_gets_its_key() {
     rig.world.start(rig.desks[0]).unwrap();
     rig.connect(phone);
 }
+
+#[test]
+fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    let fetches = Rc::new(Cell::new(0));
+    let count = fetches.clone();
+    rig.lie(move |_, request| {
+        count.set(count.get() + u32::from(*request == Request::Keys));
+        let status = Status { keys: [9; 8], ..Status::default() };
+        matches!(request, Request::Submit { .. })
+            .then_some(Response::Declined(Decline::Busy, status))
+    });
+    rig.run(3);
+    rig.lie(|_, _| None);
+    assert!((1..=3).contains(&fetches.get()));
+    let serial = |rig: &Rig| rig.phone(phone).phones.card(rig.newsroom()).unwrap().serial;
+    let before = serial(&rig);
+    rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
+    rig.until(40, "the new card comes", |rig| serial(rig) > before);
+}
