@@ -14,7 +14,7 @@ mod voting;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use lanternwire_machine::{Awake, Disk};
-use lanternwire_protocol::{Digest, Signed};
+use lanternwire_protocol::{Digest, Epoch, Signed};
 use lanternwire_store::{self as store, snapshot};
 
 use engine::Engine;
@@ -69,20 +69,22 @@ impl Agreement {
         }
     }
 
-    /// With whatever the disk holds for the ledger's next epoch.
-    pub fn open(ledger: &Ledger, disk: &mut dyn Disk) -> Result<Self, store::Error> {
+    /// With whatever the disk holds for the ledger's next epoch, and the recovery that must
+    /// come before any vote.
+    pub fn open(ledger: &Ledger, disk: &mut dyn Disk) -> Result<(Self, Recovery), store::Error> {
         let mut agreement = Self::new(ledger);
         let stored = match snapshot::load::<Stored>(disk, VOTES_FILE, VERSION) {
             // No worse than an empty disk, which recovery allows for.
             Err(store::Error::Damaged { .. }) => None,
             other => other?,
         };
+        let recovery = Recovery::new(stored.as_ref().map_or(Epoch(0), |(ballot, _)| ballot.epoch));
         if let Some((ballot, lock)) = stored.filter(|(one, _)| one.epoch == ledger.next_epoch()) {
             agreement.on_disk = true;
             agreement.tally.take(ledger, ballot.votes);
             lock.into_iter().for_each(|basis| agreement.take_basis(ledger, basis));
         }
-        Ok(agreement)
+        Ok((agreement, recovery))
     }
 
     /// Makes durable that it has begun, its votes and its lock. Returns the votes now fit to send.

@@ -8,17 +8,19 @@
 //! 2. Otherwise it votes for nothing in every view that it could have reached, waits until six
 //!    peers have left those views behind, and takes the latest of their locks.
 //!
-//! Six can't answer while three are down, so after a wait five will do. That is still safe with
-//! a sound disk, and with a lost one it tolerates one liar and not two.
+//! Six can't answer while three are down, so after a wait five will do. That is still safe with a
+//! sound disk, and with a lost one it tolerates one liar and not two. So five never do for an
+//! authority that may have voted and whose disk is known to be out of date.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternwire_machine::Steady;
-use lanternwire_protocol::{Digest, Epoch, Network};
+use lanternwire_protocol::{Digest, Epoch, Network, NodeId};
 
 use super::Agreement;
 use crate::talk::Hello;
+use crate::{Document, Ledger};
 
 /// How long to wait for the last peer.
 const PATIENCE_ROUNDS: u64 = 5;
@@ -30,6 +32,11 @@ pub struct Recovery {
     answers: BTreeMap<u8, Answer>,
     /// Since when it has been one peer short.
     short_since: Option<Steady>,
+    /// The last epoch that the disk showed it to have begun on.
+    remembered: Epoch,
+    disk_is_old: bool,
+    /// Whether five peers won't do.
+    pub is_strict: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,20 +56,36 @@ struct Answer {
 }
 
 impl Recovery {
+    pub fn new(remembered: Epoch) -> Self {
+        Self { remembered, ..Self::default() }
+    }
+
     /// Takes a greeting that was sent after this start, by a peer that is not ahead of us.
     pub fn answered(&mut self, seat: u8, hello: &Hello) {
         let begun = hello.ballot.as_ref().map(|ballot| (ballot.view, ballot.lock));
         self.answers.insert(seat, Answer { epoch: hello.epoch, begun });
     }
 
-    /// Votes for an epoch that has its document no longer matter.
-    pub fn epoch_ended(&mut self) {
+    /// Votes for an epoch that has its document no longer matter. An authority syncs before it
+    /// reports, so a report of its own that its disk knows nothing of shows the disk to be old.
+    pub fn epoch_ended(&mut self, document: &Document, me: NodeId) {
+        let reported = document.record.basis.reports.iter().any(|(one, _)| one.signer == me);
+        self.disk_is_old |= reported && document.epoch() > self.remembered;
         if self.stage != Stage::Asking {
             self.stage = Stage::Done;
         }
     }
 
-    pub fn advance(&mut self, network: &Network, epoch: Epoch, agreement: &Agreement, now: Steady) {
+    /// `may_have_voted` says that this process started after the next epoch's reports were due.
+    pub fn advance(
+        &mut self,
+        ledger: &Ledger,
+        agreement: &Agreement,
+        may_have_voted: bool,
+        now: Steady,
+    ) {
+        let (network, epoch) = (ledger.network(), ledger.epoch());
+        self.is_strict = self.disk_is_old && may_have_voted;
         if self.stage == Stage::Done {
             return;
         }
@@ -89,7 +112,8 @@ impl Recovery {
         let safe = (seats - network.quorum() + network.some_honest()).min(seats - 1);
         let patience = network.params.rounds(PATIENCE_ROUNDS).max(LEAST_PATIENCE);
         peers >= safe
-            || peers + 1 >= network.quorum()
+            || !self.is_strict
+                && peers + 1 >= network.quorum()
                 && now - *self.short_since.get_or_insert(now) >= patience
     }
 }

@@ -33,6 +33,7 @@ pub struct Authority {
     reporting: Reporting,
     agreement: Agreement,
     recovery: Recovery,
+    started: Steady,
     next_tick: Steady,
     /// These three last for one tick.
     heavy: BTreeMap<u8, u32>,
@@ -87,11 +88,14 @@ impl Authority {
         {
             return Err(OpenError::Mixed);
         }
+        let (agreement, mut recovery) = Agreement::open(&clerk.ledger, io.disk)?;
+        recovery.epoch_ended(clerk.ledger.latest(), clerk.me);
         let authority = Self {
             keys: Keys { identity, beacon, share },
             reporting: Reporting::default(),
-            agreement: Agreement::open(&clerk.ledger, io.disk)?,
-            recovery: Recovery::default(),
+            agreement,
+            recovery,
+            started: io.now.steady,
             clerk,
             next_tick: io.now.steady,
             heavy: BTreeMap::new(),
@@ -232,7 +236,7 @@ impl Authority {
         }
         self.agreement = Agreement::new(self.ledger());
         self.reporting.next_epoch();
-        self.recovery.epoch_ended();
+        self.recovery.epoch_ended(&document, self.clerk.me);
         self.greet_all();
         let witness = seats[usize::from(self.keys.seat())].body.witness;
         if self.clerk.contact(witness, io.now).is_some_and(|one| one.epoch + 1 == epoch) {

@@ -30,6 +30,7 @@ pub fn of(authority: &Authority) -> Value {
         "epoch": ledger.epoch(),
         "digest": ledger.roster().digest(),
         "next_report_round": report_round(ledger),
+        "decision": agreement.decision(),
         "view": agreement.view(),
         "authorities_in_touch": in_touch.len(),
         "quorum": ledger.network().quorum(),
@@ -55,6 +56,9 @@ fn state(authority: &Authority) -> &'static str {
         }
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
+        (Stage::Asking | Stage::Abstaining(_), _) if authority.recovery.is_strict => {
+            "its disk is out of date, so it needs more peers than a quorum to recover its votes"
+        }
         (Stage::Asking | Stage::Abstaining(_), _) => "recovering its votes from its peers",
         (_, Some(Holdup::NoWitness)) => "waiting for its witness",
         (_, Some(Holdup::TooFewRelays)) => "waiting for live relays of five operators",

@@ -9,6 +9,7 @@ use lanternwire_machine::Io;
 use lanternwire_protocol::{Digest, Round};
 
 use super::Authority;
+use super::reporting::report_round;
 use crate::agreement::{Scene, Stage};
 use crate::talk::{Ballot, Talk};
 use crate::{Basis, Report};
@@ -18,8 +19,7 @@ impl Authority {
     pub(super) fn take_turn(&mut self, io: &mut Io) -> Duration {
         let round = self.round(io.now);
         let in_touch: BTreeSet<_> = self.clerk.in_touch(io.now).collect();
-        let ledger = &self.clerk.ledger;
-        self.recovery.advance(ledger.network(), ledger.epoch(), &self.agreement, io.now.steady);
+        self.recover(io);
         self.report(round, io);
 
         let (ledger, keys) = (&self.clerk.ledger, &self.keys);
@@ -49,6 +49,14 @@ impl Authority {
             self.take_document(self.clerk.me, Arc::new(document), io);
         }
         wait
+    }
+
+    fn recover(&mut self, io: &Io) {
+        let ledger = &self.clerk.ledger;
+        let started = self.time(io.now).saturating_sub(io.now.steady - self.started);
+        // A round early, in case the median of the clocks has moved.
+        let may_have_voted = started >= self.clerk.params().rounds((report_round(ledger) - 1).0);
+        self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }
 
     fn report(&mut self, round: Round, io: &mut Io) {

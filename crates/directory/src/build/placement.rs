@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_protocol::{Cascade, Digest, HOPS, RelayEntry};
+use lanternwire_protocol::{Cascade, Digest, HOPS, NodeId, RelayEntry};
 
 use crate::Cut;
 
@@ -31,7 +31,7 @@ pub fn place(mut candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec
         candidates: &candidates,
         cuts: cuts.iter().map(|cut| cut.ends).collect(),
     };
-    grid.mend();
+    while grid.mend() {}
     grid.rows.iter().map(|row| row.map(|relay| candidates[relay].entry.clone())).collect()
 }
 
@@ -85,20 +85,22 @@ struct Grid<'a> {
     rows: Vec<Row>,
     spares: Vec<usize>,
     candidates: &'a [Candidate],
-    cuts: BTreeSet<[lanternwire_protocol::NodeId; 2]>,
+    cuts: BTreeSet<[NodeId; 2]>,
 }
 
 impl Grid<'_> {
-    fn mend(&mut self) {
+    /// One pass. Returns whether it left fewer cuts in the cascades.
+    fn mend(&mut self) -> bool {
+        let mut mended = false;
         for row in 0..self.rows.len() {
             for link in 1..HOPS {
-                if self.is_cut(&self.rows[row], link) {
-                    let ends = [link, link - 1];
-                    let _mended = ends.iter().any(|at| self.swap(row, *at))
-                        || ends.iter().any(|at| self.replace(row, *at));
-                }
+                let ends = [link, link - 1];
+                mended |= self.is_cut(&self.rows[row], link)
+                    && (ends.iter().any(|at| self.swap(row, *at))
+                        || ends.iter().any(|at| self.replace(row, *at)));
             }
         }
+        mended
     }
 
     /// Trades with the same position in the next cascade for which that leaves fewer cuts.

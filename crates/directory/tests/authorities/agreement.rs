@@ -1,7 +1,6 @@
 //! One document an epoch, on time, whatever liars, splits and restarts do.
 
 use lanternwire_adversary::authority::Behaviour::{self, Censor, Equivocate, Silent};
-use lanternwire_directory::talk::Talk;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::{Epoch, Standing};
 use lanternwire_store::MemoryDisk;
@@ -9,7 +8,7 @@ use lanternwire_world::Fate;
 use rand::Rng as _;
 use rand::seq::SliceRandom;
 
-use crate::rig::{EPOCH, EPOCH_ROUNDS, ROUND, Rig, spec};
+use crate::rig::{EPOCH, EPOCH_ROUNDS, ROUND, Rig, spec, votes_in};
 
 /// Runs through `epochs` more documents, each of which must be agreed before it starts, on the
 /// regular schedule.
@@ -210,12 +209,7 @@ fn an_authority_with_a_full_disk_sends_no_vote_and_resumes_when_there_is_room() 
     let (node, id) = (rig.authorities[2].0, rig.coalition.authorities[2].authority.id());
     rig.world.disk(node).set_full(true);
     rig.world.watch(move |one| {
-        let votes = match Talk::from_message(one.bytes) {
-            Some(Talk::Ballot(ballot)) => ballot.votes,
-            Some(Talk::Hello(hello)) => hello.ballot.unwrap_or_default().votes,
-            _ => Vec::new(),
-        };
-        assert!(votes.iter().all(|vote| vote.signer != id));
+        assert!(votes_in(one.bytes).iter().all(|vote| vote.signer != id));
         Fate::Pass
     });
     expect_schedule(&mut rig, 2);

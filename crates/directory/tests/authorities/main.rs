@@ -2,4 +2,9 @@
 //! only offer to serve, and sign what a test asks of them.
 
 mod agreement;
+mod audit;
+mod changes;
+mod placement;
+mod recovery;
 mod rig;
+mod sanctions;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lanternwire_adversary::authority::{Behaviour, HostileAuthority, Plan};
 use lanternwire_crypto::merkle::Commitment;
 use lanternwire_crypto::{MixKey, Rng};
+use lanternwire_directory::talk::{Talk, Vote};
 use lanternwire_directory::{Config, Document, Liaison};
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
@@ -45,6 +46,14 @@ pub struct Watcher {
 pub fn spec(authorities: usize, relays: usize) -> Spec {
     let params = Params { round_ms: 300, epoch_rounds: EPOCH_ROUNDS.into(), ..Params::default() };
     Spec::named(params, authorities, relays, 1)
+}
+
+pub fn votes_in(message: &[u8]) -> Vec<Signed<Vote>> {
+    match Talk::from_message(message) {
+        Some(Talk::Ballot(ballot)) => ballot.votes,
+        Some(Talk::Hello(hello)) => hello.ballot.unwrap_or_default().votes,
+        _ => Vec::new(),
+    }
 }
 
 impl Rig {
