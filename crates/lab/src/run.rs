@@ -78,7 +78,7 @@ impl Args {
         let mut bulletin = uplink.exchange(Vec::new())?;
         let cast = setup.cast(bulletin.start_ms)?;
         let data = self.data.clone().unwrap_or_else(|| self.out.join("data"));
-        let folder = Folder::create(&data, bulletin.start_ms, index)?;
+        let folder = Folder::create(&data, setup, bulletin.start_ms, index)?;
         folder.write("setup", setup)?;
         folder.write("bulletin", &bulletin)?;
 

@@ -47,8 +47,9 @@ impl Setup {
 
 impl Folder {
     /// A host that is started again during a run finds the same folder, and so its disks.
-    pub fn create(data: &Path, start_ms: u64, host: usize) -> Result<Self> {
-        let folder = Self(data.join(format!("run-{start_ms}-host-{host}")));
+    pub fn create(data: &Path, setup: &Setup, start_ms: u64, host: usize) -> Result<Self> {
+        let digest = setup.digest().to_string();
+        let folder = Self(data.join(format!("run-{start_ms}-{digest:.8}-host-{host}")));
         make_folder(&folder.tapes())?;
         Ok(folder)
     }

@@ -14,9 +14,10 @@ use crate::{
 };
 
 /// What one process of phones sends at most. A packet holds a connection for a round or two, and
-/// for ten when a cascade stalls, and a process may have 20,000 descriptors.
+/// for ten when a cascade stalls, and a process may have 20,000 descriptors. It also has one
+/// thread, and sends in bursts.
 const PROCESS_PACKETS_A_ROUND: f64 = 4000.0;
-const PROCESS_PACKETS_A_SECOND: f64 = 2000.0;
+const PROCESS_PACKETS_A_SECOND: f64 = 1000.0;
 
 /// A batch has room for this many lanes at the peak, because closed cascades' lanes move over.
 const LANES_IN_A_BATCH: f64 = 4.0;

@@ -1,0 +1,132 @@
+//! The lab on real processes, with little load and long rounds, so that a small machine will do.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead as _, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rand::Rng as _;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const QUIET: &str = r#"
+    name = "test"
+    seed = 1
+    duration_s = 6
+    network = { relays = 10, authorities = 1, newsrooms = 1, round_ms = 1000, epoch_rounds = 10 }
+    traffic = { phones = 40, rate = 40, tip_share = 0.2, reply_share = 0.5, tip_bytes = [40, 300] }
+"#;
+
+/// A lab that is killed if its test fails.
+struct Lab(Child);
+
+impl Lab {
+    fn start(folder: &Path, out: &str, options: &[&str]) -> Self {
+        let mut command = Command::new(std::env::var_os("CARGO_BIN_EXE_lanternwire-lab").unwrap());
+        command.arg("run").arg(folder.join("test.toml")).arg("--out").arg(folder.join(out));
+        Self(command.args(options).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    fn await_time_zero(&mut self) {
+        let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("time 0")), "the run never began");
+    }
+
+    #[track_caller]
+    fn ends_with(mut self, code: i32) -> String {
+        let said = std::io::read_to_string(self.0.stdout.take().unwrap()).unwrap()
+            + &std::io::read_to_string(self.0.stderr.take().unwrap()).unwrap();
+        assert_eq!(self.0.wait().unwrap().code(), Some(code), "{said}");
+        said
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn folder_with(scenario: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("test.toml"), scenario).unwrap();
+    folder
+}
+
+fn json(path: impl AsRef<Path>) -> Vec<Value> {
+    let text = fs::read_to_string(path).unwrap();
+    serde_json::Deserializer::from_str(&text).into_iter().map(Result::unwrap).collect()
+}
+
+/// The processes whose command lines name a folder.
+fn processes_in(folder: &Path) -> usize {
+    let lines = fs::read_dir("/proc").unwrap().flatten();
+    let lines = lines.filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
+    lines.filter(|line| line.contains(folder.to_str().unwrap())).count()
+}
+
+#[test]
+fn a_dropper_is_expelled_and_the_files_say_so() {
+    let folder = folder_with(&format!(
+        r#"{QUIET}
+        adversary = [{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = 1 }}]
+        fault = [{{ at_s = 2, kind = "restart", role = "mailbox", count = 1 }}]"#
+    ));
+    Lab::start(folder.path(), "out", &[]).ends_with(0);
+    assert_eq!(processes_in(folder.path()), 0);
+
+    let out = folder.path().join("out");
+    let cast = json(out.join("cast.json")).remove(0);
+    let mut relays = cast["relays"].as_object().unwrap().iter();
+    let (dropper, part) = relays.find(|(_, part)| part["behaviour"] == "ack_then_drop").unwrap();
+    assert!(part["harmed"].as_u64() > Some(0));
+    let report = json(out.join("report.json")).remove(0);
+    let authority = cast["authorities"].as_object().unwrap().keys().next().unwrap();
+    let last = json(out.join(format!("documents/{authority}/{}.json", report["epochs"]))).remove(0);
+    assert_eq!(last["expelled"], serde_json::json!([dropper]));
+    assert!(report["cpu_us_per_packet"]["middle"].as_f64() > Some(0.0));
+
+    let pair = |line: &Value| format!("{} {}", line["id"], line["sha256"]);
+    let shown: BTreeSet<_> = json(out.join("shown.jsonl")).iter().map(pair).collect();
+    let mut confirmed = json(out.join("sent.jsonl"));
+    confirmed.retain(|line| line["confirmed"] == true);
+    assert!(confirmed.iter().any(|line| line["kind"] == "reply"));
+    assert!(confirmed.iter().all(|line| shown.contains(&pair(line))));
+    assert!(fs::read_to_string(out.join("report.html")).unwrap().contains("Every promise held"));
+}
+
+#[test]
+fn a_host_that_is_killed_takes_its_nodes_with_it_and_can_rejoin() {
+    let folder = folder_with(QUIET);
+    let port = rand::rng().random_range(5000..16_000).to_string();
+    let host = |index: &str| {
+        let hosts = ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--host-index", index];
+        let shares = ["--relay-hosts", "1", "--phone-hosts", "2", "--other-hosts", "0"];
+        let options = [&hosts[..], &shares, &["--first-port", &port]].concat();
+        Lab::start(folder.path(), &format!("host-{index}"), &options)
+    };
+    let [mut first, relays, phones] = ["0", "1", "2"].map(host);
+    first.await_time_zero();
+    std::thread::sleep(Duration::from_secs(4));
+    let of_relays = folder.path().join("host-1");
+    assert_eq!(processes_in(&of_relays), 11);
+    drop(relays);
+    let killed = Instant::now();
+    while processes_in(&of_relays) > 0 {
+        assert!(killed.elapsed() < Duration::from_secs(30), "its nodes outlived it");
+    }
+    for lab in [host("1"), phones, first] {
+        lab.ends_with(0);
+    }
+    let report = json(folder.path().join("host-0/report.json")).remove(0);
+    assert_eq!(report["counts"]["hosts that rejoined"], 1);
+    assert!(report["messages_shown"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_scenario_that_cannot_run_exits_with_2_and_the_cause() {
+    let folder = folder_with(&QUIET.replace("relays = 10", "relays = 3"));
+    assert!(Lab::start(folder.path(), "out", &[]).ends_with(2).contains("network.relays is 3"));
+}

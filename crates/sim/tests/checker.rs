@@ -1,0 +1,154 @@
+//! The promise checker can fail. Each test doctors the record of one run that passed, in which one
+//! relay dropped packets and another was killed.
+
+use std::sync::{Arc, LazyLock};
+
+use lanternwire_protocol::{Digest, NodeId, Verdict};
+use lanternwire_sim::Simulation;
+use lanternwire_trial::{Cast, Document, Node, Plan, Record, Report, Role, Run, millis};
+
+const SCENARIO: &str = r#"
+    name = "checker"
+    seed = 1
+    duration_s = 6
+    network = { relays = 15, authorities = 4, newsrooms = 2, round_ms = 300, epoch_rounds = 15 }
+    traffic = { phones = 200, rate = 150, tip_share = 0.3, reply_share = 0.5 }
+    fault = [{ at_s = 0.7, kind = "kill", role = "relay", count = 3, for_s = 1 }]
+    adversary = [{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = 0, share = 0.3 }]
+"#;
+
+static PASSED: LazyLock<(Arc<Cast>, Record, u64)> = LazyLock::new(|| {
+    let mut simulation = Simulation::of(SCENARIO);
+    while simulation.step() {}
+    let stage = &simulation.stage;
+    (stage.cast.clone(), stage.recorder.take(), millis(stage.cue.zero().unwrap()))
+});
+
+fn check(doctor: impl FnOnce(&mut Record, &Cast)) -> Report {
+    let (cast, record, zero_ms) = &*PASSED;
+    let mut record = record.clone();
+    doctor(&mut record, cast);
+    Run::new(cast, &record, *zero_ms).check()
+}
+
+/// Checks the true record against another plan.
+fn check_as_if(doctor: impl FnOnce(&mut Plan)) -> Report {
+    let (cast, record, zero_ms) = &*PASSED;
+    let mut plan = cast.plan.clone();
+    doctor(&mut plan);
+    let cast = Cast::named(plan, cast.network().start_ms).unwrap();
+    Run::new(&cast, &Record { outages: Default::default(), ..record.clone() }, *zero_ms).check()
+}
+
+#[track_caller]
+fn assert_broke(report: &Report, promise: &str) {
+    assert!(report.broken.iter().any(|one| one.contains(promise)), "{:?}", report.broken);
+}
+
+fn last_document(record: &mut Record) -> &mut Document {
+    record.documents.values_mut().max_by_key(|one| one.certified.directory.epoch).unwrap()
+}
+
+fn sound_relay(cast: &Cast) -> NodeId {
+    let plan = &cast.plan;
+    let is_sound = |node: &Node| plan.is_honest(*node) && plan.faults_of(*node).next().is_none();
+    cast.id(plan.nodes_of(Role::Relay).find(is_sound).unwrap()).unwrap()
+}
+
+#[test]
+fn the_true_record_passes() {
+    let report = check(|_, _| {});
+    assert_eq!(report.broken, [""; 0]);
+    assert!(report.packets.named > 0 && report.messages.replies_written > 0);
+    assert_eq!(report.packets.accepted, report.packets.delivered + report.packets.named);
+    assert_eq!(report.sanctions.expelled.len(), 1);
+}
+
+#[test]
+fn one_packet_without_a_fate_is_a_silent_loss() {
+    let report = check(|record, _| record.batches.first_entry().unwrap().get_mut().accepted += 1);
+    assert_broke(&report, "lost without a verdict");
+    assert_eq!(report.packets.silent_losses, 1);
+}
+
+#[test]
+fn a_verdict_with_a_bad_signature_names_nothing() {
+    let report = check(|record, _| {
+        for named in record.verdicts.values_mut() {
+            if let Verdict::Stalled { receipts, .. } = &mut named.verdict {
+                receipts[0].signature.0[0] ^= 1;
+            }
+        }
+    });
+    assert_broke(&report, "verdicts that don't check");
+    assert!(report.packets.silent_losses > 0);
+}
+
+#[test]
+fn naming_a_relay_is_wrong_if_it_was_not_down_or_only_drifted_or_briefly_paused() {
+    use lanternwire_trial::FaultKind::{ClockDrift, Pause};
+    assert_eq!(check_as_if(|_| {}).packets.wrongly_named, 0);
+    let reports = [
+        check_as_if(|plan| plan.faults.clear()),
+        check_as_if(|plan| plan.faults[0].kind = ClockDrift),
+        check_as_if(|plan| {
+            let end = Some(plan.faults[0].start + plan.params.round() / 2);
+            (plan.faults[0].kind, plan.faults[0].end) = (Pause, end);
+        }),
+    ];
+    for report in reports {
+        assert_broke(&report, "verdicts that name sound links");
+        assert!(report.packets.wrongly_named > 0);
+    }
+}
+
+#[test]
+fn a_confirmed_message_must_be_shown_once_and_as_written() {
+    assert_broke(&check(|record, _| drop(record.shown.drain(..1))), "confirmed and never shown");
+    assert_broke(&check(|record, _| record.shown.push(record.shown[0])), "shown twice");
+    assert_broke(&check(|record, _| record.shown[0].1 = Digest::default()), "not as written");
+}
+
+#[test]
+fn no_honest_relay_may_be_expelled_and_no_sound_one_suspended() {
+    let expel = |record: &mut Record, cast: &Cast| {
+        last_document(record).expelled.insert(sound_relay(cast));
+    };
+    let suspend = |record: &mut Record, cast: &Cast| {
+        last_document(record).suspended.insert(sound_relay(cast));
+    };
+    assert_broke(&check(expel), "honest relays expelled");
+    assert_broke(&check(suspend), "sound relays suspended");
+}
+
+#[test]
+fn a_dropper_must_be_expelled_and_stay_out() {
+    let pardon = |record: &mut Record, _: &Cast| {
+        record.documents.values_mut().for_each(|document| document.expelled.clear());
+    };
+    assert_broke(&check(pardon), "cheats that escaped");
+    assert_broke(&check(|record, _| last_document(record).expelled.clear()), "came back");
+}
+
+#[test]
+fn two_documents_for_an_epoch_are_a_fork() {
+    let fork = |record: &mut Record, _: &Cast| {
+        let (epoch, seat, _) = *record.served.last().unwrap();
+        record.served.insert((epoch, seat, Digest::default()));
+    };
+    assert_broke(&check(fork), "two documents");
+}
+
+#[test]
+fn a_run_in_which_nothing_arrived_fails() {
+    assert_broke(&check(|record, _| *record = Record::default()), "nothing arrived");
+}
+
+#[test]
+fn a_scenario_can_set_bounds_of_its_own() {
+    let bound = |most: f64| {
+        check_as_if(|plan| plan.scenario.at_most = [("wait_rounds.p50".into(), most)].into())
+    };
+    assert!(bound(10.0).passed());
+    assert_broke(&bound(0.01), "wait_rounds.p50 is");
+}
