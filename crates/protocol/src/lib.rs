@@ -1,6 +1,7 @@
 //! Ids, parameters, packets, signed statements and wire messages: everything that two roles must
 //! agree on, and no behaviour. `docs/spec/` describes the same formats for other implementations.
 
+pub mod bulk;
 mod claim;
 pub mod codec;
 mod directory;

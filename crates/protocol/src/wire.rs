@@ -8,8 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bundle, Certified, Change, Delivery, Descriptor, Drain,
-    Epoch, Evidence, Hop, Owed, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Trail,
-    Verdict,
+    Epoch, Evidence, Hop, Owed, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing,
+    Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.

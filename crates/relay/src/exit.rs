@@ -9,10 +9,10 @@ use std::ops::Range;
 use lanternwire_crypto::merkle::{Commitment, Tree};
 use lanternwire_evidence::{Chain, List, slices};
 use lanternwire_machine::{Bytes, Duration, NodeId};
-use lanternwire_protocol::packet::{answer_digest, answer_len, packet_len};
+use lanternwire_protocol::packet::{answer_digest, answer_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Delivery, Digest, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, codec,
+    Delivery, Digest, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, bulk,
 };
 
 use crate::back::Gathered;
@@ -46,16 +46,14 @@ impl Mailboxes {
         place: &Place,
         chain: &Chain,
         output: &Tree,
-        packets: Bytes,
+        packets: &[Vec<u8>],
         cx: &mut Cx,
     ) -> Vec<Parcel> {
         let receipt = chain.receipt(Hop::EXIT).expect("the exit has signed");
-        let len = packet_len(&place.roster.params, HOPS);
         let parcel = |(mailbox, run): (MailboxId, Range<usize>)| {
-            let (path, packets) =
-                (output.path(run.clone()), packets.slice(run.start * len..run.end * len));
-            let slice = Slice { receipt: receipt.clone(), mailbox, path, packets };
-            let message = codec::encode(&Message::Slice(Box::new(slice)));
+            let path = output.path(run.clone());
+            let slice = Slice { receipt: receipt.clone(), mailbox, path, packets: Bytes::new() };
+            let message = bulk::encode(&Message::Slice(Box::new(slice)), &packets[run.clone()]);
             // Exits start on different replicas. One that is down gets a different one each round.
             let replica = match self.down.contains(&mailbox) {
                 true => chain.batch().round.0 as usize,

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::{BadTrail, Chain, List};
-use lanternwire_machine::NodeId;
+use lanternwire_machine::{Bytes, NodeId};
 use lanternwire_protocol::packet::{Layer, Peeled, packet_len, peel_all};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Signed, codec,
+    Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Signed, bulk, codec,
 };
 
 use crate::flight::Flight;
@@ -155,10 +155,10 @@ impl Post {
             place.carry(previous, codec::encode(&progress), cx);
         }
         if let Some(next) = place.next() {
-            let onward = Message::Batch(flight.chain.batch_from(hop, packets.into(), probe));
-            place.carry(next, flight.onward.insert(codec::encode(&onward)).clone(), cx);
+            let onward = Message::Batch(flight.chain.batch_from(hop, Bytes::new(), probe));
+            place.carry(next, flight.onward.insert(bulk::encode(&onward, &packets)).clone(), cx);
         } else {
-            flight.parcels = self.mailboxes.post(place, &flight.chain, &tree, packets.into(), cx);
+            flight.parcels = self.mailboxes.post(place, &flight.chain, &tree, &packets, cx);
         }
         let totals = cx.node.totals.at(hop);
         (totals.packets, totals.batches) = (totals.packets + count, totals.batches + 1);

@@ -37,7 +37,7 @@ use lanternwire_evidence::{accused, batch_of};
 use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Now};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
-    BatchId, Descriptor, Endpoint, Epoch, Evidence, Identity, Network, Round, Signed, codec,
+    BatchId, Descriptor, Endpoint, Epoch, Evidence, Identity, Network, Round, Signed, bulk, codec,
 };
 
 pub use knock::Signal;
@@ -268,8 +268,8 @@ impl<M: Mixer> Machine for Relay<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
             Input::Peer { from, bytes } => {
-                let message = codec::decode(&bytes);
-                // A batch is large, and mixing it makes more copies.
+                let message = bulk::decode(&bytes);
+                // So that a batch's memory is freed as soon as it has been peeled.
                 drop(bytes);
                 match message {
                     Ok(message) => self.take_message(from, message, io),

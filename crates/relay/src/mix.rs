@@ -40,7 +40,7 @@ pub struct Load<'a> {
 pub struct Mixed {
     /// In strictly rising order.
     pub digests: Vec<Digest>,
-    pub packets: Vec<u8>,
+    pub packets: Vec<Vec<u8>>,
     pub wiring: Wiring,
 }
 
@@ -54,26 +54,25 @@ pub struct Wiring {
 impl Load<'_> {
     pub fn shuffle(self) -> Mixed {
         let link = self.hop.index() + 1;
-        let peeled = self.peeled.iter().map(|one| one.as_ref().map(|one| &one.packet[..]));
-        let all = peeled.chain(self.added.iter().map(|packet| Some(&packet[..])));
-        let mut order: Vec<(Digest, usize, &[u8])> = all
-            .enumerate()
-            .filter_map(|(from, packet)| Some((packet_digest(link, packet?), from, packet?)))
+        let split = |one: Option<Peeled>| one.map(|one| (one.packet, one.key)).unzip();
+        let (peeled, keys): (Vec<_>, Vec<_>) = self.peeled.into_iter().map(split).unzip();
+        let mut places = vec![0; peeled.len() + self.added.len()];
+        let all = peeled.into_iter().chain(self.added.into_iter().map(Some)).enumerate();
+        let mut order: Vec<(Digest, usize, Vec<u8>)> = all
+            .filter_map(|(from, packet)| packet.map(|one| (packet_digest(link, &one), from, one)))
             .collect();
         // Sorted by digest: arrival order would reveal which input became which output.
         order.sort_unstable_by_key(|(digest, ..)| *digest);
 
-        let mut places = vec![0; self.peeled.len() + self.added.len()];
-        let mut digests = Vec::with_capacity(order.len());
-        let mut packets = Vec::with_capacity(order.iter().map(|(.., one)| one.len()).sum());
+        let (mut digests, mut packets) = (Vec::new(), Vec::new());
         for (digest, from, packet) in order {
             if digests.last() != Some(&digest) {
                 digests.push(digest);
-                packets.extend_from_slice(packet);
+                packets.push(packet);
             }
             places[from] = digests.len() - 1;
         }
-        let wires = self.peeled.into_iter().zip(places).map(|(one, at)| Some((at, one?.key)));
+        let wires = keys.into_iter().zip(places).map(|(key, at)| Some((at, key?)));
         let wiring = Wiring {
             wires: wires.collect(),
             answer_in: answer_len(self.params, link),

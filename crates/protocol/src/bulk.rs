@@ -1,0 +1,79 @@
+//! The same bytes as [`codec`], for the messages that end in megabytes of packets or answers,
+//! without copying that tail.
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+
+use crate::codec::{self, DecodeError, VERSION};
+use crate::wire::Message;
+use crate::{Answers, Batch};
+
+/// The positions of these two among [`Message`]'s variants.
+const BATCH: u8 = 6;
+const ANSWERS: u8 = 8;
+
+/// Encodes a batch, a slice or a set of answers whose tail is left empty, with `parts` in its place.
+///
+/// # Panics
+/// If the message doesn't end in an empty tail.
+pub fn encode(head: &Message, parts: &[impl AsRef<[u8]>]) -> Bytes {
+    let head = codec::encode(head);
+    let head = head.strip_suffix(&0u32.to_le_bytes()).expect("the tail is empty");
+    let len: usize = parts.iter().map(|part| part.as_ref().len()).sum();
+    let mut bytes = Vec::with_capacity(head.len() + 4 + len);
+    bytes.extend_from_slice(head);
+    bytes.extend_from_slice(&u32::try_from(len).expect("batches are bounded").to_le_bytes());
+    parts.iter().for_each(|part| bytes.extend_from_slice(part.as_ref()));
+    bytes.into()
+}
+
+/// Decodes any message. The tail of a batch or of a set of answers shares `bytes`.
+pub fn decode(bytes: &Bytes) -> Result<Message, DecodeError> {
+    let shared = match &bytes[..] {
+        [VERSION, BATCH, rest @ ..] => {
+            split(bytes, rest).map(|((receipts, lists, probe), packets)| {
+                Message::Batch(Batch { receipts, lists, probe, packets })
+            })
+        }
+        [VERSION, ANSWERS, rest @ ..] => {
+            split(bytes, rest).map(|(back, answers)| Message::Answers(Answers { back, answers }))
+        }
+        _ => None,
+    };
+    shared.map_or_else(|| codec::decode(bytes), Ok)
+}
+
+fn split<T: BorshDeserialize>(whole: &Bytes, mut rest: &[u8]) -> Option<(T, Bytes)> {
+    let (head, len) = <(T, u32)>::deserialize(&mut rest).ok()?;
+    (rest.len() == len as usize).then(|| (head, whole.slice_ref(rest)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Digest, WayBack};
+
+    #[test]
+    fn it_reads_and_writes_what_the_codec_does_and_shares_the_tail() {
+        let lists = vec![vec![Digest([7; 32])]];
+        let batch = |packets| {
+            Message::Batch(Batch {
+                receipts: Vec::new(),
+                lists: lists.clone(),
+                probe: true,
+                packets,
+            })
+        };
+        let answers = |answers| Message::Answers(Answers { back: WayBack::default(), answers });
+        for make in [&batch as &dyn Fn(Bytes) -> Message, &answers] {
+            let (whole, bytes) =
+                (make("abcde".into()), encode(&make(Bytes::new()), &["ab", "cde"]));
+            assert_eq!(bytes, codec::encode(&whole));
+            let decoded = decode(&bytes).unwrap();
+            assert_eq!(decoded, whole);
+            assert!(!bytes.is_unique(), "the tail was copied");
+            assert!((0..bytes.len()).all(|len| decode(&bytes.slice(..len)).is_err()));
+            assert!(decode(&[&bytes[..], &[0]].concat().into()).is_err());
+        }
+    }
+}
