@@ -1,0 +1,276 @@
+use lanternwire_machine::Duration;
+use lanternwire_mailbox::talk::Talk;
+use lanternwire_message::{MAX_TEXT, Payload};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{NewsroomCard, Params, codec};
+use lanternwire_world::{Fate, Passing};
+
+use crate::rig::MAILBOX;
+use crate::{newsroom, newsroom_with};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn talk(passing: &Passing) -> Option<Talk> {
+    let Ok(Message::Private(private)) = codec::decode(passing.bytes) else { return None };
+    Talk::decode(&private)
+}
+
+#[test]
+fn the_longest_tip_and_reply_arrive_exactly_whichever_replicas_carry_them() {
+    let (mut rig, desk) = newsroom();
+    let text = "مرحبا 你好 👩‍👩‍👧\0\x1b[2J\r\n".repeat(MAX_TEXT / 44);
+    let text = format!("{text}{}", "!".repeat(MAX_TEXT - text.len()));
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, &text);
+    for (turn, fragments) in rig.fragments(&tip).rchunks(10).enumerate() {
+        assert!(desk.shown().is_empty());
+        rig.ask(turn % 3, fragments).unwrap();
+    }
+    rig.run(2);
+    assert_eq!(desk.shown(), std::slice::from_ref(&text));
+    desk.reply(&mut rig, 1, &text);
+    rig.run(2);
+    assert_eq!(rig.replies(2, &mut conversation), [text]);
+}
+
+#[test]
+fn a_lost_answer_a_resend_and_a_desk_crash_give_one_copy_and_the_same_text_twice_gives_two() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "same");
+    for replica in [0, 1, 2, 0] {
+        assert!(rig.store(replica, &tip));
+        rig.run(2);
+        rig.world.crash(desk.node);
+        rig.world.start(desk.node).unwrap();
+    }
+    rig.run(3);
+    assert_eq!(desk.shown(), ["same"]);
+    let again = rig.write(&mut conversation, "same");
+    assert!(rig.store(0, &again));
+    rig.run(2);
+    assert_eq!(desk.shown(), ["same", "same"]);
+}
+
+#[test]
+fn a_desk_that_loses_power_at_any_step_and_then_its_disk_shows_each_tip_once() {
+    for steps in 1..60 {
+        let (mut rig, desk) = newsroom();
+        rig.world.kill(desk.node);
+        rig.tip(0, "tip");
+        rig.world.start(desk.node).unwrap();
+        rig.world.crash_after(desk.node, steps);
+        rig.run(5);
+        assert!(!rig.world.is_up(desk.node));
+        rig.world.start(desk.node).unwrap();
+        rig.run(3);
+        rig.wipe(desk.node);
+        rig.run(3);
+        assert_eq!(desk.shown(), ["tip"], "after a crash at step {steps}");
+    }
+}
+
+#[test]
+fn a_desk_on_an_old_or_empty_disk_recovers_what_it_showed_and_calls_only_the_rest_new() {
+    for wiped in [false, true] {
+        let (mut rig, desk) = newsroom();
+        let old = if wiped { Default::default() } else { rig.world.disk(desk.node).clone() };
+        rig.tip(0, "old");
+        rig.run(2);
+        rig.world.kill(desk.node);
+        rig.tip(1, "new");
+        rig.wipe(rig.replicas[0]);
+        rig.world.kill(rig.replicas[1]);
+        rig.restart_on(desk.node, old);
+        rig.run(8);
+        assert_eq!(desk.shown(), ["new", "old"]);
+        assert_eq!(
+            desk.tips().iter().filter(|tip| !tip.fresh).map(|tip| &tip.text).collect::<Vec<_>>(),
+            ["old"]
+        );
+    }
+}
+
+#[test]
+fn a_desk_that_reaches_one_replica_shows_nothing_until_it_reaches_two() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    rig.tip(0, "tip");
+    let (from, only) = (desk.node.0, rig.replicas[0].0);
+    rig.world.watch(move |passing| {
+        if passing.from == from && passing.to != only { Fate::Lose } else { Fate::Pass }
+    });
+    rig.world.start(desk.node).unwrap();
+    rig.run(10);
+    assert!(desk.shown().is_empty());
+    rig.world.watch(|_| Fate::Pass);
+    rig.run(2);
+    assert_eq!(desk.shown(), ["tip"]);
+}
+
+#[test]
+fn an_interrupted_sync_resumes_without_fetching_again() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let text = "x".repeat(30_000);
+    (0..200).for_each(|n| drop(rig.tip(n % 3, &text)));
+    rig.world.start(desk.node).unwrap();
+    while desk.tips().len() < 100 {
+        rig.world.run_for(Duration::from_millis(1));
+    }
+    rig.world.run_for(Duration::from_millis(2));
+    rig.world.kill(desk.node);
+    assert!(desk.tips().len() < 200);
+    rig.world.start(desk.node).unwrap();
+    rig.run(3);
+    assert_eq!((desk.shown().len(), desk.tips().len()), (200, 200));
+}
+
+#[test]
+fn a_phone_that_slept_13_days_gets_its_reply_once_and_one_that_slept_36_gets_none() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    let mut later = conversation.clone();
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(2);
+    rig.sleep(13 * DAY, desk.node);
+    assert_eq!(rig.replies(1, &mut conversation), ["reply"]);
+    assert!(rig.replies(2, &mut conversation).is_empty());
+    rig.sleep(16 * DAY + DAY / 2, desk.node);
+    assert_eq!(rig.replies(0, &mut later.clone()), ["reply"], "it waits for 30 days");
+    rig.sleep(6 * DAY + DAY / 2, desk.node);
+    desk.reply(&mut rig, 2, "later");
+    rig.run(2);
+    assert_eq!(rig.replies(0, &mut later), ["later"], "an expired reply hides no later one");
+}
+
+#[test]
+fn replies_come_in_order_across_a_wiped_desk_and_a_repeated_one_shows_once() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    let mut restored = conversation.clone();
+    rig.run(2);
+    desk.reply(&mut rig, 1, "one");
+    desk.reply(&mut rig, 2, "two");
+    rig.run(4);
+    assert_eq!(rig.replies(0, &mut conversation), ["one", "two"]);
+    rig.wipe(desk.node);
+    desk.reply(&mut rig, 2, "two");
+    desk.reply(&mut rig, 3, "three");
+    rig.run(6);
+    assert_eq!(rig.replies(1, &mut conversation), ["three"]);
+    assert_eq!(rig.replies(2, &mut restored), ["one", "two", "three"]);
+}
+
+#[test]
+fn a_reply_is_stored_only_once_two_replicas_have_it() {
+    let (mut rig, desk) = newsroom();
+    rig.tip(0, "tip");
+    rig.run(2);
+    rig.world.kill(rig.replicas[1]);
+    rig.world.kill(rig.replicas[2]);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(10);
+    assert_eq!(desk.replies_stored(), 0);
+    rig.world.start(rig.replicas[2]).unwrap();
+    rig.run(3);
+    assert_eq!(desk.replies_stored(), 1);
+}
+
+#[test]
+fn a_reply_whose_slot_was_taken_before_a_crash_still_arrives() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    let (from, far) = (desk.node.0, rig.replicas[2].0);
+    let near = [rig.replicas[0].0, rig.replicas[1].0];
+    rig.world.watch(move |passing| {
+        match (talk(passing), passing.from == from, passing.to == far) {
+            (Some(Talk::Put { .. }), true, false) => Fate::Lose,
+            (Some(_), false, _) if passing.from == far && near.contains(&passing.to) => Fate::Lose,
+            _ => Fate::Pass,
+        }
+    });
+    desk.reply(&mut rig, 1, "reached one replica");
+    rig.run(2);
+    assert_eq!(rig.replies(0, &mut conversation.clone()), [""; 0]);
+    rig.world.kill(far);
+    rig.world.watch(|_| Fate::Pass);
+    rig.wipe(desk.node);
+    desk.reply(&mut rig, 2, "confirmed");
+    rig.run(6);
+    assert_eq!(desk.replies_stored(), 1);
+    rig.world.start(far).unwrap();
+    rig.run(6);
+    assert!(rig.replies(0, &mut conversation).contains(&"confirmed".to_owned()));
+}
+
+#[test]
+fn tips_sealed_before_and_after_a_rotation_open_even_at_a_desk_from_before_it() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let (before, first) =
+        (rig.write(&mut conversation, "before"), rig.keys().card(MAILBOX).unwrap().clone());
+    rig.world.with(desk.node, |reader, _| reader.inbox.rotate());
+    rig.run(5);
+    assert_ne!(rig.keys().card(MAILBOX).unwrap().reading_key, first.reading_key);
+    rig.wipe(desk.node);
+    assert!(rig.store(0, &before));
+    rig.tip(0, "after");
+    rig.run(4);
+    assert_eq!(desk.shown(), ["after", "before"]);
+    assert_eq!(rig.keys().card(MAILBOX).unwrap().serial, first.serial + 1);
+}
+
+#[test]
+fn the_card_is_renewed_before_it_lapses_and_old_keys_are_erased() {
+    let (mut rig, desk) =
+        newsroom_with(Params { keep_rounds: 60, list_rounds: 30, ..Params::default() });
+    let first = rig.keys().card(MAILBOX).unwrap().clone();
+    for _ in 0..30 {
+        rig.run(10);
+        assert!(rig.keys().card(MAILBOX).unwrap().lapses > rig.round() + 50);
+    }
+    let mut conversation = rig.conversation();
+    let stale = conversation
+        .write(&rig.params.clone(), &first, rig.round(), "stale", &mut rig.rng)
+        .unwrap();
+    assert!(rig.store(0, &stale));
+    rig.tip(0, "current");
+    rig.run(2);
+    assert_eq!(desk.shown(), ["current"]);
+    assert_eq!(rig.world.status(desk.node)["tips_unreadable"], 1);
+}
+
+#[test]
+fn a_tip_replayed_after_its_mark_has_expired_is_not_shown_again() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "once");
+    assert!(rig.store(0, &tip));
+    rig.run(2);
+    rig.sleep(36 * DAY, desk.node);
+    assert!(rig.store(0, &tip));
+    rig.wipe(desk.node);
+    rig.run(4);
+    assert_eq!(desk.shown(), ["once"]);
+    assert_eq!(rig.world.status(desk.node)["tips_unreadable"], 1);
+}
+
+#[test]
+fn junk_and_skipped_work_hide_no_tip() {
+    let (mut rig, desk) = newsroom();
+    let lazy = NewsroomCard { work_bits: 0, ..rig.keys().card(MAILBOX).unwrap().clone() };
+    let (mut conversation, params, now) = (rig.conversation(), rig.params, rig.round());
+    let unworked = conversation.write(&params, &lazy, now, "no work", &mut rig.rng).unwrap();
+    let Some(Payload::Tip(mut junk)) = unworked.fragment(&params, 0) else { panic!() };
+    junk.name.0[0] ^= 1;
+    rig.ask(0, &[Payload::Tip(junk)]).unwrap();
+    assert!(rig.store(0, &unworked));
+    rig.tip(0, "work");
+    rig.run(3);
+    let tips: Vec<_> = desk.tips().into_iter().map(|tip| (tip.text, tip.worked)).collect();
+    assert_eq!(tips, [("no work".to_owned(), false), ("work".to_owned(), true)]);
+    assert!(rig.world.get(desk.node).unwrap().inbox.is_idle());
+}

@@ -1,0 +1,274 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lanternwire_machine::{Disk, Duration};
+use lanternwire_mailbox::talk::{Cursor, Talk};
+use lanternwire_message::{Answer, Payload};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Evidence, HOPS, MailboxId, Params, Proof, Signed, codec, packet};
+use lanternwire_world::Fate;
+
+use crate::rig::{MAILBOX, files};
+use crate::{newsroom, newsroom_with};
+
+#[test]
+fn nothing_is_confirmed_until_two_replicas_have_it() {
+    let (mut rig, _desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "one");
+    rig.world.kill(rig.replicas[1]);
+    rig.world.kill(rig.replicas[2]);
+    assert!(!rig.store(0, &tip));
+    assert_eq!(rig.ask(0, &[Payload::Loop]), None, "a slice without tips waits alike");
+    rig.world.start(rig.replicas[2]).unwrap();
+    assert!(rig.store(0, &tip));
+}
+
+#[test]
+fn a_confirmed_tip_survives_a_power_cut_everywhere_and_the_loss_of_any_one_disk() {
+    for lost in 0..3 {
+        let (mut rig, desk) = newsroom();
+        rig.world.kill(desk.node);
+        rig.world.kill(rig.replicas[2]);
+        rig.tip(0, "kept");
+        for replica in rig.replicas.clone() {
+            rig.world.crash(replica);
+            rig.world.start(replica).unwrap();
+        }
+        rig.wipe(rig.replicas[lost]);
+        rig.world.start(desk.node).unwrap();
+        rig.run(6);
+        assert_eq!(desk.shown(), ["kept"], "without the disk of replica {lost}");
+    }
+}
+
+#[test]
+fn replicas_that_lose_their_disks_in_turn_lose_nothing() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let old: Vec<_> =
+        rig.replicas.clone().into_iter().map(|one| rig.world.disk(one).clone()).collect();
+    let mut texts = Vec::new();
+    for turn in 0..6 {
+        texts.push(format!("tip {turn}"));
+        rig.tip(turn % 3, &texts[turn]);
+        let disk = if turn < 3 { old[turn].clone() } else { Default::default() };
+        rig.restart_on(rig.replicas[turn % 3], disk);
+        rig.run(if turn == 1 { 20 } else { 2 });
+    }
+    rig.world.start(desk.node).unwrap();
+    rig.run(4);
+    assert_eq!(desk.shown(), texts);
+}
+
+#[test]
+fn a_desk_misses_nothing_when_old_disks_give_out_their_numbers_again() {
+    let (mut rig, desk) = newsroom();
+    let old: Vec<_> =
+        rig.replicas.clone().into_iter().map(|one| rig.world.disk(one).clone()).collect();
+    rig.tip(0, "before");
+    rig.run(4);
+    rig.world.kill(desk.node);
+    rig.replicas.clone().into_iter().for_each(|one| rig.world.kill(one));
+    rig.replicas.clone().into_iter().zip(old).for_each(|(one, disk)| rig.restart_on(one, disk));
+    rig.run(2);
+    rig.tip(0, "after");
+    rig.world.start(desk.node).unwrap();
+    rig.run(4);
+    assert_eq!(desk.shown(), ["after", "before"]);
+}
+
+#[test]
+fn a_replica_on_an_empty_disk_answers_only_once_it_has_caught_up() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(2);
+    rig.world.kill(desk.node);
+    let (wiped, peers) = (rig.replicas[0].0, [rig.replicas[1].0, rig.replicas[2].0]);
+    rig.world.watch(move |passing| {
+        if passing.from == wiped && peers.contains(&passing.to) { Fate::Lose } else { Fate::Pass }
+    });
+    rig.wipe(wiped);
+    assert_eq!(rig.ask(0, &[Payload::Loop]), None);
+    rig.world.watch(|_| Fate::Pass);
+    assert_eq!(rig.replies(0, &mut conversation), ["reply"]);
+}
+
+#[test]
+fn full_disks_confirm_nothing_and_service_resumes_with_room() {
+    let (mut rig, desk) = newsroom();
+    rig.world.disk(rig.replicas[0]).set_full(true);
+    rig.tip(0, "the two others have room");
+    rig.world.disk(rig.replicas[1]).set_full(true);
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "waits");
+    assert!((0..3).all(|replica| !rig.store(replica, &tip)));
+    rig.run(20);
+    rig.world.crash(rig.replicas[0]);
+    rig.world.start(rig.replicas[0]).expect("a full disk still opens");
+    rig.world.disk(rig.replicas[0]).set_full(false);
+    rig.world.disk(rig.replicas[1]).set_full(false);
+    rig.run(2);
+    rig.world.kill(rig.replicas[2]);
+    assert!(rig.store(0, &tip));
+    rig.run(4);
+    assert_eq!(desk.shown(), ["the two others have room", "waits"]);
+}
+
+#[test]
+fn a_repeated_slice_gets_the_same_answers_from_the_exit_or_a_witness() {
+    let (mut rig, _desk) = newsroom();
+    let offer = rig.slice(&[Payload::Loop, Payload::Loop]);
+    let first = rig.offer_from(rig.exit, 0, &offer.slice).unwrap();
+    assert_eq!(rig.offer_from(rig.exit, 0, &offer.slice).unwrap(), first);
+    assert_eq!(rig.offer_from(rig.witness, 0, &offer.slice).unwrap(), first);
+
+    // Between replicas every answer differs, so those that differ for a reason don't stand out.
+    let (other, len) = (
+        rig.offer_from(rig.witness, 1, &offer.slice).unwrap(),
+        packet::answer_len(&rig.params, HOPS),
+    );
+    assert!(first.chunks(len).zip(other.chunks(len)).all(|(one, two)| one != two));
+}
+
+#[test]
+fn a_slice_that_the_exits_receipt_does_not_prove_is_not_opened() {
+    let (mut rig, _desk) = newsroom();
+    let honest = rig.slice(&[Payload::Loop, Payload::Loop]).slice;
+    let len = packet::packet_len(&rig.params, HOPS);
+    let mut bad = vec![honest.clone(); 6];
+    bad[0].packets =
+        honest.packets.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at == 1500)).collect();
+    bad[1].packets = honest.packets.slice(..len);
+    bad[2].packets = honest.packets.slice(..len + 1);
+    bad[3].packets = Default::default();
+    bad[4].mailbox = MailboxId(MAILBOX.0 + 1);
+    bad[5].receipt = Signed::new(honest.receipt.body.clone(), &rig.coalition.relays[3]);
+    for (case, slice) in bad.iter().enumerate() {
+        assert_eq!(rig.offer_from(rig.witness, 0, slice), None, "case {case}");
+    }
+    assert!(rig.offer_from(rig.exit, 0, &honest).is_some());
+    rig.run(21);
+    assert_eq!(rig.offer_from(rig.exit, 1, &honest), None, "it is out of time");
+}
+
+#[test]
+fn an_exit_that_shows_two_receipts_for_a_batch_is_reported() {
+    let (mut rig, _desk) = newsroom();
+    let batch = rig.roster.batch(0, rig.round());
+    let [one, two] = [(); 2].map(|()| rig.slice_of(batch, &[Payload::Loop]).slice);
+    for (slice, forks) in [(&one, 0), (&one, 0), (&two, 1)] {
+        rig.offer_from(rig.exit, 0, slice).unwrap();
+        rig.run(1);
+        let heard = &rig.world.get(rig.witness).unwrap().heard;
+        let fork = |message: &&Message| {
+            matches!(message, Message::Evidence(Evidence::Proof(Proof::ReceiptFork(_))))
+        };
+        assert_eq!(heard.iter().filter(fork).count(), forks);
+    }
+}
+
+#[test]
+fn a_slice_with_a_few_tips_costs_the_same_bytes_as_one_with_none() {
+    let observe = |tips: usize| {
+        let (mut rig, desk) = newsroom();
+        let mut payloads = vec![Payload::Loop; 8];
+        for payload in &mut payloads[..tips] {
+            let mut conversation = rig.conversation();
+            *payload = rig.write(&mut conversation, "tip").fragment(&rig.params, 0).unwrap();
+        }
+        let (seen, witness) = (Rc::new(RefCell::new(Vec::new())), rig.witness.0);
+        let log = seen.clone();
+        rig.world.watch(move |passing| {
+            if passing.from != witness && passing.to != witness {
+                log.borrow_mut().push((passing.from, passing.to, passing.bytes.len()));
+            }
+            Fate::Pass
+        });
+        rig.world.run_for(rig.params.round() / 2);
+        rig.ask(0, &payloads).unwrap();
+        rig.run(3);
+        assert_eq!(desk.shown().len(), tips);
+        let written: Vec<u64> =
+            rig.replicas.clone().into_iter().map(|one| rig.world.disk(one).bytes_used()).collect();
+        let mut seen = seen.take();
+        seen.sort();
+        (seen, written)
+    };
+    assert_eq!(observe(0), observe(3));
+}
+
+#[test]
+fn no_file_holds_a_tips_text_and_no_route_is_stored_with_a_tip() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "the harbour contract");
+    assert!(rig.store(0, &tip));
+    rig.run(2);
+    desk.reply(&mut rig, 1, "which harbour");
+    rig.run(20);
+    for node in [rig.replicas[0].0, rig.replicas[1].0, desk.node.0] {
+        assert!(!rig.disk_holds(node, b"harbour"));
+    }
+    let (exit, holds) = (rig.coalition.relays[4].id(), |file: &[u8], part: &[u8]| {
+        file.windows(part.len()).any(|one| one == part)
+    });
+    let files = files(rig.world.disk(rig.replicas[0]));
+    let with_tip: Vec<_> = files.iter().filter(|(_, file)| holds(file, &tip.bytes)).collect();
+    assert_eq!(with_tip.len(), 1);
+    assert!(!holds(&with_tip[0].1, &exit.0) && !holds(&with_tip[0].1, &rig.roster.digest().0));
+    assert!(files.iter().any(|(name, file)| name.starts_with("receipts") && holds(file, &exit.0)));
+}
+
+#[test]
+fn only_its_peers_and_its_desk_can_list_a_mailbox() {
+    let (mut rig, _desk) = newsroom();
+    let list = Talk::List { id: 1, after: Cursor::default(), keys: None }.encode(&rig.params, 1);
+    let replica = rig.coalition.newsrooms[0].replicas[0].id();
+    for stranger in [rig.exit, rig.witness] {
+        rig.world.with(stranger, |_, io| io.send(replica, list.clone()));
+        rig.run(1);
+        assert_eq!(rig.world.get(stranger).unwrap().heard, []);
+    }
+}
+
+#[test]
+fn keys_roll_without_the_desk_and_used_ones_are_erased() {
+    let (mut rig, desk) = newsroom_with(Params { key_rounds: 30, ..Params::default() });
+    let first = codec::bare(rig.keys().key(MAILBOX, 0).unwrap());
+    let holds = |rig: &mut crate::rig::Rig| {
+        let disk = rig.world.disk(rig.replicas[1]);
+        let len = disk.size("dated-keys").unwrap().unwrap() as usize;
+        disk.read("dated-keys", 0, len).unwrap().windows(first.len()).any(|one| one == first)
+    };
+    assert!(holds(&mut rig));
+    rig.world.kill(desk.node);
+    rig.run(30 * 55);
+    assert_eq!(rig.ask(1, &[Payload::Loop]), Some(vec![Answer::Nothing]));
+    assert!(!holds(&mut rig));
+}
+
+#[test]
+fn disks_level_off_under_a_steady_stream_of_tips() {
+    let params = Params {
+        round_ms: 400,
+        keep_rounds: 60,
+        list_rounds: 30,
+        key_rounds: 30,
+        ..Params::default()
+    };
+    let (mut rig, desk) = newsroom_with(params);
+    let mut peaks = [[0; 2]; 3];
+    for round in 0..900 {
+        rig.tip(round % 3, "tip");
+        rig.world.run_for(Duration::from_millis(380));
+        for (peak, node) in peaks[round / 300].iter_mut().zip([rig.replicas[0].0, desk.node.0]) {
+            *peak = rig.world.disk(node).bytes_used().max(*peak);
+        }
+    }
+    rig.run(2);
+    assert_eq!(desk.shown().len(), 900);
+    assert!((0..2).all(|node| peaks[2][node] < peaks[1][node] * 11 / 10), "{peaks:?}");
+}

@@ -1,0 +1,293 @@
+//! One newsroom in a simulated world: three real replicas and a desk, with stand-ins for the
+//! witness and the exit, so that a test decides each slice and who is offered it.
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+use std::convert::Infallible;
+
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_crypto::{MixKey, Rng, Secret};
+use lanternwire_follower::Follower;
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::{Bytes, Duration, Input, Io, Machine};
+use lanternwire_mailbox::{self as mailbox, Mailbox};
+use lanternwire_message::{Answer, Conversation, Letter, Payload, Polled, SealedTip};
+use lanternwire_protocol::packet::{self, Route, Sent};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::*;
+use lanternwire_store::MemoryDisk;
+use lanternwire_world::{Handle, Node, Place, World};
+use rand::{Rng as _, SeedableRng};
+
+pub const MAILBOX: MailboxId = MailboxId(1);
+
+pub struct Rig {
+    pub world: World,
+    pub coalition: Coalition,
+    pub params: Params,
+    pub roster: Roster,
+    pub replicas: Vec<Handle<Mailbox>>,
+    pub witness: Handle<StandIn>,
+    pub exit: Handle<StandIn>,
+    pub rng: Rng,
+    /// Each slice gets a batch of its own, so that no two receipts are a fork.
+    next_cascade: u16,
+}
+
+/// Follows the network, answers pings, and keeps whatever else it hears.
+pub struct StandIn {
+    pub follower: Follower,
+    pub heard: Vec<Message>,
+}
+
+pub struct Offer {
+    pub slice: Slice,
+    sent: Vec<(usize, Sent)>,
+}
+
+impl Machine for StandIn {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        let Input::Peer { from, bytes } = input else { return };
+        match self.follower.handle(from, codec::decode(&bytes).unwrap(), io) {
+            Some(Message::Ping(ping)) => {
+                io.send(from, codec::encode(&Message::Pong(self.follower.pong(&ping, io.now))))
+            }
+            other => self.heard.extend(other),
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        self.follower.poll(io)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
+
+const CASCADES: u16 = 64;
+
+fn first_epoch(coalition: &Coalition) -> Roster {
+    let endpoint = Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 };
+    let entry = |hop: usize| RelayEntry {
+        id: coalition.relays[hop].id(),
+        mix_key: MixKey([9; 32]),
+        endpoint: endpoint.clone(),
+    };
+    let cascades = vec![std::array::from_fn(entry); CASCADES.into()];
+    let founding = Roster::founding(&coalition.network).certified().directory.clone();
+    let directory = Directory { epoch: Epoch(1), cascades, ..founding };
+    let signatures = vec![(0, coalition.authorities[0].authority.sign(&directory.digest()))];
+    Certified { directory, signatures }.verify(&coalition.network).unwrap()
+}
+
+impl Rig {
+    pub fn new(params: Params) -> Self {
+        let mut rng = Rng::seed_from_u64(1);
+        let coalition = Coalition::generate(Spec::named(params, 1, HOPS, 2), &mut rng).unwrap();
+        let (mut world, roster) = (World::new(1, 0), first_epoch(&coalition));
+        let [witness, exit] = [coalition.authorities[0].witness.id(), coalition.relays[4].id()]
+            .map(|id| {
+                let (network, roster) = (coalition.network.clone(), roster.clone());
+                world.add(Place::server(id), move |io| {
+                    let mut follower = Follower::open(network.clone(), id, io);
+                    follower.adopt(roster.clone(), io);
+                    Ok::<_, Infallible>(StandIn { follower, heard: Vec::new() })
+                })
+            });
+        let replica = |identity: &Identity| {
+            let (network, identity) = (coalition.network.clone(), identity.clone());
+            let place = Place::server(identity.id());
+            world.add(place, move |io| {
+                Mailbox::open(
+                    mailbox::Config { network: network.clone(), identity: identity.clone() },
+                    io,
+                )
+            })
+        };
+        let replicas = coalition.newsrooms[0].replicas.iter().map(replica).collect();
+        Self { world, coalition, params, roster, replicas, witness, exit, rng, next_cascade: 0 }
+    }
+
+    pub fn root(&self) -> Identity {
+        self.coalition.newsrooms[0].root.clone()
+    }
+
+    pub fn run(&mut self, rounds: u64) {
+        self.world.run_for(self.params.rounds(rounds));
+    }
+
+    pub fn round(&self) -> Round {
+        Round(self.world.elapsed().as_millis() as u64 / self.params.round_ms)
+    }
+
+    pub fn keys(&self) -> &KeyRing {
+        self.world.get(self.witness).unwrap().follower.keys()
+    }
+
+    pub fn wipe(&mut self, node: impl Into<Node>) {
+        self.restart_on(node, MemoryDisk::new());
+    }
+
+    pub fn restart_on(&mut self, node: impl Into<Node>, disk: MemoryDisk) {
+        let node = node.into();
+        self.world.kill(node);
+        *self.world.disk(node) = disk;
+        self.world.start(node).unwrap();
+    }
+
+    /// Switches everything off for a long while.
+    pub fn sleep(&mut self, time: Duration, desk: impl Into<Node>) {
+        let mut nodes: Vec<Node> = vec![self.witness.into(), self.exit.into(), desk.into()];
+        nodes.extend(self.replicas.iter().map(|replica| replica.0));
+        nodes.retain(|node| self.world.is_up(*node));
+        nodes.iter().for_each(|node| self.world.kill(*node));
+        self.world.run_for(time);
+        nodes.iter().for_each(|node| self.world.start(*node).unwrap());
+        self.run(6);
+    }
+
+    pub fn slice(&mut self, payloads: &[Payload]) -> Offer {
+        self.next_cascade = (self.next_cascade + 1) % CASCADES;
+        self.slice_of(self.roster.batch(self.next_cascade, self.round()), payloads)
+    }
+
+    pub fn slice_of(&mut self, batch: BatchId, payloads: &[Payload]) -> Offer {
+        let key = self
+            .keys()
+            .key(MAILBOX, self.params.key_period(batch.round))
+            .expect("the key is published")
+            .clone();
+        let (relays, mailboxes) = (&self.roster.cascades[0], self.roster.mailbox_count());
+        let route = Route { batch, first: HOPS, relays, mailboxes, mailbox: MAILBOX, key: &key };
+        let build = |payload: &Payload| {
+            packet::build(&self.params, &route, &payload.encode(), &mut self.rng)
+        };
+        let mut sent: Vec<(usize, Sent)> = payloads.iter().map(build).enumerate().collect();
+        sent.sort_by_key(|(_, one)| one.digest(HOPS));
+        let tree = Tree::new(sent.iter().map(|(_, one)| one.digest(HOPS)).collect());
+        let (input, output, mix_key) = (tree.commitment(), tree.commitment(), relays[4].mix_key);
+        let receipt = Receipt {
+            batch,
+            hop: Hop::EXIT,
+            boot: BootId::default(),
+            mix_key,
+            mailboxes,
+            input,
+            output,
+        };
+        let slice = Slice {
+            receipt: Signed::new(receipt, &self.coalition.relays[4]),
+            mailbox: MAILBOX,
+            path: tree.path(0..sent.len()),
+            packets: sent.iter().flat_map(|(_, one)| one.packet(HOPS)).collect(),
+        };
+        Offer { slice, sent }
+    }
+
+    /// The sealed answers, if a valid delivery comes within a round.
+    pub fn offer_from(
+        &mut self,
+        sender: Handle<StandIn>,
+        replica: usize,
+        slice: &Slice,
+    ) -> Option<Bytes> {
+        let to = self.coalition.newsrooms[0].replicas[replica].id();
+        self.world.with(sender, |one, io| {
+            one.heard.clear();
+            io.send(to, codec::encode(&Message::Slice(Box::new(slice.clone()))));
+        });
+        let mut found = None;
+        let _ = self.world.run_until(self.params.round(), |world| {
+            found = world.get(sender).unwrap().heard.iter().find_map(|message| match message {
+                Message::Delivery(delivery, answers)
+                    if delivery.body.batch == slice.receipt.body.batch =>
+                {
+                    Some((delivery.clone(), answers.clone()))
+                }
+                _ => None,
+            });
+            found.is_some()
+        });
+        let (delivery, answers) = found?;
+        assert_eq!(self.roster.check_delivery(&delivery).unwrap().receipt, slice.receipt.digest());
+        Some(answers)
+    }
+
+    /// The answers in the payloads' order.
+    pub fn ask(&mut self, replica: usize, payloads: &[Payload]) -> Option<Vec<Answer>> {
+        let offer = self.slice(payloads);
+        let sealed = self.offer_from(self.exit, replica, &offer.slice)?;
+        let mut answers = vec![Answer::Nothing; payloads.len()];
+        for ((index, sent), answer) in
+            offer.sent.iter().zip(sealed.chunks(packet::answer_len(&self.params, HOPS)))
+        {
+            answers[*index] = Answer::decode(&sent.open(answer).unwrap()).unwrap();
+        }
+        Some(answers)
+    }
+
+    pub fn conversation(&mut self) -> Conversation {
+        Conversation::new(&Secret(self.rng.random()), MAILBOX, 0)
+    }
+
+    pub fn write(&mut self, conversation: &mut Conversation, text: &str) -> SealedTip {
+        let card = self.keys().card(MAILBOX).expect("the card is published").clone();
+        conversation.write(&self.params, &card, self.round(), text, &mut self.rng).unwrap()
+    }
+
+    pub fn fragments(&self, tip: &SealedTip) -> Vec<Payload> {
+        (0..).map_while(|index| tip.fragment(&self.params, index)).collect()
+    }
+
+    /// Whether the replica confirmed every fragment.
+    pub fn store(&mut self, replica: usize, tip: &SealedTip) -> bool {
+        self.ask(replica, &self.fragments(tip))
+            .is_some_and(|answers| answers.iter().all(|one| *one == Answer::Stored))
+    }
+
+    /// Sends a first contact, which must be confirmed.
+    pub fn tip(&mut self, replica: usize, text: &str) -> Conversation {
+        let mut conversation = self.conversation();
+        let tip = self.write(&mut conversation, text);
+        assert!(self.store(replica, &tip));
+        conversation
+    }
+
+    /// Polls until a poll finds nothing.
+    pub fn letters(&mut self, replica: usize, conversation: &mut Conversation) -> Vec<Letter> {
+        let mut letters = Vec::new();
+        loop {
+            let poll = conversation.poll(&self.params, self.round(), &mut self.rng);
+            match conversation
+                .take(self.ask(replica, &[poll]).expect("the replica answers").remove(0))
+            {
+                Polled::Nothing => return letters,
+                Polled::Piece => {}
+                Polled::Letter(letter) => letters.push(letter),
+            }
+        }
+    }
+
+    pub fn replies(&mut self, replica: usize, conversation: &mut Conversation) -> Vec<String> {
+        self.letters(replica, conversation)
+            .into_iter()
+            .filter_map(|letter| Some(letter.reply?.text))
+            .collect()
+    }
+
+    /// Whether any file of a node holds these bytes.
+    pub fn disk_holds(&mut self, node: impl Into<Node>, bytes: &[u8]) -> bool {
+        files(self.world.disk(node))
+            .iter()
+            .any(|(_, file)| file.windows(bytes.len()).any(|window| window == bytes))
+    }
+}
+
+pub fn files(disk: &mut dyn lanternwire_machine::Disk) -> Vec<(String, Vec<u8>)> {
+    let names = disk.list().unwrap();
+    let read = |name: String| {
+        let len = disk.size(&name).unwrap().unwrap() as usize;
+        (name.clone(), disk.read(&name, 0, len).unwrap())
+    };
+    names.into_iter().map(read).collect()
+}
