@@ -23,3 +23,4 @@ the commit that found it, since any change to a machine moves the run.
   (`a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf`).
 - **Phone, authorities killed.** Cover kept going to the dead witnesses' mailboxes: with three of 17 down, 82% of packets
   were confirmed. A cohort now avoids, with every kind of packet, the mailboxes that its last return listed as failed.
+- Seed 118, and a desk's crash points: a restarted desk never showed another tip. The fault was the world's: a poll in which the power failed left a waking in the past, so the node was never polled again, and only a desk hears nothing unasked. A start now clears it.

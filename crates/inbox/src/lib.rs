@@ -1,9 +1,10 @@
 //! The desk's link to its mailbox: it fetches and opens tips, posts replies and read receipts, and
 //! keeps the newsroom's keys published. It stores no text: its owner does, in [`Inbox::show`].
 //!
-//! A tip is shown as new once. Showing it and marking it on the mailboxes are one step, and after
-//! any start nothing is shown until the marks of two replicas have been read. So a crash, an old
-//! disk or an empty one repeats nothing, unless the disk and the marks are lost in the same instant.
+//! A tip is shown as new once. Its marks leave for the mailboxes straight after it is shown, with
+//! no disk in between, and after any start nothing is shown until the marks of two replicas have
+//! been read. A crash between showing and sending offers the tip again, under the same id. No
+//! order of the two avoids both that and a loss, so an owner that stores tips drops known ids.
 
 mod feed;
 mod keys;
@@ -180,7 +181,10 @@ impl Inbox {
             self.unshown = Default::default();
         }
         if let Some(round) = self.status.round.filter(|_| std::mem::take(&mut self.post_due)) {
+            let queued = io.actions.len();
             self.outbox.post(&self.ledger, round, io);
+            // The marks go ahead of whatever else this call has to send.
+            io.actions.rotate_left(queued);
         }
     }
 

@@ -14,7 +14,8 @@ impl World {
             return Ok(());
         }
         (server.started, server.paused) = (server.tick(self.now), Duration::ZERO);
-        server.life += 1;
+        // A poll in which the power failed has left a waking that is now in the past.
+        (server.life, server.wakes) = (server.life + 1, Duration::MAX);
         let now = server.read_clocks(self.now, self.began);
         let mut open = std::mem::replace(&mut server.open, Box::new(|_| Err(String::new())));
         let (opened, actions) = server.lend(now, &mut open);
