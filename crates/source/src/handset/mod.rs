@@ -341,3 +341,6 @@ impl Machine for Handset {
         self.phones.status()
     }
 }
+
+#[cfg(test)]
+mod tests;

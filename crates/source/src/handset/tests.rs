@@ -1,0 +1,114 @@
+//! What a phone's disk shows, with no network.
+
+use std::io::Result;
+
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::{Disk, Now, Rng};
+use lanternwire_protocol::Params;
+use lanternwire_store::MemoryDisk;
+use rand::SeedableRng;
+
+use super::*;
+
+/// A disk that notes each write's time, file, offset and length.
+#[derive(Default)]
+struct Watched {
+    disk: MemoryDisk,
+    now: Steady,
+    writes: Vec<(Steady, String, u64, usize)>,
+}
+
+impl Disk for Watched {
+    fn list(&mut self) -> Result<Vec<String>> {
+        self.disk.list()
+    }
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        self.disk.size(name)
+    }
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        self.disk.read(name, offset, len)
+    }
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.writes.push((self.now, name.to_owned(), offset, bytes.len()));
+        self.disk.write(name, offset, bytes)
+    }
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        self.disk.truncate(name, len)
+    }
+    fn sync(&mut self, name: &str) -> Result<()> {
+        self.disk.sync(name)
+    }
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        self.disk.rename(from, to)
+    }
+    fn remove(&mut self, name: &str) -> Result<()> {
+        self.disk.remove(name)
+    }
+}
+
+impl Watched {
+    fn lend<T>(&mut self, work: impl FnOnce(&mut Io) -> T) -> T {
+        let now = Now { steady: self.now, ..Now::default() };
+        work(&mut Io { now, disk: self, rng: &mut Rng::from_os_rng(), actions: &mut Vec::new() })
+    }
+
+    fn start(&mut self) -> Handset {
+        let spec = Spec::named(Params::default(), 1, 5, 1);
+        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        self.lend(|io| Handset::open(coalition.network, io)).unwrap()
+    }
+
+    fn run(&mut self, phone: &mut Handset, seconds: u64) {
+        for _ in 0..seconds {
+            self.now = self.now + Duration::from_secs(1);
+            self.lend(|io| phone.poll(io));
+        }
+    }
+}
+
+fn key(phone: &Handset) -> Key {
+    Key::derive("six words", phone.salt())
+}
+
+fn begin_conversation(phone: &mut Handset) {
+    phone.create(key(phone));
+    let seed = Seed::draw(MailboxId(1));
+    phone.start(seed.clone(), seed.conversation()).unwrap();
+}
+
+#[test]
+fn a_used_vault_is_written_exactly_as_an_unused_one() {
+    let (mut used, mut unused) = (Watched::default(), Watched::default());
+    let (mut writer, mut idler) = (used.start(), unused.start());
+    used.run(&mut writer, 30);
+    begin_conversation(&mut writer);
+    used.run(&mut writer, 200);
+    used.lend(|io| writer.lock(io)).unwrap();
+    used.run(&mut writer, 170);
+    unused.run(&mut idler, 400);
+    assert!(used.writes.len() >= 5);
+    assert_eq!(used.writes, unused.writes);
+
+    used.disk.crash(&mut Rng::seed_from_u64(1));
+    let (mut writer, mut idler) = (used.start(), unused.start());
+    used.lend(|io| writer.unlock(key(&writer), io)).unwrap();
+    assert_eq!(writer.threads().unwrap().len(), 1);
+    let opened = unused.lend(|io| idler.unlock(key(&idler), io));
+    assert!(matches!(opened, Err(SourceError::WrongPassphrase)));
+}
+
+#[test]
+fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut phone);
+    disk.disk.set_full(true);
+    disk.run(&mut phone, 100);
+    assert!(phone.report().problem.is_some_and(|problem| problem.contains("free space")));
+    disk.disk.set_full(false);
+    disk.run(&mut phone, 100);
+    assert_eq!(phone.report().problem, None);
+    let mut phone = disk.start();
+    disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
+    assert_eq!(phone.threads().unwrap().len(), 1);
+}

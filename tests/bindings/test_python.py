@@ -1,0 +1,67 @@
+"""The generated Python bindings, on a running network."""
+
+from pathlib import Path
+
+import pytest
+from lanternwire import Progress, Source, SourceError, new_passphrase
+
+from support import AWKWARD, until
+
+
+def start(demo, folder):
+    source = Source.open(str(folder), Path(demo["genesis"]).read_bytes())
+    until(lambda: source.status().ready and source.newsrooms()[0].open)
+    return source
+
+
+def state(source):
+    return source.threads()[0].messages[0].state
+
+
+def test_a_tip_is_stored_with_five_receipts_and_outlasts_a_restart(demo, tmp_path):
+    source, passphrase = start(demo, tmp_path), new_passphrase()
+    source.create(passphrase)
+    thread = source.send(source.newsrooms()[0].id, AWKWARD)
+    until(lambda: state(source) == Progress.STORED)
+    trace = source.trace(thread)
+    assert trace.delivered
+    assert [receipt.hop for receipt in trace.receipts] == [1, 2, 3, 4, 5]
+
+    del source
+    source = start(demo, tmp_path)
+    with pytest.raises(SourceError.Locked):
+        source.threads()
+    source.unlock("  " + passphrase.upper().replace(" ", "-"))
+    assert source.threads()[0].messages[0].text == AWKWARD
+    assert state(source) == Progress.STORED
+
+
+def test_a_locked_phone_finishes_sending(demo, tmp_path):
+    source, passphrase = start(demo, tmp_path), new_passphrase()
+    source.create(passphrase)
+    source.send(source.newsrooms()[0].id, "three packets " * 150)
+    source.lock()
+    answered = source.status().answered
+    until(lambda: source.status().answered >= answered + 8)
+    source.unlock(passphrase)
+    assert state(source) == Progress.STORED
+
+
+def test_a_text_that_is_too_long_is_refused_and_leaves_nothing(demo, tmp_path):
+    source = start(demo, tmp_path)
+    source.create(new_passphrase())
+    with pytest.raises(SourceError.Refused, match="65537 bytes"):
+        source.send(source.newsrooms()[0].id, "x" * 65537)
+    assert source.threads() == []
+
+
+def test_a_full_vault_refuses_a_tip_until_one_is_deleted(demo, tmp_path):
+    source = start(demo, tmp_path)
+    source.create(new_passphrase())
+    newsroom, longest = source.newsrooms()[0].id, "x" * 65536
+    first = source.send(newsroom, longest)
+    with pytest.raises(SourceError.Full):
+        source.send(newsroom, longest)
+    source.delete(first)
+    source.send(newsroom, longest)
+    source.save()

@@ -1,0 +1,21 @@
+"""One demo network for all the tests."""
+
+import json
+import signal
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+
+from support import PROGRAM
+
+
+@pytest.fixture(scope="session")
+def demo() -> Iterator[dict[str, str]]:
+    """What `lanternwire demo --json` prints, while it runs."""
+    with subprocess.Popen([PROGRAM, "demo", "--json"], stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        try:
+            yield json.loads(process.stdout.readline())
+        finally:
+            process.send_signal(signal.SIGINT)

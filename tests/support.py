@@ -1,0 +1,26 @@
+"""What the tests share: the program, an awkward text, and waiting."""
+
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent
+PROGRAM = os.environ.get("LANTERNWIRE", str(ROOT / "target/debug/lanternwire"))
+
+AWKWARD = (
+    '=HYPERLINK("#x")&1+1\n'
+    "</textarea><script>window.ran = 1</script><img src=x onerror='window.ran = 1'> &amp;\n"
+    "\x1b[2J\x1b]0;title\x07 \u202eright to left\n"
+    "وثائق الميناء موجودة\n"
+    "合同在招标前已签署  👩\u200d👩\u200d👧\u200d👦 e\u0301"
+)
+
+
+def until(done: Callable[[], object], seconds: float = 60) -> None:
+    """Waits for `done` to give something true."""
+    end = time.monotonic() + seconds
+    while not done():
+        if time.monotonic() > end:
+            raise TimeoutError(f"not within {seconds} s")
+        time.sleep(0.05)
