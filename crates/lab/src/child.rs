@@ -41,6 +41,7 @@ impl Args {
         // The kernel then ends this process with the lab, even while it is stopped.
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(nix::unistd::getppid().as_raw() == parent, "the lab has ended");
+        nix::sys::prctl::set_name(c"lanternwire-lab")?;
         lanternwire_node::logs::init("info");
         let folder = Folder(self.folder);
         let (setup, bulletin): (Setup, Bulletin) =

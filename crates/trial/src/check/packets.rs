@@ -17,6 +17,8 @@ const RECOVERED: f64 = 0.99;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Packets {
+    /// This, the confirmed share and the waits leave out the settling, whose packets have an easy
+    /// time. Tries are counted to the end.
     pub offered: u64,
     pub accepted: u64,
     pub delivered: u64,
@@ -25,9 +27,10 @@ pub struct Packets {
     pub wrongly_named: u64,
     pub confirmed_share: f64,
     pub wait_rounds: Waits,
-    /// Packets a second that phones had slots for, and that were answered, before the settling.
+    /// Packets a second that phones had slots for, and that were answered.
     pub offered_rate: f64,
     pub confirmed_rate: f64,
+    pub offered_while_settling: u64,
     /// From the last end of a fault until every round has 99% of its packets confirmed.
     pub recovery_rounds: Option<f64>,
 }
@@ -54,15 +57,15 @@ pub struct Sample {
 impl Run<'_> {
     pub(super) fn packets(&self, series: &[Sample], findings: &mut Findings) -> Packets {
         let record = self.record;
-        let offered = record.slots.values().map(|slots| slots.offered).sum();
+        let under_load = || record.slots.range(..self.last_round()).map(|(_, slots)| slots);
+        let offered = under_load().map(|slots| slots.offered).sum();
         let mut waits = Histogram::default();
-        record.slots.values().for_each(|slots| waits.merge(&slots.waits));
+        under_load().for_each(|slots| waits.merge(&slots.waits));
         if waits.count() == 0 {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
         let duration = self.cast.plan.scenario.duration_s;
-        let loaded = || series.iter().filter(|sample| sample.at_s < duration);
         Packets {
             offered,
             accepted: record.batches.values().map(|tries| tries.accepted).sum(),
@@ -72,8 +75,9 @@ impl Run<'_> {
             wrongly_named: self.wrongly_named(findings),
             confirmed_share: if offered == 0 { 0.0 } else { share(waits.count(), offered) },
             wait_rounds: self.waits(&waits, offered),
-            offered_rate: loaded().map(|sample| sample.offered as f64).sum::<f64>() / duration,
-            confirmed_rate: loaded().map(|sample| sample.confirmed as f64).sum::<f64>() / duration,
+            offered_rate: offered as f64 / duration,
+            confirmed_rate: waits.count() as f64 / duration,
+            offered_while_settling: series.iter().map(|one| one.offered).sum::<u64>() - offered,
             recovery_rounds: self.recovery_rounds(series),
         }
     }

@@ -12,8 +12,9 @@ use super::tries::Accounts;
 use super::writing::{self, Tip, Tips};
 use crate::{Backlog, Message, MessageId, Node, Plan, Record, Stage};
 
-/// The messages that may wait in a phone. A busy source's later tips are never written.
+/// A source writes no tip while this many messages, or this many bytes, wait in its phone.
 const OUTBOX: usize = 4;
+const OUTBOX_BYTES: usize = 12_000;
 
 /// While the run settles, a phone that is owed a reply asks for it again after this many rounds.
 const ASK_AGAIN_ROUNDS: u64 = 8;
@@ -25,8 +26,8 @@ pub struct Sources {
     accounts: Accounts,
     tips: Tips,
     threads: BTreeMap<(PhoneId, u32), ThreadId>,
-    /// The numbers of the tips that are not yet stored whole.
-    unstored: BTreeMap<client::MessageId, u64>,
+    /// The number and length of each tip that is not yet stored whole.
+    unstored: BTreeMap<client::MessageId, (u64, usize)>,
     /// The tips, by phone and number, whose replies may be on a mailbox and haven't been shown.
     owed: BTreeSet<(PhoneId, u64)>,
     asked: Option<Round>,
@@ -62,6 +63,12 @@ impl Sources {
     fn write(&mut self, Tip { number, source, newsroom, .. }: Tip, io: &mut Io) {
         let Stage { cast, recorder, .. } = &self.stage;
         let phone = PhoneId(source / cast.plan.phone_nodes);
+        let first = client::MessageId { phone, thread: ThreadId(0), number: 0 };
+        let waiting = self.unstored.range(first..).take_while(|(id, _)| id.phone == phone);
+        let (count, bytes) = waiting.fold((0, 0), |sum, (_, (_, len))| (sum.0 + 1, sum.1 + len));
+        if count >= OUTBOX || bytes >= OUTBOX_BYTES {
+            return recorder.with(|record| record.count("tips unwritten: outbox full", 1));
+        }
         let text = writing::text(&cast.plan, MessageId::Tip(number));
         let written = match self.threads.get(&(phone, newsroom)) {
             Some(thread) => self.phones.follow_up(phone, *thread, &text, io),
@@ -70,10 +77,9 @@ impl Sources {
         recorder.with(|record| match written {
             Ok(id) => {
                 self.threads.insert((phone, newsroom), id.thread);
-                self.unstored.insert(id, number);
+                self.unstored.insert(id, (number, text.len()));
                 record.note(MessageId::Tip(number), Message::of(&text));
             }
-            Err(client::Refused::OutboxFull(_)) => record.count("tips unwritten: outbox full", 1),
             Err(refused) => record.count(&format!("tips unwritten: {refused}"), 1),
         });
     }
@@ -112,7 +118,7 @@ impl Sources {
             Event::Complained { finding: None, .. } => record.count("complaints unheard", 1),
             Event::Left(id) => self.left(id, record),
             Event::Message { id, state: State::Stored | State::Read } => {
-                if let Some(number) = self.unstored.remove(&id) {
+                if let Some((number, _)) = self.unstored.remove(&id) {
                     let news = Message { confirmed: true, ..Message::default() };
                     record.note(MessageId::Tip(number), news);
                 }
@@ -127,7 +133,7 @@ impl Sources {
     }
 
     fn left(&mut self, id: client::MessageId, record: &mut Record) {
-        let Some(number) = self.unstored.get(&id).copied() else { return };
+        let Some((number, _)) = self.unstored.get(&id).copied() else { return };
         record.note(MessageId::Tip(number), Message { left: true, ..Message::default() });
         if self.asked.is_none() && writing::gets_reply(&self.stage.cast.plan, number) {
             self.owed.insert((id.phone, number));
