@@ -112,11 +112,6 @@ impl Closures {
         self.cascades.get(&(epoch, cascade))?.closed
     }
 
-    pub fn closed(&self, epoch: Epoch) -> Vec<u16> {
-        let all = self.cascades.range((epoch, 0)..=(epoch, u16::MAX));
-        all.filter(|(_, state)| state.closed.is_some()).map(|(at, _)| at.1).collect()
-    }
-
     pub fn forget_before(&mut self, epoch: Epoch) {
         self.cascades = self.cascades.split_off(&(epoch, 0));
     }

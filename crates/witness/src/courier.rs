@@ -75,6 +75,7 @@ impl Witness {
         let Some(case) = self.cases.get(&batch).filter(|case| case.awaits(from, debt)) else {
             return;
         };
+        case.add(&Evidence::Receipt(Box::new(slice.receipt.clone()))).ok();
         let list = List::of_packets(HOPS, &slice.packets, packet_len(&case.roster.params, HOPS));
         let sound = list.is_some_and(|list| {
             case.dossier.receipt(Hop::EXIT) == Some(&slice.receipt)

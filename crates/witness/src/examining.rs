@@ -11,17 +11,26 @@ use lanternwire_protocol::{
 use crate::Witness;
 use crate::hearing::statements;
 use crate::loops::Sign;
-use crate::trails::Job;
+use crate::trails::{Job, Limits};
 
 /// Jobs done in one poll, so that pings and evidence never wait behind many.
 const JOBS_A_POLL: usize = 16;
+/// How soon jobs that wait for a trail or a budget are looked at again.
+const RETRY: Duration = Duration::from_millis(20);
+
+/// Asking for a trail costs a visitor far less than a complaint does, so the two share no budget.
+const EVIDENCE: usize = 0;
+const READERS: usize = 1;
+pub const LIMITS: [Limits; 2] = [
+    Limits { jobs: 16_384, bytes_a_second: 32 << 20, kept_bytes: 64 << 20 },
+    Limits { jobs: 512, bytes_a_second: 8 << 20, kept_bytes: 16 << 20 },
+];
 
 /// The cheap checks, which cost at most one key exchange and no message. A complaint that fails
 /// them gets this finding at once.
 pub fn screen(complaint: &Complaint, roster: Option<&Roster>, round: Round) -> Option<Finding> {
     let Complaint { batch, hop, packet, answer, secrets } = complaint;
-    let kept =
-        |roster: &&Roster| (round - roster.params.list_rounds..=round).contains(&batch.round);
+    let kept = |roster: &&Roster| (round - roster.params.list_rounds..round).contains(&batch.round);
     let Some(roster) = roster.filter(kept) else { return Some(Finding::NoRecord) };
     let shaped = packet.len() == packet_len(&roster.params, hop.index())
         && [0, answer_len(&roster.params, hop.index())].contains(&answer.len())
@@ -60,7 +69,8 @@ impl Witness {
     }
 
     pub(crate) fn want_trail(&mut self, batch: BatchId, job: Job, io: &mut Io) {
-        let Some(dropped) = self.trails.push(batch, job) else { return };
+        let purpose = if let Job::Reader(_) = job { READERS } else { EVIDENCE };
+        let Some(dropped) = self.trails[purpose].push(batch, job) else { return };
         self.totals.shed += 1;
         match dropped {
             Job::Complaint(name, _) => self.docket.settle(name, &Finding::NoRecord),
@@ -69,41 +79,49 @@ impl Witness {
         }
     }
 
-    /// Begins fetches, and does jobs whose trails have come. Returns the time until it can do more.
+    /// Does jobs whose trails have come, and fetches more. Returns the time until it can go on.
     pub(crate) fn examine(&mut self, io: &mut Io) -> Duration {
-        for _ in 0..JOBS_A_POLL {
-            let Some((job, fetch)) = self.trails.pop(io.now.awake) else { break };
-            // A batch that never came back is a matter for a case, whoever mentioned it.
-            let unfinished = fetch.chains.iter().filter(|_| !fetch.is_whole());
-            let shown: Vec<Evidence> = unfinished.flat_map(|one| statements(one.trail())).collect();
-            match job {
-                Job::Reader(request) => match fetch.response() {
-                    Some(response) => io.finish(request, response),
-                    None => self.decline(request, Decline::Unknown, io),
-                },
-                Job::Complaint(name, complaint) => {
-                    let examined = examine_all(&fetch.chains, &complaint);
-                    let finding = self.finding(examined, io);
-                    self.docket.settle(name, &finding);
-                }
-                Job::Loop(sent, answer) => {
-                    let examined = trace_loop(&fetch.chains, &sent, &answer);
-                    let junk = sent.open(&answer) == Err(Damage { layer: HOPS });
-                    if self.finding(examined, io) == Finding::NoFault && junk {
-                        self.loops.shun(sent.mailbox);
-                    }
-                }
-            }
-            for statement in &shown {
-                self.file(statement, io);
+        let mut wait = Duration::MAX;
+        for purpose in [EVIDENCE, READERS] {
+            let _ = (0..JOBS_A_POLL).try_for_each(|_| self.do_job(purpose, io));
+            let trails = &mut self.trails[purpose];
+            trails.advance(&self.station.follower, io);
+            if trails.has_ready(io.now.awake) {
+                wait = Duration::ZERO;
+            } else if trails.waiting() > 0 {
+                wait = wait.min(RETRY);
             }
         }
-        self.trails.begin(&self.station.follower, io);
-        match self.trails.waiting() {
-            0 => Duration::MAX,
-            _ if self.trails.has_ready(io.now.awake) => Duration::ZERO,
-            _ => self.station.follower.network().params.round() / 16,
+        wait
+    }
+
+    fn do_job(&mut self, purpose: usize, io: &mut Io) -> Option<()> {
+        let (job, fetch) = self.trails[purpose].pop(io.now.awake)?;
+        // A batch that never came back is a matter for a case, whoever mentioned it.
+        let unfinished = fetch.chains.iter().filter(|_| !fetch.is_whole());
+        let shown: Vec<Evidence> = unfinished.flat_map(|one| statements(one.trail())).collect();
+        match job {
+            Job::Reader(request) => match fetch.response() {
+                Some(response) => io.finish(request, response),
+                None => self.decline(request, Decline::Unknown, io),
+            },
+            Job::Complaint(name, complaint) => {
+                let examined = examine_all(&fetch.chains, &complaint);
+                let finding = self.finding(examined, io);
+                self.docket.settle(name, &finding);
+            }
+            Job::Loop(sent, answer) => {
+                let examined = trace_loop(&fetch.chains, &sent, &answer);
+                let junk = sent.open(&answer) == Err(Damage { layer: HOPS });
+                if self.finding(examined, io) == Finding::NoFault && junk {
+                    self.loops.shun(sent.mailbox);
+                }
+            }
         }
+        for statement in &shown {
+            self.file(statement, io);
+        }
+        Some(())
     }
 
     fn finding(&mut self, examined: Examined, io: &mut Io) -> Finding {

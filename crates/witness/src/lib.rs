@@ -11,6 +11,7 @@ mod courier;
 mod dossier;
 mod examining;
 mod fair;
+mod fetch;
 mod hearing;
 mod loops;
 mod peers;
@@ -64,7 +65,7 @@ pub struct Witness {
     intake: Intake,
     docket: Docket,
     loops: Loops,
-    trails: Trails,
+    trails: [Trails; 2],
     cases: Cases,
     verdicts: Verdicts,
     closures: Closures,
@@ -86,7 +87,7 @@ impl Witness {
             intake: Intake::new(identity.clone()),
             docket: Docket::new(&network.params),
             loops: Loops::default(),
-            trails: Trails::new(),
+            trails: examining::LIMITS.map(Trails::new),
             cases: Cases::default(),
             verdicts: Verdicts::open(&network.params, io.disk)?,
             closures: Closures::default(),

@@ -5,9 +5,9 @@ use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{Evidence, Slice, codec};
 
-use crate::Witness;
 use crate::examining::screen;
 use crate::trails::Job;
+use crate::{Health, Witness};
 
 /// Unasked-for messages that cost a signature check, in one round. A witness passes on what every
 /// cascade says, and a relay speaks only for its own.
@@ -16,6 +16,8 @@ const WITNESS_ALLOWANCE: u32 = 1024;
 /// A server that sends this many forgeries is not read for the rest of the round. An honest one
 /// sends none.
 const STRIKES: u32 = 8;
+/// A cascade that has brought no loop back for this many rounds counts as closed.
+const IDLE_ROUNDS: u64 = 8;
 
 /// What one server has cost in this round.
 #[derive(Default)]
@@ -48,9 +50,8 @@ impl Witness {
             Message::Drain(drain) => self.hear_drain(from, &drain, io),
             Message::Trail(trail) => {
                 self.hear_trail(from, &trail);
-                if let Some(conflict) = self.trails.take(from, *trail, io) {
-                    self.weigh(conflict, io);
-                }
+                let conflicts = self.trails.each_mut().map(|trails| trails.take(from, &trail, io));
+                conflicts.into_iter().flatten().for_each(|conflict| self.weigh(conflict, io));
             }
             _ => {}
         }
@@ -79,7 +80,7 @@ impl Witness {
     fn answer_ping(&mut self, from: NodeId, ping: Ping, io: &mut Io) {
         let epoch = self.station.follower.running(self.round).epoch;
         let pong = Pong {
-            closed: (epoch, self.closures.closed(epoch)),
+            closed: (epoch, self.closed()),
             standing: self.station.standing(from),
             ..self.station.follower.pong(&ping, io.now)
         };
@@ -88,6 +89,20 @@ impl Witness {
         if self.allow(from) {
             self.station.liaison.heard(from, ping.descriptor, io);
         }
+    }
+
+    /// The running cascades that carry nothing. One whose loops have stopped coming back counts
+    /// too, so that an outage still shows to a witness that was itself cut off from the notices.
+    pub(crate) fn closed(&self) -> Vec<u16> {
+        let follower = &self.station.follower;
+        let roster = follower.running(self.round);
+        let since = roster.starts.max(follower.clock().round_at_start());
+        let is_closed = |cascade: &u16| {
+            let Health { closed, returned } = self.health(roster.epoch, *cascade);
+            let idle = returned.unwrap_or(since).max(since) + IDLE_ROUNDS < self.round;
+            closed.is_some() || idle && roster.params.witness_loops > 0
+        };
+        (0..roster.cascades.len() as u16).filter(is_closed).collect()
     }
 
     fn is_own(&self, slice: &Slice) -> bool {

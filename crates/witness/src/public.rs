@@ -74,20 +74,20 @@ impl Witness {
 
     /// The free checks.
     fn kind_of(&self, request: &Request) -> Result<usize, Decline> {
-        let past = |batch: &BatchId, kind| {
-            let known =
-                self.station.follower.roster_of(batch).is_some() && batch.round <= self.round + 1;
-            known.then_some(kind).ok_or(Decline::Unknown)
-        };
+        let follower = &self.station.follower;
+        let kept = self.round - follower.network().params.list_rounds..=self.round;
         match request {
             Request::Verdict(_) => Ok(VERDICT),
             Request::Inquire(receipt) if receipt.body.hop == Hop::ENTRY => Ok(INQUIRY),
-            Request::Trail(batch) => past(batch, TRAIL),
+            Request::Trail(batch)
+                if follower.roster_of(batch).is_none() || !kept.contains(&batch.round) =>
+            {
+                Err(Decline::Unknown)
+            }
+            Request::Trail(_) => Ok(TRAIL),
             Request::Proof(_) => Ok(PROOF),
             Request::Change(_) => Ok(CHANGE),
-            Request::Document(epoch) if *epoch <= self.station.follower.newest().epoch => {
-                Ok(DOCUMENT)
-            }
+            Request::Document(epoch) if *epoch <= follower.newest().epoch => Ok(DOCUMENT),
             Request::Document(_) => Err(Decline::Unknown),
             _ => Err(Decline::Invalid),
         }

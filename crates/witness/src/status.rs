@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::Witness;
+use crate::trails::Trails;
 
 /// Counted since this start.
 #[derive(Default)]
@@ -34,7 +35,7 @@ impl Witness {
             "reaches_quorum": u8::from(totals.in_touch),
             "disk_failing": u8::from(totals.disk_failing),
             "cascades": running.cascades.len(),
-            "closed_cascades": self.closures.closed(running.epoch).len(),
+            "closed_cascades": self.closed().len(),
             "loops_sent": self.loops.sent,
             "loops_intact": self.loops.intact,
             "loops_damaged": self.loops.damaged,
@@ -44,8 +45,8 @@ impl Witness {
             "shed": totals.shed,
             "complaints": totals.complaints,
             "examined": totals.examined,
-            "jobs_waiting": self.trails.waiting(),
-            "trails_fetched": self.trails.fetched,
+            "jobs_waiting": self.trails.iter().map(Trails::waiting).sum::<usize>(),
+            "trails_fetched": self.trails.iter().map(|trails| trails.fetched).sum::<u64>(),
             "cases_open": self.cases.len(),
             "cases_opened": self.cases.opened,
             "verdicts_held": self.verdicts.len(),
