@@ -24,3 +24,4 @@ the commit that found it, since any change to a machine moves the run.
 - **Phone, authorities killed.** Cover kept going to the dead witnesses' mailboxes: with three of 17 down, 82% of packets
   were confirmed. A cohort now avoids, with every kind of packet, the mailboxes that its last return listed as failed.
 - Seed 118, and a desk's crash points: a restarted desk never showed another tip. The fault was the world's: a poll in which the power failed left a waking in the past, so the node was never polled again, and only a desk hears nothing unasked. A start now clears it.
+- A desk's crash point 34: two tips were shown twice. The power failed after they were shown, while a request to a replica was leaving ahead of their marks. The marks now leave first.

@@ -52,11 +52,8 @@ fn a_lost_answer_a_resend_and_a_desk_crash_give_one_copy_and_the_same_text_twice
     assert_eq!(desk.shown(), ["same", "same"]);
 }
 
-/// This reader keeps no record of its own, so one instant is left: after it has seen the tip and
-/// before the first mark leaves. The real desk's store closes that too, and is tested for it.
 #[test]
-fn a_power_cut_never_loses_a_tip_and_repeats_one_only_between_showing_and_marking() {
-    let mut repeats = 0;
+fn a_desk_that_loses_power_at_any_step_and_then_its_disk_shows_each_tip_once() {
     for steps in 1..60 {
         let (mut rig, desk) = newsroom();
         rig.world.kill(desk.node);
@@ -69,9 +66,8 @@ fn a_power_cut_never_loses_a_tip_and_repeats_one_only_between_showing_and_markin
         rig.run(3);
         rig.wipe(desk.node);
         rig.run(3);
-        repeats += desk.shown().len().checked_sub(1).expect("the tip is shown");
+        assert_eq!(desk.shown(), ["tip"], "after a crash at step {steps}");
     }
-    assert_eq!(repeats, 1);
 }
 
 #[test]
