@@ -15,6 +15,7 @@ mod links;
 #[cfg(feature = "coalition")]
 mod local;
 pub mod logs;
+mod memory;
 mod meter;
 mod metrics;
 mod names;

@@ -73,6 +73,9 @@ impl<M: Machine + 'static> Node<M> {
         build: impl FnOnce(&mut Io) -> Result<M, E>,
     ) -> Result<Self, Error> {
         let descriptor_limit = crate::raise_descriptor_limit()?;
+        if options.peers.is_some() {
+            crate::memory::keep_freed_memory();
+        }
         let poller = Poll::new()?;
         let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
         let mut clock = Clock::new(options.tick());
