@@ -47,10 +47,6 @@ impl Calls {
         !self.ready.is_empty()
     }
 
-    pub fn open_count(&self) -> usize {
-        self.calls.len()
-    }
-
     pub fn has_unsent(&self) -> bool {
         self.lines.iter().any(|(_, line)| !line.outbox.is_empty())
     }

@@ -29,10 +29,6 @@ const LINGER: Duration = Duration::from_secs(1);
 /// The most turns spent reading after a pause. A flood must not keep timers from ever running.
 const CATCH_UP_TURNS: usize = 32;
 
-/// From this many open calls, responses gather for this long.
-const CROWD: usize = 32;
-const NAP: Duration = Duration::from_millis(1);
-
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 /// A machine with its sockets, clocks and disk.
@@ -154,8 +150,7 @@ impl<M: Machine + 'static> Node<M> {
     pub fn run(mut self) -> Result<M, Error> {
         self.perform();
         while !self.stopping {
-            let timeout = self.idle_for();
-            self.listen(timeout - self.nap(timeout))?;
+            self.listen(self.idle_for())?;
             self.run_jobs();
             self.catch_up()?;
             if self.net.now.steady >= self.poll_at {
@@ -179,15 +174,6 @@ impl<M: Machine + 'static> Node<M> {
         let public = self.public.as_ref().map_or(Duration::MAX, |one| one.idle_for(&self.net));
         let capped = if self.net.may_send() { Duration::MAX } else { self.net.options.gather() };
         (self.poll_at - self.net.now.steady).min(self.net.options.tick()).min(public).min(capped)
-    }
-
-    /// A crowd of phones gets its responses in bursts. Waking for each one would cost more than
-    /// reading it, so after any event it sleeps for a moment where no socket can wake it.
-    fn nap(&self, most: Duration) -> Duration {
-        let crowd = self.links.is_none() && self.calls.open_count() >= CROWD;
-        let nap = if crowd && !self.events.is_empty() { most.min(NAP) } else { Duration::ZERO };
-        std::thread::sleep(nap);
-        nap
     }
 
     /// Waits for sockets, and gives the machine one turn's worth of what they bring.
