@@ -71,8 +71,8 @@ impl Options {
                 message: params.max_packets(5) * packet + (16 << 20),
                 request: 64 << 10,
                 connections: 60_000,
-                open_requests: 400_000,
-                public_bytes: 128 << 20,
+                open_requests: (4 * params.max_packets(0)).max(400_000),
+                public_bytes: (params.max_packets(0) * packet).max(128 << 20),
                 strangers: 1024,
             },
         }
