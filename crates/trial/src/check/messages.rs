@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_protocol::HOPS;
 use serde::Serialize;
 
 use super::{Findings, Run, share};
-use crate::MessageId;
+use crate::{MessageId, Role};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Messages {
@@ -25,13 +26,22 @@ impl Run<'_> {
         times
     }
 
-    /// Messages whose senders were told that they are stored, and that nobody has seen.
+    /// Whether sanctions and deaths have left too few relays for a cascade, and so for a poll.
+    fn is_cut_off(&self) -> bool {
+        let (plan, last) = (&self.cast.plan, self.epochs.values().next_back());
+        let out =
+            |id| last.is_some_and(|one| one.expelled.contains(&id) || one.suspended.contains(&id));
+        let left = plan.nodes_of(Role::Relay).filter(|node| !plan.stays_dead(*node));
+        left.filter(|node| !self.cast.id(*node).is_some_and(out)).count() < HOPS
+    }
+
+    /// Messages whose senders were told that they are stored, and that nobody has seen. A reply
+    /// counts only while its phone has a way to fetch it.
     pub fn unshown(&self) -> Vec<MessageId> {
-        let shown = self.showings();
-        let all = self.record.messages.iter();
-        all.filter(|(id, one)| one.confirmed && !shown.contains_key(id))
-            .map(|(id, _)| *id)
-            .collect()
+        let (shown, is_cut_off) = (self.showings(), self.is_cut_off());
+        let is_due = |id: &MessageId| !is_cut_off || matches!(id, MessageId::Tip(_));
+        let confirmed = self.record.messages.iter().filter(|(_, one)| one.confirmed);
+        confirmed.map(|(id, _)| *id).filter(|id| is_due(id) && !shown.contains_key(id)).collect()
     }
 
     pub(super) fn messages(&self, findings: &mut Findings) -> Messages {
@@ -45,6 +55,9 @@ impl Run<'_> {
         let left = sent.iter().filter(|(id, one)| one.left || shown.contains_key(id)).count();
         if left > 0 && shown.is_empty() {
             findings.broken.push("nothing arrived: no message was shown".to_owned());
+        }
+        if self.is_cut_off() {
+            findings.notes.push("too few relays are left for phones to fetch replies".to_owned());
         }
         let tips = sent.keys().filter(|id| matches!(id, MessageId::Tip(_))).count() as u64;
         let arrived = shown.keys().filter(|id| sent.contains_key(id)).count() as u64;
