@@ -34,6 +34,7 @@ impl Post {
         let before = flight.chain.receipts().len();
         let taken = flight.chain.take_progress(progress).map(drop);
         if let Some(first) = flight.chain.receipts().get(before).map(|new| new.body.hop) {
+            let sent = flight.sent;
             flight.watch = Watch::default();
             if let Some(previous) = self.place.previous() {
                 let news = Message::Progress(flight.chain.progress_from(first));
@@ -42,6 +43,13 @@ impl Post {
             if flight.stalled.is_some() {
                 flight.save_soon(cx);
                 self.examine_loops(round, &[], cx);
+            }
+            // Links carry batches one after another. A hostile hop that releases several at once
+            // must not make an honest hop blame the next for the time that they spend in line.
+            for behind in self.flights.values_mut() {
+                if behind.sent > sent && behind.chain.receipts().len() == before {
+                    behind.watch = Watch::default();
+                }
             }
             self.weigh_stalls(round, cx);
         }

@@ -157,7 +157,10 @@ impl Post {
     fn close_round(&mut self, round: Round, cx: &mut Cx) {
         let unanswered = self.gate.opened.is_none() && self.gate.closure.is_none();
         let probe = unanswered && self.entry.probe_from.is_some_and(|from| round >= from);
-        if !self.runs(round) || !(probe || self.gate.admits(round)) {
+        // Empty batches would pile up behind a slow hop until this relay had to refuse its own.
+        let backed_up = self.in_flight() >= self.place.roster.params.max_in_flight.into()
+            && !self.entry.intakes.contains_key(&round);
+        if !self.runs(round) || !(probe || self.gate.admits(round)) || backed_up {
             return self.rest(round, cx);
         }
         let mut declined = Declined::new();

@@ -33,6 +33,10 @@ pub struct Flight {
     pub audience: Option<Audience>,
     /// The wait for whatever comes next from downstream.
     pub watch: Watch,
+    /// The wait once the batch's time is up, which no news starts again.
+    pub overtime: Watch,
+    /// Its place in the order in which this relay sent batches on.
+    pub sent: u64,
     /// Why the wait ended without answers.
     pub stalled: Option<Verdict>,
     pub returned_in: Option<Round>,
@@ -42,7 +46,7 @@ pub struct Flight {
 }
 
 impl Flight {
-    pub fn new(chain: Chain, wiring: Option<Wiring>, loops: Loops) -> Self {
+    pub fn new(chain: Chain, wiring: Option<Wiring>, loops: Loops, sent: u64) -> Self {
         Self {
             chain,
             wiring,
@@ -52,6 +56,8 @@ impl Flight {
             answers: None,
             audience: None,
             watch: Watch::default(),
+            overtime: Watch::default(),
+            sent,
             stalled: None,
             returned_in: None,
             save_at: None,

@@ -60,7 +60,7 @@ impl Post {
         let chain = match Chain::take_batch(&self.place.roster, &batch) {
             Ok(chain) => chain,
             // A refusal cuts the link to the previous hop, so only that hop can earn one with junk.
-            Err(_) if !neighbour => return,
+            Err(bad) if !neighbour => return self.report(Err(bad), cx),
             Err(BadTrail::TooLarge(_)) => return self.refuse(round, Reason::TooLarge, cx),
             Err(_) => return self.refuse(round, Reason::Invalid, cx),
         };
@@ -149,7 +149,8 @@ impl Post {
             return Err(Reason::DiskFull);
         }
 
-        let mut flight = Flight::new(chain, new.then_some(wiring), loops);
+        let mut flight =
+            Flight::new(chain, new.then_some(wiring), loops, cx.node.totals.at(hop).batches);
         if let Some(previous) = place.previous() {
             let progress = Message::Progress(flight.chain.progress_from(hop));
             place.carry(previous, codec::encode(&progress), cx);

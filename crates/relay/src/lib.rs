@@ -34,7 +34,7 @@ mod timers;
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::{accused, batch_of};
-use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Now};
+use lanternwire_machine::{Bytes, Duration, Input, Io, Machine, NodeId, Now};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
     BatchId, Descriptor, Endpoint, Epoch, Evidence, Identity, Network, Round, Signed, bulk, codec,
@@ -49,6 +49,11 @@ use crate::node::{Cx, Node, Place};
 use crate::post::Post;
 use crate::queries::Queries;
 use crate::timers::{HOLD_ROUNDS, SOON};
+
+/// A server may send one message for each millisecond of a round, and at least this many.
+const LEAST_MESSAGES: u64 = 512;
+/// This many bad messages use up a server's whole share of a round.
+const BAD_MESSAGES: u64 = 16;
 
 /// What a relay is started with.
 #[derive(Clone, Debug)]
@@ -75,6 +80,8 @@ pub struct Relay<M = Honest> {
     keys: MixKeys,
     posts: BTreeMap<Epoch, Post>,
     queries: Queries,
+    /// How much of its share of this round each server has used.
+    spent: BTreeMap<NodeId, u64>,
     /// The epoch for which a descriptor is on offer.
     offered: Option<Epoch>,
     /// The round of the last chores. `None` until the clock has settled.
@@ -96,6 +103,7 @@ impl<M: Mixer> Relay<M> {
             mixer,
             posts: BTreeMap::new(),
             queries: Queries::default(),
+            spent: BTreeMap::new(),
             offered: None,
             tidied: None,
             now: io.now,
@@ -136,6 +144,25 @@ impl<M: Mixer> Relay<M> {
             && self.offered.is_none()
             && !reporting.contains(&round)
             && self.posts.values().all(|post| post.is_drained(round))
+    }
+
+    /// Gives each server a share of this relay's time in each round. Otherwise a hostile one could
+    /// keep it checking signatures until an honest neighbour blamed it for being late.
+    fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
+        let share = self.node.follower.network().params.round_ms.max(LEAST_MESSAGES);
+        if self.spent.get(&from).is_some_and(|spent| *spent >= share) {
+            self.node.totals.ignored_messages += 1;
+            return;
+        }
+        let (message, bad) = (bulk::decode(&bytes), self.node.totals.bad_messages);
+        // So that a batch's memory is freed as soon as it has been peeled.
+        drop(bytes);
+        match message {
+            Ok(message) => self.take_message(from, message, io),
+            Err(_) => self.node.totals.bad_messages += 1,
+        }
+        let cost = if self.node.totals.bad_messages > bad { share / BAD_MESSAGES } else { 1 };
+        *self.spent.entry(from).or_default() += cost;
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
@@ -234,6 +261,7 @@ impl<M: Mixer> Relay<M> {
             Some(last) if last == cx.round => return,
             Some(_) => {}
         }
+        self.spent.clear();
         self.posts.retain(|_, post| !post.is_over(cx.round));
         let newest = cx.node.follower.newest().epoch;
         // A relay that slept through a directory gets the newest first, and then the one before.
@@ -267,15 +295,7 @@ pub fn subject(message: &Message) -> Option<BatchId> {
 impl<M: Mixer> Machine for Relay<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
-            Input::Peer { from, bytes } => {
-                let message = bulk::decode(&bytes);
-                // So that a batch's memory is freed as soon as it has been peeled.
-                drop(bytes);
-                match message {
-                    Ok(message) => self.take_message(from, message, io),
-                    Err(_) => self.node.totals.bad_messages += 1,
-                }
-            }
+            Input::Peer { from, bytes } => self.take_bytes(from, bytes, io),
             Input::Request { request, origin, crowded, bytes } => match codec::decode(&bytes) {
                 Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
                 Err(_) => {

@@ -55,13 +55,24 @@ impl Post {
             place,
             secret,
         };
-        if post.secret.is_none() && cx.node.follower.running(first).epoch == post.place.roster.epoch
-        {
-            let epoch = post.place.roster.epoch.0;
-            tracing::warn!(epoch, "this epoch's mix key is lost; the relay is back in the next");
+        let epoch = post.place.roster.epoch;
+        if cx.node.follower.running(first).epoch != epoch {
+            return post;
+        }
+        if post.secret.is_none() {
+            tracing::warn!("the mix key of epoch {epoch} is lost; the relay is back in the next");
             post.refuse(first, Reason::NoMixKey, cx);
+        } else if post.place.hop != Hop::ENTRY && cx.node.began_before_start(first) {
+            // It must refuse the round in which it started. If the entry hears of that before it
+            // closes the batch, a quick restart costs no link.
+            let drain = Message::Drain(Box::new(post.sign_drain(first, cx)));
+            cx.send(post.place.relays()[0].id, &drain);
         }
         post
+    }
+
+    fn sign_drain(&self, from: Round, cx: &Cx) -> Signed<Drain> {
+        Signed::new(Drain { batch: self.place.batch(from), hop: self.place.hop }, &cx.node.identity)
     }
 
     pub fn layer(&self, round: Round) -> Layer {
@@ -114,10 +125,15 @@ impl Post {
     /// Whether the relay could stop now and owe nobody anything.
     pub fn is_drained(&self, round: Round) -> bool {
         let Some(drain) = &self.drain else { return false };
-        let last =
-            self.ends.map_or(drain.body.batch.round, |ends| ends.min(drain.body.batch.round));
-        // One round for the last batch to be closed and sent, and one for a pause on its way.
-        let quiet = round >= last + 2 || round + 1 < last && last == self.place.roster.starts;
+        let closed = self.gate.closure.as_ref().filter(|one| one.cause > Cause::Drain);
+        let stops = self.ends.into_iter().chain(closed.map(|closure| closure.from + 1));
+        let stops = stops.fold(drain.body.batch.round, Round::min);
+        // The last batch has passed, or it is too late for it, or there never was one.
+        let (last, roster) = (stops - 1, &self.place.roster);
+        let quiet = round > stops
+            && (self.flights.contains_key(&last) || self.place.hop == Hop::ENTRY)
+            || round > roster.params.last_round(last, self.place.hop.index())
+            || round < last && stops == roster.starts;
         quiet && self.flights.values().all(Flight::is_settled)
     }
 
@@ -142,8 +158,7 @@ impl Post {
         if !cx.node.draining {
             self.drain = None;
         } else if self.drain.is_none() {
-            let batch = self.place.batch(self.place.roster.starts.max(cx.round + DRAIN_ROUNDS));
-            let drain = Signed::new(Drain { batch, hop: self.place.hop }, &cx.node.identity);
+            let drain = self.sign_drain(self.place.roster.starts.max(cx.round + DRAIN_ROUNDS), cx);
             self.drain = Some(drain.clone());
             self.repeat(cx);
             self.take_drain(drain.signer, drain, cx);

@@ -6,7 +6,7 @@
 use lanternwire_evidence::{BadTrail, batch_of, check_evidence, check_verdict};
 use lanternwire_machine::{Duration, NodeId};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Drain, Evidence, Hop, Notice, Owed, Reason, Round, Signed};
+use lanternwire_protocol::{Drain, Evidence, HOPS, Hop, Notice, Owed, Reason, Round, Signed};
 
 use crate::gate::Cause;
 use crate::ledger::Record;
@@ -82,7 +82,12 @@ impl Post {
             0 => (Owed::Receipt, timers::nudge(&params)),
             _ => (Owed::Return, timers::nudge(&params) * 3),
         };
-        match flight.watch.read(cx.io.now.awake, gap, timers::patience(&params, distance)) {
+        let mut due = flight.watch.read(cx.io.now.awake, gap, timers::patience(&params, distance));
+        if cx.round > params.last_round(round, HOPS) {
+            let most = timers::patience(&params, Hop::EXIT.index() - self.place.hop.index());
+            due = due.min(flight.overtime.read(cx.io.now.awake, most, most));
+        }
+        match due {
             Due::Wait(wait) => return wait,
             Due::Nudge => cx.send(next, &Message::Produce(self.place.batch(round), owed)),
             Due::Expired => self.file(round, owed, cx),

@@ -21,6 +21,7 @@ pub struct Totals {
     pub failed_slices: u64,
     pub resends: u64,
     pub bad_messages: u64,
+    pub ignored_messages: u64,
 }
 
 /// The work done in one position.
@@ -82,6 +83,7 @@ impl<M: Mixer> Relay<M> {
             "failed_slices": totals.failed_slices,
             "resends": totals.resends,
             "bad_messages": totals.bad_messages,
+            "ignored_messages": totals.ignored_messages,
         });
         for (name, work) in
             [("entry", &totals.entry), ("middle", &totals.middle), ("exit", &totals.exit)]

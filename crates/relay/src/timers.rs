@@ -37,13 +37,13 @@ pub struct Watch {
     nudges: u32,
 }
 
-/// What a [`Watch`] asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a [`Watch`] asks for, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Due {
-    Wait(Duration),
+    Expired,
     /// Remind the other end, then read the watch again.
     Nudge,
-    Expired,
+    Wait(Duration),
 }
 
 impl Watch {

@@ -218,3 +218,17 @@ fn a_rolling_upgrade_under_load_costs_no_link() {
     assert!(rig.document().epoch().0 > 3);
     rig.assert_spotless();
 }
+
+#[test]
+fn a_quick_restart_between_two_batches_costs_no_link() {
+    let mut rig = Rig::new(1);
+    for hop in 0..HOPS {
+        rig.run_into_round(ROUND / 2);
+        rig.world.crash(rig.at(hop));
+        rig.run_for(ROUND / 4);
+        rig.world.start(rig.at(hop)).unwrap();
+        rig.run(3);
+        assert_eq!(rig.status(0)["cascades"][0]["state"], "open");
+    }
+    rig.assert_spotless();
+}

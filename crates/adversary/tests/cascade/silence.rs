@@ -4,7 +4,9 @@ use lanternwire_adversary::relay::Behaviour::*;
 use lanternwire_adversary::relay::Plan;
 use lanternwire_machine::{Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{HOPS, MailboxId, Owed, Params, Reason, codec};
+use lanternwire_protocol::{
+    Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Reason, Signed, codec,
+};
 use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -203,4 +205,42 @@ fn the_exit_turns_to_another_replica_and_stops_waiting_for_a_dead_newsroom() {
     assert!(rig.tally.slice_failed > 0 && rig.tally.batch_failed == 0);
     assert_eq!(rig.status(0)["batches_in_flight"], 0);
     rig.assert_blame_stops_at(&[]);
+}
+
+#[test]
+fn a_burst_of_held_batches_doesnt_set_honest_hops_on_a_slow_link_against_each_other() {
+    let mut rig = Rig::with(1, params(), 5, 4);
+    let (entry, slow) = (rig.at(0).into(), rig.at(2).into());
+    let (release, mut free) = (rig.world.elapsed() + ROUND * 4, Duration::ZERO);
+    // The entry isn't paused, so it goes on closing batches; none leaves until the release.
+    rig.meddle(move |passing, message| match message {
+        Message::Batch(_) if passing.from == entry => {
+            Fate::Delay(release.saturating_sub(passing.at))
+        }
+        Message::Progress(_) | Message::Evidence(_) if passing.to == entry => Fate::Lose,
+        Message::Evidence(_) | Message::Produce(..) if passing.from == entry => Fate::Lose,
+        Message::Batch(_) if passing.from == slow => {
+            free = free.max(passing.at) + ROUND * 3 / 5;
+            Fate::Delay(free - passing.at)
+        }
+        _ => Fate::Pass,
+    });
+    rig.run(14);
+    assert!(rig.status(3)["middle_batches"].as_u64() > Some(4));
+    assert_eq!(rig.tap().cuts(), [1].into());
+}
+
+#[test]
+fn a_flood_of_forgeries_from_one_neighbour_is_cut_short() {
+    let mut rig = Rig::new(1);
+    let body =
+        Notice { batch: rig.roster.batch(0, rig.round()), hop: Hop::ENTRY, missing: Owed::Receipt };
+    let forged = Signed { signer: rig.id(0), ..Signed::new(body, &Identity::from_seed([1; 32])) };
+    let (from, bytes) = (rig.id(4), codec::encode(&Message::Evidence(Evidence::Notice(forged))));
+    rig.world.with(rig.at(1), |relay, io| {
+        (0..10_000).for_each(|_| relay.handle(Input::Peer { from, bytes: bytes.clone() }, io));
+    });
+    rig.run(4);
+    assert_eq!(rig.status(1)["bad_messages"], 16);
+    rig.assert_spotless();
 }
