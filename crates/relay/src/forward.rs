@@ -88,8 +88,9 @@ impl Post {
         // Each hop allows more than the one before, so that only the first honest hop after a
         // hostile one ever refuses.
         let most = usize::from(self.place.roster.params.max_in_flight) + 2 + link;
+        // A cascade goes on after a proof only if its entry is hostile too.
         let defied = self.gate.closure.as_ref().is_some_and(|closure| {
-            closure.cause == Cause::Lie && cx.round > closure.from + 2 * link as u64
+            closure.cause == Cause::Lie && round >= closure.from + link as u64
         });
         let reasons = [
             (self.secret.is_none(), Reason::NoMixKey),
@@ -97,10 +98,7 @@ impl Post {
             (!self.is_in_time(round, cx), Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
             (self.in_flight() >= most, Reason::Busy),
-            (
-                defied && self.gate.closure.as_ref().is_some_and(|one| round > one.from),
-                Reason::Invalid,
-            ),
+            (defied, Reason::Invalid),
         ];
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }

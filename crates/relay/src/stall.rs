@@ -240,7 +240,7 @@ impl Post {
     }
 
     fn close(&mut self, cause: Cause, about: Round, ground: Message, cx: &mut Cx) {
-        if self.gate.close(cause, about, ground, cx.round) {
+        if self.gate.close(cause, about, ground, cx.round.max(self.place.roster.starts)) {
             let (epoch, cascade) = (self.place.roster.epoch.0, self.place.cascade);
             tracing::info!(epoch, cascade, "the cascade is closed: {}", self.why_closed());
             self.turn_away(cx);
