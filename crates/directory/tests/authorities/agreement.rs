@@ -1,6 +1,7 @@
 //! One document an epoch, on time, whatever liars, splits and restarts do.
 
 use lanternwire_adversary::authority::Behaviour::{self, Censor, Equivocate, Silent};
+use lanternwire_directory::talk::Talk;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::{Epoch, Standing};
 use lanternwire_store::MemoryDisk;
@@ -242,6 +243,28 @@ fn authorities_cut_off_from_the_relays_leave_the_old_epoch_running() {
     assert_eq!(rig.latest().epoch(), Epoch(1));
     rig.relays.borrow_mut().down.clear();
     assert_eq!(rig.next_within(1).directory().cascades.len(), 4);
+}
+
+/// With a quorum of five, both sides would certify.
+#[test]
+fn two_liars_that_back_both_sides_of_a_split_get_one_document() {
+    let mut rig = Rig::new(15, spec(9, 10), &[(2, Equivocate), (3, Equivocate)]);
+    rig.next();
+    let (four, three) = (rig.seats([0, 4, 6, 8]), rig.seats([1, 5, 7]));
+    rig.world.watch(move |one| {
+        let across = |a, b| four.contains(a) && three.contains(b);
+        let is_document = matches!(Talk::from_message(one.bytes), Some(Talk::Document(_)));
+        match across(&one.from, &one.to) || across(&one.to, &one.from) || is_document {
+            true => Fate::Lose,
+            // The liars serve the smaller side first.
+            false if four.contains(&one.from) => Fate::Delay(Duration::from_millis(20)),
+            false => Fate::Pass,
+        }
+    });
+    rig.run(EPOCH * 2);
+    assert_eq!([0, 1].map(|seat| rig.epoch_at(seat).min(Epoch(2))), [Epoch(2), Epoch(1)]);
+    rig.world.watch(|_| Fate::Pass);
+    rig.next();
 }
 
 #[test]
