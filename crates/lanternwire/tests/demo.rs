@@ -1,65 +1,24 @@
 //! The program as its users run it: the demo, and a volunteer's commands on the demo's network.
 
+mod support;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
+use support::{Running, eventually, fails, lanternwire, passes, run};
 use tempfile::TempDir;
-
-fn lanternwire(folder: &Path, args: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_lanternwire"));
-    command.current_dir(folder).env("TMPDIR", folder).args(args.split(' '));
-    command
-}
-
-fn run(folder: &Path, args: &str) -> Output {
-    lanternwire(folder, args).output().unwrap()
-}
-
-#[track_caller]
-fn passes(folder: &Path, args: &str) -> String {
-    let output = run(folder, args);
-    assert!(output.status.success(), "{args}: {output:?}");
-    String::from_utf8(output.stdout).unwrap()
-}
-
-/// Returns all that it printed.
-#[track_caller]
-fn fails(folder: &Path, args: &str) -> String {
-    let output = run(folder, args);
-    assert_eq!(output.status.code(), Some(1), "{args}: {output:?}");
-    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
-}
-
-#[track_caller]
-fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !is_so() {
-        assert!(start.elapsed() < Duration::from_secs(120), "never happened: {what}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
 
 /// The processes whose command line names this folder.
 fn processes_in(folder: &Path) -> usize {
     let lines = fs::read_dir("/proc").unwrap().flatten().map(|one| one.path().join("cmdline"));
     let names_it = |line: &String| line.contains(folder.to_str().unwrap());
     lines.filter_map(|path| fs::read_to_string(path).ok()).filter(names_it).count()
-}
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
-    }
 }
 
 /// A demo that has finished its round trip and stays up.

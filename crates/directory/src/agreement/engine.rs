@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use arc_malachitebft_core_driver::{Driver, Input, Output};
 use arc_malachitebft_core_types::{
-    Context as _, NilOrVal, PolkaCertificate, PolkaSignature, Round, SignedMessage, ThresholdParam,
+    Context as _, NilOrVal, PolkaCertificate, Round, SignedMessage, ThresholdParam,
     ThresholdParams, Timeout, TimeoutKind, Validity, VoteType,
 };
 use lanternwire_machine::Awake;
@@ -19,8 +19,8 @@ use crate::talk::{Proposal, Step, Vote};
 
 pub struct Engine {
     driver: Driver<Context>,
-    /// The votes that it has had, and those for which it has had a whole quorum.
-    fed: BTreeSet<(Vote, u8)>,
+    /// Whose vote it has had in each step of each view, and the quorums that it has had whole.
+    fed: BTreeSet<(u32, Step, u8)>,
     polkas: BTreeSet<Vote>,
     /// What this view is waiting for, and since when.
     waits: BTreeMap<Wait, Awake>,
@@ -67,7 +67,7 @@ impl Engine {
         engine.process(engine.new_view(lock.map_or(view, |lock| lock.view)));
         if let Some(lock @ Vote { view: locked, basis: Some(basis), .. }) = lock {
             engine.propose(Proposal { view: locked, basis, prevoted: None });
-            engine.polka(lock, tally);
+            engine.polka(lock);
             if locked < view {
                 engine.cast.clear();
                 // The driver leaves a view only this way. The one that it asks for is skipped.
@@ -96,7 +96,7 @@ impl Engine {
     pub fn update(&mut self, tally: &Tally, now: Awake) {
         self.now = now;
         for (vote, seat) in tally.all() {
-            if self.fed.insert((vote, seat)) {
+            if self.fed.insert((vote.view, vote.step, seat)) {
                 let kind = match vote.step {
                     Step::Prevote => VoteType::Prevote,
                     Step::Precommit => VoteType::Precommit,
@@ -108,10 +108,10 @@ impl Engine {
             }
         }
         // The driver counts only a liar's first vote, so it may have missed a quorum.
-        tally.quorums(Step::Prevote).for_each(|polka| self.polka(polka, tally));
-        self.fed.retain(|(vote, _)| tally.count(vote) > 0);
-        self.polkas.retain(|vote| tally.count(vote) > 0);
-        let oldest = self.fed.first().map_or(0, |(vote, _)| vote.view).min(self.view());
+        tally.quorums(Step::Prevote).for_each(|polka| self.polka(polka));
+        let oldest = tally.all().next().map_or(0, |(vote, _)| vote.view).min(self.view());
+        self.fed.retain(|(view, ..)| *view >= oldest);
+        self.polkas.retain(|vote| vote.view >= oldest);
         self.driver.prune_votes_and_certificates(Round::new(oldest));
     }
 
@@ -139,16 +139,16 @@ impl Engine {
         }
     }
 
-    fn polka(&mut self, vote: Vote, tally: &Tally) {
+    fn polka(&mut self, vote: Vote) {
         if let Some(value_id) = vote.basis
             && self.polkas.insert(vote)
         {
-            let signature = |seat| PolkaSignature::new(Seat(seat), ());
             self.process(Input::PolkaCertificate(PolkaCertificate {
                 height: Height,
                 round: Round::new(vote.view),
                 value_id,
-                polka_signatures: tally.seats(&vote).map(signature).collect(),
+                // The tally has counted them.
+                polka_signatures: Vec::new(),
             }));
         }
     }

@@ -94,10 +94,6 @@ impl Tally {
         self.votes.get(vote).map_or(0, BTreeMap::len)
     }
 
-    pub fn seats(&self, vote: &Vote) -> impl Iterator<Item = u8> {
-        self.votes.get(vote).into_iter().flat_map(|seats| seats.keys().copied())
-    }
-
     /// Who has voted in a view, in one step or in either.
     pub fn voters(&self, view: u32, step: Option<Step>) -> BTreeSet<u8> {
         let fits = |vote: &Vote| vote.view == view && step.is_none_or(|step| vote.step == step);

@@ -1,0 +1,195 @@
+//! `docs/coalition.md` and `docs/audit.md`, followed step by step on real processes.
+
+mod support;
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use lanternwire_directory::Archive;
+use lanternwire_protocol::Epoch;
+use lanternwire_store::FileDisk;
+use serde_json::Value;
+use support::{Running, eventually, fails, lanternwire, passes, run};
+
+const FOUNDERS: [&str; 4] = ["ada", "ben", "cleo", "dev"];
+
+struct Coalition {
+    // The servers stop before their folder goes.
+    servers: Vec<(String, Running)>,
+    folder: tempfile::TempDir,
+    ports: Vec<u16>,
+}
+
+impl Coalition {
+    fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    fn port(&mut self) -> u16 {
+        self.ports.pop().unwrap()
+    }
+
+    fn address(&mut self) -> String {
+        format!("127.0.0.1:{}", self.port())
+    }
+
+    #[track_caller]
+    fn step(&self, args: &str) -> String {
+        passes(self.path(), &format!("coalition {args}"))
+    }
+
+    #[track_caller]
+    fn refused(&self, args: &str, cause: &str) {
+        let said = fails(self.path(), args);
+        assert!(said.contains(cause), "{args}: {said}");
+    }
+
+    fn start(&mut self, home: &str) {
+        let log = fs::File::create(self.path().join(home).join("log")).unwrap();
+        let mut command = lanternwire(self.path(), &format!("run --exit-with-stdin --home {home}"));
+        let server = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
+        self.servers.push((home.to_owned(), Running(server)));
+    }
+
+    fn stop(&mut self, prefix: &str) {
+        self.servers.retain(|(home, _)| !home.starts_with(prefix));
+    }
+
+    fn epoch_at(&self, authority: &str) -> u64 {
+        let status = run(self.path(), &format!("status --json --home {authority}/authority"));
+        let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+        status["node"]["epoch"].as_u64().unwrap_or(0)
+    }
+
+    fn shows(&self, words: &str) -> bool {
+        let shown = run(self.path(), "coalition show --genesis genesis.bin");
+        String::from_utf8_lossy(&shown.stdout).contains(words)
+    }
+}
+
+fn found() -> Coalition {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(30).unwrap());
+    let mut it = Coalition { servers: Vec::new(), folder, ports };
+    it.step("begin ceremony --name Test");
+    // Edited as Notepad would save it.
+    let charter = it.path().join("ceremony/charter.toml");
+    let text = fs::read_to_string(&charter).unwrap().replace("round_ms = 4000", "round_ms = 400");
+    let text = text
+        .replace("epoch_rounds = 900", "epoch_rounds = 12")
+        .replace("slot_rounds = 12", "slot_rounds = 2");
+    fs::write(&charter, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+
+    for name in FOUNDERS {
+        let (authority, witness, public) = (it.address(), it.address(), it.port());
+        let at = format!("--authority {authority} --witness {witness} --public-port {public}");
+        it.step(&format!("join ceremony --keys keys-{name} --name {name} {at}"));
+    }
+    it.step("deal ceremony --keys keys-ada");
+    it.refused("coalition sign ceremony --keys keys-ada", "\"ben\" has not dealt");
+    for step in ["deal", "sign"] {
+        for name in FOUNDERS {
+            it.step(&format!("{step} ceremony --keys keys-{name}"));
+        }
+    }
+    for name in FOUNDERS {
+        it.step(&format!("finish ceremony --keys keys-{name} --out {name}"));
+        it.start(&format!("{name}/authority"));
+        it.start(&format!("{name}/witness"));
+    }
+    fs::copy(it.path().join("ada/genesis.bin"), it.path().join("genesis.bin")).unwrap();
+    eventually("a witness answers", || it.shows("Epoch 0"));
+    it
+}
+
+fn invite_relays(it: &mut Coalition) {
+    for relay in 0..5 {
+        let file = format!("{relay}.invitation");
+        it.step(&format!("invite --home ada/authority --operator volunteer-{relay} --out {file}"));
+        let (address, public) = (it.address(), it.port());
+        let init =
+            format!("init {file} --address {address} --public-port {public} --home relay-{relay}");
+        it.refused(&init, "signed by 1 of the authorities and needs 2");
+        it.step(&format!("endorse --home ben/authority {file}"));
+        passes(it.path(), &init);
+        it.start(&format!("relay-{relay}"));
+    }
+    eventually("there is a cascade", || it.shows("Cascades: 1"));
+    let again = format!("init 0.invitation --address {} --home thief", it.address());
+    it.refused(&again, "used by another relay");
+}
+
+fn admit_newsroom(it: &mut Coalition) {
+    let replicas = [(); 3].map(|()| format!("--replica {}", it.address())).join(" ");
+    it.step(&format!("newsroom --genesis genesis.bin --name Post {replicas} --out post"));
+    for name in ["cleo", "dev"] {
+        it.step(&format!("endorse --home {name}/authority post/newsroom.petition"));
+    }
+    it.step("submit --wait --genesis genesis.bin post/newsroom.petition");
+    (1..=3).for_each(|replica| it.start(&format!("post/mailbox-{replica}")));
+}
+
+/// With ben down too, an epoch needs the new key's vote.
+fn replace_a_key(it: &mut Coalition) {
+    it.stop("dev/");
+    it.step("rekey --keys keys-dev --out dev-new");
+    it.start("dev-new/authority");
+    it.start("dev-new/witness");
+    it.step("submit --wait --genesis genesis.bin dev-new/seat.petition");
+    it.stop("ben/");
+    let epoch = it.epoch_at("ada");
+    eventually("epochs go on", || it.epoch_at("dev-new") >= epoch + 2);
+}
+
+fn carry_a_tip(it: &Coalition) {
+    fs::write(it.path().join("desk.phrase"), "a long enough passphrase").unwrap();
+    let desk = "desk --home desk --name editor --passphrase-file desk.phrase";
+    passes(
+        it.path(),
+        &format!("{desk} init --genesis genesis.bin --key post/root.key --work-bits 0"),
+    );
+    passes(it.path(), &format!("{desk} status"));
+    let made = passes(it.path(), "source --json init --genesis genesis.bin");
+    let made: Value = serde_json::from_str(&made).unwrap();
+    fs::write(it.path().join("source.phrase"), made["passphrase"].as_str().unwrap()).unwrap();
+    passes(it.path(), "source --timeout 120 --passphrase-file source.phrase send --to Post hello");
+    eventually("the desk shows it", || {
+        passes(it.path(), &format!("{desk} list")).contains("hello")
+    });
+}
+
+fn audit(it: &Coalition) {
+    assert!(passes(it.path(), "audit --genesis genesis.bin --save copy").contains("PASSED"));
+    assert!(
+        passes(it.path(), "audit --genesis genesis.bin --folder ada/witness").contains("PASSED")
+    );
+    let offline = "audit --genesis genesis.bin --folder copy";
+    passes(it.path(), offline);
+
+    let mut copy = FileDisk::open(it.path().join("copy")).unwrap();
+    let placed = |epoch| {
+        Archive::load(&mut copy, Epoch(epoch))
+            .unwrap()
+            .filter(|one| !one.directory().cascades.is_empty())
+    };
+    let mut document = (1..100).find_map(placed).unwrap();
+    let epoch = document.epoch();
+    document.certified.directory.cascades[0].swap(0, 1);
+    Archive::save(&mut copy, &document).unwrap();
+    it.refused(offline, &format!("epoch {epoch} in copy FAILS: it is not what its reports and seed lead to: the cascades differ"));
+    let first = it.path().join("copy").join(Archive::file_name(Epoch(1)));
+    fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
+    it.refused(offline, "epoch 1 in copy FAILS: its file is damaged");
+    fs::remove_file(first).unwrap();
+    it.refused(offline, "epoch 1 in copy FAILS: it is missing");
+}
+
+#[test]
+fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes_its_audit() {
+    let mut it = found();
+    invite_relays(&mut it);
+    admit_newsroom(&mut it);
+    replace_a_key(&mut it);
+    carry_a_tip(&it);
+    audit(&it);
+}
