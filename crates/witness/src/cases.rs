@@ -86,6 +86,7 @@ impl Witness {
         let due = self.cases.open.iter().filter(|(_, case)| case.next_tick <= io.now.awake);
         for batch in due.map(|(batch, _)| *batch).collect::<Vec<_>>() {
             let Some(case) = self.cases.get(&batch) else { continue };
+            case.came_back = self.verdicts.has_returned(&batch);
             for news in case.tick(&self.station.outlook(io.now), io) {
                 self.pass_on(news, io);
             }

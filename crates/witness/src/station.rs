@@ -9,6 +9,8 @@ use lanternwire_machine::{Io, Now, Peer};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Epoch, Identity, MailboxId, Network, NodeId, Round, Standing, codec};
 
+use crate::case::PATIENCE_ROUNDS;
+
 /// A replica that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
 
@@ -18,6 +20,8 @@ pub struct Station {
     pub identity: Identity,
     /// The round of each server's last ping.
     pub pinged: BTreeMap<NodeId, Round>,
+    /// The round in which each relay last answered any question.
+    pub answered: BTreeMap<NodeId, Round>,
     announced: Epoch,
 }
 
@@ -30,12 +34,20 @@ pub struct Outlook<'a> {
     /// Whether a quorum of authorities is within reach. If not, the fault may be this witness's.
     pub in_touch: bool,
     pinged: &'a BTreeMap<NodeId, Round>,
+    answered: &'a BTreeMap<NodeId, Round>,
 }
 
 impl Station {
     pub fn new(follower: Follower, liaison: Liaison, identity: Identity) -> Self {
         let announced = follower.newest().epoch;
-        Self { follower, liaison, identity, pinged: BTreeMap::new(), announced }
+        Self {
+            follower,
+            liaison,
+            identity,
+            pinged: BTreeMap::new(),
+            answered: BTreeMap::new(),
+            announced,
+        }
     }
 
     pub fn seat(&self) -> Option<usize> {
@@ -67,9 +79,17 @@ impl Station {
     }
 
     pub fn outlook(&self, now: Now) -> Outlook<'_> {
-        let Self { follower, liaison, identity, pinged, .. } = self;
+        let Self { follower, liaison, identity, pinged, answered, .. } = self;
         let (round, in_touch) = (follower.round(now), liaison.reaches_quorum(now));
-        Outlook { follower, identity, seat: self.seat().unwrap_or(0), round, in_touch, pinged }
+        Outlook {
+            follower,
+            identity,
+            seat: self.seat().unwrap_or(0),
+            round,
+            in_touch,
+            pinged,
+            answered,
+        }
     }
 
     pub fn standing(&self, relay: NodeId) -> Standing {
@@ -89,6 +109,10 @@ impl Outlook<'_> {
 
     pub fn network(&self) -> &Network {
         self.follower.network()
+    }
+
+    pub fn is_mute(&self, relay: NodeId) -> bool {
+        self.answered.get(&relay).is_none_or(|at| *at + PATIENCE_ROUNDS < self.round)
     }
 
     /// Slices are carried to newsrooms that are running. A witness's slice holds no tips, and a

@@ -1,10 +1,10 @@
-//! The pursuit of one batch that is in doubt: asking its relays, carrying what is stuck, and
-//! reporting silence. `docs/isolation.md` gives the rules.
+//! The pursuit of one batch that is in doubt: asking its relays, and carrying what is stuck.
+//! `docs/isolation.md` gives the rules.
 //!
-//! Invariant: nothing that others sign or withhold makes this report a running, reachable, honest
-//! relay. A relay is reported only for a batch that it signed for itself, or for answering nothing
-//! at all, and an honest relay can always end either with a statement of its own. Patience is
-//! counted in ticks of the awake clock, and starts again whenever the authorities are out of reach.
+//! Time is counted in ticks of the awake clock. Patience starts again whenever the batch moves, or
+//! the authorities are out of reach.
+
+mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,19 +13,18 @@ use lanternwire_machine::{Awake, Bytes, Io};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Evidence, HOPS, Hop, Network, NodeId, Owed, Params, Roster, Signed, Silence, Verdict,
-    codec,
+    BatchId, Epoch, Evidence, HOPS, Hop, Network, NodeId, Owed, Params, Roster, Round, Signed,
+    Silence, Verdict, codec,
 };
 
 use crate::dossier::{Debt, Dossier, Position};
 use crate::station::Outlook;
+pub use silence::PATIENCE_ROUNDS;
 
 /// All times here are in ticks.
 const TICKS_A_ROUND: u32 = 2;
-/// How long a relay is asked before it is reported.
-const PATIENCE: u32 = 8 * TICKS_A_ROUND;
-/// How long the relays are asked after the batch last moved. The time past [`PATIENCE`] lets a
-/// relay that was only paused clear itself.
+/// How long the relays are asked after the batch last moved. It runs on well past a report of
+/// silence, so that a relay that was only paused can clear itself.
 const ASKING: u32 = 24 * TICKS_A_ROUND;
 /// How long an ordinary answer may take.
 const REPLY: u32 = 2 * TICKS_A_ROUND;
@@ -33,8 +32,6 @@ const REPLY: u32 = 2 * TICKS_A_ROUND;
 const STAGGER: u32 = 4 * TICKS_A_ROUND;
 /// How long a case stays after its last question, to absorb repeats and late reports.
 const LINGER: u32 = 8 * TICKS_A_ROUND;
-/// An honest relay files a notice for a missing return by this many rounds after the batch's.
-const RETURN_ROUNDS: u64 = 16;
 
 pub struct Case {
     pub dossier: Dossier,
@@ -55,9 +52,10 @@ pub struct Case {
     errands: BTreeMap<Debt, Errand>,
     cleared: BTreeSet<Debt>,
     reported: bool,
-    /// Whether the batch last moved while every relay still had to know its epoch. A relay that
-    /// lost its disk can't answer for an older one, so it is never reported for that.
-    answerable: bool,
+    /// The round, and the newest epoch, when the batch last moved.
+    moved: (Round, Epoch),
+    /// One of this witness's own loops has shown that the batch came back.
+    pub came_back: bool,
 }
 
 /// A batch, a set of answers or a slice, to be fetched from one end of a link for the other.
@@ -97,7 +95,8 @@ impl Case {
             errands: BTreeMap::new(),
             cleared: BTreeSet::new(),
             reported: false,
-            answerable: false,
+            moved: Default::default(),
+            came_back: false,
         }
     }
 
@@ -171,7 +170,7 @@ impl Case {
         if self.is_asking(outlook) {
             self.idle = 0;
             if self.age == 0 {
-                self.answerable = self.roster.epoch + 1 >= outlook.follower.newest().epoch;
+                self.moved = (outlook.round, outlook.follower.newest().epoch);
             }
             if !outlook.in_touch {
                 self.waited = 0;
@@ -300,42 +299,5 @@ impl Case {
         let seats = self.roster.seats.len() as u64;
         let rank = (outlook.seat as u64 + round.0 % seats + u64::from(cascade)) % seats;
         rank.min(rank * u64::from(STAGGER) / (seats - 1).max(1)) as u32
-    }
-
-    /// The debts that have gone unanswered for long enough.
-    fn silent(&self, outlook: &Outlook) -> Vec<Debt> {
-        let batch = self.dossier.batch;
-        let unpaid = self.errands.iter().filter(|((_, owed), errand)| {
-            let overdue = errand.asked.is_some_and(|(ticks, in_time)| in_time && ticks >= PATIENCE);
-            overdue && !errand.done && *owed != Owed::Return
-        });
-        let debts = self.debts(outlook);
-        let mut silent: Vec<Debt> = unpaid.map(|(debt, _)| *debt).collect();
-        silent.retain(|debt| debts.contains(debt));
-        let mute = |hop: &Hop| !self.heard[hop.index()];
-        silent.extend(match self.position {
-            _ if self.waited < PATIENCE => None,
-            Position::Outward(hop) if !self.dossier.excuses(hop) => Some((hop, Owed::Batch)),
-            Position::Outward(hop) if self.dossier.has_notice((hop, Owed::Receipt)) => {
-                hop.next().filter(mute).map(|to| (to, Owed::Receipt))
-            }
-            Position::Homeward(hop) if !self.dossier.excuses(hop) => {
-                (outlook.round > batch.round + RETURN_ROUNDS).then_some((hop, Owed::Return))
-            }
-            _ => None,
-        });
-        silent
-    }
-
-    /// Signs at most one report a tick.
-    fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
-        let batch = self.dossier.batch;
-        if !self.answerable || outlook.round <= self.roster.params.last_round(batch.round, HOPS) {
-            return None;
-        }
-        let fresh = |debt: &Debt| !self.dossier.has_silence(*debt, outlook.me());
-        let (hop, owed) = self.silent(outlook).into_iter().find(fresh)?;
-        self.reported = true;
-        Some(Signed::new(Silence { batch, hop, owed }, outlook.identity))
     }
 }

@@ -1,0 +1,84 @@
+//! When a relay is reported as silent.
+//!
+//! Invariant: nothing that others sign, withhold or ask for makes this report a running,
+//! reachable, honest relay. A relay is reported only for a batch that it signed for itself, or for
+//! answering nothing at all, and an honest relay can end either with a statement of its own.
+
+use lanternwire_protocol::{HOPS, Hop, Owed, Signed, Silence};
+
+use super::{Case, TICKS_A_ROUND};
+use crate::dossier::{Debt, Position};
+use crate::station::Outlook;
+
+/// How long a relay is asked before it is reported.
+pub const PATIENCE_ROUNDS: u64 = 8;
+const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
+/// An honest relay files a notice for a missing return by this many rounds after the batch's.
+const RETURN_ROUNDS: u64 = 16;
+/// A relay answers at once for a batch that last moved within this many rounds of its own.
+/// Questions about an older one wait their turn for its disk.
+const PROMPT_ROUNDS: u64 = 24;
+
+impl Case {
+    /// Signs at most one report a tick, and none until the batch's time is up.
+    pub(super) fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
+        let batch = self.dossier.batch;
+        if outlook.round <= self.roster.params.last_round(batch.round, HOPS)
+            || !self.is_answerable()
+        {
+            return None;
+        }
+        let mut silent = self.unproduced(outlook).into_iter().chain(self.unexplained(outlook));
+        let (hop, owed) = silent.find(|debt| !self.dossier.has_silence(*debt, outlook.me()))?;
+        self.reported = true;
+        Some(Signed::new(Silence { batch, hop, owed }, outlook.identity))
+    }
+
+    /// Whether every honest relay still knows the batch's epoch, even after losing its disk, and
+    /// otherwise still has the batch's trail.
+    fn is_answerable(&self) -> bool {
+        let (batch, (round, newest)) = (self.dossier.batch, self.moved);
+        batch.epoch + 1 >= newest
+            && round + 2 * PATIENCE_ROUNDS <= batch.round + self.roster.params.list_rounds
+    }
+
+    /// Batches and slices that were asked for while their holder had to have them, and never came.
+    fn unproduced(&self, outlook: &Outlook) -> Vec<Debt> {
+        let overdue = |debt: &Debt| {
+            let asked = self.errands.get(debt).filter(|one| !one.done).and_then(|one| one.asked);
+            asked.is_some_and(|(ticks, in_time)| in_time && ticks >= PATIENCE)
+        };
+        let reportable = |(_, owed): &Debt| match owed {
+            Owed::Batch => !self.came_back,
+            Owed::Slice(_) => true,
+            Owed::Receipt | Owed::Return => false,
+        };
+        self.debts(outlook).into_iter().filter(reportable).filter(overdue).collect()
+    }
+
+    /// A holder that has signed nothing to say why the batch stopped with it, or a receiver that
+    /// is accused by a notice and answers nothing.
+    fn unexplained(&self, outlook: &Outlook) -> Option<Debt> {
+        let batch = self.dossier.batch;
+        // A flood of false complaints can put this witness's question at the back of a long queue
+        // of its own others. A relay that answers any of those is not silent.
+        let mute = |hop: Hop| !self.heard[hop.index()] && outlook.is_mute(self.relay(hop));
+        let has_had_its_say = |hop: Hop| {
+            self.moved.0 <= batch.round + PROMPT_ROUNDS || self.heard[hop.index()] || mute(hop)
+        };
+        match self.position {
+            _ if self.waited < PATIENCE || self.came_back => None,
+            Position::Outward(hop) if !self.dossier.excuses(hop) => {
+                has_had_its_say(hop).then_some((hop, Owed::Batch))
+            }
+            Position::Outward(hop) if self.dossier.has_notice((hop, Owed::Receipt)) => {
+                hop.next().filter(|to| mute(*to)).map(|to| (to, Owed::Receipt))
+            }
+            Position::Homeward(hop) if !self.dossier.excuses(hop) => {
+                let overdue = outlook.round > batch.round + RETURN_ROUNDS;
+                (overdue && has_had_its_say(hop)).then_some((hop, Owed::Return))
+            }
+            _ => None,
+        }
+    }
+}
