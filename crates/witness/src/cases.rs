@@ -10,7 +10,7 @@ use lanternwire_evidence::batch_of;
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Bytes, Duration, Io, Now};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Evidence, Round, Verdict};
+use lanternwire_protocol::{BatchId, Evidence, Hop, NodeId, Round, Verdict};
 
 use crate::Witness;
 use crate::case::{Case, News};
@@ -20,6 +20,9 @@ use crate::trails::Job;
 const RECENT_ROUNDS: u64 = 24;
 /// Cases for older batches that one cascade may open in a round, on each kind of grounds.
 const BUDGET: u8 = 4;
+/// Cases for old batches wait while a relay has had this many questions in a round. A relay reads
+/// only so many from each server, and must never miss one that could get it reported.
+const QUESTIONS: u32 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Grounds {
@@ -33,6 +36,7 @@ pub enum Grounds {
 pub struct Cases {
     open: BTreeMap<BatchId, Case>,
     spent: BTreeMap<(u16, Grounds), u8>,
+    asked: BTreeMap<NodeId, u32>,
     pub opened: u64,
 }
 
@@ -68,6 +72,22 @@ impl Cases {
 
     pub fn renew_budgets(&mut self) {
         self.spent.clear();
+        self.asked.clear();
+    }
+
+    /// The case, if its relays may be asked about it now.
+    fn take_turn(&mut self, batch: &BatchId, round: Round) -> Option<&mut Case> {
+        let case = self.open.get_mut(batch)?;
+        if !case.is_prompt(round) {
+            let relays = Hop::all().map(|hop| case.relay(hop));
+            if relays.clone().any(|id| self.asked.get(&id).is_some_and(|asked| *asked >= QUESTIONS))
+            {
+                case.postpone();
+                return None;
+            }
+            relays.for_each(|id| *self.asked.entry(id).or_default() += 1);
+        }
+        Some(case)
     }
 
     pub fn len(&self) -> usize {
@@ -85,7 +105,7 @@ impl Witness {
     pub(crate) fn pursue(&mut self, io: &mut Io) -> Duration {
         let due = self.cases.open.iter().filter(|(_, case)| case.next_tick <= io.now.awake);
         for batch in due.map(|(batch, _)| *batch).collect::<Vec<_>>() {
-            let Some(case) = self.cases.get(&batch) else { continue };
+            let Some(case) = self.cases.take_turn(&batch, self.round) else { continue };
             case.came_back = self.verdicts.has_returned(&batch);
             for news in case.tick(&self.station.outlook(io.now), io) {
                 self.pass_on(news, io);

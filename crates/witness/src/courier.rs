@@ -1,18 +1,20 @@
 //! Carrying batches, answers and slices across a link whose ends have stopped trusting it.
 //!
-//! Only what this witness asked for is read, and only from the relay that owed it. A debt counts
-//! as paid when what came is what its sender signed for.
+//! Only what this witness asked for is read, and only from the relay that owed it. Nothing is
+//! passed on unchecked: a relay stops listening to a server that sends it junk, and would then seem
+//! silent to this witness.
 
 use lanternwire_evidence::{Chain, List};
 use lanternwire_machine::{Bytes, Io, NodeId};
 use lanternwire_protocol::packet::{mailbox_of, packet_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, Batch, BatchId, Delivery, Evidence, HOPS, Hop, Owed, Progress, Signed, Slice,
+    Answers, Batch, BatchId, Delivery, Evidence, HOPS, Hop, Owed, Signed, Slice, codec,
 };
 
 use crate::Witness;
 use crate::dossier::Debt;
+use crate::trails::Job;
 
 impl Witness {
     /// `encoded` is the message as it came, so that megabytes are passed on without a copy.
@@ -28,46 +30,30 @@ impl Witness {
         self.finish_errand(id, debt, io);
     }
 
-    /// A relay takes answers only once it has every receipt, so these go ahead of them.
-    pub(crate) fn carry_progress(
-        &mut self,
-        from: NodeId,
-        progress: &Progress,
-        encoded: Bytes,
-        io: &mut Io,
-    ) {
-        if let Some((first, _)) = progress.receipts.first() {
-            self.carry_back(from, first.body.batch, first.body.hop, encoded, io);
-        }
-    }
-
-    /// The receiver checks them. No report of silence depends on this errand, since the sender has
-    /// shown its return, and the receiver's notice names the link.
-    pub(crate) fn carry_answers(
-        &mut self,
-        from: NodeId,
-        answers: &Answers,
-        encoded: Bytes,
-        io: &mut Io,
-    ) {
+    /// Answers can be checked only against the batch's lists, so they wait for its trail.
+    pub(crate) fn carry_answers(&mut self, from: NodeId, answers: Answers, io: &mut Io) {
         let Some(last) = answers.back.returns.last() else { return };
-        let (batch, hop) = (last.body.batch, last.body.hop);
-        if self.carry_back(from, batch, hop, encoded, io) {
-            self.finish_errand(batch, (hop, Owed::Return), io);
+        let (batch, debt) = (last.body.batch, (last.body.hop, Owed::Return));
+        if let Some(case) = self.cases.get(&batch).filter(|case| case.awaits(from, debt)) {
+            case.finish_errand(debt);
+            self.want_trail(batch, Job::Answers(answers), io);
         }
     }
 
-    fn carry_back(
+    /// Passes on answers that fit a chain, behind the receipts that their receiver may lack.
+    pub(crate) fn pass_answers(
         &mut self,
-        from: NodeId,
-        batch: BatchId,
-        hop: Hop,
-        bytes: Bytes,
+        chains: Vec<Chain>,
+        answers: Answers,
         io: &mut Io,
-    ) -> bool {
-        let case = self.cases.get(&batch).filter(|case| case.awaits(from, (hop, Owed::Return)));
-        let to = case.and_then(|case| Some(case.relay(hop.previous()?)));
-        to.filter(|_| self.allow(from)).map(|to| io.send(to, bytes)).is_some()
+    ) -> Option<()> {
+        let fits = |mut chain: Chain| Some((chain.take_answers(&answers).ok()?, chain));
+        let (sender, chain) = chains.into_iter().find_map(fits)?;
+        let to = chain.roster().relay(chain.batch(), sender.previous()?).ok()?.id;
+        io.send(to, codec::encode(&Message::Progress(chain.progress_from(sender))));
+        io.send(to, codec::encode(&Message::Answers(answers)));
+        self.finish_errand(*chain.batch(), (sender, Owed::Return), io);
+        Some(())
     }
 
     pub(crate) fn carry_slice(&mut self, from: NodeId, slice: &Slice, encoded: Bytes, io: &mut Io) {

@@ -75,7 +75,7 @@ impl Witness {
         match dropped {
             Job::Complaint(name, _) => self.docket.settle(name, &Finding::NoRecord),
             Job::Reader(request) => self.decline(request, Decline::Busy, io),
-            Job::Loop(..) => {}
+            Job::Loop(..) | Job::Answers(_) => {}
         }
     }
 
@@ -109,6 +109,10 @@ impl Witness {
                 let examined = examine_all(&fetch.chains, &complaint);
                 let finding = self.finding(examined, io);
                 self.docket.settle(name, &finding);
+            }
+            Job::Answers(answers) => {
+                let chains = fetch.chains.clone();
+                self.pass_answers(chains, answers, io);
             }
             Job::Loop(sent, answer) => {
                 let examined = trace_loop(&fetch.chains, &sent, &answer);

@@ -40,8 +40,7 @@ impl Witness {
             Message::Slice(slice) if self.is_own(&slice) => self.take_slice(from, &slice, io),
             Message::Slice(slice) => self.carry_slice(from, &slice, bytes, io),
             Message::Batch(batch) => self.carry_batch(from, &batch, bytes, io),
-            Message::Progress(progress) => self.carry_progress(from, &progress, bytes, io),
-            Message::Answers(answers) => self.carry_answers(from, &answers, bytes, io),
+            Message::Answers(answers) => self.carry_answers(from, answers, io),
             Message::Delivery(delivery, _) | Message::Evidence(Evidence::Delivery(delivery)) => {
                 self.take_delivery(from, delivery, io);
             }

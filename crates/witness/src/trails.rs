@@ -1,7 +1,7 @@
 //! Sharing one fetch of a batch's trail among all who wait on it, within a budget of bytes.
 //!
 //! Cascades take turns in the budget, so a flood aimed at one harms no other. The witness's own
-//! loops wait for no turn.
+//! loops, and answers that it carries, wait for no turn.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -9,7 +9,7 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Bytes, Io, RequestId};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{BatchId, Complaint, Evidence, NodeId, Trail};
+use lanternwire_protocol::{Answers, BatchId, Complaint, Evidence, NodeId, Trail};
 
 use crate::fetch::Fetch;
 use crate::rate::Rate;
@@ -35,6 +35,8 @@ pub enum Job {
     Complaint(MessageId, Box<Complaint>),
     /// One of this witness's loops, and the damaged answer that came back.
     Loop(Box<Sent>, Bytes),
+    /// To be checked, and carried across a cut link.
+    Answers(Answers),
     Reader(RequestId),
 }
 
@@ -77,7 +79,7 @@ impl Trails {
         if let Some(fetch) = self.fetches.get_mut(&batch) {
             fetch.jobs.push_back(job);
         } else {
-            self.urgent.extend(matches!(job, Job::Loop(..)).then_some(batch));
+            self.urgent.extend(matches!(job, Job::Loop(..) | Job::Answers(_)).then_some(batch));
             self.lanes.entry(batch.cascade).or_default().push(batch, job);
         }
         if self.jobs <= self.limits.jobs {

@@ -32,6 +32,9 @@ const REPLY: u32 = 2 * TICKS_A_ROUND;
 const STAGGER: u32 = 4 * TICKS_A_ROUND;
 /// How long a case stays after its last question, to absorb repeats and late reports.
 const LINGER: u32 = 8 * TICKS_A_ROUND;
+/// A relay answers at once for a batch that last moved within this many rounds of its own.
+/// Questions about an older one wait their turn for its disk.
+const PROMPT_ROUNDS: u64 = 24;
 
 pub struct Case {
     pub dossier: Dossier,
@@ -46,6 +49,7 @@ pub struct Case {
     age: u32,
     waited: u32,
     idle: u32,
+    postponed: u32,
     pub next_tick: Awake,
     /// The relays that have answered since the batch last moved.
     heard: [bool; HOPS],
@@ -90,6 +94,7 @@ impl Case {
             age: 0,
             waited: 0,
             idle: 0,
+            postponed: 0,
             next_tick: now,
             heard: [false; HOPS],
             errands: BTreeMap::new(),
@@ -139,7 +144,19 @@ impl Case {
     }
 
     pub fn is_over(&self) -> bool {
-        self.idle > LINGER
+        self.idle > LINGER || self.postponed > ASKING
+    }
+
+    /// Whether the batch last moved soon after its own round.
+    pub fn is_prompt(&self, now: Round) -> bool {
+        let moved = if self.age == 0 { now } else { self.moved.0 };
+        moved <= self.dossier.batch.round + PROMPT_ROUNDS
+    }
+
+    /// Skips a tick. Nobody is asked, so no patience is spent.
+    pub fn postpone(&mut self) {
+        self.next_tick = self.next_tick + self.roster.params.round() / TICKS_A_ROUND;
+        self.postponed += 1;
     }
 
     /// Whether this witness has asked `from` for `debt`, and not yet had it.

@@ -15,9 +15,6 @@ pub const PATIENCE_ROUNDS: u64 = 8;
 const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
 /// An honest relay files a notice for a missing return by this many rounds after the batch's.
 const RETURN_ROUNDS: u64 = 16;
-/// A relay answers at once for a batch that last moved within this many rounds of its own.
-/// Questions about an older one wait their turn for its disk.
-const PROMPT_ROUNDS: u64 = 24;
 
 impl Case {
     /// Signs at most one report a tick, and none until the batch's time is up.
@@ -63,9 +60,8 @@ impl Case {
         // A flood of false complaints can put this witness's question at the back of a long queue
         // of its own others. A relay that answers any of those is not silent.
         let mute = |hop: Hop| !self.heard[hop.index()] && outlook.is_mute(self.relay(hop));
-        let has_had_its_say = |hop: Hop| {
-            self.moved.0 <= batch.round + PROMPT_ROUNDS || self.heard[hop.index()] || mute(hop)
-        };
+        let has_had_its_say =
+            |hop: Hop| self.is_prompt(outlook.round) || self.heard[hop.index()] || mute(hop);
         match self.position {
             _ if self.waited < PATIENCE || self.came_back => None,
             Position::Outward(hop) if !self.dossier.excuses(hop) => {
