@@ -14,6 +14,7 @@ use lanternwire_protocol::{
 
 use crate::Witness;
 use crate::dossier::Debt;
+use crate::peers::Spending;
 use crate::trails::Job;
 
 impl Witness {
@@ -85,7 +86,7 @@ impl Witness {
         io: &mut Io,
     ) {
         let debt = (Hop::EXIT, Owed::Slice(delivery.body.mailbox));
-        let allowed = self.allow(from);
+        let allowed = self.allow(from, Spending::Slices);
         let Some(case) = self.cases.get(&delivery.body.batch).filter(|_| allowed) else { return };
         if case.roster.check_delivery(&delivery).is_ok() {
             case.finish_errand(debt);

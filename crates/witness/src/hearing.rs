@@ -11,13 +11,15 @@ use lanternwire_evidence::{
 use lanternwire_machine::{Disk, Io, NodeId};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Drain, Epoch, Evidence, Hop, Network, Proof, Roster, Signed, Standing, Trail, codec,
+    BatchId, Drain, Epoch, Evidence, Hop, Network, Notice, Owed, Params, Proof, Roster, Signed,
+    Standing, Trail, codec,
 };
 use lanternwire_store::snapshot;
 
 use crate::Witness;
 use crate::cases::is_future;
 use crate::closures::{Cause, Closing};
+use crate::peers::Spending;
 
 const PROOFS: (&str, u16) = ("proofs", 1);
 /// A drain may name a round this far ahead.
@@ -59,22 +61,46 @@ impl Witness {
     pub(crate) fn hear(&mut self, from: NodeId, evidence: Evidence, io: &mut Io) {
         let batch = *batch_of(&evidence);
         let alone = matches!(evidence, Evidence::Proof(_) | Evidence::Doubled(_));
-        match self.cases.get(&batch).filter(|_| !alone).map(|case| case.add(&evidence)) {
-            Some(Ok(true)) if matches!(evidence, Evidence::Notice(_) | Evidence::Refusal(_)) => {
-                self.weigh(evidence, io);
-            }
-            Some(Ok(_)) => {
-                if let Evidence::Return(one) = &evidence
-                    && one.body.hop == Hop::ENTRY
-                    && self.allow(from)
-                {
-                    self.weigh(evidence, io);
+        let weighty =
+            match self.cases.get(&batch).filter(|_| !alone).map(|case| case.add(&evidence)) {
+                Some(Ok(new)) if matches!(evidence, Evidence::Notice(_) | Evidence::Refusal(_)) => {
+                    new
                 }
-            }
-            Some(Err(_)) => self.strike(from),
-            None if self.is_stale(&evidence) || !self.allow(from) => {}
-            None => self.weigh(evidence, io),
+                Some(Ok(_)) => {
+                    matches!(evidence, Evidence::Return(_))
+                        && self.is_worth_checking(from, &evidence, io)
+                }
+                Some(Err(_)) => return self.strike(from),
+                None => self.is_worth_checking(from, &evidence, io),
+            };
+        if weighty {
+            self.weigh(evidence, io);
         }
+    }
+
+    /// The free checks come before the allowance, because an honest relay sends statements with
+    /// every trail, and a flood of complaints must not use up its say.
+    fn is_worth_checking(&mut self, from: NodeId, evidence: &Evidence, io: &Io) -> bool {
+        let batch = batch_of(evidence);
+        let (useful, kind) = match evidence {
+            Evidence::Proof(proof) => (self.is_convictable(accused(proof).0), Spending::Proofs),
+            Evidence::Doubled(_) => (true, Spending::Proofs),
+            Evidence::Notice(Signed {
+                body: Notice { missing: Owed::Slice(mailbox), .. }, ..
+            }) => {
+                let recent = self.round < batch.round + Params::DELIVERY_ROUNDS;
+                (recent && self.station.outlook(io.now).can_carry_to(*mailbox), Spending::Slices)
+            }
+            Evidence::Notice(_) | Evidence::Refusal(_) => (true, Spending::Statements),
+            Evidence::Return(one) => {
+                let newest = self.health(batch.epoch, batch.cascade).returned < Some(batch.round);
+                (one.body.hop == Hop::ENTRY && newest, Spending::Statements)
+            }
+            Evidence::Receipt(_) | Evidence::Silence(_) | Evidence::Delivery(_) => {
+                (self.station.follower.newest().is_witness(from), Spending::Statements)
+            }
+        };
+        useful && self.allow(from, kind)
     }
 
     /// The statements in a relay's trail. Its arrival also shows that the relay is answering.
@@ -95,7 +121,7 @@ impl Witness {
         let current = (self.round - 1..=self.round + DRAIN_ROUNDS).contains(&batch.round);
         let signed = |roster: &Roster| roster.check(drain).is_ok();
         if current
-            && self.allow(from)
+            && self.allow(from, Spending::Statements)
             && self.station.follower.roster_of(&batch).is_some_and(signed)
         {
             let closing = Closing { cause: Cause::Drain, hop, round: batch.round };
@@ -103,11 +129,7 @@ impl Witness {
         }
     }
 
-    /// The free check: a proof against a stranger, or against a relay already convicted.
-    pub(crate) fn is_stale(&self, evidence: &Evidence) -> bool {
-        matches!(evidence, Evidence::Proof(proof) if !self.is_convictable(accused(proof).0))
-    }
-
+    /// Not a stranger, and not convicted already.
     pub(crate) fn is_convictable(&self, relay: NodeId) -> bool {
         !self.charges.convicted.contains_key(&relay)
             && !matches!(
@@ -142,8 +164,6 @@ impl Witness {
                 let charge = (relay, Blame::Relay(relay));
                 self.charge(charge, (Cause::Doubled, both[0].body.hop), evidence, io);
             }
-            (Fact::Cut(Blame::Slice { mailbox, .. }), _)
-                if !self.station.outlook(io.now).can_carry_to(mailbox) => {}
             (Fact::Cut(Blame::Slice { .. }), _)
             | (_, Evidence::Receipt(_) | Evidence::Silence(_)) => {
                 self.file(&evidence, io);

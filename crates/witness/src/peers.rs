@@ -1,5 +1,7 @@
 //! Messages from other servers, and how much of the witness's time each server may take.
 
+use std::collections::BTreeMap;
+
 use lanternwire_machine::{Bytes, Io, NodeId};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
@@ -11,7 +13,7 @@ use crate::{Health, Witness};
 
 /// Unasked-for messages that cost a signature check, in one round. A witness passes on what every
 /// cascade says, and a relay speaks only for its own.
-const RELAY_ALLOWANCE: u32 = 64;
+const RELAY_ALLOWANCE: u32 = 32;
 const WITNESS_ALLOWANCE: u32 = 1024;
 /// A server that sends this many forgeries is not read for the rest of the round. An honest one
 /// sends none.
@@ -19,10 +21,19 @@ const STRIKES: u32 = 8;
 /// A cascade that has brought no loop back for this many rounds counts as closed.
 const IDLE_ROUNDS: u64 = 8;
 
+/// Each kind has its own allowance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spending {
+    Pings,
+    Proofs,
+    Slices,
+    Statements,
+}
+
 /// What one server has cost in this round.
 #[derive(Default)]
 pub struct Account {
-    spent: u32,
+    spent: BTreeMap<Spending, u32>,
     strikes: u32,
 }
 
@@ -57,11 +68,11 @@ impl Witness {
     }
 
     /// Charges a server for one costly message, and says whether to read it.
-    pub(crate) fn allow(&mut self, from: NodeId) -> bool {
+    pub(crate) fn allow(&mut self, from: NodeId, kind: Spending) -> bool {
         let is_witness = self.station.follower.newest().is_witness(from);
-        let account = self.accounts.entry(from).or_default();
-        account.spent = account.spent.saturating_add(1);
-        account.spent <= if is_witness { WITNESS_ALLOWANCE } else { RELAY_ALLOWANCE }
+        let spent = self.accounts.entry(from).or_default().spent.entry(kind).or_default();
+        *spent = spent.saturating_add(1);
+        *spent <= if is_witness { WITNESS_ALLOWANCE } else { RELAY_ALLOWANCE }
     }
 
     pub(crate) fn strike(&mut self, from: NodeId) {
@@ -85,7 +96,7 @@ impl Witness {
         };
         io.send(from, codec::encode(&Message::Pong(pong)));
         self.station.pinged.insert(from, self.round);
-        if self.allow(from) {
+        if self.allow(from, Spending::Pings) {
             self.station.liaison.heard(from, ping.descriptor, io);
         }
     }
