@@ -86,7 +86,8 @@ impl Witness {
         io: &mut Io,
     ) {
         let debt = (Hop::EXIT, Owed::Slice(delivery.body.mailbox));
-        let allowed = self.allow(from, Spending::Slices);
+        let owed = self.cases.get(&delivery.body.batch).is_some_and(|case| case.awaits(from, debt));
+        let allowed = owed || self.allow(from, Spending::Slices);
         let Some(case) = self.cases.get(&delivery.body.batch).filter(|_| allowed) else { return };
         if case.roster.check_delivery(&delivery).is_ok() {
             case.finish_errand(debt);

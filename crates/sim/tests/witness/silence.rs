@@ -1,5 +1,6 @@
 //! Who is reported, and who never is.
 
+use lanternwire_evidence::batch_of;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Evidence, Hop, Notice, Owed, Signed};
 use lanternwire_sim::Simulation;
@@ -72,6 +73,38 @@ fn neighbours_that_file_notices_and_answer_nothing_cannot_frame_the_relay_betwee
         net.run_to_next_epoch();
         assert!(!net.sanctioned().contains(&net.id(2)), "wiped: {wiped}");
     }
+}
+
+/// The others show the victim's receipt and hide every later one, once its lists have expired.
+#[test]
+fn a_cascade_that_hides_what_followed_an_old_batch_cannot_frame_the_relay_that_passed_it_on() {
+    let mut net = Net::start("[params]\nlist_rounds = 30\nkeep_rounds = 3000");
+    let old = net.batch();
+    net.run(36);
+    let (victim, hostile) = (net.relay(2), [net.relay(3), net.relay(4)]);
+    let about_old = move |message: &Message| match message {
+        Message::Trail(trail) => trail.batch == old,
+        Message::Evidence(evidence) => *batch_of(evidence) == old,
+        _ => false,
+    };
+    net.lose(move |from, _, message| hostile.contains(&from) && about_old(message));
+    let before = [net.relay(0), net.relay(1)];
+    net.lose(move |from, _, message| {
+        before.contains(&from) && matches!(message, Message::Trail(_))
+    });
+    net.sim.world.crash(victim);
+    net.sim.world.start(victim).unwrap();
+    let notice = Notice { batch: old, hop: Hop::new(1).unwrap(), missing: Owed::Return };
+    let notice = Evidence::Notice(Signed::new(notice, &net.identity(1)));
+    net.tell_witnesses(net.id(1), &Message::Evidence(notice));
+    net.lose(move |_, _, message| {
+        if let Message::Evidence(Evidence::Silence(Signed { body, .. })) = message {
+            assert_ne!((body.batch, body.hop.index()), (old, 2), "the victim is reported");
+        }
+        false
+    });
+    net.run(14);
+    assert!(net.total("cases_opened") >= 9);
 }
 
 #[test]
