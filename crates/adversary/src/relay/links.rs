@@ -5,7 +5,7 @@ use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId};
 use lanternwire_protocol::packet::packet_digest;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Cascade, Evidence, Hop, Notice, Owed, Progress, Receipt, Signed, Verdict, codec,
+    BatchId, Cascade, Evidence, Hop, Notice, Owed, Progress, Receipt, Signed, Stall, Verdict, codec,
 };
 use lanternwire_relay::{Signal, subject};
 use rand::Rng as _;
@@ -99,6 +99,10 @@ impl HostileRelay {
                 }
                 _ => true,
             },
+            Action::Respond { request, bytes, .. } if self.does(PrivateNotice) => {
+                let excuse = self.excuse(bytes);
+                excuse.map(|verdict| io.finish(*request, codec::encode(&verdict))).is_none()
+            }
             _ => true,
         };
         if passes {
@@ -232,6 +236,17 @@ impl HostileRelay {
         io.send(out.to, out.bytes.clone());
         io.send(out.to, codec::encode(&second));
         false
+    }
+
+    /// A verdict on the whole batch, to stand in for the blank answer to a packet that it dropped.
+    fn excuse(&self, response: &[u8]) -> Option<Response> {
+        let Ok(Response::Answered(one)) = codec::decode(response) else { return None };
+        let notice =
+            Notice { batch: one.returned.body.batch, hop: Hop::ENTRY, missing: Owed::Return };
+        one.answer.iter().all(|byte| *byte == 0).then(|| {
+            let stall = Box::new(Stall::Notice(Signed::new(notice, &self.identity)));
+            Response::Verdict(Verdict::Stalled { receipts: Vec::new(), stall })
+        })
     }
 
     fn file(&mut self, batch: BatchId, missing: Owed, io: &mut Io) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{BatchId, Digest, Round, codec};
+use lanternwire_protocol::{BatchId, Digest, Hop, Round, codec};
 use lanternwire_relay::{Load, Mixed, Mixer, Wiring};
 use rand::{Rng as _, SeedableRng};
 
@@ -105,7 +105,7 @@ impl Mixer for Cheat {
         let harms = matches!(
             behaviour,
             AckThenDrop | AckThenDelay | Corrupt | Stonewall | TargetSource | DropThenNotice
-        );
+        ) || behaviour == PrivateNotice && load.hop == Hop::ENTRY;
         let victims =
             if harms { self.victims(&load.batch, candidates.into_iter()) } else { Vec::new() };
         for at in victims {

@@ -68,6 +68,8 @@ behaviours! {
     Accomplice = "accomplice",
     /// Drops packets, then files a false notice so that phones retry and don't complain.
     DropThenNotice = "drop_then_notice",
+    /// As an entry, drops packets and shows their phones, and nobody else, a false notice.
+    PrivateNotice = "private_notice",
     /// Sends a second batch and a second set of answers under a new boot id, to make an honest
     /// neighbour sign twice or show its shuffle.
     FeignRestart = "feign_restart",
