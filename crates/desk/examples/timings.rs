@@ -3,6 +3,7 @@
 //! `cargo run --release -p lanternwire-desk --example timings -- THREADS`
 
 use std::error::Error;
+use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -61,7 +62,8 @@ impl Machine for Filler {
 fn main() -> Result<()> {
     let threads: usize = std::env::args().nth(1).ok_or("give the number of threads")?.parse()?;
     let (folder, rng) = (tempfile::tempdir()?, &mut Rng::seed_from_u64(1));
-    let (coalition, home) = (found(rng)?, folder.path().join("desk"));
+    let silent_witness = TcpListener::bind("127.0.0.1:0")?;
+    let (coalition, home) = (found(&silent_witness, rng)?, folder.path().join("desk"));
     let mut replicas = (0..3)
         .map(|n| replica(&coalition, n, &folder.path().join(n.to_string())))
         .collect::<Result<Vec<_>>>()?;
@@ -91,13 +93,11 @@ fn main() -> Result<()> {
     pages(service)
 }
 
-fn found(rng: &mut Rng) -> Result<Coalition> {
+fn found(witness: &TcpListener, rng: &mut Rng) -> Result<Coalition> {
     let mut spec = Spec::named(Params::default(), 1, 0, 1);
     spec.start_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    // The witness is never started, but the replicas dial it, so it too gets a free port.
-    let witness = [&mut spec.authorities[0].witness.peers];
-    for (address, port) in spec.newsrooms[0].replicas.iter_mut().chain(witness).zip(free_ports(4)?)
-    {
+    spec.authorities[0].witness.peers = witness.local_addr()?.to_string().parse()?;
+    for (address, port) in spec.newsrooms[0].replicas.iter_mut().zip(free_ports(3)?) {
         *address = format!("127.0.0.1:{port}").parse()?;
     }
     Ok(Coalition::generate(spec, rng)?)

@@ -2,7 +2,7 @@
 //!
 //! A tip is on disk before the inbox is told so, and a reply is on disk before it is posted.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Identity, Secret};
@@ -65,13 +65,15 @@ pub(crate) struct Settings {
     pub(crate) retention_days: u32,
     pub(crate) staff: Vec<Member>,
     pub(crate) backed_up: Option<Day>,
+    /// When the published keys lapse, as last confirmed by the mailbox.
+    pub(crate) lapses: Option<Day>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Owed {
     pub(crate) read: Vec<(ThreadKey, MessageId)>,
-    pub(crate) deleted: Vec<MessageId>,
+    pub(crate) deleted: BTreeSet<MessageId>,
 }
 
 #[derive(Default)]
@@ -99,6 +101,7 @@ impl Desk {
             retention_days: DEFAULT_RETENTION_DAYS,
             staff: vec![founder],
             backed_up: None,
+            lapses: None,
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
         vault.save(SETTINGS, &settings, io)?;
@@ -296,6 +299,16 @@ impl Desk {
         thread.add_tip(message, tip.number);
     }
 
+    /// The mailbox has all that it was owed, and the keys that the inbox reports are published.
+    fn note_idle(&mut self) {
+        if !self.owed.read.is_empty() || !self.owed.deleted.is_empty() {
+            (self.owed, self.unsaved.owed) = (Owed::default(), true);
+        }
+        let inbox = self.inbox.summary();
+        let lapses = inbox.card_lapses.min(inbox.keys_until).map(|round| self.day_of(round));
+        self.unsaved.settings |= std::mem::replace(&mut self.settings.lapses, lapses) != lapses;
+    }
+
     /// By the network's time, so that a wrong clock here deletes nothing early.
     pub(crate) fn day_of(&self, round: Round) -> Day {
         Day::of(
@@ -327,8 +340,8 @@ impl Machine for Desk {
             self.today = self.day_of(round);
             self.apply_retention();
         }
-        if self.inbox.is_idle() && !(self.owed.read.is_empty() && self.owed.deleted.is_empty()) {
-            (self.owed, self.unsaved.owed) = (Owed::default(), true);
+        if self.inbox.is_idle() {
+            self.note_idle();
         }
         let events = self.inbox.events().to_vec();
         let kept = self.take(&events, io).is_ok();

@@ -1,6 +1,7 @@
 //! Running a desk: its staff, its settings, its keys and its health.
 
 use lanternwire_crypto::Secret;
+use lanternwire_inbox::PERIODS_AHEAD;
 use lanternwire_machine::Io;
 use lanternwire_message::{MAX_WORK_BITS, ThreadId};
 use rand::Rng as _;
@@ -9,8 +10,7 @@ use serde::Serialize;
 use crate::staff::MAX_STAFF;
 use crate::{CanaryReport, Day, Desk, Error, Login, Member};
 
-/// How long before keys lapse, or after the last backup, the desk warns.
-const WARNING_DAYS: u32 = 14;
+/// How long after the last backup the desk asks for another.
 const BACKUP_DAYS: u32 = 30;
 
 #[derive(Clone, Serialize)]
@@ -66,7 +66,7 @@ impl Desk {
             admin: self.member(login)?.admin,
             warnings: Vec::new(),
         };
-        report.warnings = report.warn(self.unsaved.failing);
+        report.warnings = self.warnings(&report);
         Ok(report)
     }
 
@@ -147,33 +147,46 @@ impl Desk {
         self.rewrite_all();
         self.save(io)
     }
-}
 
-impl Report {
-    fn warn(&self, disk_failing: bool) -> Vec<String> {
+    fn warnings(&self, report: &Report) -> Vec<String> {
+        let Report { replicas_up, replicas, canary, .. } = report;
         let mut warnings = Vec::new();
-        if disk_failing {
+        if self.unsaved.failing {
             warnings.push(
                 "The disk is full or failing. New tips wait at the mailbox until there is room."
                     .into(),
             );
         }
-        if self.caught_up && self.replicas_up < self.replicas {
-            let Self { replicas_up, replicas, .. } = self;
-            warnings.push(format!("Only {replicas_up} of {replicas} mailbox replicas answer. Tips need two: tell whoever runs them."));
-        }
-        if let CanaryReport::Missing { .. } = self.canary {
+        if report.caught_up && replicas_up < replicas {
             warnings.push(format!(
-                "{}. Sources may not be getting through: check the coalition's status page.",
-                self.canary
+                "Only {replicas_up} of {replicas} mailbox replicas answer. Tips need two: tell \
+                 whoever runs them."
             ));
         }
-        let lapses = self.reading_key_lapses.into_iter().chain(self.mailbox_keys_until).min();
-        if let Some(day) = lapses.filter(|day| day.0 < self.today.0 + WARNING_DAYS) {
-            warnings.push(format!("The newsroom's keys lapse on {day}. An open desk renews them, so open this one before then."));
+        if let CanaryReport::Missing { .. } = canary {
+            warnings.push(format!(
+                "{canary}. Sources may not be getting through: check the coalition's status page."
+            ));
         }
-        if self.admin && self.backed_up.is_some_and(|day| day.0 + BACKUP_DAYS < self.today.0) {
-            warnings.push("The last backup is over a month old. Make another.".into());
+        // Half of the least time that a desk in touch with its mailbox ever has in hand.
+        let params = &self.network.params;
+        let notice = Day::of(
+            params.round_ms * params.keep_rounds.min(PERIODS_AHEAD * params.key_rounds) / 2,
+        );
+        if let Some(day) = self.settings.lapses.filter(|day| day.0 < self.today.0 + notice.0) {
+            warnings.push(format!(
+                "The newsroom's keys last until {day}, and then sources can't write. Leave the \
+                 desk unlocked until it reaches its mailbox, which renews them."
+            ));
+        }
+        match self.settings.backed_up {
+            _ if !report.admin => {}
+            None => warnings
+                .push("This desk has no backup yet. Make one: nobody can replace its keys.".into()),
+            Some(day) if day.0 + BACKUP_DAYS < self.today.0 => {
+                warnings.push("The last backup is over a month old. Make another.".into())
+            }
+            Some(_) => {}
         }
         warnings
     }

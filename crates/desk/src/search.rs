@@ -68,7 +68,7 @@ pub struct Row {
     pub day: Day,
     pub unread: usize,
     pub messages: usize,
-    /// Something is unread in a live thread.
+    /// The source has written again in a live thread, and it is unread.
     pub follow_up: bool,
     pub replied: bool,
     pub starred: bool,
@@ -200,7 +200,7 @@ pub(crate) fn words(search: &str) -> Result<Vec<Regex>, Error> {
 }
 
 fn is_follow_up(thread: &Thread) -> bool {
-    !thread.muted && thread.is_live() && thread.unread() > 0
+    !thread.muted && thread.messages.len() > 1 && thread.is_live() && thread.unread() > 0
 }
 
 fn row(thread: &Thread, words: &[Regex]) -> Row {

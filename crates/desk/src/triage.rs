@@ -170,14 +170,15 @@ impl Desk {
             if self.store.get(id).is_some_and(|thread| !thread.held)
                 && let Some(thread) = self.store.remove(id)
             {
-                self.owed.read.retain(|(key, _)| *key != thread.key);
                 for tip in thread.messages.iter().filter(|one| one.is_tip()) {
                     self.inbox.mark_deleted(tip.id);
-                    self.owed.deleted.push(tip.id);
+                    self.owed.deleted.insert(tip.id);
                 }
                 (self.unsaved.owed, deleted) = (true, deleted + 1);
             }
         }
+        // A receipt still on its way is the last copy of its thread's key.
+        self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
         deleted
     }
 }

@@ -362,3 +362,20 @@ fn exports_keep_text_exact_or_inert() {
         );
     }
 }
+
+#[test]
+fn a_desk_that_cannot_renew_its_keys_warns_before_they_lapse_and_one_that_can_does_not() {
+    let mut office = office();
+    let warns = |office: &mut Office| {
+        let warnings = office.with(|desk, ada, _| desk.report(ada)).unwrap().warnings;
+        warnings.iter().any(|warning| warning.contains("keys last until"))
+    };
+    office.rig.replicas.clone().into_iter().for_each(|one| office.rig.world.kill(one));
+    office.rig.sleep(40 * DAY, office.desk);
+    assert!(!warns(&mut office));
+    office.rig.sleep(7 * DAY, office.desk);
+    assert!(warns(&mut office));
+    office.rig.replicas.clone().into_iter().for_each(|one| office.rig.world.start(one).unwrap());
+    office.rig.run(6);
+    assert!(!warns(&mut office));
+}

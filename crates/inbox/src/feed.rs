@@ -119,7 +119,11 @@ impl Feed {
 
     /// Starts a fetch, leaving out the tips that have come from another replica meanwhile.
     pub(crate) fn fetch(&mut self, have: impl Fn(&TipKey) -> bool, io: &mut Io) {
-        self.wanted.retain(|tip| !have(tip));
+        let page: Vec<TipKey> = std::iter::from_fn(|| self.wanted.pop_front())
+            .filter(|tip| !have(tip))
+            .take(MAX_WANTED)
+            .collect();
+        page.into_iter().rev().for_each(|tip| self.wanted.push_front(tip));
         (self.step, self.due) =
             (Step::Fetching { id: io.rng.random(), since: io.now.steady }, io.now.steady);
     }

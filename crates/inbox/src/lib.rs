@@ -29,6 +29,7 @@ use lanternwire_store::Error;
 use feed::Feed;
 pub use keys::DeskKeys;
 use keys::Mark;
+pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
 use ledger::{Ledger, Name};
 use outbox::Outbox;
 use publisher::Publisher;

@@ -16,6 +16,9 @@ use crate::ledger::{Ledger, Name};
 /// For how long a stored letter is posted again if another desk turns out to have taken its slot.
 const CONTEST_ROUNDS: u64 = 32;
 
+/// The most marks in one post. The newest go first, since those of tips just shown can't wait.
+const MAX_MARKS: usize = 100_000;
+
 pub(crate) struct Outbox {
     params: Params,
     replicas: Vec<NodeId>,
@@ -83,7 +86,8 @@ impl Outbox {
             era: era.max(least),
             body: Body::Mark(mark),
         };
-        let mut records: Vec<Record> = self.marks.drain(..).map(mark).collect();
+        let mut records: Vec<Record> =
+            self.marks.drain(self.marks.len().saturating_sub(MAX_MARKS)..).map(mark).collect();
         let free: Vec<ThreadId> =
             self.waiting.keys().filter(|id| !self.in_flight.contains(id)).copied().collect();
         for id in free {

@@ -268,12 +268,12 @@ impl Replica {
             self.intake.forget(&slice);
         }
         self.open_slices(follower, io);
-        if !self.write.waiting.is_empty() {
-            // Returning first lets the copies leave, so that the peers sync while this one does.
-            return Duration::ZERO;
+        let writing = !self.write.waiting.is_empty();
+        if !writing || self.shelf.ring_is_full() {
+            self.keep_house(follower, io);
         }
-        self.keep_house(follower, io);
-        wait
+        // Returning before the write lets the copies leave, so the peers sync while this one does.
+        if writing { Duration::ZERO } else { wait }
     }
 
     /// One write and one sync for everything that came since the last.

@@ -6,7 +6,7 @@ use crate::{CanaryReport, Day, Error, Folder, Report};
 
 pub(super) const ASSETS: &[&str] = &["/desk.css", "/desk.js"];
 
-const SHORTCUTS: [(&str, &str); 17] = [
+const SHORTCUTS: [(&str, &str); 19] = [
     ("j k", "Next, previous thread"),
     ("Enter", "Open it"),
     ("x", "Select it"),
@@ -19,9 +19,11 @@ const SHORTCUTS: [(&str, &str); 17] = [
     ("u", "Mark unread"),
     ("h", "Hold"),
     ("m", "Mute"),
+    ("e", "Export"),
     ("#", "Delete"),
     ("/", "Search"),
     ("1 – 9", "Folders"),
+    ("[ ]", "Newer, older page"),
     ("Esc", "Leave a field"),
     ("?", "This list"),
 ];

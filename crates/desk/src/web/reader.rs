@@ -28,7 +28,7 @@ pub(super) fn thread(
                 h2 { (thread.name) }
                 small.muted {
                     @match thread.deleted_on {
-                        Some(day) => { "Deleted on " (day.format("%-d %b %Y")) " unless held" }
+                        Some(day) => { "Will be deleted on " (day.format("%-d %b %Y")) " unless held" }
                         None => "On hold: kept until the hold is lifted",
                     }
                 }

@@ -191,10 +191,7 @@ fn status(report: &Report) -> String {
         ("Reading key until", day(report.reading_key_lapses, "unknown")),
         ("Mailbox keys until", day(report.mailbox_keys_until, "unknown")),
         ("First contact", format!("{} bits of work", report.work_bits)),
-        (
-            "Last backup",
-            day(report.backed_up, "never; make one with `lanternwire desk backup FILE`"),
-        ),
+        ("Last backup", day(report.backed_up, "never")),
         ("Staff", staff.collect::<Vec<_>>().join(", ")),
     ];
     let warnings = report.warnings.iter().map(|warning| ("Warning", warning.clone()));

@@ -1,0 +1,231 @@
+//! Both ends of each exchange, with no mailbox between them, and the stored vectors.
+
+use lanternwire_crypto::{Digest, MixSecret, Rng, Secret};
+use lanternwire_message::*;
+use lanternwire_protocol::{
+    BatchId, Complaint, Finding, Hop, MailboxId, NewsroomCard, Params, Round, codec,
+};
+use proptest::prelude::{any, prop, prop_assert_eq, proptest};
+use rand::SeedableRng;
+use serde_json::{Value, json};
+
+const NOW: Round = Round(1_000_000);
+const TEXT: &str = "The harbour contract. مرحبا 你好 👩‍👩‍👧";
+
+struct Pair {
+    params: Params,
+    reading: MixSecret,
+    card: NewsroomCard,
+    phone: Conversation,
+    rng: Rng,
+}
+
+fn pair() -> Pair {
+    let (reading, mailbox) = (MixSecret::from_bytes([2; 32]), MailboxId(9));
+    let (network, reading_key) = (Digest([1; 32]), reading.public());
+    let card = NewsroomCard {
+        network,
+        mailbox,
+        serial: 0,
+        reading_key,
+        lapses: NOW + 1,
+        work_bits: 12,
+        desks: vec![],
+    };
+    let phone = Conversation::new(&Secret([3; 32]), mailbox, 0);
+    Pair { params: Params::default(), reading, card, phone, rng: Rng::seed_from_u64(1) }
+}
+
+impl Pair {
+    fn write(&mut self, text: &str) -> Result<SealedTip, BadText> {
+        self.phone.write(&self.params, &self.card, NOW, text, &mut self.rng)
+    }
+
+    fn open(&self, sealed: &SealedTip) -> Tip {
+        Tip::open(&self.reading, &self.card.network, self.card.mailbox, &sealed.bytes).unwrap()
+    }
+
+    fn parcel(&mut self, thread: &ThreadKey, letter: &Letter) -> Parcel {
+        let slot = Slot { era: Era::of(&self.params, NOW), number: 0 };
+        thread.seal(&self.params, slot, letter, NOW, &mut self.rng)
+    }
+
+    fn tags(&mut self, now: Round) -> [Tag; Poll::TAGS] {
+        let Payload::Poll(poll) = self.phone.poll(&self.params, now, &mut self.rng) else {
+            panic!()
+        };
+        poll.tags
+    }
+
+    fn answer(&self, parcel: &Parcel) -> Answer {
+        let piece = Piece::of(&parcel.sealed, Fragment::room_out(&self.params), 0).unwrap();
+        Answer::Parcel {
+            which: 2,
+            fragment: Fragment { name: MessageId::of(&parcel.sealed), piece },
+        }
+    }
+}
+
+fn letter(read: MessageId) -> Letter {
+    Letter {
+        read: vec![read],
+        reply: Some(Reply { id: MessageId([4; 16]), text: "Thank you.".into() }),
+    }
+}
+
+#[test]
+fn tips_fill_whole_packets_at_every_room_and_one_too_long_is_refused() {
+    let mut pair = pair();
+    for room_in in [400, 1000, 4000] {
+        pair.params.room_in = room_in;
+        for len in [1, 500, MAX_TEXT] {
+            let tip = pair.write(&"x".repeat(len)).unwrap();
+            assert!(tip.bytes.len() <= MAX_WHOLE);
+            assert!(
+                usize::from(tip.fragments(&pair.params))
+                    <= SealedTip::fragments_for(&pair.params, len)
+            );
+            let mut assembly = Assembly::default();
+            let whole = (0..tip.fragments(&pair.params)).rev().find_map(|index| {
+                let payload = tip.fragment(&pair.params, index).unwrap();
+                assert_eq!(payload.encode().len(), usize::from(room_in));
+                let Payload::Tip(fragment) = payload else { panic!() };
+                assembly.add(fragment.piece)
+            });
+            assert_eq!((whole.as_ref(), pair.open(&tip).text.len()), (Some(&tip.bytes), len));
+        }
+    }
+    assert_eq!(pair.write(&"x".repeat(MAX_TEXT + 1)), Err(BadText::TooLong(MAX_TEXT + 1)));
+}
+
+#[test]
+fn a_tip_and_its_work_are_good_at_one_newsroom_only() {
+    let mut pair = pair();
+    let (tip, network) = (pair.write(TEXT).unwrap(), pair.card.network);
+    assert!(
+        Tip::open(&MixSecret::from_bytes([5; 32]), &network, MailboxId(9), &tip.bytes).is_none()
+    );
+    assert!(Tip::open(&pair.reading, &network, MailboxId(10), &tip.bytes).is_none());
+    let opened = pair.open(&tip);
+    assert!(
+        opened.work_bits(&network, MailboxId(9)) >= 12
+            && opened.work_bits(&network, MailboxId(10)) < 12
+    );
+}
+
+#[test]
+fn a_letter_is_taken_once_and_only_from_the_threads_desk() {
+    let mut pair = pair();
+    let tip = pair.write(TEXT).unwrap();
+    let forged = pair.parcel(&ThreadKey(Secret([6; 32])), &letter(tip.id));
+    let real = pair.parcel(&pair.open(&tip).thread, &letter(tip.id));
+    let taken = [&forged, &real, &real]
+        .map(|parcel| pair.answer(parcel))
+        .map(|answer| pair.phone.take(answer));
+    assert_eq!(taken, [Polled::Nothing, Polled::Letter(letter(tip.id)), Polled::Nothing]);
+}
+
+#[test]
+fn a_parcel_matches_later_polls_and_links_no_earlier_one() {
+    let mut pair = pair();
+    let (tip, earlier) = (pair.write(TEXT).unwrap(), pair.tags(NOW - PERIOD));
+    let mut ratchet = pair.parcel(&pair.open(&tip).thread, &letter(tip.id)).ratchet;
+    for later in [0, PERIOD, 300 * PERIOD, pair.params.keep_rounds] {
+        ratchet.advance(period(NOW + later));
+        let tags = pair.tags(NOW + later);
+        assert!(tags.contains(&ratchet.tag()) && tags.iter().all(|tag| !earlier.contains(tag)));
+    }
+}
+
+#[test]
+fn a_complaint_is_examined_once_and_its_finding_comes_back_though_answers_are_lost() {
+    let params = Params::default();
+    let complaint = Complaint {
+        batch: BatchId::default(),
+        hop: Hop::ENTRY,
+        packet: vec![7; 2378],
+        answer: vec![8; 596],
+        secrets: vec![],
+    };
+    let (mut filing, mut docket, mut examined) =
+        (Filing::new(&complaint), Docket::new(&params), Vec::new());
+    let mut ask = |docket: &mut Docket, filing: &Filing| {
+        docket.answer(filing.payload(&params), |name, whole| {
+            examined.push((name, whole));
+            None
+        })
+    };
+    let mut progress = Vec::new();
+    for _ in 0..5 {
+        ask(&mut docket, &filing);
+        progress.push(filing.take(&params, ask(&mut docket, &filing)));
+    }
+    assert_eq!(progress[2..], [Progress::Going, Progress::Pending, Progress::Pending]);
+    assert_eq!(
+        filing.clone().take(&params, ask(&mut Docket::new(&params), &filing)),
+        Progress::Lost
+    );
+    docket.settle(MessageId::of(&codec::bare(&complaint)), &Finding::Convicted);
+    assert_eq!(
+        filing.take(&params, ask(&mut docket, &filing)),
+        Progress::Found(Finding::Convicted)
+    );
+    assert_eq!(examined, [(MessageId::of(&codec::bare(&complaint)), complaint)]);
+}
+
+proptest! {
+    #[test]
+    fn a_payload_that_decodes_encodes_to_the_same_bytes(kind in 0u8..6, body in prop::collection::vec(0u8..2, 0..140)) {
+        let mut padded = [&[kind][..], &body].concat();
+        padded.resize(1000, 0);
+        if let Some(mut again) = Payload::decode(&padded).map(|payload| payload.encode()) {
+            again.resize(1000, 0);
+            prop_assert_eq!(again, padded);
+        }
+    }
+
+    #[test]
+    fn no_answers_make_a_letter_without_the_key(pieces in prop::collection::vec((any::<u8>(), 0u16..4, 0u16..4, any::<Vec<u8>>()), 0..20)) {
+        let mut pair = pair();
+        for (which, index, count, bytes) in pieces {
+            let fragment = Fragment { name: MessageId::default(), piece: Piece { index, count, bytes } };
+            prop_assert_eq!(matches!(pair.phone.take(Answer::Parcel { which, fragment }), Polled::Letter(_)), false);
+            pair.tags(NOW);
+        }
+    }
+}
+
+/// Set `WRITE_VECTORS=1` to write the file instead, after a deliberate change of format.
+#[test]
+fn the_stored_vectors_are_what_this_code_makes() {
+    let mut pair = pair();
+    let text = TEXT.repeat(16);
+    let tip = pair.write(&text).unwrap();
+    let opened = pair.open(&tip);
+    let parcel = pair.parcel(&opened.thread, &letter(tip.id));
+    let mut answer = vec![0; pair.params.room_out.into()];
+    pair.answer(&parcel).encode_into(&mut answer, &mut pair.rng);
+    let payloads: Vec<_> = (0..)
+        .map_while(|index| tip.fragment(&pair.params, index))
+        .map(|one| hex::encode(one.encode()))
+        .collect();
+    let rejected = ["05", "0001", &format!("01{}00000100ffff0000", "00".repeat(16))];
+    assert!(rejected.iter().all(|bad| Payload::decode(&hex::decode(bad).unwrap()).is_none()));
+    let Params { room_in, room_out, keep_rounds, .. } = pair.params;
+    let made = json!({
+        "network": pair.card.network, "mailbox": 9, "round": NOW,
+        "room_in": room_in, "room_out": room_out, "keep_rounds": keep_rounds, "work_bits": 12,
+        "reading_secret": hex::encode(pair.reading.as_bytes()),
+        "restore_secret": hex::encode([3; 32]),
+        "thread_key": hex::encode(opened.thread.0.0),
+        "tip": { "text": text, "nonce": opened.nonce, "name": tip.id, "payloads": payloads },
+        "poll": hex::encode(pair.phone.poll(&pair.params, NOW, &mut pair.rng).encode()),
+        "reply": { "text": "Thank you.", "id": MessageId([4; 16]), "answer": hex::encode(answer) },
+        "rejected_payloads": rejected,
+    });
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/messages.json");
+    if std::env::var_os("WRITE_VECTORS").is_some() {
+        std::fs::write(path, format!("{made:#}\n")).unwrap();
+    }
+    assert_eq!(serde_json::from_slice::<Value>(&std::fs::read(path).unwrap()).unwrap(), made);
+}
