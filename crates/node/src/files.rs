@@ -107,11 +107,18 @@ struct KeyFile {
 }
 
 pub fn read_identity(path: &Path) -> Result<Identity, FileError> {
-    let key = toml::from_str::<KeyFile>(&Zeroizing::new(read_text(path)?)).ok();
-    key.and_then(|key| Some(Identity::from_seed(key.secret)).filter(|one| one.id() == key.id))
-        .ok_or_else(|| {
-            FileError::new(path, "this is not a key file, or it is damaged; restore your backup")
-        })
+    let bad = |why: &str| FileError::new(path, format!("{why}; restore it from your backup"));
+    let text = Zeroizing::new(read_text(path)?);
+    let key: KeyFile = toml::from_str(&text).map_err(|cause| {
+        let before = text.bytes().take(cause.span().map_or(0, |span| span.start));
+        let line = 1 + before.filter(|byte| *byte == b'\n').count();
+        bad(&format!(
+            "line {line}: a key file has an `id` line and a `secret` line, each with 64 \
+             hexadecimal digits in quotes"
+        ))
+    })?;
+    let identity = Some(Identity::from_seed(key.secret)).filter(|one| one.id() == key.id);
+    identity.ok_or_else(|| bad("its secret doesn't match its id, so one of them is damaged"))
 }
 
 pub fn write_identity(path: &Path, identity: &Identity) -> Result<(), FileError> {
