@@ -14,7 +14,8 @@ use crate::cohort::Cohort;
 use crate::{PhoneId, Slot};
 
 /// The part of a round, in percent, in which slots fall. The margins absorb clock error, and
-/// leave time to walk past closed cascades.
+/// leave time to walk past closed cascades. Slots fall on whole percents, so that a host of many
+/// phones builds their packets together.
 const WINDOW: std::ops::Range<u32> = 20..80;
 
 /// A host that falls further behind than this many rounds has been asleep.
@@ -54,13 +55,11 @@ impl Calendar {
             }
         };
         while round <= current {
-            let opens = clock.at(round, WINDOW.start);
-            let width = clock.at(round, WINDOW.end) - opens;
             let phones = self.by_phase.get(&(round.0 % slot_rounds)).into_iter().flatten();
             let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
             let mut slots: Vec<_> = phones
                 .chain(extra)
-                .map(|&phone| (opens + width.mul_f32(rng.random()), Slot { round, phone }))
+                .map(|&phone| (clock.at(round, rng.random_range(WINDOW)), Slot { round, phone }))
                 .collect();
             slots.sort_unstable();
             self.due.extend(slots);

@@ -8,6 +8,7 @@ use lanternwire_adversary::relay::{Behaviour, Plan};
 use lanternwire_client::{Ending, Event, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
+use lanternwire_protocol::wire::{Decline, Request, Response, Status};
 use lanternwire_protocol::{Finding, Round, Verdict};
 use lanternwire_world::{Fate, Handle, Node};
 
@@ -112,4 +113,24 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         assert!(differing(0, 1) <= 1 && differing(1, 2) <= 1, "relay {cheat}");
     }
     assert_eq!(complained, 5);
+}
+
+#[test]
+fn a_complaint_never_rides_a_retry() {
+    let mut rig = harmed_once(0, Behaviour::AckThenDrop);
+    let phone = rig.phones(1);
+    rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
+    let mut last = Round(0);
+    rig.lie(move |_, request| match request {
+        Request::Submit { round, .. } if std::mem::replace(&mut last, *round) != *round => {
+            Some(Response::Declined(Decline::Busy, Status::default()))
+        }
+        _ => None,
+    });
+    let before = rig.phone(phone).waits().len();
+    rig.run(15);
+    assert!(rig.phone(phone).waits().len() >= before + 14, "every retry got through");
+    assert!(!convicted(rig.phone(phone)));
+    rig.lie(|_, _| None);
+    rig.until(15, "the complaint is heard", |rig| convicted(rig.phone(phone)));
 }

@@ -185,3 +185,6 @@ impl Case {
             && self.roster.check(statement).is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests;

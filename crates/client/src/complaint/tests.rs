@@ -1,0 +1,113 @@
+//! What a witness's finding can and can't make a phone do.
+
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_crypto::{HybridSecret, MixSecret};
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::{Io, Now};
+use lanternwire_protocol::packet::{Route, build};
+use lanternwire_protocol::{
+    Certified, Digest, Directory, Endpoint, Epoch, Params, Receipt, RelayEntry,
+};
+use lanternwire_store::MemoryDisk;
+use rand::SeedableRng;
+
+use super::*;
+use crate::PhoneId;
+use crate::view::View;
+
+const HOP: usize = 3;
+
+/// A phone with one complaint, about hop [`HOP`], on a network of nine witnesses.
+struct Harmed {
+    coalition: Coalition,
+    view: View,
+    complaints: Complaints,
+    rng: Rng,
+}
+
+impl Harmed {
+    fn new() -> Self {
+        let (mut rng, params) = (Rng::seed_from_u64(1), Params::default());
+        let coalition = Coalition::generate(Spec::named(params, 9, 5, 1), &mut rng).unwrap();
+        let relays = std::array::from_fn(|n| RelayEntry {
+            id: coalition.relays[n].id(),
+            mix_key: MixSecret::generate(&mut rng).public(),
+            endpoint: Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 },
+        });
+        let founding = Directory::clone(&Roster::founding(&coalition.network));
+        let directory = Directory { epoch: Epoch(1), cascades: vec![relays.clone()], ..founding };
+        let signatures =
+            coalition.authorities.iter().map(|a| a.authority.sign(&directory.digest()));
+        let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
+        let roster = certified.verify(&coalition.network).unwrap();
+        let key = HybridSecret::from_seed([1; 32]).public().clone();
+        let (batch, mailbox) = (roster.batch(0, Round(1)), MailboxId(9));
+        let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
+        let sent = Arc::new(build(&params, &route, &[], &mut rng));
+        let mut complaints = Complaints::default();
+        complaints.file(sent, Bytes::new(), Hop::new(HOP).unwrap(), roster, &mut rng);
+        let (disk, actions) = (&mut MemoryDisk::new(), &mut Vec::new());
+        let mut io = Io { now: Now::default(), disk, rng: &mut rng, actions };
+        let view = View::open(coalition.network.clone(), 0, &mut io).unwrap();
+        Self { coalition, view, complaints, rng }
+    }
+
+    fn case(&self) -> &Case {
+        &self.complaints.queue[0]
+    }
+
+    fn hear(&mut self, finding: Finding) {
+        let (view, rng, events) = (&self.view, &mut self.rng, &mut Vec::new());
+        let (phone, round) = (PhoneId(0), Round(2));
+        let mut cx = Context { phone, view, round, avoided: &[], backoff_slots: 1, rng, events };
+        self.complaints.found(finding, &mut cx);
+    }
+
+    /// "The packet is not in this input", under a receipt for hop [`HOP`] by the relay at `signer`.
+    fn never_arrived(&self, signer: usize, input: Vec<Digest>) -> Finding {
+        let Case { sent, roster, complaint, .. } = self.case();
+        let receipt = Receipt {
+            batch: sent.batch,
+            hop: complaint.hop,
+            boot: Default::default(),
+            mix_key: roster.cascades[0][HOP].mix_key,
+            mailboxes: 10,
+            input: Tree::new(input).commitment(),
+            output: Tree::new(Vec::new()).commitment(),
+        };
+        let receipt = Box::new(Signed::new(receipt, &self.coalition.relays[signer]));
+        let absence = Tree::new(vec![Digest::default()]).absence(&sent.digest(HOP)).unwrap();
+        Finding::NeverArrived { receipt, absence }
+    }
+}
+
+#[test]
+fn only_the_hops_own_signature_walks_a_complaint_back() {
+    let mut phone = Harmed::new();
+    phone.hear(phone.never_arrived(HOP + 1, vec![Digest::default()]));
+    phone.hear(phone.never_arrived(HOP, vec![phone.case().sent.digest(HOP)]));
+    assert_eq!((phone.case().complaint.hop.index(), phone.case().witnesses.len()), (HOP, 7));
+    phone.hear(phone.never_arrived(HOP, vec![Digest::default()]));
+    assert_eq!((phone.case().complaint.hop.index(), phone.case().witnesses.len()), (HOP - 1, 9));
+}
+
+#[test]
+fn two_lying_witnesses_cannot_end_a_complaint_and_three_witnesses_can() {
+    let mut phone = Harmed::new();
+    phone.hear(Finding::NoFault);
+    phone.hear(Finding::NoRecord);
+    phone.hear(Finding::NoFault);
+    assert_eq!(phone.complaints.active(), 1);
+    phone.hear(Finding::NoFault);
+    assert!(phone.complaints.is_empty());
+}
+
+#[test]
+fn word_of_a_conviction_holds_only_if_a_relay_leaves_the_directory() {
+    let mut phone = Harmed::new();
+    phone.hear(Finding::Convicted);
+    let (_, case) = &phone.complaints.resting[0];
+    assert!(case.all_still_serve(&case.roster));
+    assert!(!case.all_still_serve(&Roster::founding(&phone.coalition.network)));
+    assert_eq!(phone.complaints.active(), 0);
+}
