@@ -103,6 +103,9 @@ pub enum Request {
     /// To a witness: `Verdict`, with the entry's receipt to show that the batch exists. Everyone
     /// in the batch holds the same receipt, so this names no packet either.
     Inquire(Box<Signed<Receipt>>),
+    /// To a witness: the notice, refusal or doubled receipt in a verdict that an entry gave, which
+    /// it may have shown to nobody else. Answered by `Done`.
+    Show(Box<Evidence>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -102,6 +102,15 @@ impl Dossier {
         }
     }
 
+    /// Whether this very notice or refusal is held.
+    pub fn holds(&self, evidence: &Evidence) -> bool {
+        match evidence {
+            Evidence::Notice(one) => self.notices.values().any(|held| held == one),
+            Evidence::Refusal(one) => self.refusals.iter().flatten().any(|held| held == one),
+            _ => false,
+        }
+    }
+
     pub fn conflict(&self) -> Option<&Evidence> {
         self.conflict.as_ref().map(|(evidence, _)| evidence)
     }

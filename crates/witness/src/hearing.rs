@@ -5,9 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_evidence::{
-    BadClaim, Blame, Conviction, Fact, accused, batch_of, check_evidence, judge,
-};
+use lanternwire_evidence::{Blame, Conviction, Fact, accused, batch_of, check_evidence, judge};
 use lanternwire_machine::{Disk, Io, NodeId};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -140,26 +138,23 @@ impl Witness {
 
     /// Checks evidence and acts on it.
     pub(crate) fn weigh(&mut self, evidence: Evidence, io: &mut Io) {
-        let (batch, follower) = (*batch_of(&evidence), &self.station.follower);
+        let follower = &self.station.follower;
         let roster = match evidence {
             Evidence::Proof(_) => Some(follower.newest()),
-            _ => follower.roster_of(&batch).filter(|_| !is_future(&batch, self.round)),
+            _ => follower.roster_of(batch_of(&evidence)),
         };
-        let Some(fact) = roster.map(|roster| check_evidence(roster, &evidence)) else { return };
-        if self.act_on(fact, evidence, io).is_err() {
-            self.totals.false_evidence += 1;
+        match roster.map(|roster| check_evidence(roster, &evidence)) {
+            Some(Ok(fact)) => self.act_on(fact, evidence, io),
+            Some(Err(_)) => self.totals.false_evidence += 1,
+            None => {}
         }
     }
 
-    fn act_on(
-        &mut self,
-        fact: Result<Fact, BadClaim>,
-        evidence: Evidence,
-        io: &mut Io,
-    ) -> Result<(), BadClaim> {
+    pub(crate) fn act_on(&mut self, fact: Fact, evidence: Evidence, io: &mut Io) {
         let batch = *batch_of(&evidence);
-        match (fact?, &evidence) {
+        match (fact, &evidence) {
             (Fact::Lie(conviction), _) => self.convict(*conviction, io),
+            _ if is_future(&batch, self.round) => {}
             (Fact::Doubled(relay), Evidence::Doubled(both)) => {
                 let charge = (relay, Blame::Relay(relay));
                 self.charge(charge, (Cause::Doubled, both[0].body.hop), evidence, io);
@@ -181,7 +176,6 @@ impl Witness {
             }
             _ => {}
         }
-        Ok(())
     }
 
     fn charge(

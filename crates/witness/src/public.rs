@@ -4,7 +4,7 @@
 //! fair queue of its own and is served at its own rate, so a flood of one kind delays no other,
 //! and all of them together leave most of a core for relays, complaints and the authority.
 
-use lanternwire_evidence::{MAX_PROOF_BYTES, accused, judge};
+use lanternwire_evidence::{MAX_PROOF_BYTES, accused, batch_of, check_evidence, judge};
 use lanternwire_machine::{Bytes, Duration, Io, Origin, RequestId};
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Hop, Proof, Receipt, Signed, Verdict, codec};
@@ -32,7 +32,8 @@ const PROOF: usize = 2;
 const TRAIL: usize = 3;
 const CHANGE: usize = 4;
 const DOCUMENT: usize = 5;
-const RATES: [u64; 6] = [10_000, 2000, 1000, 200, 20, 200];
+const SHOWING: usize = 6;
+const RATES: [u64; 7] = [10_000, 2000, 1000, 200, 20, 200, 1000];
 
 pub struct Counters([Counter; RATES.len()]);
 
@@ -85,6 +86,10 @@ impl Witness {
                 Err(Decline::Unknown)
             }
             Request::Trail(_) => Ok(TRAIL),
+            Request::Show(evidence) => match **evidence {
+                Evidence::Notice(_) | Evidence::Refusal(_) | Evidence::Doubled(_) => Ok(SHOWING),
+                _ => Err(Decline::Invalid),
+            },
             Request::Proof(_) => Ok(PROOF),
             Request::Change(_) => Ok(CHANGE),
             Request::Document(epoch) if *epoch <= follower.newest().epoch => Ok(DOCUMENT),
@@ -124,6 +129,7 @@ impl Witness {
             Request::Verdict(batch) => Response::Verdict(self.verdict(batch, Grounds::Bare, io)?),
             Request::Inquire(receipt) => Response::Verdict(self.inquire(receipt, io)?),
             Request::Proof(proof) => self.take_proof(&proof, io).map(|()| Response::Done)?,
+            Request::Show(evidence) => self.take_shown(*evidence, io).map(|()| Response::Done)?,
             Request::Change(change) => {
                 self.station.liaison.change(*change).map_err(|_| Decline::Invalid)?;
                 Response::Done
@@ -189,6 +195,18 @@ impl Witness {
             self.file(&Evidence::Receipt(receipt), io);
         }
         self.verdict(batch, Grounds::Signed, io)
+    }
+
+    /// Every phone in a failed batch may show the same statement, so a repeat costs no check.
+    fn take_shown(&mut self, evidence: Evidence, io: &mut Io) -> Result<(), Decline> {
+        let batch = *batch_of(&evidence);
+        let roster = self.station.follower.roster_of(&batch).ok_or(Decline::Unknown)?;
+        if self.cases.get(&batch).is_some_and(|case| case.dossier.holds(&evidence)) {
+            return Ok(());
+        }
+        let fact = check_evidence(roster, &evidence).map_err(|_| Decline::Invalid)?;
+        self.act_on(fact, evidence, io);
+        Ok(())
     }
 
     fn take_proof(&mut self, proof: &Proof, io: &mut Io) -> Result<(), Decline> {

@@ -2,7 +2,9 @@
 
 use lanternwire_evidence::{Blame, Outcome};
 use lanternwire_protocol::wire::{Decline, Request, Response};
-use lanternwire_protocol::{BatchId, BootId, Receipt, Signed, Verdict};
+use lanternwire_protocol::{
+    BatchId, BootId, Evidence, Hop, Notice, Owed, Receipt, Signed, Verdict,
+};
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
 
@@ -81,6 +83,21 @@ fn a_phone_s_receipt_convicts_an_entry_that_forked_and_no_other() {
     assert!(matches!(net.outcome(&Request::Inquire(Box::new(forked)), 1), Some(Outcome::Lie(_))));
     net.run(1);
     assert_eq!(net.total("proofs"), 9);
+}
+
+#[test]
+fn a_notice_that_only_a_phone_was_shown_closes_the_cascade_and_a_forged_one_does_not() {
+    let mut net = Net::start("");
+    let notice = Notice { batch: net.batch(), hop: Hop::ENTRY, missing: Owed::Receipt };
+    for (signer, closed) in [(1, 0), (0, 9)] {
+        let shown = Evidence::Notice(Signed::new(notice.clone(), &net.identity(signer)));
+        let response = net.ask(Role::Witness.node(0), &Request::Show(Box::new(shown)));
+        net.run(3);
+        assert_eq!(
+            (response == Response::Done, net.total("closed_cascades")),
+            (closed > 0, closed)
+        );
+    }
 }
 
 #[test]
