@@ -147,7 +147,8 @@ impl Post {
         for round in self.flights.keys().copied().collect::<Vec<_>>() {
             wait = wait.min(self.mind_flight(round, cx));
         }
-        self.flights.retain(|_, flight| flight.is_held(cx.round));
+        let newest = self.flights.last_key_value().map_or(cx.round, |(round, _)| *round);
+        self.flights.retain(|_, flight| flight.is_held(cx.round, newest));
         if self.place.hop == Hop::ENTRY {
             wait = wait.min(self.mind_entry(cx));
         }

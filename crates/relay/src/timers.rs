@@ -5,8 +5,10 @@ use lanternwire_protocol::Params;
 
 /// A batch that hasn't returned is held, packets and all, until this many rounds after its own.
 pub const HOLD_ROUNDS: u64 = 16;
-/// A batch that has returned is held for this many rounds, so that its answers can be sent again.
+/// The most rounds for which answers are held after their return, in case they must be sent again.
 pub const RESEND_ROUNDS: u64 = 6;
+/// An entry holds answers for this many rounds after their return, for phones to collect.
+pub const COLLECT_ROUNDS: u64 = 3;
 /// A new cascade may take this many rounds to answer a knock before the entry probes it.
 pub const GRACE_ROUNDS: u64 = 4;
 /// A drain takes effect this many rounds after the one in which it is signed.

@@ -244,3 +244,30 @@ fn a_flood_of_forgeries_from_one_neighbour_is_cut_short() {
     assert_eq!(rig.status(1)["bad_messages"], 16);
     rig.assert_spotless();
 }
+
+#[test]
+fn an_entry_cant_skip_one_batch_by_sending_the_next() {
+    let mut rig = Rig::new(1);
+    let (entry, skipped) = (rig.at(0).into(), rig.roster.batch(0, rig.round()));
+    rig.meddle(move |passing, message| {
+        let about = lanternwire_relay::subject(message) == Some(skipped);
+        let rests = matches!(message, Message::Private(_));
+        if passing.from == entry && (about || rests) { Fate::Lose } else { Fate::Pass }
+    });
+    rig.run(4);
+    let second = Hop::new(1).unwrap();
+    assert!(rig.tap().notices.contains_key(&(skipped, second, Owed::Batch)));
+}
+
+#[test]
+fn a_slow_hop_makes_the_entry_rest_and_every_wait_ends_before_witnesses_call_it_silence() {
+    let mut rig = Rig::with(1, Params { max_in_flight: 2, ..params() }, 10, 12);
+    rig.corrupt_one(1, Dribble);
+    rig.run(24);
+    let tap = rig.tap();
+    assert!(tap.refusals.is_empty() && !tap.notices.is_empty());
+    for ((batch, ..), filed) in &tap.notices {
+        assert!(*filed < ROUND * (batch.round.0 as u32 + 15) + ROUND / 10);
+    }
+    rig.assert_blame_stops_at(&[1]);
+}

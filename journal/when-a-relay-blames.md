@@ -1,0 +1,33 @@
+# When a relay blames its neighbour
+
+No rule may let others make one honest relay file against another. The design gives one round for a receipt, and one
+more for each hop further from the stall. Writing adversaries against that rule changed it in these ways.
+
+| Attack or accident | What went wrong | The rule now |
+| --- | --- | --- |
+| A hostile hop holds several batches and releases them together | They queue on a slow link further on, and the last takes more than a round to cross. With four batches and 0.6 rounds a crossing, two honest relays lost their link | A receipt restarts the wait of every later batch that stands at the same link |
+| A hostile hop passes each receipt on at the last moment (`dribble`) | Each one restarts the wait, so an honest hop's notice could come after the round in which witnesses call it silent | Once the batch's time is up, a second timer runs that no news restarts. It is staggered like the first |
+| The same, for many rounds | The entry went on closing empty batches until it had too many in flight, and refused its own | It rests while `max_in_flight` batches are out |
+| An entry withholds one batch and sends the next | Hop 2 waited only for the round after the newest, so it never filed | It waits for the skipped round |
+| A relay gives its two neighbours different receipts | Upstream it only looks slow | A hop that sees the notice shows the filer its own copy, and the two are a fork |
+| A hostile entry ignores a proof against a colluder | Only the entry turns phones away, so the harm went on to the end of the epoch | Hop `h` refuses from `h − 1` rounds after the proof, so the first honest hop refuses and no later one has to. The first version allowed two rounds a hop, and a garbling entry then kept its cascade open for 4 rounds |
+| A witness asks for a batch that never existed | The obvious answer, a refusal, would let one hostile witness cut any link | A question earns no signature, except about a round from before a restart |
+| A neighbour floods forged signatures | Checking them makes the relay late for its honest side | Each server has a share of each round, and 16 bad messages use it up |
+
+Only the first of these was seen to fail before it was fixed, by taking the fix out of a passing test. The rest were
+found by reading the code as an attacker would, and most have a test in `crates/adversary/tests/cascade`.
+
+A timer also starts at the call after the one that queued the message. A call's clock is read before its work, so
+otherwise a relay's own peeling and syncing would be charged to its neighbour.
+
+## What still gets through
+
+- **Slowness within the patience.** A hop can hold every batch's answers for just under its predecessor's patience, which
+  is five rounds for hop 2, and lose nothing. Phones try another cascade after 2.75 rounds. Passing returns upstream
+  ahead of the answers would shorten this, but a hostile hop could then show one to the entry alone and set it against an
+  honest hop 2. It was not built.
+- **A drop hidden behind a notice** (`drop_then_notice`). Phones retry a failed batch and don't complain, so a relay that
+  drops one packet and then stalls the batch is convicted only if it hit a loop or a phone runs a trace. Like a feigned
+  crash, it costs the link and closes the cascade.
+- **A drop hidden behind a failed slice.** Phones don't complain about a mailbox that the return lists as failed. An exit
+  that drops a packet and gives up on its slice is likewise convicted only by a loop or a trace.
