@@ -10,7 +10,7 @@ use lanternwire_protocol::{Epoch, Network, NodeId, Params};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
 
-use crate::pool::Pool;
+use crate::pool::{Offer, Pool};
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Item, Ledger};
 
@@ -19,6 +19,11 @@ const VERSION: u16 = 1;
 const ITEMS_A_MESSAGE: usize = 1000;
 const DOCUMENTS_A_REQUEST: u64 = 8;
 
+/// What each peer may spend in a tick, so that a liar can't keep us from the others. A message
+/// costs 1, and 1 more for each `COST_BYTES`. Past the allowance, messages are dropped unread.
+const ALLOWANCE: usize = 256;
+const COST_BYTES: usize = 64 << 10;
+
 pub(crate) struct Clerk {
     pub me: NodeId,
     pub ledger: Ledger,
@@ -26,6 +31,7 @@ pub(crate) struct Clerk {
     pub archive: Archive,
     pub boot: u64,
     contacts: BTreeMap<NodeId, Contact>,
+    spent: BTreeMap<NodeId, usize>,
     /// The pool's items before this number have been sent to everyone once.
     pushed: u64,
     next_push: Steady,
@@ -72,6 +78,7 @@ impl Clerk {
             archive: Archive::default(),
             boot: io.rng.random_range(1..=u64::MAX),
             contacts: BTreeMap::new(),
+            spent: BTreeMap::new(),
             pushed: 0,
             next_push: io.now.steady,
             asked: None,
@@ -81,6 +88,21 @@ impl Clerk {
 
     pub fn params(&self) -> &Params {
         &self.ledger.roster().params
+    }
+
+    /// Charges a message to its sender. Returns whether it is to be read.
+    pub fn hears(&mut self, from: NodeId, message: &[u8]) -> bool {
+        let allowed = self.spent.get(&from).is_none_or(|spent| *spent < ALLOWANCE);
+        self.charge(from, 1 + message.len() / COST_BYTES);
+        allowed
+    }
+
+    pub fn charge(&mut self, peer: NodeId, cost: usize) {
+        *self.spent.entry(peer).or_default() += cost;
+    }
+
+    pub fn renew_allowances(&mut self) {
+        self.spent.clear();
     }
 
     /// The peer, if it has been heard lately.
@@ -170,9 +192,12 @@ impl Clerk {
         io.send(to, Talk::Items { boot: self.boot, from, to: end, items }.to_message());
     }
 
+    /// Stops at the first false item, which no honest peer would send.
     pub fn take_items(&mut self, sender: NodeId, boot: u64, span: (u64, u64), items: Vec<Item>) {
         for item in items.into_iter().take(ITEMS_A_MESSAGE) {
-            self.pool.offer(&self.ledger, sender, item);
+            if self.pool.offer(&self.ledger, sender, item) == Offer::False {
+                return;
+            }
         }
         if let Some(contact) = self.contacts.get_mut(&sender)
             && contact.boot == boot
@@ -188,6 +213,7 @@ impl Clerk {
             return false;
         }
         self.source = Some(from);
+        self.spent.remove(&from);
         self.archive.push(document);
         self.pool.review(&self.ledger);
         let seats = &self.ledger.roster().seats;

@@ -13,6 +13,7 @@ use lanternwire_store as store;
 
 use crate::clerk::{Clerk, tick};
 use crate::item::Slot;
+use crate::pool::Offer;
 use crate::talk::{Hello, Talk};
 use crate::{BadChange, Bits, Document, Item, Ledger};
 
@@ -43,7 +44,9 @@ impl Liaison {
 
     /// Takes the contents of a `Message::Private`. Returns any new document, checked.
     pub fn handle(&mut self, from: NodeId, private: &[u8], io: &mut Io) -> Option<Arc<Document>> {
-        self.clerk.ledger.seat_of(from)?;
+        if self.clerk.ledger.seat_of(from).is_none() || !self.clerk.hears(from, private) {
+            return None;
+        }
         match codec::decode(private).ok()? {
             Talk::Hello(hello) if hello.network == self.clerk.ledger.network().id() => {
                 if self.clerk.greeted(from, &hello, io.now) {
@@ -65,6 +68,7 @@ impl Liaison {
         self.clerk.catch_up(io);
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
+            self.clerk.renew_allowances();
             let own = self.own_authority();
             for to in self.clerk.ledger.authorities() {
                 if Some(to) == own || self.ticks.is_multiple_of(2) {
@@ -82,7 +86,7 @@ impl Liaison {
         match descriptor.filter(|descriptor| descriptor.signer == relay) {
             None => drop(self.offered.remove(&relay)),
             Some(descriptor) => {
-                if pool.offer(ledger, relay, Item::Descriptor(descriptor)) {
+                if pool.offer(ledger, relay, Item::Descriptor(descriptor)) == Offer::Held {
                     self.offered.insert(relay, io.now.awake);
                 }
             }

@@ -33,29 +33,45 @@ struct Entry {
     item: Item,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Offer {
+    /// Its slot is filled, by this item or by one as good.
+    Held,
+    /// It can't change the next document.
+    Idle,
+    /// It failed a costly check.
+    False,
+}
+
 impl Pool {
-    /// Keeps an item if it is new and authentic. Returns whether it is now held.
-    pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> bool {
-        let Some(slot) = ledger.slot(&item) else { return false };
+    /// Keeps an item if it is new and authentic.
+    pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> Offer {
+        let Some(slot) = ledger.slot(&item) else { return Offer::Idle };
         if slot.may_void() {
-            self.void_with(ledger, &item);
+            if self.void_with(ledger, &item) == Offer::False {
+                return Offer::False;
+            }
             self.set_aside(from, item.clone());
         }
         let held = self.items.get(&slot);
         if slot == Slot::Answer || held.is_some_and(|held| !self.replaces(&item, slot, &held.item))
         {
-            return true;
+            return Offer::Held;
         }
         if !ledger.is_authentic(&item) {
-            return false;
+            return Offer::False;
         }
         let answers = item.silence().map(|silence| self.answers_to(silence)).unwrap_or_default();
         self.lasting_changed |= is_lasting(&slot);
         let entry = self.entry(item);
         self.items.insert(slot, entry);
         self.voiders.remove(&slot);
-        answers.iter().for_each(|answer| self.void_with(ledger, answer));
-        true
+        for answer in answers {
+            if self.void_with(ledger, &answer) == Offer::False {
+                self.spare.values_mut().for_each(|held| held.retain(|one| one.item != answer));
+            }
+        }
+        Offer::Held
     }
 
     /// Drops what the newest document has dealt with.
@@ -129,18 +145,23 @@ impl Pool {
             && new.silence().is_some_and(|silence| self.answers_to(silence).is_empty())
     }
 
-    fn void_with(&mut self, ledger: &Ledger, answer: &Item) {
+    fn void_with(&mut self, ledger: &Ledger, answer: &Item) -> Offer {
         let voided = self.items.iter().filter(|(slot, entry)| {
             entry.item.silence().is_some_and(|silence| answer.voids(silence))
                 && !self.voiders.contains_key(slot)
         });
         let voided: Vec<_> = voided.map(|(slot, _)| *slot).collect();
-        if !voided.is_empty() && ledger.is_authentic(answer) {
-            for slot in voided {
-                let entry = self.entry(answer.clone());
-                self.voiders.insert(slot, entry);
-            }
+        if voided.is_empty() {
+            return Offer::Idle;
         }
+        if !ledger.is_authentic(answer) {
+            return Offer::False;
+        }
+        for slot in voided {
+            let entry = self.entry(answer.clone());
+            self.voiders.insert(slot, entry);
+        }
+        Offer::Held
     }
 
     fn set_aside(&mut self, from: NodeId, item: Item) {

@@ -14,8 +14,10 @@ use crate::talk::{Step, Vote};
 /// The most votes taken from one message, for each seat.
 const VOTES_A_SEAT: usize = 16;
 
+type Votes = BTreeMap<Vote, BTreeMap<u8, Signed<Vote>>>;
+
 pub struct Tally {
-    votes: BTreeMap<Vote, BTreeMap<u8, Signed<Vote>>>,
+    votes: Votes,
     quorum: usize,
     some_honest: usize,
     view: u32,
@@ -27,37 +29,40 @@ impl Tally {
         Self { votes: BTreeMap::new(), quorum, some_honest, view: 0 }
     }
 
+    /// One forged vote discards them all, since no honest authority would pass it on. That lets
+    /// every cheap check come before the first signature.
     pub fn take(&mut self, ledger: &Ledger, mut votes: Vec<Signed<Vote>>) {
         votes.truncate(VOTES_A_SEAT * ledger.network().seats.len());
-        let mut new: BTreeMap<Vote, BTreeMap<u8, Signed<Vote>>> = BTreeMap::new();
+        let mut new = Votes::new();
+        let mut company: BTreeMap<u32, BTreeSet<u8>> = BTreeMap::new();
         for vote in votes.into_iter().filter(|one| one.body.previous == ledger.roster().digest()) {
             if let Some(seat) = ledger.seat_of(vote.signer) {
+                company.entry(vote.body.view).or_default().insert(seat);
                 new.entry(vote.body).or_default().insert(seat, vote);
             }
         }
-        new.retain(|vote, seats| {
-            let wanted = vote.view.saturating_add(1) >= self.view
-                || vote.basis.is_some() && seats.len() >= self.quorum;
+        let mut voted: BTreeSet<_> =
+            self.all().map(|(one, seat)| (one.view, one.step, seat)).collect();
+        for (vote, seats) in &mut new {
             let held = self.votes.get(vote);
-            seats.retain(|seat, one| {
-                wanted && held.is_none_or(|held| !held.contains_key(seat)) && one.check().is_ok()
+            seats.retain(|seat, _| held.is_none_or(|held| !held.contains_key(seat)));
+            let backers = self.count(vote) + seats.len();
+            let wanted = match vote.view {
+                view if view.saturating_add(1) < self.view => {
+                    vote.basis.is_some() && backers >= self.quorum
+                }
+                view if view > self.view.saturating_add(1) => {
+                    company[&view].len() >= self.some_honest
+                }
+                _ => true,
+            };
+            seats.retain(|seat, _| {
+                wanted
+                    && (voted.insert((vote.view, vote.step, *seat)) || backers >= self.some_honest)
             });
-            !seats.is_empty()
-        });
-        let mut company: BTreeMap<u32, BTreeSet<u8>> = BTreeMap::new();
-        for (vote, seats) in &new {
-            company.entry(vote.view).or_default().extend(seats.keys());
         }
-        for (vote, mut seats) in new {
-            let near = vote.view <= self.view.saturating_add(1);
-            if !near && company[&vote.view].len() < self.some_honest {
-                continue;
-            }
-            if self.count(&vote) + seats.len() < self.some_honest {
-                let voted = self.voters(vote.view, Some(vote.step));
-                seats.retain(|seat, _| !voted.contains(seat));
-            }
-            if !seats.is_empty() {
+        if new.values().flat_map(BTreeMap::values).all(|vote| vote.check().is_ok()) {
+            for (vote, seats) in new.into_iter().filter(|(_, seats)| !seats.is_empty()) {
                 self.votes.entry(vote).or_default().extend(seats);
                 self.advance(vote.view);
             }

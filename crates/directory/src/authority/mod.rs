@@ -2,6 +2,7 @@
 //!
 //! It has no public port, and admits only the authorities and witnesses of its newest document.
 
+mod receiving;
 mod reporting;
 mod status;
 mod turn;
@@ -21,9 +22,6 @@ use crate::talk::{Hello, Talk};
 use crate::{Document, Ledger};
 use reporting::{Reporting, report_round};
 
-/// Reports, bases and requests for one that each authority may send in a tick.
-const HEAVY_A_TICK: u32 = 16;
-
 /// Epochs whose agreement times are kept for the status.
 const TIMES_KEPT: usize = 256;
 
@@ -35,8 +33,7 @@ pub struct Authority {
     recovery: Recovery,
     started: Steady,
     next_tick: Steady,
-    /// These three last for one tick.
-    heavy: BTreeMap<u8, u32>,
+    /// The bases asked for in this tick, and of whom.
     asked: BTreeSet<(u8, Digest)>,
     to_greet: BTreeSet<NodeId>,
     /// For the status.
@@ -98,7 +95,6 @@ impl Authority {
             started: io.now.steady,
             clerk,
             next_tick: io.now.steady,
-            heavy: BTreeMap::new(),
             asked: BTreeSet::new(),
             to_greet: BTreeSet::new(),
             first_report: None,
@@ -162,64 +158,6 @@ impl Authority {
         Round(self.time(now).as_millis() as u64 / self.clerk.params().round_ms)
     }
 
-    fn greeted(&mut self, from: NodeId, hello: Hello, io: &mut Io) {
-        if hello.network != self.ledger().network().id() {
-            self.foreign.insert(from);
-            return;
-        }
-        self.foreign.remove(&from);
-        let restarted = self.clerk.greeted(from, &hello, io.now);
-        self.clerk.resend(from, &hello, io);
-        let seat = self.ledger().seat_of(from);
-        if restarted || seat.is_none() {
-            self.to_greet.insert(from);
-        }
-        if let Some(live) = hello.live.as_ref().filter(|_| from == self.own_witness())
-            && hello.epoch == self.ledger().epoch()
-        {
-            self.reporting.hear(&self.clerk, live, io.now);
-        }
-        let Some(seat) = seat.filter(|seat| *seat != self.keys.seat()) else { return };
-        if hello.echo == self.clerk.boot && hello.epoch <= self.ledger().epoch() {
-            self.recovery.answered(seat, &hello);
-        }
-        if let Some(ballot) = hello.ballot {
-            self.agreement.take_ballot(&self.clerk.ledger, seat, ballot);
-            let missing = self.agreement.missing();
-            for basis in missing.into_iter().filter(|basis| self.asked.insert((seat, *basis))) {
-                io.send(from, Talk::WantBasis(basis).to_message());
-            }
-        }
-    }
-
-    fn take_from_authority(&mut self, from: NodeId, seat: u8, talk: Talk, io: &mut Io) {
-        let ledger = &self.clerk.ledger;
-        if let Talk::Ballot(ballot) = talk {
-            return self.agreement.take_ballot(ledger, seat, *ballot);
-        }
-        let spent = self.heavy.entry(seat).or_default();
-        *spent += 1;
-        match talk {
-            _ if *spent > HEAVY_A_TICK => {}
-            Talk::Report(report) => {
-                self.agreement.trust(self.clerk.pool.digests());
-                // A liar's early report must not start the stopwatch.
-                if self.agreement.take_report(ledger, seat, report)
-                    && self.round(io.now) + 1 >= report_round(ledger)
-                {
-                    self.first_report.get_or_insert(io.now.steady);
-                }
-            }
-            Talk::Basis(basis) => self.agreement.take_basis(ledger, basis),
-            Talk::WantBasis(digest) => {
-                if let Some(basis) = self.agreement.basis(&digest) {
-                    io.send(from, Talk::Basis(basis.clone()).to_message());
-                }
-            }
-            _ => {}
-        }
-    }
-
     fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) {
         let (epoch, seats) = (document.epoch(), self.ledger().roster().seats.clone());
         if !self.clerk.take_document(from, document.clone()) {
@@ -264,23 +202,8 @@ impl Authority {
 
 impl Machine for Authority {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        let Input::Peer { from, bytes } = input else { return };
-        let seat = self.ledger().seat_of(from);
-        if from == self.clerk.me || seat.is_none() && !self.ledger().roster().is_witness(from) {
-            return;
-        }
-        match (Talk::from_message(&bytes), seat) {
-            (Some(Talk::Hello(hello)), _) => self.greeted(from, *hello, io),
-            (Some(Talk::Items { boot, from: first, to, mut items }), _) => {
-                // Otherwise a liar could bring back a relay's earlier key.
-                let own = from == self.own_witness();
-                items.retain(|item| own || !matches!(item, crate::Item::Descriptor(_)));
-                self.clerk.take_items(from, boot, (first, to), items);
-            }
-            (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),
-            (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
-            (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
-            _ => {}
+        if let Input::Peer { from, bytes } = input {
+            self.receive(from, &bytes, io);
         }
     }
 
@@ -288,7 +211,7 @@ impl Machine for Authority {
         self.now = io.now;
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
-            self.heavy.clear();
+            self.clerk.renew_allowances();
             self.asked.clear();
             self.greet_all();
         }

@@ -1,9 +1,12 @@
 //! One document an epoch, on time, whatever liars, splits and restarts do.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use lanternwire_adversary::authority::Behaviour::{self, Censor, Equivocate, Silent};
 use lanternwire_directory::talk::Talk;
 use lanternwire_machine::Duration;
-use lanternwire_protocol::{Epoch, Standing};
+use lanternwire_protocol::{Epoch, Standing, codec};
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::Fate;
 use rand::Rng as _;
@@ -308,4 +311,47 @@ fn upset(rig: &mut Rig, liars: &[usize]) {
         *rig.world.disk(victim) = MemoryDisk::new();
     }
     rig.start(0..9);
+}
+
+#[test]
+fn damaged_and_repeated_messages_from_a_liar_stop_nothing() {
+    let mut rig = Rig::honest(16);
+    let seen = Rc::new(RefCell::new(Vec::new()));
+    let (recorded, liar) = (seen.clone(), rig.authorities[2].0);
+    rig.world.watch(move |one| {
+        if one.to == liar {
+            recorded.borrow_mut().push(one.bytes.to_vec());
+        }
+        Fate::Pass
+    });
+    rig.next();
+    let seats = &rig.coalition.network.seats;
+    let others: Vec<_> =
+        seats.iter().flat_map(|one| [one.body.authority, one.body.witness]).collect();
+    while rig.latest().epoch() < Epoch(4) {
+        assert!(rig.world.elapsed() < EPOCH * 4);
+        rig.world.with(rig.authorities[2], |_, io| {
+            for mut bytes in seen.take().into_iter().rev().take(8) {
+                // Past the outer message's length, so that most still decode.
+                let at = io.rng.random_range(6..bytes.len());
+                bytes[at] = [0, 0xff, bytes[at], bytes[at] ^ 1][io.rng.random_range(0..4)];
+                others.iter().for_each(|to| io.send(*to, bytes.clone().into()));
+            }
+        });
+        rig.run(Duration::from_millis(5));
+    }
+    assert_eq!(rig.latest().directory().cascades.len(), 4);
+}
+
+#[test]
+fn a_thousand_relays_cost_a_document_one_descriptor_each() {
+    for relays in [300, 1000] {
+        let mut rig = Rig::new(17, spec(9, relays), &[]);
+        let document = rig.next();
+        assert_eq!(document.directory().cascades.len(), relays / 5);
+        assert_eq!(document.record.basis.items.len(), relays);
+        let (directory, whole) = (codec::encode(&document.certified), codec::encode(&document));
+        println!("{relays} relays: directory {} bytes, document {}", directory.len(), whole.len());
+        assert!(whole.len() < 400 * relays);
+    }
 }

@@ -1,0 +1,93 @@
+//! Messages from the other authorities and from witnesses. Nobody else is heard.
+
+use lanternwire_machine::Io;
+use lanternwire_protocol::NodeId;
+
+use super::Authority;
+use super::reporting::report_round;
+use crate::Item;
+use crate::talk::{Hello, Talk};
+
+/// What a report, a basis or a request for one takes from its sender's allowance.
+const HEAVY: usize = 16;
+
+impl Authority {
+    pub(super) fn receive(&mut self, from: NodeId, bytes: &[u8], io: &mut Io) {
+        let seat = self.ledger().seat_of(from);
+        if from == self.clerk.me || seat.is_none() && !self.ledger().roster().is_witness(from) {
+            return;
+        }
+        if !self.clerk.hears(from, bytes) {
+            return;
+        }
+        match (Talk::from_message(bytes), seat) {
+            (Some(Talk::Hello(hello)), _) => self.greeted(from, *hello, io),
+            (Some(Talk::Items { boot, from: first, to, mut items }), _) => {
+                // Otherwise a liar could bring back a relay's earlier key.
+                let own = from == self.own_witness();
+                items.retain(|item| own || !matches!(item, Item::Descriptor(_)));
+                self.clerk.take_items(from, boot, (first, to), items);
+            }
+            (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),
+            (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
+            (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
+            _ => {}
+        }
+    }
+
+    fn greeted(&mut self, from: NodeId, hello: Hello, io: &mut Io) {
+        if hello.network != self.ledger().network().id() {
+            self.foreign.insert(from);
+            return;
+        }
+        self.foreign.remove(&from);
+        let restarted = self.clerk.greeted(from, &hello, io.now);
+        self.clerk.resend(from, &hello, io);
+        let seat = self.ledger().seat_of(from);
+        if restarted || seat.is_none() {
+            self.to_greet.insert(from);
+        }
+        if let Some(live) = hello.live.as_ref().filter(|_| from == self.own_witness())
+            && hello.epoch == self.ledger().epoch()
+        {
+            self.reporting.hear(&self.clerk, live, io.now);
+        }
+        let Some(seat) = seat.filter(|seat| *seat != self.keys.seat()) else { return };
+        if hello.echo == self.clerk.boot && hello.epoch <= self.ledger().epoch() {
+            self.recovery.answered(seat, &hello);
+        }
+        if let Some(ballot) = hello.ballot {
+            self.agreement.take_ballot(&self.clerk.ledger, seat, ballot);
+            let missing = self.agreement.missing();
+            for basis in missing.into_iter().filter(|basis| self.asked.insert((seat, *basis))) {
+                io.send(from, Talk::WantBasis(basis).to_message());
+            }
+        }
+    }
+
+    fn take_from_authority(&mut self, from: NodeId, seat: u8, talk: Talk, io: &mut Io) {
+        if !matches!(talk, Talk::Ballot(_)) {
+            self.clerk.charge(from, HEAVY);
+        }
+        let ledger = &self.clerk.ledger;
+        match talk {
+            Talk::Ballot(ballot) => self.agreement.take_ballot(ledger, seat, *ballot),
+            Talk::Report(report) => {
+                self.agreement.trust(self.clerk.pool.digests());
+                // A liar's early report must not start the stopwatch.
+                if self.agreement.take_report(ledger, seat, report)
+                    && self.round(io.now) + 1 >= report_round(ledger)
+                {
+                    self.first_report.get_or_insert(io.now.steady);
+                }
+            }
+            Talk::Basis(basis) => self.agreement.take_basis(ledger, basis),
+            Talk::WantBasis(digest) => {
+                if let Some(basis) = self.agreement.basis(&digest) {
+                    io.send(from, Talk::Basis(basis.clone()).to_message());
+                }
+            }
+            _ => {}
+        }
+    }
+}
