@@ -7,11 +7,12 @@ use lanternwire_protocol::MailboxId;
 use crate::ThreadId;
 
 pub struct Cargo {
+    /// Of the next try.
     pub mailbox: MailboxId,
+    pub payload: Vec<u8>,
     pub purpose: Purpose,
-    payload: Vec<u8>,
-    /// What retries carry in place of a complaint.
-    stand_in: Option<Vec<u8>>,
+    /// The first try that carried cover in its place.
+    dropped_at: u16,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,18 +24,52 @@ pub enum Purpose {
 }
 
 impl Cargo {
-    pub fn new(mailbox: MailboxId, purpose: Purpose, payload: &Payload, rng: &mut Rng) -> Self {
+    pub fn new(mailbox: MailboxId, purpose: Purpose, payload: &Payload) -> Self {
+        Self { mailbox, payload: payload.encode(), purpose, dropped_at: u16::MAX }
+    }
+
+    /// Readies it for try `number`, given which mailboxes have a key for that try's round. It fails
+    /// only if none has, since a phone that fell silent would show where its packet was bound.
+    pub fn ready(
+        &mut self,
+        number: u16,
+        is_keyed: impl Fn(&MailboxId) -> bool,
+        mailboxes: impl Iterator<Item = MailboxId>,
+        rng: &mut Rng,
+    ) -> Option<()> {
+        let stranded = !is_keyed(&self.mailbox);
+        if stranded {
+            self.mailbox = rand::seq::IteratorRandom::choose(mailboxes.filter(is_keyed), rng)?;
+        }
         // An entry can force one phone to retry, and a witness that then saw a complaint arrive
         // in the other batch would know whose it was.
-        let stand_in = (purpose == Purpose::Complaint).then(|| Payload::cover(rng).encode());
-        Self { mailbox, purpose, payload: payload.encode(), stand_in }
+        if stranded || self.purpose == Purpose::Complaint && number == 1 {
+            self.payload = Payload::cover(rng).encode();
+            self.dropped_at = self.dropped_at.min(number);
+        }
+        Some(())
     }
 
-    pub fn rides_try(&self, number: u16) -> bool {
-        number == 0 || self.stand_in.is_none()
+    pub fn rode_try(&self, number: u16) -> bool {
+        number < self.dropped_at
     }
+}
 
-    pub fn payload_of_try(&self, number: u16) -> &[u8] {
-        self.stand_in.as_ref().filter(|_| number > 0).unwrap_or(&self.payload)
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_retry_whose_mailbox_has_no_key_goes_out_as_cover() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let mut cargo = Cargo::new(MailboxId(2), Purpose::Poll(ThreadId(0)), &Payload::cover(rng));
+        let (real, all) = (cargo.payload.clone(), (0..3).map(MailboxId));
+        cargo.ready(1, |_| true, all.clone(), rng).unwrap();
+        assert!(cargo.payload == real && cargo.mailbox == MailboxId(2));
+        cargo.ready(2, |mailbox| mailbox.0 == 1, all, rng).unwrap();
+        assert!(cargo.payload != real && cargo.mailbox == MailboxId(1));
+        assert!(cargo.rode_try(1) && !cargo.rode_try(2));
     }
 }

@@ -41,6 +41,13 @@ impl<K: Ord + Copy> Errands<K> {
         });
     }
 
+    /// Puts off an errand's next call.
+    pub fn delay(&mut self, key: K, until: Steady) {
+        if let Some(errand) = self.open.get_mut(&key).filter(|errand| errand.call.is_none()) {
+            errand.wake = until;
+        }
+    }
+
     pub fn is_open(&self, key: K) -> bool {
         self.open.contains_key(&key)
     }

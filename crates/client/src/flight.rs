@@ -1,13 +1,13 @@
 //! A slot's packet, from when it is due until it is answered: when to try again, and where.
 //!
 //! Only things that befall a whole batch or an entry cause a retry. Any answer ends the flight,
-//! damaged or not, and nothing here reads the payload.
+//! damaged or not, and nothing here depends on the payload.
 
 use std::collections::{BTreeMap, HashMap};
 
 use lanternwire_machine::{Io, Steady};
 use lanternwire_protocol::packet::{self, Route};
-use lanternwire_protocol::{BatchId, Epoch, Params, Roster, Round};
+use lanternwire_protocol::{BatchId, Epoch, MailboxId, Params, Roster, Round};
 use rand::Rng as _;
 
 use crate::cargo::Cargo;
@@ -187,8 +187,12 @@ impl Flights {
         if flight.made > 0 && view.expects_directory(now) {
             return Err(now + view.params().round() / 40);
         }
-        let keyed = view.keys.key(flight.cargo.mailbox, view.params().key_period(round)).is_some();
-        let Some(roster) = view.running(round).filter(|_| keyed) else {
+        let period = view.params().key_period(round);
+        let is_keyed = |mailbox: &MailboxId| view.keys.key(*mailbox, period).is_some();
+        let ready = |roster: &&Roster| {
+            flight.cargo.ready(flight.made, is_keyed, roster.mailbox_ids(), io.rng).is_some()
+        };
+        let Some(roster) = view.running(round).filter(ready) else {
             return Err(early_in(round + 1, clock, io));
         };
         if flight.made == 0 || flight.budget.0 != round {
@@ -232,7 +236,7 @@ impl Flights {
                 mailbox: cargo.mailbox,
                 key: key.expect("the packet was routed with this key"),
             };
-            (route, cargo.payload_of_try(id.number))
+            (route, &cargo.payload[..])
         };
         let packets: Vec<_> = leaving.iter().map(describe).collect();
         for ((id, _), sent) in

@@ -5,11 +5,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_evidence::{Chain, Outcome, check_verdict, trace};
+use lanternwire_evidence::{Blame, Chain, Outcome, check_verdict, trace};
 use lanternwire_machine::{CallId, Duration, Io, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{BatchId, Receipt, Roster, Signed, Trail, Verdict};
+use lanternwire_protocol::{BatchId, Evidence, Receipt, Roster, Signed, Stall, Trail, Verdict};
+
+use rand::Rng as _;
 
 use crate::Event;
 use crate::errand::Errands;
@@ -17,6 +19,9 @@ use crate::view::View;
 
 /// Witnesses are asked in turn, a round apart, this often. Witnessed silence takes about 12 rounds.
 const ASKS: usize = 30;
+
+/// The rounds over which a failed batch's phones spread their calls to witnesses.
+const SHOWN_WITHIN: u64 = 4;
 
 /// The verdicts remembered. Past this, those of the oldest epoch go first.
 const MAX_VERDICTS: usize = 1024;
@@ -33,6 +38,8 @@ pub struct Inquiries {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
     Verdict,
+    /// A witness must hear of the verdict that the entry gave.
+    Show,
     /// A trace's steps: the batch's directory, its trail and, if that ends early, its verdict.
     Directory,
     Trail,
@@ -70,8 +77,29 @@ impl Inquiries {
         self.verdicts.get(&batch).cloned()
     }
 
-    /// Takes a server's verdict on a batch, and returns it if it holds.
-    pub fn offer(
+    /// Takes an entry's verdict on its batch, and returns it if it holds. The phone passes its
+    /// evidence to a witness: otherwise an entry could drop one packet, excuse that with a notice
+    /// that nobody else sees, and lose nothing by it.
+    pub fn offer_of_entry(
+        &mut self,
+        batch: BatchId,
+        verdict: Verdict,
+        roster: &Roster,
+        view: &View,
+        io: &mut Io,
+    ) -> Option<Arc<Verdict>> {
+        let is_news = self.verdicts.get(&batch).is_none_or(|known| **known != verdict);
+        let verdict = self.offer(batch, verdict, roster, view, io)?;
+        if let Some(request) = showing(&verdict).filter(|_| is_news) {
+            let key = (batch, Need::Show);
+            self.errands.start(key, &request, view.witnesses(io.rng), view.patience());
+            let delay = view.params().rounds(SHOWN_WITHIN).mul_f32(io.rng.random());
+            self.errands.delay(key, io.now.steady + delay);
+        }
+        Some(verdict)
+    }
+
+    fn offer(
         &mut self,
         batch: BatchId,
         verdict: Verdict,
@@ -83,7 +111,12 @@ impl Inquiries {
             return Some(known.clone());
         }
         let outcome = check_verdict(&view.network, roster, &verdict).ok()?;
-        if *outcome.batch() != batch || matches!(outcome, Outcome::Delivered { .. }) {
+        // One packet's way, or one slice's, explains nothing about the rest of the batch.
+        let partial = matches!(
+            outcome,
+            Outcome::Delivered { .. } | Outcome::Stalled { blame: Blame::Slice { .. }, .. }
+        );
+        if *outcome.batch() != batch || partial {
             return None;
         }
         if self.verdicts.len() >= MAX_VERDICTS {
@@ -116,7 +149,7 @@ impl Inquiries {
         io: &mut Io,
     ) {
         let pause = |(_, need)| match need {
-            Need::Verdict | Need::LastResort => view.params().round(),
+            Need::Verdict | Need::Show | Need::LastResort => view.params().round(),
             Need::Directory | Need::Trail => Duration::ZERO,
         };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
@@ -126,6 +159,7 @@ impl Inquiries {
                     self.offer(batch, verdict, &roster, view, io);
                 }
             }
+            (Need::Show, Some(Response::Done)) => self.errands.finish((batch, need), io),
             (Need::Directory, Some(Response::Directory(certified))) => {
                 let roster = certified.verify(&view.network).ok();
                 if let Some(roster) = roster.filter(|roster| roster.cascade(&batch).is_ok()) {
@@ -210,10 +244,26 @@ impl Inquiries {
                     self.open.remove(&batch);
                     self.decided.push((batch, None));
                 }
+                Need::Show => {}
                 Need::Trail => self.step(batch, Need::LastResort, view, io),
                 Need::Directory | Need::LastResort => self.end_trace(batch, None, events, io),
             }
         }
         self.errands.wake()
     }
+}
+
+/// How to tell a witness of a verdict, unless it accuses nobody or witnesses made it.
+fn showing(verdict: &Verdict) -> Option<Request> {
+    let evidence = match verdict {
+        Verdict::Lie(proof) => return Some(Request::Proof(proof.clone())),
+        Verdict::Doubled(both) => Evidence::Doubled(both.clone()),
+        Verdict::Stalled { stall, .. } => match &**stall {
+            Stall::Notice(notice) => Evidence::Notice(notice.clone()),
+            Stall::Refusal(refusal) => Evidence::Refusal(refusal.clone()),
+            Stall::Silence(_) | Stall::Slice(..) => return None,
+        },
+        Verdict::Delivered(_) | Verdict::Returned(_) => return None,
+    };
+    Some(Request::Show(Box::new(evidence)))
 }

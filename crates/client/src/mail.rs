@@ -1,7 +1,8 @@
 //! One phone's conversations: which fragment or poll takes the next slot, and what answers mean.
 //!
 //! A fragment is sent until the mailbox confirms it, and a message is kept until the desk has read
-//! it. A mailbox can link a resend to the first copy, so every repeat waits a long random time.
+//! it. A mailbox can link a resend to the first copy, so after a miss the whole
+//! conversation waits a long random time, and then sends one fragment.
 
 use std::collections::BTreeMap;
 
@@ -38,6 +39,8 @@ struct Thread {
     conversation: Option<Conversation>,
     written: u32,
     kept: BTreeMap<u32, Kept>,
+    /// Holds every fragment back after a miss, until one is confirmed.
+    resend: Turn,
     /// `None` until the newsroom has something to answer.
     poll: Option<Turn>,
 }
@@ -46,18 +49,21 @@ struct Thread {
 struct Kept {
     tip: SealedTip,
     state: State,
-    unconfirmed: BTreeMap<u16, Turn>,
+    /// When each fragment is next due.
+    unconfirmed: BTreeMap<u16, Round>,
+    /// Every fragment has been sent once.
+    left: bool,
     /// When an unread tip is sent again, in case the mailbox has lost it.
     again: Round,
 }
 
 /// When something may next take a slot.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Turn {
     due: Round,
     misses: u8,
-    /// The source asked, so a packet that gets no answer is repeated without delay.
-    hurried: bool,
+    /// The packets that may still go without delay, because the source asked.
+    quick: u8,
     #[borsh(skip)]
     out: bool,
 }
@@ -81,26 +87,27 @@ impl Context<'_> {
 }
 
 impl Turn {
-    fn at(due: Round) -> Self {
-        Self { due, misses: 0, hurried: false, out: false }
-    }
-
-    fn hurry(&mut self, round: Round) {
-        self.hurried = true;
+    fn hurry(&mut self, round: Round, quick: u8) {
+        self.quick = quick;
         self.due = if self.out { self.due } else { self.due.min(round) };
     }
 
+    fn leave(&mut self, round: Round) {
+        (self.due, self.out) = (round + FORGOTTEN, true);
+    }
+
     fn back_off(&mut self, cx: &mut Context) {
+        self.quick = self.quick.saturating_sub(1);
         let least = (cx.backoff_slots * cx.view.params().slot_rounds) << self.misses;
-        let delay = if self.hurried { 0 } else { cx.rng.random_range(least..=2 * least) };
-        *self = Self { due: cx.round + delay, out: false, ..*self };
+        let delay = if self.quick > 0 { 0 } else { cx.rng.random_range(least..=2 * least) };
+        (self.due, self.out) = (cx.round + delay, false);
         self.misses = DOUBLINGS.min(self.misses + 1);
     }
 }
 
 impl Kept {
     fn queue(&mut self, params: &Params, round: Round) {
-        self.unconfirmed = (0..self.tip.fragments(params)).map(|n| (n, Turn::at(round))).collect();
+        self.unconfirmed = (0..self.tip.fragments(params)).map(|index| (index, round)).collect();
         self.again = Round(u64::MAX);
     }
 
@@ -125,7 +132,7 @@ impl Mail {
 
     pub(crate) fn is_busy(&self) -> bool {
         self.kept().any(|kept| !kept.unconfirmed.is_empty())
-            || self.threads.values().any(|thread| thread.poll.is_some_and(|poll| poll.hurried))
+            || self.threads.values().any(|thread| thread.poll.is_some_and(|poll| poll.quick > 0))
     }
 
     fn kept(&self) -> impl Iterator<Item = &Kept> {
@@ -137,8 +144,14 @@ impl Mail {
         self.opened += 1;
         let mailbox = conversation.mailbox();
         let conversation = Some(conversation);
-        let thread =
-            Thread { mailbox, conversation, written: 0, kept: BTreeMap::new(), poll: None };
+        let thread = Thread {
+            mailbox,
+            conversation,
+            written: 0,
+            kept: BTreeMap::new(),
+            resend: Turn::default(),
+            poll: None,
+        };
         self.threads.insert(id, thread);
         id
     }
@@ -161,7 +174,9 @@ impl Mail {
     pub fn unlock(&mut self, stored: Self) {
         let mut live = std::mem::replace(self, stored).threads;
         for (id, thread) in &mut self.threads {
-            thread.kept = live.remove(id).map_or(std::mem::take(&mut thread.kept), |one| one.kept);
+            if let Some(live) = live.remove(id) {
+                (thread.kept, thread.resend) = (live.kept, live.resend);
+            }
         }
     }
 
@@ -180,8 +195,13 @@ impl Mail {
         let conversation = thread.conversation.as_mut().ok_or(Refused::UnknownThread)?;
         let card = cx.view.card(thread.mailbox, cx.round)?;
         let tip = conversation.write(cx.view.params(), card, cx.round, text, cx.rng)?;
-        let mut kept =
-            Kept { tip, state: State::Queued, unconfirmed: BTreeMap::new(), again: cx.round };
+        let mut kept = Kept {
+            tip,
+            state: State::Queued,
+            unconfirmed: BTreeMap::new(),
+            left: false,
+            again: cx.round,
+        };
         kept.queue(cx.view.params(), cx.round);
         let id = MessageId { phone: cx.phone, thread: id, number: thread.written };
         thread.kept.insert(id.number, kept);
@@ -190,12 +210,15 @@ impl Mail {
         Ok(id)
     }
 
-    pub(crate) fn hurry(&mut self, round: Round) {
+    /// Lets each conversation send `quick` unanswered polls, and as many fragments, without delay.
+    pub(crate) fn hurry(&mut self, round: Round, quick: u8) {
         for thread in self.threads.values_mut() {
-            let fragments = thread.kept.values_mut().flat_map(|kept| kept.unconfirmed.values_mut());
-            fragments.for_each(|turn| turn.hurry(round));
+            thread.resend.hurry(round, quick);
             if thread.conversation.is_some() {
-                thread.poll.get_or_insert(Turn::at(round)).hurry(round);
+                thread
+                    .poll
+                    .get_or_insert(Turn { due: round, ..Turn::default() })
+                    .hurry(round, quick);
             }
         }
     }
@@ -203,35 +226,26 @@ impl Mail {
     /// The fragment or poll that has been due longest, among those whose mailbox is within reach.
     pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
-        let (view, round, polling) = (cx.view, cx.round, !self.hold_polls);
-        let keyed = self.threads.iter_mut().filter(|(_, one)| cx.reaches(one.mailbox));
-        let turns = keyed.flat_map(|(&thread, Thread { kept, poll, .. })| {
-            let fragments = kept.iter_mut().flat_map(move |(&number, kept)| {
-                let purpose = move |index| Purpose::Fragment { thread, number, index };
-                kept.unconfirmed
-                    .iter_mut()
-                    .map(move |(index, turn)| (thread, purpose(*index), turn))
-            });
-            let poll = poll.iter_mut().filter(move |_| polling);
-            fragments.chain(poll.map(move |turn| (thread, Purpose::Poll(thread), turn)))
-        });
-        let (id, purpose, turn) =
-            turns.filter(|(.., turn)| turn.due <= round).min_by_key(|(.., turn)| turn.due)?;
-        let first_time = turn.misses == 0 && !turn.out;
-        (turn.due, turn.out) = (round + FORGOTTEN, true);
-        let thread = &self.threads[&id];
-        let payload = match purpose {
-            Purpose::Fragment { number, index, .. } => {
-                let Kept { tip, state, .. } = &thread.kept[&number];
-                if first_time && index + 1 == tip.fragments(view.params()) && *state < State::Stored
-                {
-                    cx.events.push(Event::Left(MessageId { phone: cx.phone, thread: id, number }));
-                }
-                tip.fragment(view.params(), index)?
+        let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
+        let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls));
+        let (_, id, purpose) =
+            turns.filter(|(due, ..)| *due <= cx.round).min_by_key(|one| one.0)?;
+        let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
+        let payload = if let Purpose::Fragment { number, index, .. } = purpose {
+            if thread.resend.misses > 0 {
+                thread.resend.leave(cx.round);
             }
-            _ => thread.conversation.as_ref()?.poll(view.params(), round, cx.rng),
+            let kept = thread.kept.get_mut(&number)?;
+            kept.unconfirmed.insert(index, cx.round + FORGOTTEN);
+            if index + 1 == kept.tip.fragments(params) && !std::mem::replace(&mut kept.left, true) {
+                cx.events.push(Event::Left(MessageId { phone: cx.phone, thread: id, number }));
+            }
+            kept.tip.fragment(params, index)?
+        } else {
+            thread.poll.as_mut()?.leave(cx.round);
+            thread.conversation.as_ref()?.poll(params, cx.round, cx.rng)
         };
-        Some(Cargo::new(thread.mailbox, purpose, &payload, cx.rng))
+        Some(Cargo::new(thread.mailbox, purpose, &payload))
     }
 
     /// Gives up on tips that have expired, and queues again those left unread for an era.
@@ -278,6 +292,20 @@ impl Mail {
 }
 
 impl Thread {
+    /// All that waits for a slot, with when it is due.
+    fn turns(
+        &self,
+        id: ThreadId,
+        polling: bool,
+    ) -> impl Iterator<Item = (Round, ThreadId, Purpose)> {
+        let fragments = self.kept.iter().flat_map(move |(&number, kept)| {
+            kept.unconfirmed.iter().map(move |(&index, &due)| {
+                (due.max(self.resend.due), id, Purpose::Fragment { thread: id, number, index })
+            })
+        });
+        fragments.chain(self.poll.filter(|_| polling).map(|turn| (turn.due, id, Purpose::Poll(id))))
+    }
+
     fn settle_fragment(
         &mut self,
         id: ThreadId,
@@ -286,9 +314,15 @@ impl Thread {
         stored: bool,
         cx: &mut Context,
     ) {
+        if stored {
+            self.resend = Turn { quick: self.resend.quick, ..Turn::default() };
+        } else {
+            self.resend.back_off(cx);
+        }
         let Some(kept) = self.kept.get_mut(&number) else { return };
         if !stored {
-            return kept.unconfirmed.get_mut(&index).into_iter().for_each(|turn| turn.back_off(cx));
+            kept.unconfirmed.entry(index).and_modify(|due| *due = cx.round);
+            return;
         }
         if kept.unconfirmed.remove(&index).is_none() || !kept.unconfirmed.is_empty() {
             return;
@@ -296,8 +330,9 @@ impl Thread {
         let era = Era(1).start(cx.view.params()).0;
         kept.again = cx.round + cx.rng.random_range(era..=2 * era);
         kept.reach(State::Stored, id, number, cx);
-        if self.conversation.is_some() && self.poll.is_none_or(|poll| !poll.hurried && !poll.out) {
-            self.poll.insert(Turn::at(cx.round)).back_off(cx);
+        if self.conversation.is_some() && self.poll.is_none_or(|poll| poll.quick == 0 && !poll.out)
+        {
+            self.poll.insert(Turn::default()).back_off(cx);
         }
     }
 
@@ -308,14 +343,15 @@ impl Thread {
         let letter = match answer.map(|answer| conversation.take(answer)) {
             None => return turn.back_off(cx),
             Some(Polled::Nothing) => {
-                turn.hurried = false;
+                turn.quick = 0;
                 return turn.back_off(cx);
             }
             Some(Polled::Piece) => None,
             Some(Polled::Letter(letter)) => Some(letter),
         };
-        *turn = Turn { hurried: turn.hurried, ..Turn::at(cx.round) };
+        (turn.due, turn.out) = (cx.round, false);
         let Some(letter) = letter else { return };
+        turn.misses = 0;
         for (number, mut kept) in self.kept.extract_if(.., |_, k| letter.read.contains(&k.tip.id)) {
             // The desk has it, so it was stored even if that answer never came.
             kept.state = if kept.state == State::Failed { State::Accepted } else { kept.state };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternwire_machine::{Bytes, Rng};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Hop, Roster};
+use lanternwire_protocol::{Hop, Roster, Round};
 use rand::seq::IndexedRandom;
 
 use crate::PhoneId;
@@ -28,6 +28,12 @@ impl Post {
             || self.complaints.get(&phone).is_some_and(|held| held.active() > 0)
     }
 
+    pub fn hurry(&mut self, phone: PhoneId, round: Round, quick: u8) {
+        if let Some(mail) = self.mail.get_mut(&phone) {
+            mail.hurry(round, quick);
+        }
+    }
+
     pub fn complaints(&self) -> usize {
         self.complaints.values().map(Complaints::active).sum()
     }
@@ -43,8 +49,7 @@ impl Post {
         let anywhere = draws.find(|mailbox| !cx.avoided.contains(mailbox))?;
         let complaint = self.with_complaints(cx.phone, |held| held.load(cx));
         let cargo = complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(cx));
-        cargo
-            .or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng), cx.rng)))
+        cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 
     /// Hands over a flight's answer, or the lack of one. Only the first call counts.

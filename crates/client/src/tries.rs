@@ -163,7 +163,7 @@ impl Tries {
             }
             Some(Response::Verdict(verdict)) => {
                 let batch = one.sent.batch;
-                match inquiries.offer(batch, verdict, &one.roster, view, io) {
+                match inquiries.offer_of_entry(batch, verdict, &one.roster, view, io) {
                     Some(verdict) => self.judged(call, Some(verdict), io),
                     None => one.promised = false,
                 }

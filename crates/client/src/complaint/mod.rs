@@ -79,7 +79,7 @@ impl Complaints {
                 Some(witness) if cx.reaches(*witness) => {
                     self.out = true;
                     let payload = case.filing.payload(cx.view.params());
-                    return Some(Cargo::new(*witness, Purpose::Complaint, &payload, cx.rng));
+                    return Some(Cargo::new(*witness, Purpose::Complaint, &payload));
                 }
                 // One entry's word that a witness is down must not use that witness up.
                 Some(_) if case.idle < IDLE_SLOTS => {

@@ -91,8 +91,14 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         rig.until(20, "round 18", |rig| rig.world.elapsed() >= rig.params.rounds(18));
         let seen = Rc::new(RefCell::new(BTreeMap::<Node, Vec<_>>::new()));
         let (log, round) = (seen.clone(), rig.params.round().as_millis());
+        let witnesses: Vec<_> = rig.witnesses.iter().map(|id| rig.node(*id)).collect();
         rig.world.watch(move |passing| {
-            let call = (passing.at.as_millis() / round, passing.to, passing.bytes.len());
+            // A failed batch's phones each call a random witness at a random time.
+            let call = if witnesses.contains(&passing.to) {
+                (0, witnesses[0], passing.bytes.len())
+            } else {
+                (passing.at.as_millis() / round, passing.to, passing.bytes.len())
+            };
             log.borrow_mut().entry(passing.from).or_default().push(call);
             Fate::Pass
         });
@@ -107,6 +113,7 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             let in_round = |calls: &[_], round| -> Vec<(u128, Node, usize)> {
                 calls.iter().copied().filter(|call: &(u128, _, _)| call.0 == round).collect()
             };
+            assert_eq!(in_round(a, 0), in_round(b, 0), "calls to witnesses");
             (18..58).filter(|round| in_round(a, *round) != in_round(b, *round)).count()
         };
         assert!(seen.borrow()[&phones[0].0].len() >= 40);

@@ -144,11 +144,12 @@ fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires() {
     let mut rig = Rig::new(Params { keep_rounds: 600, list_rounds: 30, ..params() }, 5);
     let phone = rig.phones(1);
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
-    rig.send(phone, "tip");
+    rig.send(phone, &"ten fragments ".repeat(640));
+    rig.world.with(phone, |one, _| one.phones.poll_now(ME));
     rig.until(450, "it fails", |rig| rig.phone(phone).states().contains(&State::Failed));
     let phone = rig.phone(phone);
     assert_eq!(phone.states(), [State::Queued, State::Accepted, State::Failed]);
-    assert!((5..=9).contains(&phone.count(|event| matches!(event, Event::Carries(..)))));
+    assert!((5..=12).contains(&phone.count(|event| matches!(event, Event::Carries(..)))));
     assert!(phone.count(|e| matches!(e, Event::Ended { ending: Ending::SliceFailed, .. })) >= 5);
     assert_eq!(phone.count(|event| matches!(event, Event::Complained { .. })), 0);
 }

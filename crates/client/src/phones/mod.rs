@@ -3,27 +3,23 @@
 use std::sync::Arc;
 
 use lanternwire_crypto::Secret;
-use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng};
-use lanternwire_message::{Conversation, check_text, period};
+use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now};
+use lanternwire_message::{Conversation, check_text};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{
-    HOPS, Hop, MailboxId, Network, NewsroomCard, Roster, Round, Verdict, codec,
-};
+use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Round, codec};
 use lanternwire_store::snapshot;
 use rand::Rng as _;
 
 use crate::calendar::Calendar;
-use crate::cargo::Purpose;
-use crate::clock::Clock;
-use crate::flight::{Flight, Flights};
+use crate::flight::Flights;
 use crate::inquiry::Inquiries;
 use crate::mail::Context;
 use crate::outage::Outages;
 use crate::post::Post;
-use crate::tries::{Outcome, Report, Tries};
+use crate::tries::Tries;
 use crate::view::View;
-use crate::{Cohort, Ending, Event, Mail, MessageId, PhoneId, Refused, Slot, ThreadId, TryId};
+use crate::{Cohort, Event, Mail, MessageId, PhoneId, Refused, Slot, ThreadId};
 
 const COHORTS_FILE: &str = "cohorts";
 
@@ -97,6 +93,9 @@ macro_rules! context {
         }
     };
 }
+
+// After the macro, which it uses.
+mod slots;
 
 impl Phones {
     /// The disk holds each phone's cohort, and the newest directory and keys. It holds nothing
@@ -222,18 +221,16 @@ impl Phones {
         }
     }
 
-    /// Drops a phone's back-off: its next slots resend what is unconfirmed, and poll each
-    /// conversation until a poll finds nothing. It gets no extra slot.
+    /// Has a phone's next slots resend what is unconfirmed, and poll each conversation until a poll
+    /// finds nothing. It gets no extra slot, and backs off again after a second miss.
     pub fn poll_now(&mut self, phone: PhoneId) {
-        if let Some(mail) = self.post.mail.get_mut(&phone) {
-            mail.hurry(self.round);
-        }
+        self.post.hurry(phone, self.round, 2);
     }
 
-    /// For the end of a test: [`Phones::poll_now`], and from then on a slot in every round in which
-    /// the phone is busy. That shows any observer that it has something to say.
+    /// For the end of a test: [`Phones::poll_now`] without backing off, and a slot in every round
+    /// in which the phone is busy. That shows any observer that it has something to say.
     pub fn hurry(&mut self, phone: PhoneId) {
-        self.poll_now(phone);
+        self.post.hurry(phone, self.round, u8::MAX);
         self.calendar.hurried.insert(phone);
     }
 
@@ -253,119 +250,6 @@ impl Phones {
         }
         self.take_reports(io);
     }
-
-    fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
-        let now = io.now.steady;
-        self.calendar.advance(clock, self.view.params().slot_rounds, now, io.rng);
-        while let Some((due, slot)) = self.calendar.pop(now) {
-            let busy = self.post.is_busy(slot.phone);
-            if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
-                continue;
-            }
-            self.view.freshen(now);
-            // A clock that was set back far can bring a slot round again while it is in flight.
-            if self.view.running(slot.round).is_none() || self.flights.get(slot).is_some() {
-                continue;
-            }
-            let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };
-            self.totals.offered += 1;
-            self.events.push(Event::Offered(slot));
-            if let Purpose::Fragment { thread, number, .. } = cargo.purpose {
-                let message = MessageId { phone: slot.phone, thread, number };
-                self.events.push(Event::Carries(slot, message));
-            }
-            self.flights.begin(slot, self.calendar.cohort(slot.phone).lane, due, cargo);
-        }
-    }
-
-    fn take_reports(&mut self, io: &mut Io) {
-        let Some(clock) = self.view.clock else { return };
-        self.round = clock.round(io.now.steady);
-        for (batch, verdict) in std::mem::take(&mut self.inquiries.decided) {
-            self.tries.verdict(&batch, verdict, io);
-        }
-        while let Some(report) = self.tries.reports.pop_front() {
-            match report {
-                Report::Accepted(id, sent, acceptance) => {
-                    self.totals.accepted += 1;
-                    self.flights.accepted(id, sent.batch.round, &clock);
-                    self.events.push(Event::Accepted { id, sent, acceptance });
-                    let phone = id.slot.phone;
-                    if let Some(mail) = self.post.mail.get_mut(&phone)
-                        && let Some(flight) = self.flights.get(id.slot)
-                    {
-                        mail.accepted(flight.cargo.purpose, context!(self, phone, io.rng));
-                    }
-                }
-                Report::Setback(id, why) => self.flights.setback(id, why, &clock, io.now.steady),
-                Report::Over(id, sent, roster, outcome) => {
-                    self.totals.tries += 1;
-                    if let Some(ending) = self.conclude(id, (sent.clone(), roster), outcome, io) {
-                        self.events.push(Event::Ended { id, sent, ending, at: self.round });
-                    }
-                    if let Some(flight) = self.flights.try_over(id.slot) {
-                        self.close(id.slot, flight, io.rng);
-                    }
-                }
-            }
-        }
-    }
-
-    /// Acts on how a try ended. `None` if it was never accepted.
-    fn conclude(
-        &mut self,
-        id: TryId,
-        packet: (Arc<Sent>, Roster),
-        outcome: Outcome,
-        io: &mut Io,
-    ) -> Option<Ending> {
-        let phone = id.slot.phone;
-        let (answer, failed) = match outcome {
-            Outcome::NotAccepted => return None,
-            Outcome::Verdict(None) => return Some(Ending::Unexplained),
-            Outcome::Verdict(Some(verdict)) => {
-                if let Verdict::Returned(_) = *verdict {
-                    self.post.complain(phone, packet, Bytes::new(), Hop::ENTRY, io.rng);
-                }
-                return Some(Ending::Batch(verdict));
-            }
-            Outcome::Answer { answer, failed } => (answer, failed),
-        };
-        let slice_failed = failed.contains(&packet.0.mailbox);
-        let (cohort, round) = (self.calendar.cohort(phone), packet.0.batch.round);
-        self.outages.note(cohort, self.view.params(), round, failed);
-        let flight = self.flights.get(id.slot).expect("a flight outlives its tries");
-        flight.landed = true;
-        match packet.0.open(&answer) {
-            Ok(plain) => {
-                if !std::mem::replace(&mut flight.confirmed, true) {
-                    self.totals.confirmed += 1;
-                    let wait = io.now.steady - flight.due;
-                    self.events.push(Event::Confirmed { slot: id.slot, wait });
-                }
-                // A poll that was retried into the next period asked for tags that had changed.
-                let stale = matches!(flight.cargo.purpose, Purpose::Poll(_))
-                    && period(round) != period(id.slot.round);
-                if flight.cargo.rides_try(id.number) && !stale {
-                    self.post.settle(flight, Some(&plain), context!(self, phone, io.rng));
-                }
-                Some(Ending::Answered)
-            }
-            Err(damage) if slice_failed && damage.layer == HOPS => Some(Ending::SliceFailed),
-            Err(damage) => {
-                let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
-                self.post.complain(phone, packet, answer, hop, io.rng);
-                Some(Ending::Damaged(damage))
-            }
-        }
-    }
-
-    fn close(&mut self, slot: Slot, mut flight: Flight, rng: &mut Rng) {
-        self.post.settle(&mut flight, None, context!(self, slot.phone, rng));
-        if !flight.confirmed {
-            self.events.push(Event::Unconfirmed(slot));
-        }
-    }
 }
 
 impl Machine for Phones {
@@ -374,7 +258,11 @@ impl Machine for Phones {
             Input::Reply { call, bytes } => {
                 self.totals.bytes_received += bytes.len() as u64;
                 // What doesn't decode counts as a response that nobody was waiting for.
-                self.reply(call, Some(codec::decode(&bytes).unwrap_or(Response::Done)), io);
+                self.reply(
+                    call,
+                    Some(codec::decode(&bytes).unwrap_or(Response::Document(Bytes::new()))),
+                    io,
+                );
             }
             Input::Ended { call } => self.reply(call, None, io),
             Input::Peer { .. } | Input::Request { .. } => {}

@@ -1,0 +1,131 @@
+//! A slot from end to end: filling it, and acting on what its tries bring back.
+
+use std::sync::Arc;
+
+use lanternwire_machine::{Bytes, Io, Rng};
+use lanternwire_message::period;
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::{HOPS, Hop, Roster, Verdict};
+
+use super::Phones;
+use crate::cargo::Purpose;
+use crate::clock::Clock;
+use crate::flight::Flight;
+use crate::mail::Context;
+use crate::tries::{Outcome, Report};
+use crate::{Ending, Event, MessageId, Slot, TryId};
+
+impl Phones {
+    pub(super) fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
+        let now = io.now.steady;
+        self.calendar.advance(clock, self.view.params().slot_rounds, now, io.rng);
+        while let Some((due, slot)) = self.calendar.pop(now) {
+            let busy = self.post.is_busy(slot.phone);
+            if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
+                continue;
+            }
+            self.view.freshen(now);
+            // A clock that was set back far can bring a slot round again while it is in flight.
+            if self.view.running(slot.round).is_none() || self.flights.get(slot).is_some() {
+                continue;
+            }
+            let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };
+            self.totals.offered += 1;
+            self.events.push(Event::Offered(slot));
+            if let Purpose::Fragment { thread, number, .. } = cargo.purpose {
+                let message = MessageId { phone: slot.phone, thread, number };
+                self.events.push(Event::Carries(slot, message));
+            }
+            self.flights.begin(slot, self.calendar.cohort(slot.phone).lane, due, cargo);
+        }
+    }
+
+    pub(super) fn take_reports(&mut self, io: &mut Io) {
+        let Some(clock) = self.view.clock else { return };
+        self.round = clock.round(io.now.steady);
+        for (batch, verdict) in std::mem::take(&mut self.inquiries.decided) {
+            self.tries.verdict(&batch, verdict, io);
+        }
+        while let Some(report) = self.tries.reports.pop_front() {
+            match report {
+                Report::Accepted(id, sent, acceptance) => {
+                    self.totals.accepted += 1;
+                    self.flights.accepted(id, sent.batch.round, &clock);
+                    self.events.push(Event::Accepted { id, sent, acceptance });
+                    let phone = id.slot.phone;
+                    if let Some(mail) = self.post.mail.get_mut(&phone)
+                        && let Some(flight) = self.flights.get(id.slot)
+                    {
+                        mail.accepted(flight.cargo.purpose, context!(self, phone, io.rng));
+                    }
+                }
+                Report::Setback(id, why) => self.flights.setback(id, why, &clock, io.now.steady),
+                Report::Over(id, sent, roster, outcome) => {
+                    self.totals.tries += 1;
+                    if let Some(ending) = self.conclude(id, (sent.clone(), roster), outcome, io) {
+                        self.events.push(Event::Ended { id, sent, ending, at: self.round });
+                    }
+                    if let Some(flight) = self.flights.try_over(id.slot) {
+                        self.close(id.slot, flight, io.rng);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Acts on how a try ended. `None` if it was never accepted.
+    fn conclude(
+        &mut self,
+        id: TryId,
+        packet: (Arc<Sent>, Roster),
+        outcome: Outcome,
+        io: &mut Io,
+    ) -> Option<Ending> {
+        let phone = id.slot.phone;
+        let (answer, failed) = match outcome {
+            Outcome::NotAccepted => return None,
+            Outcome::Verdict(None) => return Some(Ending::Unexplained),
+            Outcome::Verdict(Some(verdict)) => {
+                if let Verdict::Returned(_) = *verdict {
+                    self.post.complain(phone, packet, Bytes::new(), Hop::ENTRY, io.rng);
+                }
+                return Some(Ending::Batch(verdict));
+            }
+            Outcome::Answer { answer, failed } => (answer, failed),
+        };
+        let slice_failed = failed.contains(&packet.0.mailbox);
+        let (cohort, round) = (self.calendar.cohort(phone), packet.0.batch.round);
+        self.outages.note(cohort, self.view.params(), round, failed);
+        let flight = self.flights.get(id.slot).expect("a flight outlives its tries");
+        flight.landed = true;
+        match packet.0.open(&answer) {
+            Ok(plain) => {
+                if !std::mem::replace(&mut flight.confirmed, true) {
+                    self.totals.confirmed += 1;
+                    let wait = io.now.steady - flight.due;
+                    self.events.push(Event::Confirmed { slot: id.slot, wait });
+                }
+                // A poll that was retried into the next period asked for tags that had changed.
+                let stale = matches!(flight.cargo.purpose, Purpose::Poll(_))
+                    && period(round) != period(id.slot.round);
+                if flight.cargo.rode_try(id.number) && !stale {
+                    self.post.settle(flight, Some(&plain), context!(self, phone, io.rng));
+                }
+                Some(Ending::Answered)
+            }
+            Err(damage) if slice_failed && damage.layer == HOPS => Some(Ending::SliceFailed),
+            Err(damage) => {
+                let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
+                self.post.complain(phone, packet, answer, hop, io.rng);
+                Some(Ending::Damaged(damage))
+            }
+        }
+    }
+
+    pub(super) fn close(&mut self, slot: Slot, mut flight: Flight, rng: &mut Rng) {
+        self.post.settle(&mut flight, None, context!(self, slot.phone, rng));
+        if !flight.confirmed {
+            self.events.push(Event::Unconfirmed(slot));
+        }
+    }
+}
