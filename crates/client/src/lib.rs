@@ -27,5 +27,5 @@ mod view;
 
 pub use cohort::{Cohort, Order};
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId, TryId};
-pub use mail::Mail;
+pub use mail::{Mail, PACE};
 pub use phones::{Config, Phones};

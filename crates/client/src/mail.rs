@@ -16,6 +16,10 @@ use crate::cargo::{Cargo, Purpose};
 use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
 
+/// The share of its slots that a phone with something to say uses. If it used them all, a gap
+/// between two fragments would show a broken mailbox that the source was asleep then.
+pub const PACE: f64 = 0.5;
+
 /// A delay doubles at most this often.
 const DOUBLINGS: u8 = 6;
 
@@ -75,6 +79,8 @@ pub(crate) struct Context<'a> {
     pub round: Round,
     pub avoided: &'a [MailboxId],
     pub backoff_slots: u64,
+    /// [`PACE`], except at the end of a test.
+    pub pace: f64,
     pub rng: &'a mut Rng,
     pub events: &'a mut Vec<Event>,
 }
@@ -231,6 +237,12 @@ impl Mail {
         let (_, id, purpose) =
             turns.filter(|(due, ..)| *due <= cx.round).min_by_key(|one| one.0)?;
         let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
+        // Nothing came before a conversation's first fragment, so there is no gap to hide.
+        let opens = thread.resend.misses == 0
+            && matches!(purpose, Purpose::Fragment { number: 0, index: 0, .. });
+        if !opens && !cx.rng.random_bool(cx.pace) {
+            return None;
+        }
         let payload = if let Purpose::Fragment { number, index, .. } = purpose {
             if thread.resend.misses > 0 {
                 thread.resend.leave(cx.round);

@@ -59,7 +59,8 @@ impl Harmed {
     fn hear(&mut self, finding: Finding) {
         let (view, rng, events) = (&self.view, &mut self.rng, &mut Vec::new());
         let (phone, round) = (PhoneId(0), Round(2));
-        let mut cx = Context { phone, view, round, avoided: &[], backoff_slots: 1, rng, events };
+        let mut cx =
+            Context { phone, view, round, avoided: &[], backoff_slots: 1, pace: 1.0, rng, events };
         self.complaints.found(finding, &mut cx);
     }
 

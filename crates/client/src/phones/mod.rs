@@ -88,6 +88,7 @@ macro_rules! context {
                 $phones.round,
             ),
             backoff_slots: $phones.config.backoff_slots,
+            pace: if $phones.calendar.hurried.contains(&$phone) { 1.0 } else { crate::PACE },
             rng: $rng,
             events: &mut $phones.events,
         }

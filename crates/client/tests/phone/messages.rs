@@ -18,9 +18,12 @@ fn the_longest_tip_and_reply_arrive_exactly_through_every_state() {
     let mut text = "<b>\x1b[2J\0=1+1\r\nمرحبا 你好 👩‍👩‍👧".repeat(1000);
     text += &"\0".repeat(MAX_TEXT - text.len());
     rig.send(phone, &text);
-    rig.until(100, "the tip arrives", |rig| rig.texts() == [&*text]);
+    rig.until(200, "the tip arrives", |rig| rig.texts() == [&*text]);
+    let slots = rig.phone(phone).count(|event| matches!(event, Event::Offered(_)));
+    let used = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
+    assert!(slots > used * 3 / 2, "cover stands between its fragments");
     rig.answer(&text);
-    rig.until(400, "the reply arrives", |rig| rig.phone(phone).replies() == [&*text]);
+    rig.until(800, "the reply arrives", |rig| rig.phone(phone).replies() == [&*text]);
     let states = [State::Queued, State::Accepted, State::Stored, State::Read];
     assert_eq!(rig.phone(phone).states(), states);
     assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Left(_))), 1);

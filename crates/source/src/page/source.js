@@ -9,7 +9,7 @@ function duration(ms) {
 }
 
 function measure(field) {
-  const { limit, room, overhead, slotMs } = field.dataset;
+  const { limit, room, overhead, packetMs } = field.dataset;
   const bytes = new TextEncoder().encode(field.value).length;
   const packets = Math.ceil((bytes + Number(overhead)) / room);
   const over = bytes - limit;
@@ -17,7 +17,7 @@ function measure(field) {
   length.textContent = over > 0
     ? `Too long by ${over.toLocaleString()} bytes. Send it in parts.`
     : `${bytes.toLocaleString()} of ${Number(limit).toLocaleString()} bytes · ` +
-      `about ${duration(packets * slotMs)} to send`;
+      `about ${duration(packets * packetMs)} to send`;
   length.classList.toggle("over", over > 0);
   document.getElementById("meter").value = bytes;
   document.getElementById("send").disabled = over > 0;

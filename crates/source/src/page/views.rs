@@ -1,5 +1,6 @@
 //! The page's screens. What a person wrote enters only through [`text`] or as a field's value.
 
+use lanternwire_client::PACE;
 use lanternwire_message::{Fragment, SealedTip};
 use lanternwire_web::{inert, page, text};
 use maud::{Markup, html};
@@ -151,7 +152,7 @@ fn editor(source: &Source, status: &Status, label: &str, draft: &str, rows: u8) 
         // A browser drops one line break after the opening tag.
         textarea #text name="text" rows=(rows) dir="auto" required autocomplete="off"
             spellcheck="false" data-limit=(MAX_TEXT) data-room=(room) data-overhead=(room + 1 - first)
-            data-slot-ms=(status.slot_ms) { "\n" (draft) }
+            data-packet-ms=(status.slot_ms as f64 / PACE) { "\n" (draft) }
         div.meter { meter #meter max=(MAX_TEXT) value="0" aria-label="Length" {} output #length for="text" {} }
         button #send .primary.wide { "Send" }
     }
