@@ -115,13 +115,18 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
         follow(&stage.cue, &folder.read("bulletin")?);
         let is_new_second = second != now_ms() / 1000;
         if is_new_second {
-            let used = Usage { cpu_us: cpu_us()?, bytes_sent: handle.traffic()?.bytes_sent() };
-            let (cpu_us, bytes_sent) =
-                (used.cpu_us - before.cpu_us, used.bytes_sent - before.bytes_sent);
+            let bytes_sent = handle.traffic()?.bytes_sent();
+            let used =
+                Usage { cpu_us: cpu_us()?, bytes_sent, starved_us: starved_us().unwrap_or(0) };
+            let added = Usage {
+                cpu_us: used.cpu_us - before.cpu_us,
+                bytes_sent: used.bytes_sent - before.bytes_sent,
+                starved_us: used.starved_us.saturating_sub(before.starved_us),
+            };
             let ended = if second == 0 { now_ms() / 1000 } else { second };
             let peak_kib = peak_kib()?;
             stage.recorder.with(|record| {
-                record.usage.insert((node, ended), Usage { cpu_us, bytes_sent });
+                record.usage.insert((node, ended), added);
                 record.peak_kib.insert(node, peak_kib);
             });
             (second, before) = (now_ms() / 1000, used);
@@ -141,6 +146,12 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
 fn cpu_us() -> Result<u64> {
     let usage = getrusage(UsageWho::RUSAGE_SELF)?;
     Ok((usage.user_time() + usage.system_time()).num_microseconds() as u64)
+}
+
+/// How long the driver's thread has waited for a core, on a kernel that counts this.
+fn starved_us() -> Option<u64> {
+    let counts = std::fs::read_to_string("/proc/self/schedstat").ok()?;
+    Some(counts.split(' ').nth(1)?.parse::<u64>().ok()? / 1000)
 }
 
 /// The figure from `getrusage` won't do: it starts from the parent's.

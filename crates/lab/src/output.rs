@@ -22,10 +22,25 @@ const FILES: [&str; 7] = [
     "report.html",
 ];
 
-/// Removes an earlier run's output, so that it can't be taken for this one's.
+/// Removes an earlier run's output, so that it can't be taken for this one's. The folder may hold
+/// a user's own files, so only names that the lab could have given go.
 pub fn clear(out: &Path) -> Result<()> {
-    FILES.iter().for_each(|name| drop(fs::remove_file(out.join(name))));
-    ["documents", "logs"].iter().try_for_each(|name| remove_folder(&out.join(name)))
+    let within = |folder: &str, is_ours: fn(&str) -> bool| {
+        let entries = fs::read_dir(out.join(folder)).into_iter().flatten().flatten();
+        entries
+            .filter(move |one| one.file_name().to_str().is_some_and(is_ours))
+            .map(|one| one.path())
+    };
+    let logs = within("logs", |name| {
+        name.strip_suffix(".log").is_some_and(|node| node.parse::<Node>().is_ok())
+    });
+    FILES
+        .iter()
+        .map(|name| out.join(name))
+        .chain(logs)
+        .for_each(|file| drop(fs::remove_file(file)));
+    within("documents", |name| name.parse::<NodeId>().is_ok())
+        .try_for_each(|one| remove_folder(&one))
 }
 
 pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {

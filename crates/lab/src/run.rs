@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use lanternwire_trial::{Cast, FaultKind, Phase, Plan, Record, Run, Scenario};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::hub::Hub;
 use crate::setup::{Bulletin, Folder, Setup, make_folder, remove_folder};
@@ -90,10 +92,16 @@ impl Args {
         let tapes = tape::Reader::new(folder.tapes());
         std::thread::spawn(move || ship(uplink, tapes, &tell));
 
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+            signal_hook::flag::register(signal, interrupted.clone())?;
+        }
         let (nodes, logs) = (setup.layout.nodes_on(index), self.out.join("logs"));
         let mut supervisor = Supervisor::new(cast.clone(), nodes, folder.clone(), logs)?;
         let mut supervise = || {
             while bulletin.phase != Phase::Over {
+                ensure!(!interrupted.load(Ordering::Relaxed), "the run was interrupted");
                 supervisor.step(&bulletin)?;
                 if let Ok(news) = news.recv_timeout(TICK) {
                     bulletin = news?;
@@ -104,7 +112,8 @@ impl Args {
         };
         let done = supervise();
         drop(supervisor);
-        if !self.keep_data {
+        // A host that stops while the run goes on may come back for its disks.
+        if !self.keep_data && (done.is_ok() || hub.is_some()) {
             remove_folder(&folder.0)?;
             if self.data.is_none() {
                 std::fs::remove_dir(data).ok();

@@ -74,7 +74,11 @@ fn a_dropper_is_expelled_and_the_files_say_so() {
         adversary = [{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = 1 }}]
         fault = [{{ at_s = 2, kind = "restart", role = "mailbox", count = 1 }}]"#
     ));
+    let own_file = folder.path().join("out/documents/letter.txt");
+    fs::create_dir_all(own_file.parent().unwrap()).unwrap();
+    fs::write(&own_file, "not the lab's").unwrap();
     Lab::start(folder.path(), "out", &[]).ends_with(0);
+    assert!(own_file.exists());
     assert_eq!(processes_in(folder.path()), 0);
 
     let out = folder.path().join("out");

@@ -69,7 +69,7 @@ fn adversaries(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<Adversary> {
                 count: rng.random_range(1..=most),
                 from_s: rng.random_range(0..ROUNDS / 2) as f64 * round_s,
                 share: pick(rng, &[1.0, 1.0, 0.3]),
-                per_epoch: (role == HostileRole::Client).then_some(4),
+                per_epoch: 4,
                 once: false,
             });
         }

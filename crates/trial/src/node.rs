@@ -21,7 +21,7 @@ words! {
         Desk,
         /// A share of the honest phones.
         Phones,
-        /// The hostile clients of one adversary block.
+        /// A share of the hostile clients of one adversary block.
         Mob,
         /// Reads each authority's documents, as any member of the public could.
         Observer,

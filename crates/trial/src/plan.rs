@@ -19,6 +19,10 @@ use crate::{
 const PROCESS_PACKETS_A_ROUND: f64 = 4000.0;
 const PROCESS_PACKETS_A_SECOND: f64 = 1000.0;
 
+/// What one process of hostile clients sends, and the most processes for one block of them.
+const MOB_REQUESTS_A_SECOND: f64 = 8000.0;
+const MAX_MOBS: u32 = 16;
+
 /// A batch has room for this many lanes at the peak, because closed cascades' lanes move over.
 const LANES_IN_A_BATCH: f64 = 4.0;
 
@@ -119,11 +123,27 @@ impl Plan {
                 HostileRole::Authority => (seats.by_ref().take(count))
                     .flat_map(|seat| [seat, Role::Witness.node(seat.index)])
                     .collect(),
-                HostileRole::Client => mobs.by_ref().take(count.min(1)).collect(),
+                HostileRole::Client => {
+                    hostile.extend(
+                        self.share_out(block).zip(&mut mobs).map(|(part, mob)| (mob, part)),
+                    );
+                    continue;
+                }
             };
             hostile.extend(nodes.into_iter().map(|node| (node, block.clone())));
         }
         hostile
+    }
+
+    /// Splits a block of hostile clients into parts that one thread each can play.
+    fn share_out(&self, block: &Adversary) -> impl Iterator<Item = Adversary> {
+        let epoch = self.params.rounds(self.params.epoch_rounds).as_secs_f64();
+        let rate = f64::from(block.count) * f64::from(block.per_epoch) / epoch;
+        let parts = ((rate / MOB_REQUESTS_A_SECOND).ceil() as u32).min(MAX_MOBS).min(block.count);
+        (0..parts).map(move |part| Adversary {
+            count: (block.count - part).div_ceil(parts),
+            ..block.clone()
+        })
     }
 }
 

@@ -95,6 +95,8 @@ plain! {
     pub struct Usage {
         pub cpu_us: u64,
         pub bytes_sent: u64,
+        /// Time in which it was ready to run and its host had no core for it.
+        pub starved_us: u64,
     }
 
     #[derive(Default)]
@@ -150,6 +152,7 @@ impl Record {
         merge(&mut self.usage, other.usage, |held, new| {
             held.cpu_us += new.cpu_us;
             held.bytes_sent += new.bytes_sent;
+            held.starved_us += new.starved_us;
         });
         merge(&mut self.peak_kib, other.peak_kib, |held, new| *held = new.max(*held));
         merge(&mut self.backlog, other.backlog, |held, new| *held = new.max(*held));

@@ -101,10 +101,16 @@ pub struct Adversary {
     pub from_s: f64,
     #[serde(default = "whole")]
     pub share: f64,
-    pub per_epoch: Option<u32>,
+    /// The requests of each hostile client.
+    #[serde(default = "usual_per_epoch")]
+    pub per_epoch: u32,
     /// A hostile relay harms one packet, answer or batch, and no more.
     #[serde(default)]
     pub once: bool,
+}
+
+fn usual_per_epoch() -> u32 {
+    10
 }
 
 fn whole() -> f64 {
@@ -185,6 +191,7 @@ words! {
         FalseNotice,
         Accomplice,
         DropThenNotice,
+        PrivateNotice,
         FeignRestart,
         Dribble,
         Shirk,

@@ -27,9 +27,6 @@ pub const DRAINED: &str = "planned_drain_is_over";
 /// The rounds in which a hostile node cheats until it has learnt time 0.
 const NOT_YET: Range<Round> = Round(0)..Round(0);
 
-/// A hostile client's requests in an epoch, if its block doesn't say.
-const USUAL_PER_EPOCH: u32 = 10;
-
 pub type OpenError = Box<dyn std::error::Error + Send + Sync>;
 
 type Opened = Result<Box<dyn Machine>, OpenError>;
@@ -200,10 +197,22 @@ impl Stage {
             network: self.cast.network().clone(),
             behaviour: block.behaviour.to_string().parse()?,
             count: block.count,
-            per_epoch: block.per_epoch.unwrap_or(USUAL_PER_EPOCH),
+            per_epoch: block.per_epoch,
             rounds: NOT_YET,
         };
-        self.cued(Mob::new(plan), block, Mob::set_rounds)
+        let (from_s, mut told) = (block.from_s, [0; 2]);
+        self.tend(Mob::new(plan), move |mob, stage, _, _| {
+            mob.set_rounds(stage.cast.rounds_from(from_s, &stage.cue).unwrap_or(NOT_YET));
+            let status = mob.status();
+            let names =
+                [("requests", "hostile requests made"), ("skipped", "hostile requests skipped")];
+            for ((key, name), told) in names.into_iter().zip(&mut told) {
+                let total = status[key].as_u64().unwrap_or(0);
+                stage
+                    .recorder
+                    .with(|record| record.count(name, total - std::mem::replace(told, total)));
+            }
+        })
     }
 
     /// Tells a hostile machine when to cheat, once time 0 is known.

@@ -64,6 +64,22 @@ impl Run<'_> {
         }
     }
 
+    /// Says so if a host was too busy for the run's waits and verdicts to mean much.
+    pub(super) fn starvation(&self) -> Option<String> {
+        let limit_us = self.cast.plan.params.round_ms.min(1000) * 1000 / 2;
+        let during = self.record.usage.iter().filter(|(key, _)| key.1 >= self.zero_ms / 1000);
+        let starved = during.filter(|(_, used)| used.starved_us > limit_us);
+        let ((node, second), worst) = starved.clone().max_by_key(|(_, used)| used.starved_us)?;
+        Some(format!(
+            "the host was short of CPU: {} times a node waited over {} ms in a second for a core \
+             ({node} for {} ms, at {} s)",
+            starved.count(),
+            limit_us / 1000,
+            worst.starved_us / 1000,
+            second - self.zero_ms / 1000,
+        ))
+    }
+
     /// The accounts of the honest entries, middle relays and exits.
     fn relay_accounts(&self, loaded: &Range<u64>) -> [Account; 3] {
         let mut accounts = [Account::default(); 3];

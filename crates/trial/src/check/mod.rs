@@ -89,6 +89,7 @@ impl<'a> Run<'a> {
             notes: Vec::new(),
         };
         self.crashes(&mut findings);
+        findings.notes.extend(self.starvation());
         self.bounds(&report, &mut findings);
         Report { broken: findings.broken, notes: findings.notes, ..report }
     }
