@@ -45,7 +45,7 @@ fn summary(view: &View) -> Markup {
         _ if all == 0 => "Waiting for the first cascades",
         0 => "No cascade is carrying tips",
         _ if carrying == all => "Every cascade is carrying tips",
-        _ => "Tips are flowing, round the cascades that are closed",
+        _ => "Tips are flowing, but some cascades are closed",
     };
     let figures = [
         (format!("{carrying} of {all}"), "cascades open"),
