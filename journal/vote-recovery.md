@@ -1,0 +1,40 @@
+# Recovering votes after a start
+
+An authority that forgets its votes is a third liar, and a quorum of six tolerates two. It can't trust its disk, which
+may be empty or an old copy, so it has to ask its peers. The question was how many, and for what.
+
+## How many
+
+A decision takes six precommits. Less the two liars and the forgetful authority, three honest peers hold its lock. Any
+six of the eight peers include one of them, and five may not. But with three authorities down only five can answer,
+and epochs must go on then too. No rule gives both, because a sound disk and an old one look alike.
+
+| Rule | Three down, and a fourth restarts | Two liars, a lost disk and a partition |
+| --- | --- | --- |
+| Always six | Stuck until one returns | Safe |
+| Always five | Goes on | Forks |
+| Six, or five after five rounds (`d31078a`) | Goes on | Forks after five rounds |
+| That, but never five on a disk shown to be old (`770d9b6`) | Goes on, unless that disk was lost during an agreement | Safe, unless the copy is from the same epoch |
+
+The first two rows are by argument; the last two were built. I guessed that the wait made the third safe enough. It
+passed 60 seeds of random splits, crashes and wipes against two equivocators. Then a test that arranged the partition
+on purpose, `an_authority_that_forgot_its_votes_does_not_join_a_second_quorum`, got two documents at the first try: an
+enemy that can hold a partition at all can hold it for five rounds.
+
+The way out was that most old disks do give themselves away. An authority syncs before it reports, and its reports are
+in the documents that it fetches. One that finds its own report for an epoch that its disk knows nothing of has proof.
+It still takes five peers if it started before the reports were due, since it then has no votes to forget.
+
+## For what
+
+Asking once for the highest lock is not enough. A peer can answer "no lock", then receive the last prevote and
+precommit, completing a decision with the precommit that we have forgotten. I found this on paper, before building it.
+
+- Peers could promise not to precommit in that view. A liar could then ask for promises for ever.
+- Chosen: vote nil in every view that we could have reached, and count a peer only once it has left those views.
+  Nil votes can't split a decision, and they let the views move on when all nine restart at once.
+
+The cost is two empty views, and only after a start in the middle of an agreement. Which views we could have reached is
+read from signed votes, never from a peer's word, so a liar can't keep an authority abstaining.
+
+With recovery taken out, both tests in `recovery.rs` fail: one with two documents, one with a decision overturned.
