@@ -25,3 +25,6 @@ the commit that found it, since any change to a machine moves the run.
   were confirmed. A cohort now avoids, with every kind of packet, the mailboxes that its last return listed as failed.
 - Seed 118, and a desk's crash points: a restarted desk never showed another tip. The fault was the world's: a poll in which the power failed left a waking in the past, so the node was never polled again, and only a desk hears nothing unasked. A start now clears it.
 - A desk's crash point 34: two tips were shown twice. The power failed after they were shown, while a request to a replica was leaving ahead of their marks. The marks now leave first.
+- `a_relay_that_wakes_from_a_long_pause_clears_itself_at_any_hop`: an entry that was paused for 16 rounds was suspended
+  after it woke. Witnesses had reported it for a round that it skipped, which no signed answer could void. They no longer
+  report an entry for a batch that it never signed for.
