@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternwire_machine::{Awake, Input, Origin, RequestId};
+use lanternwire_machine::{Awake, Bytes, Input, Origin, RequestId};
 use mio::net::TcpStream;
 
 use super::share::Load;
@@ -15,6 +15,9 @@ const SLOW: Duration = Duration::from_secs(20);
 /// How long a shared connection may have nothing open.
 const IDLE: Duration = Duration::from_secs(120);
 
+/// The most requests taken from a shared connection at a time.
+const SHARED_REQUESTS: usize = 256;
+
 /// A request's id is a serial number, then its connection's slot in this many bits.
 pub const SLOT_BITS: u32 = 20;
 
@@ -22,6 +25,8 @@ pub struct Client {
     pub stream: TcpStream,
     pub origin: Origin,
     reader: Reader,
+    /// Bytes that were read and must wait for another turn.
+    backlog: Bytes,
     pub outbox: Outbox,
     pub requests: Requests,
     /// When it last sent a whole request or took some of a response.
@@ -50,6 +55,7 @@ impl Client {
             stream,
             origin,
             reader: Reader::default(),
+            backlog: Bytes::new(),
             outbox: Outbox::default(),
             requests: Requests::None,
             active: now,
@@ -66,25 +72,42 @@ impl Client {
             Requests::Only(open) => open.iter().len(),
             Requests::Shared(open) => open.len(),
         };
-        Load { connections: 1, requests, bytes: self.reader.held() + self.outbox.len() }
+        let bytes = self.reader.held() + self.backlog.len() + self.outbox.len();
+        Load { connections: 1, requests, bytes }
     }
 
     pub fn wants_requests(&self) -> bool {
         !matches!(self.requests, Requests::Only(_))
     }
 
-    /// Reads once, and passes each whole request to the machine.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.requests, Requests::Shared(_))
+    }
+
+    /// Whether it may have another request, and should be read for it.
+    pub fn has_more(&self) -> bool {
+        // A client that isn't taking its responses gets to ask for no more.
+        (self.readable || !self.backlog.is_empty())
+            && self.wants_requests()
+            && self.outbox.is_empty()
+    }
+
+    /// Passes a turn's requests to the machine. A new connection's turn is one request.
     pub fn read(
         &mut self,
         mut next_id: impl FnMut() -> RequestId,
         crowded: bool,
         net: &mut Net,
     ) -> Result<(), Over> {
-        let len = net.read(&self.stream).map_err(|_| Over)?;
-        self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
-        net.traffic.public_bytes_received += len as u64;
-        let mut input = &net.scratch[..len];
-        while self.wants_requests() {
+        let backlog = std::mem::take(&mut self.backlog);
+        let mut input = &backlog[..];
+        if backlog.is_empty() {
+            let len = net.read(&self.stream).map_err(|_| Over)?;
+            self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
+            net.traffic.public_bytes_received += len as u64;
+            input = &net.scratch[..len];
+        }
+        for _ in 0..if self.is_shared() { SHARED_REQUESTS } else { 1 } {
             let frame = self.reader.next(&mut input, net.options.limits.request);
             let (tag, bytes) = match frame {
                 Ok(None) => break,
@@ -104,6 +127,11 @@ impl Client {
             self.active = now;
             net.traffic.requests += 1;
             net.inputs.push(Input::Request { request, origin: self.origin, crowded, bytes });
+        }
+        if !backlog.is_empty() {
+            self.backlog = backlog.slice_ref(input);
+        } else if self.is_shared() {
+            self.backlog = Bytes::copy_from_slice(input);
         }
         Ok(())
     }

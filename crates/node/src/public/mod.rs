@@ -34,7 +34,9 @@ pub struct Public {
     /// When to accept next. While this is set the poller is not watching the listener.
     accept_at: Option<Steady>,
     clients: Slab<Client>,
-    ready: VecDeque<usize>,
+    /// Connections with work to do: those with one request, and shared ones. The first kind are
+    /// served first, since one shared connection can bring more requests than all of them.
+    ready: [VecDeque<usize>; 2],
     load: Load,
     limit: Load,
     serial: u64,
@@ -51,7 +53,7 @@ impl Public {
             listener: listen(address)?,
             accept_at: Some(Steady::default()),
             clients: Slab::new(),
-            ready: VecDeque::new(),
+            ready: Default::default(),
             load: Load::default(),
             limit: Load { connections, requests: limits.open_requests, bytes: limits.public_bytes },
             serial: 0,
@@ -74,7 +76,7 @@ impl Public {
     pub fn idle_for(&self, net: &Net) -> Duration {
         match self.accept_at {
             _ if !net.may_send() => Duration::MAX,
-            _ if !self.ready.is_empty() => Duration::ZERO,
+            _ if self.ready.iter().any(|slots| !slots.is_empty()) => Duration::ZERO,
             Some(at) => at - net.now.steady,
             None => Duration::MAX,
         }
@@ -96,7 +98,7 @@ impl Public {
 
     fn list(&mut self, slot: usize) {
         if !std::mem::replace(&mut self.clients[slot].listed, true) {
-            self.ready.push_back(slot);
+            self.ready[usize::from(self.clients[slot].is_shared())].push_back(slot);
         }
     }
 
@@ -119,18 +121,20 @@ impl Public {
         if net.may_send() && self.accept_at.is_some_and(|at| at <= net.now.steady) {
             self.accept(net);
         }
-        self.serve_ready(net);
+        for (kind, count) in self.ready.each_ref().map(VecDeque::len).into_iter().enumerate() {
+            self.serve_ready(kind, count, net);
+        }
         if self.load.share_of(&self.limit) > Load::FULL {
             self.shed(net);
         }
     }
 
-    pub fn serve_ready(&mut self, net: &mut Net) {
-        for _ in 0..self.ready.len().min(TURN_CLIENTS) {
+    fn serve_ready(&mut self, kind: usize, count: usize, net: &mut Net) {
+        for _ in 0..count.min(TURN_CLIENTS) {
             if !net.may_send() || net.inputs.len() >= TURN_REQUESTS {
                 break;
             }
-            let slot = self.ready.pop_front().expect("the loop is no longer than the list");
+            let slot = self.ready[kind].pop_front().expect("the loop is no longer than the list");
             if self.clients.get_mut(slot).is_some_and(|one| std::mem::take(&mut one.listed)) {
                 self.serve(slot, net);
             }
@@ -172,18 +176,14 @@ impl Public {
         self.load -= client.load();
         let served = (|| {
             client.write(net)?;
-            // A client that isn't taking its responses gets to ask for no more.
-            if client.readable && client.wants_requests() && client.outbox.is_empty() {
+            if client.has_more() {
                 client.read(next_id, crowded, net)?;
             }
             if !client.watched && (client.wants_requests() || !client.outbox.is_empty()) {
                 net.watch(&mut client.stream, Source::Client(slot)).map_err(|_| Over)?;
                 client.watched = true;
             }
-            Ok::<_, Over>(match client.outbox.is_empty() {
-                true => client.readable && client.wants_requests(),
-                false => !net.may_send(),
-            })
+            Ok::<_, Over>(client.has_more() || !client.outbox.is_empty() && !net.may_send())
         })();
         self.load += client.load();
         match served {

@@ -63,6 +63,19 @@ impl Probe {
         self.node.with(|_, io| io.actions.push(action)).unwrap();
     }
 
+    /// Keeps the node from running until the result is dropped.
+    fn stall(&self) -> Sender<()> {
+        let ((stalled, has_stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel());
+        let stall = move |echo: &mut Echo, _: &mut Io| {
+            stalled.send(()).unwrap();
+            resumed.recv().unwrap_or(());
+            echo.polls.clear();
+        };
+        self.node.post(stall).unwrap();
+        has_stalled.recv().unwrap();
+        resume
+    }
+
     fn next(&self) -> Input {
         self.seen.recv_timeout(PATIENCE).expect("an input comes")
     }

@@ -154,6 +154,23 @@ fn a_client_that_piles_up_requests_or_never_reads_is_the_one_closed() {
 }
 
 #[test]
+fn a_phone_is_served_ahead_of_streams_of_requests() {
+    let server = Probe::start(entry());
+    let resume = server.stall();
+    let flood: Vec<_> = (0..100).map(|_| connect(&server, 2)).collect();
+    for mut stream in &flood {
+        stream.write_all(&frame(1, b"hold").repeat(2000)).unwrap();
+    }
+    let mut phone = connect(&server, 3);
+    phone.write_all(&frame(0, b"ping")).unwrap();
+    drop(resume);
+
+    let is_phones = |input| matches!(input, Input::Request { bytes, .. } if bytes == "ping");
+    assert_eq!(server.seen.iter().position(is_phones), Some(100));
+    server.until(|traffic| traffic.requests == 200_001);
+}
+
+#[test]
 fn metrics_are_served_on_loopback_only() {
     let server = Probe::start(Options { metrics: any_port(), ..entry() });
     assert_served(connect(&server, 1));
