@@ -50,6 +50,13 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         status.print();
+        let draining = status.node.as_ref().is_some_and(|node| node["draining"] == true);
+        if let Some(gb) = home.settings.max_gb_per_month.filter(|_| draining) {
+            row(
+                "cap",
+                format!("it drains when a day's part of {gb} GB is spent, until the next day"),
+            );
+        }
     }
     let path = home.path.display();
     ensure!(process.is_some(), "it is not running; start it with `lanternwire run --home {path}`");
