@@ -1,10 +1,11 @@
 //! One TLS connection to another server.
 
+use std::collections::VecDeque;
 use std::io::{self, BufRead, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Awake, NodeId, Origin};
+use lanternwire_machine::{Awake, Input, NodeId, Origin};
 use mio::net::TcpStream;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
@@ -16,6 +17,10 @@ use crate::net::{Net, would_block};
 /// The most that one link reads or writes in a turn, so that a long batch delays no other link.
 const TURN_BYTES: usize = 2 << 20;
 
+/// The most messages that one link hands on in a turn. Each may cost a signature check, and any
+/// admitted relay can send thousands at once.
+const TURN_MESSAGES: usize = 16;
+
 /// The most that a stranger may send before it is admitted, give or take one read.
 const STRANGER_BYTES: usize = 16 << 10;
 
@@ -25,6 +30,10 @@ pub struct Link {
     pub state: State,
     pub since: Awake,
     pub reader: Reader,
+    /// Whole messages that wait for their turn.
+    inbox: VecDeque<Bytes>,
+    /// Why it is to end, once they have had it.
+    broken: Option<Broken>,
     pub outbox: Outbox,
     /// Whether the socket may have bytes to read.
     pub readable: bool,
@@ -75,6 +84,8 @@ impl Link {
             state,
             since: net.now.awake,
             reader: Reader::default(),
+            inbox: VecDeque::new(),
+            broken: None,
             outbox: Outbox::default(),
             readable: true,
             hung_up: false,
@@ -101,12 +112,32 @@ impl Link {
         Ok(peer_of(&self.tls))
     }
 
-    /// Reads a turn's worth, and hands on each whole message.
-    pub fn read(&mut self, net: &mut Net, messages: &mut Vec<Bytes>) -> Result<(), Broken> {
+    /// Reads and writes a turn's worth. Returns whether it has more to do at once.
+    pub fn exchange(&mut self, from: NodeId, net: &mut Net) -> Result<bool, Broken> {
+        let mut unwritten = false;
+        if self.broken.is_none() {
+            match self.read(net).and_then(|()| self.write(net)) {
+                Ok(more) => unwritten = more,
+                Err(why) => self.broken = Some(why),
+            }
+        }
+        let messages = self.inbox.drain(..self.inbox.len().min(TURN_MESSAGES));
+        net.inputs.extend(messages.map(|bytes| Input::Peer { from, bytes }));
+        match self.broken.take_if(|_| self.inbox.is_empty()) {
+            Some(why) => Err(why),
+            None => Ok(unwritten || self.has_unread()),
+        }
+    }
+
+    pub fn has_unread(&self) -> bool {
+        self.readable || !self.inbox.is_empty()
+    }
+
+    fn read(&mut self, net: &mut Net) -> Result<(), Broken> {
         let limit = net.options.limits.message;
-        self.take_plaintext(limit, messages)?;
+        self.take_plaintext(limit)?;
         let mut total = 0;
-        while self.readable && total < TURN_BYTES {
+        while self.readable && total < TURN_BYTES && self.inbox.len() < TURN_MESSAGES {
             // rustls would read the socket four kilobytes at a time.
             let len = net.read(&self.stream)?;
             self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
@@ -118,18 +149,18 @@ impl Link {
                     return Err(Broken::Other("it closed the link"));
                 }
                 self.tls.process_new_packets()?;
-                self.take_plaintext(limit, messages)?;
+                self.take_plaintext(limit)?;
             }
         }
         Ok(())
     }
 
-    fn take_plaintext(&mut self, limit: usize, messages: &mut Vec<Bytes>) -> Result<(), Broken> {
+    fn take_plaintext(&mut self, limit: usize) -> Result<(), Broken> {
         let mut plaintext = self.tls.reader();
         while let Ok(mut input @ [_, ..]) = plaintext.fill_buf() {
             let len = input.len();
             while let Some((_, message)) = self.reader.next(&mut input, limit)? {
-                messages.push(message);
+                self.inbox.push_back(message);
             }
             plaintext.consume(len);
         }
@@ -137,7 +168,7 @@ impl Link {
     }
 
     /// Writes a turn's worth. Returns whether the socket would take more that is waiting.
-    pub fn write(&mut self, net: &mut Net) -> Result<bool, Broken> {
+    fn write(&mut self, net: &mut Net) -> Result<bool, Broken> {
         let mut total = 0;
         while self.write_tls(net)? && !self.outbox.is_empty() {
             if total >= TURN_BYTES || !net.may_send() {

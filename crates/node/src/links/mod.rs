@@ -85,7 +85,7 @@ impl Links {
     }
 
     pub fn has_unread(&self) -> bool {
-        self.ready.iter().filter_map(|slot| self.links.get(*slot)).any(|link| link.readable)
+        self.ready.iter().filter_map(|slot| self.links.get(*slot)).any(Link::has_unread)
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -253,16 +253,14 @@ impl Links {
             },
         };
         let link = &mut self.links[slot];
-        let mut messages = Vec::new();
+        let inputs = net.inputs.len();
         self.held -= link.reader.held();
-        let read = link.read(net, &mut messages);
+        let more = link.exchange(peer, net);
         self.held += link.reader.held();
-        if !messages.is_empty() {
+        if net.inputs.len() > inputs {
             self.peers.get_mut(&peer).expect("open links are admitted").heard_on(slot);
         }
-        net.inputs.extend(messages.into_iter().map(|bytes| Input::Peer { from: peer, bytes }));
-        read?;
-        if link.write(net)? || link.readable {
+        if more? {
             self.list(slot);
         }
         Ok(())

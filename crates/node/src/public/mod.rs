@@ -26,7 +26,7 @@ use crate::net::{Net, Source, listen, would_block};
 /// Connections accepted, and connections served, in one turn.
 const TURN_CLIENTS: usize = 256;
 
-/// A turn stops reading once this many requests wait for the machine.
+/// A turn stops reading once it has taken this many requests.
 const TURN_REQUESTS: usize = 1024;
 
 pub struct Public {
@@ -130,8 +130,9 @@ impl Public {
     }
 
     fn serve_ready(&mut self, kind: usize, count: usize, net: &mut Net) {
+        let enough = net.inputs.len() + TURN_REQUESTS;
         for _ in 0..count.min(TURN_CLIENTS) {
-            if !net.may_send() || net.inputs.len() >= TURN_REQUESTS {
+            if !net.may_send() || net.inputs.len() >= enough {
                 break;
             }
             let slot = self.ready[kind].pop_front().expect("the loop is no longer than the list");

@@ -1,6 +1,5 @@
 use std::io::Write;
 use std::net::TcpStream;
-use std::sync::mpsc;
 use std::time::Instant;
 
 use lanternwire_crypto::Identity;
@@ -146,17 +145,11 @@ fn a_stall_is_left_out_of_the_awake_clock_and_input_is_read_before_timers() {
     let (one, two) = pair(server(1), server(2));
     one.send(2, "hello");
     two.message(1);
-    let ((stalled, has_stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel());
-    let stall = move |echo: &mut crate::Echo, io: &mut lanternwire_machine::Io| {
-        stalled.send(io.now).unwrap();
-        resumed.recv().unwrap_or(());
-        echo.polls.clear();
-    };
-    two.node.post(stall).unwrap();
-    let before = has_stalled.recv().unwrap();
+    let before = two.node.with(|_, io| io.now).unwrap();
+    let resume = two.stall();
     one.send(2, "the receipt");
     std::thread::sleep(Duration::from_secs(2));
-    resume.send(()).unwrap();
+    drop(resume);
     assert_eq!(two.message(1), "the receipt");
 
     let after = two.node.with(|_, io| io.now).unwrap();
@@ -181,4 +174,28 @@ fn a_stopping_node_sends_what_it_had_queued() {
     one.send(2, "goodbye");
     drop(one);
     assert_eq!(two.message(1), "goodbye");
+}
+
+#[test]
+fn a_neighbour_is_heard_ahead_of_another_servers_stream_of_messages() {
+    let [relay, babbler, neighbour] = [1, 2, 3].map(|seed| Probe::start(server(seed)));
+    relay.act(Action::Admit([2, 3].map(|seed| Peer { id: id(seed), address: None }).into()));
+    for (seed, other) in [(2, &babbler), (3, &neighbour)] {
+        other.admit(1, Some(&relay));
+        other.send(1, "hello");
+        relay.message(seed);
+    }
+    let resume = relay.stall();
+    babbler.node.with(|_, io| (0..3000).for_each(|_| io.send(id(1), "x".into()))).unwrap();
+    drop(babbler);
+    neighbour.send(1, "the batch");
+    drop((neighbour, resume));
+
+    let from = |_| match relay.next() {
+        Input::Peer { from, .. } => from,
+        other => panic!("unexpected {other:?}"),
+    };
+    let senders: Vec<_> = (0..3001).map(from).collect();
+    let place = senders.iter().position(|from| *from == id(3)).unwrap();
+    assert!(place <= 16, "{place}");
 }
