@@ -2,7 +2,7 @@
 //!
 //! A witness's [`Liaison`] passes checked [`Item`]s up. Each [`Authority`] signs a report of those
 //! it holds, the authorities agree on a [`Basis`] of a quorum of reports, release the seed, each
-//! [`build`] the same [`Document`], and certify it.
+//! [`build()`] the same [`Document`], and certify it.
 
 mod agreement;
 mod archive;
