@@ -111,3 +111,31 @@ impl Shelf {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_protocol::{Hop, Identity, Notice, Owed, Signed, Stall};
+    use lanternwire_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn memory_and_disk_level_off_across_restarts_and_recent_verdicts_stay() {
+        let params = Params { list_rounds: 40, keep_rounds: 40, ..Params::default() };
+        let batch = |round| BatchId { round: Round(round), ..BatchId::default() };
+        let notice = Notice { batch: batch(0), hop: Hop::ENTRY, missing: Owed::Receipt };
+        let stall = Box::new(Stall::Notice(Signed::new(notice, &Identity::from_seed([1; 32]))));
+        let verdict = Verdict::Stalled { receipts: Vec::new(), stall };
+        let disk = &mut MemoryDisk::default();
+        let mut verdicts = Verdicts::open(&params, disk).unwrap();
+        for round in 0..400 {
+            if round % 7 == 0 {
+                verdicts = Verdicts::open(&params, disk).unwrap();
+            }
+            verdicts.put(&batch(round), verdict.clone(), Round(round), disk);
+            verdicts.tidy(Round(round), disk).unwrap();
+            assert!(verdicts.get(&batch(round.saturating_sub(40)), disk).is_some(), "{round}");
+            assert!(verdicts.len() <= 55 && disk.list().unwrap().len() <= 6, "{round}");
+        }
+    }
+}
