@@ -34,3 +34,9 @@ straight from the peeled packets, which leaves three.
 These are one run of each, side by side on a busy machine. What is left in a middle relay is mostly SHA-256 (each packet
 and answer twice, and twelve trees) and X25519. Two thirds of an entry's time is the kernel's, opening and closing
 connections.
+
+## Memory
+
+The largest relay in that run took 163 MiB. We had held each batch for six rounds after its return, at about 9 MB
+each, in case the answers had to be sent again. But while later batches keep coming, the previous hop has had its chance
+to ask. Letting go then (and after three rounds at an entry, for phones that collect) brought the peak to 122 MiB.

@@ -14,11 +14,18 @@ more for each hop further from the stall. Writing adversaries against that rule 
 | A witness asks for a batch that never existed | The obvious answer, a refusal, would let one hostile witness cut any link | A question earns no signature, except about a round from before a restart |
 | A neighbour floods forged signatures | Checking them makes the relay late for its honest side | Each server has a share of each round, and 16 bad messages use it up |
 
-Only the first of these was seen to fail before it was fixed, by taking the fix out of a passing test. The rest were
-found by reading the code as an attacker would, and most have a test in `crates/adversary/tests/cascade`.
+These were found by reading the code as an attacker would, and each has a test in `crates/adversary/tests/cascade`.
+The first one's figures come from taking its fix out again.
 
 A timer also starts at the call after the one that queued the message. A call's clock is read before its work, so
 otherwise a relay's own peeling and syncing would be charged to its neighbour.
+
+## A notice for one phone's eyes
+
+One adversary did escape (`private_notice`, `b2aff1f`). An entry dropped one accepted packet and gave that phone, and
+nobody else, its own notice as the batch's verdict. The phone retried and didn't complain, no witness saw the notice,
+and the entry could do it for ever at no cost. A phone now shows a witness any notice that its entry gave it, so the
+trick costs the link and closes the cascade, as a public notice does.
 
 ## What still gets through
 

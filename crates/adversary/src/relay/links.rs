@@ -142,6 +142,7 @@ impl HostileRelay {
                 }
                 true
             }
+            (HideLists, message) => self.hide_lists(message, out, io),
             (Equivocate, message) => self.equivocate(message, out, io),
             (FeignRestart, message) => self.feign_restart(message, out, io),
             (Dribble, Message::Progress(one)) if !acknowledges(&one) && self.pick(&batch, 0) => {
@@ -223,6 +224,21 @@ impl HostileRelay {
         }
     }
 
+    fn hide_lists(&mut self, mut message: Message, out: &Outgoing, io: &mut Io) -> bool {
+        match &mut message {
+            _ if self.relay.mixer().plan.colluders.contains(&out.to) => return true,
+            Message::Batch(one) => one.lists.clear(),
+            Message::Progress(one) => one.receipts.iter_mut().for_each(|(_, list)| list.clear()),
+            Message::Answers(one) => one.back.lists.clear(),
+            _ => return true,
+        }
+        let hides = self.pick(&out.batch, 0);
+        if hides {
+            io.send(out.to, codec::encode(&message));
+        }
+        !hides
+    }
+
     fn feign_restart(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
         let (params, me) = (&self.relay.follower().network().params, &self.identity);
         let second = match message {
@@ -289,7 +305,8 @@ impl HostileRelay {
 
     fn is_mute(&self, batch: &BatchId) -> bool {
         let started = batch.round >= self.relay.mixer().plan.rounds.start;
-        self.is_silent_on(batch) || started && (self.does(Stonewall) || self.does(Accomplice))
+        self.is_silent_on(batch)
+            || started && [Stonewall, Accomplice, HideLists].into_iter().any(|one| self.does(one))
     }
 
     fn shields(&self, evidence: &Evidence) -> bool {

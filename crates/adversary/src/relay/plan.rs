@@ -70,6 +70,8 @@ behaviours! {
     DropThenNotice = "drop_then_notice",
     /// As an entry, drops packets and shows their phones, and nobody else, a false notice.
     PrivateNotice = "private_notice",
+    /// Sends digest lists only to colluders, so that no honest relay could prove what they drop.
+    HideLists = "hide_lists",
     /// Sends a second batch and a second set of answers under a new boot id, to make an honest
     /// neighbour sign twice or show its shuffle.
     FeignRestart = "feign_restart",

@@ -114,6 +114,19 @@ fn one_honest_relay_convicts_the_cheat_among_four_mute_colluders() {
 }
 
 #[test]
+fn colluders_who_keep_their_lists_to_themselves_get_no_batch_past_an_honest_relay() {
+    for (hops, link) in [([0, 1], 2), ([3, 4], 3)] {
+        let mut rig = Rig::new(1);
+        rig.corrupt(hops.map(|hop| (hop, Plan::new(HideLists))));
+        let batch = rig.roster.batch(0, rig.round());
+        rig.run(8);
+        assert!(!rig.tap().returns.contains_key(&(rig.id(2), batch)));
+        assert_eq!((rig.tap().cuts(), rig.tally.unconfirmed), ([link].into(), 0));
+        rig.assert_blame_stops_at(&hops);
+    }
+}
+
+#[test]
 fn a_relays_own_loop_convicts_with_no_witness_in_reach() {
     let mut rig = Rig::new(1);
     rig.witnesses.clone().into_iter().for_each(|witness| rig.world.pause(witness, ROUND * 4));
@@ -140,6 +153,16 @@ fn a_false_notice_doesnt_hide_a_dropped_loop() {
         rig.corrupt_one(hop, DropThenNotice);
         assert_expelled_alone(&mut rig, hop);
     });
+}
+
+#[test]
+fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_link() {
+    let mut rig = phones_only(1);
+    rig.corrupt([(0, once(PrivateNotice))]);
+    let document = rig.next_document();
+    assert_eq!((rig.score(0).harmed, rig.tally.batch_failed), (1, 1));
+    assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(0))));
+    rig.assert_blame_stops_at(&[0]);
 }
 
 #[test]
