@@ -5,6 +5,7 @@
 //! appends what it sees to a `tape`, and the tapes go to the `hub` on host 0, which writes the
 //! `output`. A run on one machine is a run with one host.
 
+mod anonymity;
 mod chart;
 mod child;
 mod forgetful;
@@ -38,6 +39,9 @@ enum Command {
     Run(Box<run::Args>),
     /// Runs scenarios in the deterministic simulator. Exits as `run` does.
     Simulate(simulate::Args),
+    /// Measures what enemies learn about sources. Exits with 1 if one does better than the threat
+    /// model says, or fails where the defence is taken out.
+    Anonymity(anonymity::Args),
     /// One node of a run. `run` starts these.
     #[command(hide = true)]
     Node(child::Args),
@@ -47,6 +51,7 @@ fn main() -> ExitCode {
     let done = match Cli::parse().command {
         Command::Run(args) => args.run(),
         Command::Simulate(args) => args.run(),
+        Command::Anonymity(args) => args.run(),
         Command::Node(args) => args.run(),
     };
     done.unwrap_or_else(|error| {

@@ -1,0 +1,214 @@
+//! A mailbox replica or a witness, metered, and open to an enemy who has broken in.
+
+use std::collections::BTreeMap;
+use std::io::Result;
+use std::time::Instant;
+
+use lanternwire_crypto::merkle::Commitment;
+use lanternwire_crypto::{HybridSecret, Secret};
+use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Steady};
+use lanternwire_mailbox::talk::Talk;
+use lanternwire_message::{Answer, Payload};
+use lanternwire_protocol::packet::{self, AnswerKey};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    BatchId, Delivery, HOPS, Identity, MailboxKey, Network, Params, Round, Signed, Slice, codec,
+};
+use lanternwire_store::snapshot;
+
+/// Is shown each payload with its batch's round, and may answer in the honest server's place.
+type Intruder = Box<dyn FnMut(Round, &Payload) -> Option<Answer>>;
+
+pub struct Server {
+    honest: Box<dyn Machine>,
+    params: Params,
+    identity: Identity,
+    pub intruder: Option<Intruder>,
+    pub shortcut: Option<Shortcut>,
+    pub meter: Meter,
+    /// The round whose slice the meter times.
+    pub timed: Option<Round>,
+    secrets: BTreeMap<u64, HybridSecret>,
+    forged: BTreeMap<BatchId, Vec<(usize, AnswerKey, Answer)>>,
+}
+
+/// A defence taken out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shortcut {
+    /// What it tells its peers and its desk leaves without padding.
+    Unpadded,
+    /// It waits for no peer when it has nothing to store.
+    Eager,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Meter {
+    /// Leaves out checkpoints, which copy the real records alone to the files named `kept`.
+    pub ring_bytes: u64,
+    pub syncs: u64,
+    /// From the slice's arrival to its delivery: the world's time, plus the real time that
+    /// the machine took.
+    pub delay: Duration,
+    arrived: Option<Steady>,
+    delivered: bool,
+}
+
+impl Server {
+    pub fn new(honest: impl Machine + 'static, network: &Network, identity: &Identity) -> Self {
+        Self {
+            honest: Box::new(honest),
+            params: network.params,
+            identity: identity.clone(),
+            intruder: None,
+            shortcut: None,
+            meter: Meter::default(),
+            timed: None,
+            secrets: BTreeMap::new(),
+            forged: BTreeMap::new(),
+        }
+    }
+
+    /// Opens a slice with the key on the server's own disk.
+    fn intrude(&mut self, slice: &Slice, disk: &mut dyn Disk) {
+        let Some(intruder) = &mut self.intruder else { return };
+        let batch = slice.receipt.body.batch;
+        let period = self.params.key_period(batch.round);
+        let secret = self.secrets.entry(period).or_insert_with(|| {
+            let keys = snapshot::load::<Vec<(Signed<MailboxKey>, Secret)>>(disk, "dated-keys", 1);
+            let mut keys = keys.expect("the key file is sound").into_iter().flatten();
+            let key = keys.find(|(key, _)| key.body.period == period);
+            HybridSecret::from_seed(key.expect("the mailbox has the period's key").1.0)
+        });
+        let packets: Vec<_> =
+            slice.packets.chunks(packet::packet_len(&self.params, HOPS)).collect();
+        let opened = packet::open_all(&batch, slice.mailbox, secret, &packets);
+        let forged = opened.into_iter().enumerate().filter_map(|(at, one)| {
+            let answer = intruder(batch.round, &Payload::decode(&one.as_ref()?.packet)?)?;
+            Some((at, one?.key, answer))
+        });
+        self.forged.insert(batch, forged.collect());
+    }
+
+    /// Puts the intruder's answers in, and signs again.
+    fn forge(&mut self, honest: Delivery, mut answers: Vec<u8>, io: &mut Io) -> Option<Message> {
+        let len = packet::answer_len(&self.params, HOPS);
+        let mut plain = vec![0; self.params.room_out.into()];
+        for (at, key, answer) in self.forged.remove(&honest.batch)? {
+            answer.encode_into(&mut plain, io.rng);
+            key.seal_into(&plain, &mut answers[at * len..][..len]);
+        }
+        let digests: Vec<_> = answers.chunks(len).map(packet::answer_digest).collect();
+        let delivery = Delivery { answers: Commitment::of(&digests), ..honest };
+        Some(Message::Delivery(Box::new(Signed::new(delivery, &self.identity)), answers.into()))
+    }
+
+    fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut dyn Machine, &mut Io) -> T) -> T {
+        let mut actions = Vec::new();
+        let disk = &mut Metered { disk: io.disk, meter: &mut self.meter };
+        let began = Instant::now();
+        let done = work(
+            &mut *self.honest,
+            &mut Io { now: io.now, disk, rng: io.rng, actions: &mut actions },
+        );
+        if self.meter.arrived.is_some() && !self.meter.delivered {
+            self.meter.delay += began.elapsed();
+        }
+        actions.into_iter().for_each(|action| self.perform(action, io));
+        done
+    }
+
+    fn perform(&mut self, mut action: Action, io: &mut Io) {
+        if let Action::Send { to, bytes } = &mut action {
+            match codec::decode(bytes) {
+                Ok(Message::Private(private)) => match (self.shortcut, Talk::decode(&private)) {
+                    (Some(Shortcut::Unpadded), Some(talk)) => {
+                        *bytes = codec::encode(&Message::Private(codec::bare(&talk).into()));
+                    }
+                    (Some(Shortcut::Eager), Some(Talk::Put { id, records }))
+                        if records.is_empty() =>
+                    {
+                        let bytes = Talk::Synced(id).encode(&self.params, 0);
+                        return self.handle(Input::Peer { from: *to, bytes }, io);
+                    }
+                    _ => {}
+                },
+                Ok(Message::Delivery(signed, answers)) => {
+                    if let Some(arrived) = self.meter.arrived.filter(|_| !self.meter.delivered) {
+                        self.meter.delay += io.now.steady - arrived;
+                        self.meter.delivered = true;
+                    }
+                    if let Some(forged) = self.forge(signed.body, answers.to_vec(), io) {
+                        *bytes = codec::encode(&forged);
+                    }
+                }
+                _ => {}
+            }
+        }
+        io.actions.push(action);
+    }
+}
+
+impl Machine for Server {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Input::Peer { bytes, .. } = &input
+            && let Ok(Message::Slice(slice)) = codec::decode(bytes)
+        {
+            if self.timed == Some(slice.receipt.body.batch.round) {
+                self.meter.arrived.get_or_insert(io.now.steady);
+            }
+            self.intrude(&slice, io.disk);
+        }
+        self.run(io, |honest, io| honest.handle(input, io));
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        self.run(io, |honest, io| honest.poll(io))
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.honest.status()
+    }
+}
+
+struct Metered<'a> {
+    disk: &'a mut dyn Disk,
+    meter: &'a mut Meter,
+}
+
+impl Disk for Metered<'_> {
+    fn list(&mut self) -> Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        self.disk.size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        self.disk.read(name, offset, len)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        if !name.starts_with("kept") {
+            self.meter.ring_bytes += bytes.len() as u64;
+        }
+        self.disk.write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        self.disk.truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        self.meter.syncs += 1;
+        self.disk.sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        self.disk.remove(name)
+    }
+}

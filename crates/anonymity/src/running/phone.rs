@@ -1,0 +1,111 @@
+//! One shipped phone, the truth about what it sent, and the flaws that controls give it.
+
+use std::collections::BTreeSet;
+
+use lanternwire_client::{Config, Ending, Event, PhoneId, Phones, Slot, ThreadId};
+use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_message::SealedTip;
+use lanternwire_protocol::{MailboxId, Network, Params, Round};
+
+pub const ME: PhoneId = PhoneId(0);
+
+/// A defence taken out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// It takes extra slots while it has something to say.
+    Hurries,
+    /// It openly traces any damaged packet.
+    TracesDamage,
+    /// It openly traces damaged cover, and keeps quiet about a damaged tip.
+    TracesCover,
+    /// It resends and polls without delay.
+    NoBackOff,
+}
+
+pub struct Phone {
+    pub phones: Phones,
+    flaw: Option<Flaw>,
+    threads: Vec<ThreadId>,
+    carrying: BTreeSet<Slot>,
+    /// Each accepted packet. Experiments score guesses against these, and enemies never see them.
+    pub sent: Vec<Truth>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Truth {
+    pub round: Round,
+    pub mailbox: MailboxId,
+    pub is_tip: bool,
+}
+
+impl Phone {
+    pub fn open(
+        network: Network,
+        flaw: Option<Flaw>,
+        io: &mut Io,
+    ) -> Result<Self, lanternwire_store::Error> {
+        let mut config = Config::new(network);
+        if flaw == Some(Flaw::NoBackOff) {
+            config.backoff_slots = 0;
+        }
+        let phones = Phones::open(config, io)?;
+        Ok(Self { phones, flaw, threads: Vec::new(), carrying: BTreeSet::new(), sent: Vec::new() })
+    }
+
+    pub fn write(&mut self, to: MailboxId, params: &Params, packets: usize, io: &mut Io) {
+        let fits = |len: &usize| SealedTip::fragments_for(params, *len) >= packets;
+        let len = (1..).step_by(100).find(fits).expect("a longer text takes more packets");
+        let tip = self.phones.send_tip(ME, to, &"x".repeat(len), io);
+        self.threads.push(tip.expect("the newsroom is open").thread);
+        if self.flaw == Some(Flaw::Hurries) {
+            self.phones.hurry(ME);
+        }
+    }
+
+    /// Deletes its conversations, so that it sends only cover again.
+    pub fn forget(&mut self) {
+        self.threads.drain(..).for_each(|thread| self.phones.mail(ME).remove(thread));
+    }
+
+    fn take_events(&mut self) {
+        for event in self.phones.events().collect::<Vec<_>>() {
+            match event {
+                Event::Carries(slot, _) => drop(self.carrying.insert(slot)),
+                Event::Accepted { id, sent, .. } => {
+                    let is_tip = self.carrying.contains(&id.slot);
+                    self.sent.push(Truth {
+                        round: sent.batch.round,
+                        mailbox: sent.mailbox,
+                        is_tip,
+                    });
+                }
+                Event::Ended { id, sent, ending: Ending::Damaged(_), .. } => {
+                    let cover = !self.carrying.contains(&id.slot);
+                    if self.flaw == Some(Flaw::TracesDamage)
+                        || self.flaw == Some(Flaw::TracesCover) && cover
+                    {
+                        self.phones.trace(sent);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Machine for Phone {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        self.phones.handle(input, io);
+        self.take_events();
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let wait = self.phones.poll(io);
+        self.take_events();
+        wait
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.phones.status()
+    }
+}

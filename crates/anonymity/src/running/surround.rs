@@ -1,0 +1,50 @@
+//! An entry lets in one phone and no other, and a hostile exit guesses the newsroom.
+//!
+//! The enemy's own packets would only be subtracted again, so the batch holds none: just the
+//! phone's packet and the honest relays' loops.
+
+use lanternwire_protocol::Hop;
+use lanternwire_protocol::packet::mailbox_of;
+use rand::seq::IndexedRandom;
+
+use super::net::{Net, Setup};
+use crate::report::Score;
+use crate::{Effort, Job, Kind, job};
+
+const QUESTION: &str = "Where did a surrounded phone's packet go?";
+
+pub fn jobs(effort: Effort) -> Vec<Job> {
+    let limit = move |honest, expected, case| {
+        run(effort.seed, effort.share(1000), honest).within(Kind::Limit, expected, QUESTION, case)
+    };
+    vec![
+        job(move || limit(3, 0.16, "a hostile entry and exit, with three honest relays between")),
+        job(move || limit(1, 0.25, "four hostile relays")),
+        job(move || {
+            run(effort.seed, effort.share(100), 0).control(QUESTION, "no relay adds loops")
+        }),
+    ]
+}
+
+fn run(seed: u64, rounds: usize, honest: usize) -> Score {
+    let mut setup = Setup { newsrooms: 40, ..Setup::default() };
+    setup.params.witness_loops = 0;
+    let mut net = Net::start(&setup, seed);
+    net.relays.borrow_mut().meddle = Some(Box::new(move |load| {
+        if !(1..=honest).contains(&load.hop.index()) {
+            load.added.clear();
+        }
+    }));
+    let first = net.round();
+    net.run(rounds as u64 + 1);
+    let sent = net.with(net.phones[0], |phone, _| phone.sent.clone());
+    let hops = std::mem::take(&mut net.relays.borrow_mut().hops);
+    Score::of(sent.iter().filter(|one| one.round >= first).map(|truth| {
+        // The mailbox with the most packets is the likeliest.
+        let outputs = &hops[&truth.round][Hop::EXIT.index()].outputs;
+        let slices: Vec<_> = outputs.chunk_by(|a, b| mailbox_of(a) == mailbox_of(b)).collect();
+        let most = slices.iter().map(|slice| slice.len()).max();
+        let largest: Vec<_> = slices.iter().filter(|slice| Some(slice.len()) == most).collect();
+        largest.choose(net.world.rng()).is_some_and(|slice| mailbox_of(&slice[0]) == truth.mailbox)
+    }))
+}

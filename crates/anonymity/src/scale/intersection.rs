@@ -1,0 +1,186 @@
+//! A broken mailbox links a conversation's packets, and the observer sees who was in each batch.
+//!
+//! Phones that a refusal sends into another cohort's batch would join its suspects for one packet.
+//! They are left out, which helps the enemy.
+
+use lanternwire_client::{Cohort, Order, PACE};
+use lanternwire_directory::place;
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::Rng;
+use lanternwire_message::{MAX_TEXT, SealedTip};
+use lanternwire_protocol::{Digest, Directory, Params, Roster, Round};
+use rand::seq::IndexedRandom;
+use rand::{Rng as _, SeedableRng};
+
+use super::{PHONES, candidates, is_hostile};
+use crate::{Bound, Curve, Effort, Job, Kind, Plot, Report, Row, Suspects, Unit, job};
+
+pub const QUESTION: &str = "Who wrote this, with its mailbox broken?";
+const SLEEP: &str = "Suspects left as phones sleep";
+const OTHERS: &str = "Suspects left under refusals, and in controls";
+
+/// The packets of a short conversation.
+const SHORT: usize = 10;
+
+#[derive(Clone, Copy)]
+struct Model {
+    /// The share of slots for which a phone is awake.
+    awake: f64,
+    /// The mean length of a spell awake, in slots. `None` draws each slot by itself.
+    spell: Option<f64>,
+    /// The share of its slots that the source uses.
+    pace: f64,
+    /// Hostile entries split each cohort four ways: they accept, or send a phone to its next
+    /// cascade, to the next round, or to both.
+    refusing: bool,
+    /// Without cohorts, each phone draws each slot's cascade.
+    cohorts: bool,
+}
+
+const USUAL: Model = Model { awake: 0.9, spell: None, pace: PACE, refusing: false, cohorts: true };
+
+/// A point on a curve that the threat model bounds.
+struct Mark {
+    packets: usize,
+    weighted: bool,
+    kind: Kind,
+    bound: Bound,
+}
+
+pub fn jobs(effort: Effort) -> Vec<Job> {
+    let longest = SealedTip::fragments_for(&Params::default(), MAX_TEXT);
+    let mark = |packets, kind, bound| Mark { packets, weighted: false, kind, bound };
+    let limit = |packets, least| mark(packets, Kind::Limit, Bound::AtLeast(least));
+    let control = |packets, most| mark(packets, Kind::Control, Bound::AtMost(most));
+    let usual = vec![
+        mark(SHORT, Kind::Defence, Bound::AtLeast(900.0)),
+        Mark { weighted: true, ..limit(SHORT, 600.0) },
+        limit(longest, 2.5),
+    ];
+    let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
+    let spells = Model { spell: Some(12.5), ..sleepy };
+    let cases = [
+        (SLEEP, "always awake", Model { awake: 1.0, ..USUAL }, vec![limit(longest, 2700.0)]),
+        (SLEEP, "awake 9 slots in 10", USUAL, usual),
+        (SLEEP, "awake 1 slot in 10", sleepy, vec![limit(1, 250.0), limit(3, 2.5)]),
+        (SLEEP, "awake 1 slot in 10, ten minutes at a time", spells, vec![limit(SHORT, 15.0)]),
+        (OTHERS, "a third of the entries refuse", refusing, vec![limit(SHORT, 25.0)]),
+        (OTHERS, "tips take every slot", Model { pace: 1.0, ..USUAL }, vec![control(SHORT, 600.0)]),
+        (OTHERS, "no cohorts", Model { cohorts: false, ..USUAL }, vec![control(3, 2.0)]),
+    ];
+    let case = |(title, name, model, marks): (_, _, Model, Vec<Mark>)| {
+        job(move || {
+            let trials = effort.share(if model.cohorts { 1000 } else { 100 }).max(100);
+            let curve = Curve { name, suspects: model.curve(effort.seed, trials, longest) };
+            let rows = marks.iter().map(|mark| mark.row(&curve, trials)).collect();
+            Report { rows, plots: vec![Plot { title, curves: vec![curve] }] }
+        })
+    };
+    cases.into_iter().map(case).collect()
+}
+
+impl Mark {
+    fn row(&self, curve: &Curve, trials: usize) -> Row {
+        let Self { packets, weighted, kind, bound } = *self;
+        let suspects = curve.suspects[packets - 1];
+        let (value, how) =
+            if weighted { (suspects.weighted, ", weighted") } else { (suspects.left, "") };
+        let case = format!("{}: after packet {packets}{how}", curve.name);
+        Row { question: QUESTION, case, kind, value, unit: Unit::Suspects, trials, bound }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Phone {
+    lane: u32,
+    awake: bool,
+    /// The slots between the conversation's packets for which it was awake.
+    passed: u32,
+}
+
+/// The first cascade that a phone tries, the one that takes its packet, and whether that is in the
+/// next round.
+type Way = (u16, u16, bool);
+
+impl Model {
+    /// The mean after each packet.
+    fn curve(self, seed: u64, trials: usize, packets: usize) -> Vec<Suspects> {
+        let (rng, params) = (&mut Rng::seed_from_u64(seed), Params::default());
+        let coalition = Coalition::generate(Spec::named(params, 1, 0, 0), rng);
+        let founding = Roster::founding(&coalition.expect("the genesis is valid").network);
+        let everyone: Vec<Cohort> = (0..PHONES).map(|_| Cohort::draw(rng)).collect();
+        let mut phases = vec![Vec::new(); params.slot_rounds as usize];
+        let phase = |one: &Cohort| u64::from(one.phase) % params.slot_rounds;
+        everyone.iter().for_each(|one| phases[phase(one) as usize].push(one.lane));
+        let mut after = vec![Vec::new(); packets];
+        for _ in 0..trials {
+            let seed = Digest(rng.random());
+            let cascades = place(candidates(), &[], &seed);
+            let directory = Directory { seed, cascades, ..Directory::clone(&founding) };
+            let source = everyone.choose(rng).expect("there are phones");
+            let mut lanes = phases[phase(source) as usize].clone();
+            let own = lanes.iter().position(|lane| *lane == source.lane);
+            lanes.swap_remove(own.expect("the source is in its phase"));
+            let slots = (0..).map(|slot| Round(slot * params.slot_rounds + phase(source)));
+            let left = self.suspects(&directory, source.lane, lanes, slots, rng);
+            after.iter_mut().zip(left).for_each(|(all, one)| all.push(one));
+        }
+        after.iter().map(|all| Suspects::mean(all)).collect()
+    }
+
+    /// The suspects after each of the source's packets, the source included.
+    fn suspects(
+        self,
+        directory: &Directory,
+        lane: u32,
+        others: Vec<u32>,
+        slots: impl Iterator<Item = Round>,
+        rng: &mut Rng,
+    ) -> impl Iterator<Item = Suspects> {
+        let mut source = Phone { lane, awake: true, passed: 0 };
+        let phone = |lane| Phone { lane, awake: rng.random_bool(self.awake), passed: 0 };
+        let mut others: Vec<Phone> = others.into_iter().map(phone).collect();
+        slots.enumerate().filter_map(move |(slot, round)| {
+            let sends = source.awake && (slot == 0 || rng.random_bool(self.pace));
+            if sends && !others.is_empty() {
+                let order = Order::new(directory, round);
+                let mut way = |one: &Phone| self.way(directory, &order, one.lane, rng);
+                let taken = way(&source);
+                others.retain(|one| one.awake && way(one) == taken);
+            }
+            let passed = others.iter().chain([&source]).map(|one| one.passed);
+            let left = sends.then(|| Suspects::among(passed, self.pace));
+            for one in others.iter_mut().chain([&mut source]) {
+                one.passed += u32::from(one.awake && !sends);
+                one.awake = self.wakes(one.awake, rng);
+            }
+            left
+        })
+    }
+
+    fn way(self, directory: &Directory, order: &Order, lane: u32, rng: &mut Rng) -> Way {
+        let count = directory.cascades.len();
+        let first =
+            if self.cohorts { order.cascade(lane, 0) } else { rng.random_range(0..count as u16) };
+        let (mut cascade, mut late) = (first, false);
+        for step in 1..count {
+            if !self.refusing || !is_hostile(&directory.cascades[usize::from(cascade)][0]) {
+                break;
+            }
+            late |= rng.random::<bool>();
+            if rng.random() {
+                break;
+            }
+            cascade = order.cascade(lane, step);
+        }
+        (first, cascade, late)
+    }
+
+    fn wakes(self, was_awake: bool, rng: &mut Rng) -> bool {
+        rng.random_bool(match self.spell {
+            None => self.awake,
+            Some(spell) if was_awake => 1.0 - 1.0 / spell,
+            Some(spell) => self.awake / (1.0 - self.awake) / spell,
+        })
+    }
+}

@@ -1,0 +1,32 @@
+//! Experiments at full size: 2,000,000 phones, 300 relays and 49 mailboxes. They run the shipped
+//! cohorts, cascade order and placement, and build no packets.
+
+pub mod intersection;
+pub mod placement;
+pub mod slices;
+
+use lanternwire_crypto::MixKey;
+use lanternwire_directory::Candidate;
+use lanternwire_protocol::{Address, Digest, Endpoint, NodeId, RelayEntry};
+
+const PHONES: usize = 2_000_000;
+const RELAYS: u16 = 300;
+
+/// A third of the relays, numbered from 0.
+const HOSTILE: u16 = RELAYS / 3;
+
+/// Every relay declares an operator of its own, which suits the enemy best.
+fn candidates() -> Vec<Candidate> {
+    let candidate = |number: u16| {
+        let peers = Address { host: "relay".to_owned(), port: number };
+        let id = NodeId(Digest::of("relay", &[&number.to_le_bytes()]).0);
+        let endpoint = Endpoint { peers, public_port: 0 };
+        let entry = RelayEntry { id, mix_key: MixKey::default(), endpoint };
+        Candidate { entry, operator: number.to_string() }
+    };
+    (0..RELAYS).map(candidate).collect()
+}
+
+fn is_hostile(relay: &RelayEntry) -> bool {
+    relay.endpoint.peers.port < HOSTILE
+}
