@@ -163,6 +163,11 @@ impl Desk {
                  whoever runs them."
             ));
         }
+        if self.inbox.summary().stalled && *replicas_up >= 2 {
+            warnings.push(
+                "The mailbox answers but can't store, so tips wait. Its disks may be full.".into(),
+            );
+        }
         if let CanaryReport::Missing { .. } = canary {
             warnings.push(format!(
                 "{canary}. Sources may not be getting through: check the coalition's status page."

@@ -63,7 +63,8 @@ impl Feed {
     /// Sends whatever request is due, again if need be, and returns the time until the next.
     pub(crate) fn poll(&mut self, params: &Params, io: &mut Io) -> Duration {
         if io.now.steady >= self.due {
-            if matches!(self.step, Step::Resting) {
+            // One that has waited a round for its turn lists again, so that its silence means something.
+            if matches!(self.step, Step::Resting | Step::Ready) {
                 self.step = Step::Listing(io.rng.random());
             }
             let (request, patience) = match self.step {
@@ -78,7 +79,7 @@ impl Feed {
                 Step::Listing(id) => {
                     (Talk::List { id, after: self.cursor, keys: None }, params.round() / 4)
                 }
-                Step::Resting | Step::Ready => return params.round() / 4,
+                Step::Resting | Step::Ready => unreachable!("it has just begun to list"),
             };
             io.send(self.replica, request.encode(params, 1));
             self.due = io.now.steady + patience;
@@ -103,7 +104,7 @@ impl Feed {
         self.listed |= listing.caught_up && !listing.more;
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
-            (false, true) => (Step::Ready, now),
+            (false, true) => (Step::Ready, now + params.round()),
             (false, false) => (Step::Resting, now + params.round() / 8),
         };
     }
@@ -139,7 +140,7 @@ impl Feed {
             return false;
         }
         self.wanted.drain(..self.wanted.len().min(MAX_WANTED).min(answered.max(1) as usize));
-        self.step = Step::Ready;
+        (self.step, self.due) = (Step::Ready, now + rest);
         if self.wanted.is_empty() {
             (self.step, self.due, self.fetched) = (Step::Resting, now + rest, self.cursor);
         }

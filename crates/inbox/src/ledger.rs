@@ -25,9 +25,10 @@ pub(crate) struct Ledger {
 pub(crate) enum Name {
     /// A tip that the desk's owner has taken, or that can't be read.
     Taken(MessageId),
-    /// A mark or a slot that a replica has listed.
+    /// A mark that a replica has listed.
     Mark(MessageId),
-    Slot(MessageId),
+    /// A slot, and the place in the directory of a replica that has filled it.
+    Slot(MessageId, u8),
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -56,6 +57,10 @@ impl Ledger {
         self.names.contains_key(&name)
     }
 
+    pub(crate) fn holders(&self, slot: MessageId) -> usize {
+        self.names.range(Name::Slot(slot, 0)..=Name::Slot(slot, u8::MAX)).count()
+    }
+
     pub(crate) fn add(&mut self, name: Name, era: Era) {
         if self.names.get(&name).is_none_or(|held| *held < era) {
             self.names.insert(name, era);
@@ -66,7 +71,7 @@ impl Ledger {
     pub(crate) fn taken(&self) -> impl Iterator<Item = (MessageId, Era)> {
         self.names.iter().map_while(|(name, era)| match name {
             Name::Taken(tip) => Some((*tip, *era)),
-            Name::Mark(_) | Name::Slot(_) => None,
+            Name::Mark(_) | Name::Slot(..) => None,
         })
     }
 

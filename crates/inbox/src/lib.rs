@@ -100,6 +100,8 @@ pub struct Status {
     /// The replicas that answered in the last few rounds.
     pub replicas_up: usize,
     pub caught_up: bool,
+    /// Fewer than two replicas are storing what the desk sends, so it takes no new tips.
+    pub stalled: bool,
     /// Tips that are listed and not yet shown.
     pub tips_waiting: usize,
     pub threads_posting: usize,
@@ -251,7 +253,7 @@ impl Inbox {
             && self.events.is_empty()
             && self.publisher.is_published(&self.feeds)
             && self.feeds.iter().all(|feed| feed.wanted.iter().all(|tip| self.has(tip.name)))
-            && self.outbox.threads() + self.outbox.unsynced() == 0
+            && self.outbox.is_empty()
     }
 
     fn has(&self, tip: MessageId) -> bool {

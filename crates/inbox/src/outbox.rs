@@ -1,10 +1,11 @@
 //! Marks and letters on their way to two replicas.
 //!
-//! A thread has one parcel in flight at a time, so a crash never leaves a gap in its slots.
+//! A phone reads a thread's slots in order, so a gap would hide every later reply. A letter
+//! therefore goes in a slot only once the slot before it is on two replicas.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternwire_machine::{Bytes, Io, NodeId, Steady};
+use lanternwire_machine::{Bytes, Duration, Io, NodeId, Steady};
 use lanternwire_mailbox::record::{Body, Key, Record};
 use lanternwire_mailbox::talk::{PAGE_BYTES, Talk, copies};
 use lanternwire_message::{Era, Letter, MessageId, Reply, Slot, ThreadId, ThreadKey};
@@ -13,8 +14,12 @@ use rand::Rng as _;
 
 use crate::ledger::{Ledger, Name};
 
-/// For how long a stored letter is posted again if another desk turns out to have taken its slot.
+/// For how long a stored letter is posted again if another parcel turns out to share its slot.
 const CONTEST_ROUNDS: u64 = 32;
+
+/// How long a parcel that only one replica has listed is given to spread. After that it is taken
+/// for lost, and an empty letter fills its slot.
+const DOUBT_ROUNDS: u64 = 8;
 
 /// The most marks in one post. The newest go first, since those of tips just shown can't wait.
 const MAX_MARKS: usize = 100_000;
@@ -35,6 +40,8 @@ struct Waiting {
     thread: ThreadKey,
     read: Vec<MessageId>,
     replies: VecDeque<Reply>,
+    /// Since when its next slot has been in doubt.
+    doubted: Option<Steady>,
 }
 
 struct Posted {
@@ -46,9 +53,12 @@ struct Posted {
 
 struct Put {
     bytes: Bytes,
+    empty: bool,
     era: Era,
     slots: Vec<(ThreadId, MessageId)>,
-    synced: BTreeSet<NodeId>,
+    /// Replicas by their place in the directory.
+    synced: BTreeSet<u8>,
+    began: Steady,
     sent: Steady,
 }
 
@@ -63,8 +73,12 @@ impl Outbox {
     }
 
     pub(crate) fn queue(&mut self, thread: &ThreadKey, letter: Letter) {
-        let empty =
-            || Waiting { thread: thread.clone(), read: Vec::new(), replies: VecDeque::new() };
+        let empty = || Waiting {
+            thread: thread.clone(),
+            read: Vec::new(),
+            replies: VecDeque::new(),
+            doubted: None,
+        };
         let waiting = self.waiting.entry(thread.id()).or_insert_with(empty);
         waiting.read.extend(letter.read);
         waiting.replies.extend(letter.reply);
@@ -75,8 +89,13 @@ impl Outbox {
         self.waiting.len() + self.in_flight.len()
     }
 
-    pub(crate) fn unsynced(&self) -> usize {
-        self.puts.len() + usize::from(!self.marks.is_empty())
+    pub(crate) fn is_empty(&self) -> bool {
+        self.threads() == 0 && self.marks.is_empty() && self.puts.values().all(|put| put.empty)
+    }
+
+    /// How long the oldest post, empty or not, has waited for two replicas.
+    pub(crate) fn unsynced_for(&self, now: Steady) -> Option<Duration> {
+        self.puts.values().map(|put| now - put.began).max()
     }
 
     /// Sends the marks, and each thread's next letter. It sends as much when there is nothing.
@@ -91,12 +110,10 @@ impl Outbox {
         let free: Vec<ThreadId> =
             self.waiting.keys().filter(|id| !self.in_flight.contains(id)).copied().collect();
         for id in free {
-            let (thread, letter) = self.next_letter(id);
-            let taken = |name| ledger.has(Name::Slot(name)) || self.posted.contains_key(&name);
-            let mut slot = Slot { era, number: 0 };
-            while taken(thread.slot_name(slot)) {
-                slot.number += 1;
-            }
+            let Some((thread, slot, letter)) = self.next_letter(id, era, ledger, io.now.steady)
+            else {
+                continue;
+            };
             let (name, parcel) =
                 (thread.slot_name(slot), thread.seal(&self.params, slot, &letter, now, io.rng));
             bytes += parcel.sealed.len();
@@ -110,70 +127,94 @@ impl Outbox {
                 break;
             }
         }
-        let (id, real) = (io.rng.random(), !records.is_empty());
+        let (id, empty, sent) = (io.rng.random(), records.is_empty(), io.now.steady);
         let bytes = Talk::Put { id, records }.encode(&self.params, 1);
         self.replicas.iter().for_each(|replica| io.send(*replica, bytes.clone()));
-        if real {
-            self.puts.insert(
-                id,
-                Put { bytes, era, slots, synced: BTreeSet::new(), sent: io.now.steady },
-            );
-        }
+        self.puts.insert(
+            id,
+            Put { bytes, empty, era, slots, synced: BTreeSet::new(), began: sent, sent },
+        );
     }
 
-    fn next_letter(&mut self, id: ThreadId) -> (ThreadKey, Letter) {
-        let mut waiting = self.waiting.remove(&id).expect("the thread was just listed");
-        let read = waiting.read.drain(..waiting.read.len().min(Letter::MAX_READ)).collect();
-        let next = (waiting.thread.clone(), Letter { read, reply: waiting.replies.pop_front() });
-        if !waiting.read.is_empty() || !waiting.replies.is_empty() {
-            self.waiting.insert(id, waiting);
+    fn next_letter(
+        &mut self,
+        id: ThreadId,
+        era: Era,
+        ledger: &Ledger,
+        now: Steady,
+    ) -> Option<(ThreadKey, Slot, Letter)> {
+        let waiting = self.waiting.get_mut(&id)?;
+        let (thread, mut slot) = (waiting.thread.clone(), Slot { era, number: 0 });
+        while ledger.holders(thread.slot_name(slot)) >= copies(self.replicas.len()) {
+            slot.number += 1;
         }
-        next
+        if ledger.holders(thread.slot_name(slot)) > 0 {
+            let lost = now - *waiting.doubted.get_or_insert(now) > self.params.rounds(DOUBT_ROUNDS);
+            return lost.then(|| (thread, slot, Letter::default()));
+        }
+        waiting.doubted = None;
+        let read = waiting.read.drain(..waiting.read.len().min(Letter::MAX_READ)).collect();
+        let letter = Letter { read, reply: waiting.replies.pop_front() };
+        if waiting.read.is_empty() && waiting.replies.is_empty() {
+            self.waiting.remove(&id);
+        }
+        Some((thread, slot, letter))
     }
 
     /// Returns the replies that are now on enough replicas.
-    pub(crate) fn synced(&mut self, id: u64, replica: NodeId, now: Steady) -> Vec<MessageId> {
+    pub(crate) fn synced(
+        &mut self,
+        id: u64,
+        replica: u8,
+        ledger: &mut Ledger,
+        now: Steady,
+    ) -> Vec<MessageId> {
         let Some(put) = self.puts.get_mut(&id) else { return Vec::new() };
         put.synced.insert(replica);
         if put.synced.len() < copies(self.replicas.len()) {
             return Vec::new();
         }
-        let slots = self.puts.remove(&id).into_iter().flat_map(|put| put.slots);
-        let stored = slots.filter_map(|(thread, slot)| {
+        let mut replies = Vec::new();
+        for (thread, slot) in put.slots.drain(..) {
+            put.synced.iter().for_each(|replica| ledger.add(Name::Slot(slot, *replica), put.era));
             self.in_flight.remove(&thread);
-            let posted = self.posted.get_mut(&slot)?;
-            posted.stored = Some(now);
-            Some(posted.letter.reply.as_ref()?.id)
-        });
-        stored.collect()
+            if let Some(posted) = self.posted.get_mut(&slot) {
+                posted.stored = Some(now);
+                replies.extend(posted.letter.reply.as_ref().map(|reply| reply.id));
+            }
+        }
+        self.puts.remove(&id);
+        replies
     }
 
     /// Hears of a parcel in a replica's listing. Of two in one slot a phone gets only one, so a
     /// letter that shares its slot goes again in another. The phone drops the repeat, if it is one.
     pub(crate) fn listed(&mut self, slot: MessageId, key: Key) {
-        if self.posted.get(&slot).is_some_and(|posted| posted.key != key)
-            && let Some(Posted { thread, letter, .. }) = self.posted.remove(&slot)
+        if self.posted.get(&slot).is_some_and(|posted| posted.key != key) {
+            self.post_again(slot);
+        }
+    }
+
+    fn post_again(&mut self, slot: MessageId) {
+        if let Some(Posted { thread, letter, .. }) = self.posted.remove(&slot)
+            && letter != Letter::default()
         {
             self.queue(&thread, letter);
         }
     }
 
-    pub(crate) fn retry(&mut self, ledger: &Ledger, era: Era, io: &mut Io) {
+    pub(crate) fn retry(&mut self, era: Era, io: &mut Io) {
         let (now, contest) = (io.now.steady, self.params.rounds(CONTEST_ROUNDS));
-        self.posted.retain(|slot, one| {
-            one.stored.is_none_or(|at| now - at < contest || !ledger.has(Name::Slot(*slot)))
-        });
+        self.posted.retain(|_, one| one.stored.is_none_or(|at| now - at < contest));
         let lapsed: Vec<_> = self.puts.extract_if(.., |_, put| put.era.has_expired(era)).collect();
         for (thread, slot) in lapsed.into_iter().flat_map(|(_, put)| put.slots) {
             self.in_flight.remove(&thread);
-            if let Some(Posted { thread, letter, .. }) = self.posted.remove(&slot) {
-                self.queue(&thread, letter);
-            }
+            self.post_again(slot);
         }
-        for put in self.puts.values_mut().filter(|put| now - put.sent >= self.params.round()) {
+        for put in self.puts.values_mut().filter(|put| now - put.sent >= self.params.round() / 2) {
             put.sent = now;
-            let silent = self.replicas.iter().filter(|replica| !put.synced.contains(replica));
-            silent.for_each(|replica| io.send(*replica, put.bytes.clone()));
+            let silent = (0..).zip(&self.replicas).filter(|(place, _)| !put.synced.contains(place));
+            silent.for_each(|(_, replica)| io.send(*replica, put.bytes.clone()));
         }
     }
 }

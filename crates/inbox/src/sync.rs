@@ -11,9 +11,8 @@ use crate::keys::Mark;
 use crate::ledger::Name;
 use crate::{Event, Inbox, Shown};
 
-/// Fetching pauses while this much text waits to be shown, or this many posts to be synced.
+/// Fetching pauses while this much text waits to be shown.
 const MAX_UNSHOWN: usize = 16 << 20;
-const MAX_UNSYNCED: usize = 64;
 
 /// A replica counts as up for this many rounds after its last listing.
 const UP_ROUNDS: u64 = 4;
@@ -32,7 +31,7 @@ impl Inbox {
                 self.post_due = true;
             }
             Talk::Synced(id) => {
-                let stored = self.outbox.synced(id, self.feeds[feed].replica, now);
+                let stored = self.outbox.synced(id, feed as u8, &mut self.ledger, now);
                 self.events.extend(stored.into_iter().map(Event::ReplyStored));
             }
             _ => {}
@@ -48,7 +47,7 @@ impl Inbox {
                 Key::Fragment { .. } => {}
                 Key::Mark(mark) => self.ledger.add(Name::Mark(mark), era),
                 Key::Parcel { slot, .. } => {
-                    self.ledger.add(Name::Slot(slot), era);
+                    self.ledger.add(Name::Slot(slot, feed as u8), era);
                     self.outbox.listed(slot, key);
                 }
             }
@@ -116,14 +115,13 @@ impl Inbox {
             if self.feeds.iter().any(|feed| feed.reported) {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
             }
-            self.outbox.retry(&self.ledger, self.era(), io);
+            self.outbox.retry(self.era(), io);
             self.save(io);
             self.take_turn(io);
         }
-        self.feeds
-            .iter_mut()
-            .map(|feed| feed.poll(&params, io))
-            .fold(params.round() / 4, Duration::min)
+        // What is shown after this call is recorded in the next, as soon as its marks have left.
+        let soonest = if self.post_due { Duration::ZERO } else { params.round() / 4 };
+        self.feeds.iter_mut().map(|feed| feed.poll(&params, io)).fold(soonest, Duration::min)
     }
 
     /// The desk has no witnesses to ask. It takes the second latest of its replicas' rounds, so
@@ -152,6 +150,7 @@ impl Inbox {
             let waited = now - *self.listed_at.get_or_insert(now);
             self.caught_up =
                 listed == self.feeds.len() || waited >= self.config.network.params.round();
+            self.post_due |= self.caught_up;
             for (tip, era) in self.ledger.taken().filter(|_| self.caught_up) {
                 let mark = self.config.keys.mark(Mark::Shown, tip);
                 if !self.ledger.has(Name::Mark(mark)) && !era.has_expired(self.era()) {
@@ -174,12 +173,16 @@ impl Inbox {
         }
     }
 
-    /// Replicas take turns, so that each tip is fetched once.
+    /// Replicas take turns, so that each tip is fetched once. A fetch also waits until two replicas
+    /// have synced the last post, so that no tip is shown while its mark has nowhere to go.
     fn take_turn(&mut self, io: &mut Io) {
-        let params = &self.config.network.params;
+        let (params, unsynced) =
+            (&self.config.network.params, self.outbox.unsynced_for(io.now.steady));
+        self.status.stalled = unsynced.is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
         let busy = self.feeds.iter().any(|feed| feed.is_fetching(params, io.now.steady))
             || self.unshown.1 > MAX_UNSHOWN
-            || self.outbox.unsynced() > MAX_UNSYNCED;
+            || self.post_due
+            || unsynced.is_some();
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             feed.fetch(

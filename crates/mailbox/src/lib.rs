@@ -19,7 +19,7 @@ mod slices;
 mod tags;
 pub mod talk;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
@@ -37,12 +37,15 @@ use commit::Commits;
 use dated::DatedKeys;
 use intake::{Intake, SLICE_ROUNDS};
 use receipts::Receipts;
-use record::Record;
+use record::{Body, Key, Record};
 use shelf::Shelf;
 use talk::Talk;
 
 /// The rounds between checkpoints, after which nothing on disk dates a tip within its era.
 const CHECKPOINT_ROUNDS: u64 = 16;
+
+/// The most marks that wait in memory for a failing disk.
+const MAX_UNWRITTEN: usize = 10_000;
 
 pub struct Config {
     pub network: Network,
@@ -72,6 +75,8 @@ struct Replica {
     caught_up: bool,
     slices: VecDeque<(NodeId, Box<Slice>, Steady)>,
     write: Write,
+    /// Marks that a failing disk refused. Their desk may not live to send them again.
+    unwritten_marks: BTreeMap<Key, Record>,
     next_checkpoint: Round,
     /// The era and the tag period in which expiry last ran.
     expired: (Option<Era>, Option<u64>),
@@ -214,6 +219,7 @@ impl Replica {
             caught_up: false,
             slices: VecDeque::new(),
             write: Write::default(),
+            unwritten_marks: BTreeMap::new(),
             next_checkpoint: round + CHECKPOINT_ROUNDS,
             expired: (None, None),
             totals: Totals::default(),
@@ -278,14 +284,21 @@ impl Replica {
 
     /// One write and one sync for everything that came since the last.
     fn flush(&mut self, io: &mut Io) {
-        let Write { records, len, waiting } = std::mem::take(&mut self.write);
-        if waiting.is_empty() {
+        let Write { mut records, len, waiting } = std::mem::take(&mut self.write);
+        if waiting.is_empty() && self.unwritten_marks.is_empty() {
             return;
         }
+        let marks = records.iter().filter(|record| matches!(record.body, Body::Mark(_)));
+        let marks: Vec<Record> = marks.cloned().collect();
+        records.extend(self.unwritten_marks.values().cloned());
         let result = self.shelf.write(io.disk, records, len);
         if !self.note(result) {
+            let room = MAX_UNWRITTEN.saturating_sub(self.unwritten_marks.len());
+            self.unwritten_marks
+                .extend(marks.into_iter().take(room).map(|mark| (mark.key(), mark)));
             return;
         }
+        self.unwritten_marks.clear();
         for waiter in waiting {
             match waiter {
                 Waiter::Commit(id) => self.commits.synced(id, self.me, io),

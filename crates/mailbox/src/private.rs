@@ -38,7 +38,8 @@ impl Replica {
                     io.send(from, keys.encode(&params, 1));
                 }
                 let (rows, next, more) = self.shelf.list(after, peer.is_none());
-                let (caught_up, now) = (self.caught_up, self.totals.round);
+                let (caught_up, now) =
+                    (self.caught_up && self.unwritten_marks.is_empty(), self.totals.round);
                 let (periods, card) = (self.keys.periods(), self.card.clone());
                 let listing = Listing { id, rows, next, more, caught_up, now, periods, card };
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));

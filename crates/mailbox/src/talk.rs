@@ -69,7 +69,8 @@ pub struct Listing {
     pub rows: Vec<(Key, Era)>,
     pub next: Cursor,
     pub more: bool,
-    /// Whether the replica has caught up with its peers since it started.
+    /// Whether the replica has caught up with its peers since it started, and lists
+    /// every mark that it has been sent.
     pub caught_up: bool,
     pub now: Round,
     /// The periods for which it holds a key, and the newest card.

@@ -274,3 +274,46 @@ fn junk_and_skipped_work_hide_no_tip() {
     assert_eq!(tips, [("no work".to_owned(), false), ("work".to_owned(), true)]);
     assert!(rig.world.get(desk.node).unwrap().inbox.is_idle());
 }
+
+#[test]
+fn a_reply_that_was_lost_with_its_only_replica_hides_no_later_one() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    let (from, only) = (desk.node.0, rig.replicas[2].0);
+    rig.world.watch(move |passing| match talk(passing) {
+        Some(Talk::Put { records, .. }) if passing.to != only && !records.is_empty() => Fate::Lose,
+        Some(_) if passing.from == only && passing.to != from => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    desk.reply(&mut rig, 1, "never confirmed");
+    rig.run(2);
+    rig.wipe(desk.node);
+    rig.run(3);
+    rig.wipe(only);
+    rig.world.watch(|_| Fate::Pass);
+    desk.reply(&mut rig, 2, "confirmed");
+    rig.run(12);
+    assert_eq!(desk.replies_stored(), 1);
+    assert_eq!(rig.replies(0, &mut conversation), ["confirmed"]);
+}
+
+#[test]
+fn tips_shown_as_two_mailbox_disks_fill_are_not_shown_again_when_the_other_disks_are_lost() {
+    let (mut rig, desk) = newsroom();
+    rig.run(2);
+    rig.world.pause(desk.node, rig.params.round());
+    rig.tip(0, "tip");
+    (1..3).for_each(|replica| rig.world.disk(rig.replicas[replica]).set_full(true));
+    rig.run(7);
+    assert_eq!(
+        (desk.shown().len(), rig.world.status(desk.node)["stalled"].as_bool()),
+        (1, Some(true))
+    );
+    rig.wipe(rig.replicas[0]);
+    rig.wipe(desk.node);
+    rig.run(4);
+    (1..3).for_each(|replica| rig.world.disk(rig.replicas[replica]).set_full(false));
+    rig.run(6);
+    assert_eq!((desk.shown(), desk.tips().len()), (vec!["tip".to_owned()], 2));
+}
