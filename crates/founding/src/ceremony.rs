@@ -5,6 +5,8 @@
 //! sum of those secrets, which nobody ever holds. Each signs the genesis only once its own shares
 //! check, so a bad dealer can stop the ceremony, by name, but can't weaken the key.
 
+use std::collections::BTreeSet;
+
 use blsttc::poly::{Commitment, Poly};
 use blsttc::{Fr, PK_SIZE, PublicKeySet, SecretKeyShare};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -75,6 +77,8 @@ pub enum BadCeremony {
     Forged(String),
     #[error("two cards have the name or the root key of {0:?}; remove one")]
     Twice(String),
+    #[error("{0:?} gave an address that is malformed or another founder's; have it join again")]
+    Address(String),
     #[error("no card has this root key; join first, or use the right key folder")]
     Stranger,
     #[error("{0:?} has not dealt; wait for its file")]
@@ -100,6 +104,7 @@ impl Ceremony {
             return Err(BadCeremony::Size(cards.len()));
         }
         cards.sort_by_key(name);
+        let mut addresses = BTreeSet::new();
         for (index, card) in cards.iter().enumerate() {
             if card.check().is_err() || card.body.seat.check_from(card.signer).is_err() {
                 return Err(BadCeremony::Forged(name(card)));
@@ -107,6 +112,15 @@ impl Ceremony {
             if cards[..index].iter().any(|one| one.signer == card.signer || name(one) == name(card))
             {
                 return Err(BadCeremony::Twice(name(card)));
+            }
+            let Seat { authority_address, witness_address, .. } = &card.body.seat.body;
+            let own = [
+                authority_address.clone(),
+                witness_address.peers.clone(),
+                witness_address.public(),
+            ];
+            if !own.into_iter().all(|one| one.is_well_formed() && addresses.insert(one)) {
+                return Err(BadCeremony::Address(name(card)));
             }
         }
         Ok(Self { charter, cards })
@@ -267,6 +281,16 @@ mod tests {
         let mut with_liars = parts(2..8, Epoch(1));
         with_liars.extend(parts(0..2, Epoch(2)));
         assert_eq!(beacon.combine(Epoch(1), &mut with_liars), Some(seed));
+    }
+
+    #[test]
+    fn two_founders_can_not_share_an_address() {
+        let (Ceremony { charter, mut cards }, roots, _) = founders();
+        let authority_address = cards[0].body.seat.body.authority_address.clone();
+        cards[4] =
+            Card::sign(Seat { authority_address, ..cards[4].body.seat.body.clone() }, &roots[4]);
+        let refused = Ceremony::new(charter, cards).err();
+        assert!(matches!(refused, Some(BadCeremony::Address(name)) if name == "Authority 4"));
     }
 
     #[test]

@@ -50,6 +50,11 @@ impl Founder {
         println!("The founders of {}, by their root keys:", quoted(&ceremony.charter().name));
         for seat in ceremony.seats() {
             println!("  {}  {}", seat.signer, quoted(&seat.body.name));
+            let (authority, witness) = (&seat.body.authority_address, &seat.body.witness_address);
+            println!(
+                "      authority {authority}, witness {} and {}",
+                witness.peers, witness.public_port
+            );
         }
         self.publish(&root, "deal", &deal)?;
         println!("Next, once all have dealt: `lanternwire coalition sign`.");

@@ -9,7 +9,7 @@ mod witnesses;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::{Args, Subcommand};
 use lanternwire_crypto::Rng;
 use lanternwire_directory::{MAX_NAME, is_name};
@@ -162,8 +162,9 @@ fn name(text: &str) -> Result<String, String> {
 }
 
 fn read_value<T: borsh::BorshDeserialize>(path: &Path, what: &str) -> Result<T> {
-    codec::decode(&files::read(path)?)
-        .with_context(|| format!("{} is not {what} (copy it as a binary file)", path.display()))
+    let bad =
+        |cause| anyhow!("{} is not {what}: {cause}; copy it as a binary file", path.display());
+    codec::decode(&files::read(path)?).map_err(bad)
 }
 
 fn make_folder(path: &Path, mode: u32) -> Result<()> {
