@@ -5,14 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
-use lanternwire_protocol::{Params, codec};
+use lanternwire_protocol::{Epoch, Params, codec};
 use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 
 use super::allowance::Allowance;
 use super::{At, Process};
+use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
 const DRAIN_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
@@ -50,7 +52,12 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
     open: impl FnOnce(&mut Io) -> Result<M, E>,
     tend: impl FnOnce(Handle<M>) -> Result<()>,
 ) -> Result<()> {
-    let node = Node::open(home.options(), home.disk()?, open)?;
+    let node = Node::open(home.options(), home.disk()?, |io| {
+        if matches!(home.settings.role, Role::Relay | Role::Mailbox) {
+            fetch_first_directory(home, io);
+        }
+        open(io)
+    })?;
     tend(node.handle())?;
     // A full disk must not keep a server from starting: it still owes answers.
     let _announced = Process::announce(&home.path, node.handle().listening)
@@ -60,6 +67,18 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
     node.run()?;
     tracing::info!("the {role} has stopped");
     Ok(())
+}
+
+/// A server with an empty disk knows only the genesis's witness keys, and links are pinned to
+/// those. Public ports aren't, so it finds the witnesses there even if every key was replaced.
+fn fetch_first_directory(home: &Home, io: &mut Io) {
+    let io = &mut Io { now: io.now, disk: io.disk, rng: io.rng, actions: &mut Vec::new() };
+    let mut follower = Follower::open(home.network.clone(), home.identity.id(), io);
+    if follower.newest().epoch == Epoch(0)
+        && let Ok(witnesses) = Witnesses::find(&home.network)
+    {
+        follower.adopt(witnesses.newest, io);
+    }
 }
 
 fn stop_on_signal<M: Machine + 'static>(node: Handle<M>) -> Result<()> {
