@@ -29,4 +29,4 @@ the commit that found it, since any change to a machine moves the run.
   after it woke. Witnesses had reported it for a round that it skipped, which no signed answer could void. They no longer
   report an entry for a batch that it never signed for.
 - Seeds 27 and 56 of a scenario with overlapping disk faults on mailboxes and desks: confirmed replies never reached their phones. A restored desk took a slot for filled because one replica listed it, that replica lost its disk, and the phone stopped at the gap. A slot now counts once two replicas have listed it, and one left in doubt gets an empty letter.
-- Seeds 6, 12 and 41 of the same scenario: tips were shown twice. The desk went on showing while two replicas had full disks and dropped its marks, and then lost its own disk. It now fetches only after two replicas have synced its last post, and a replica keeps refused marks in memory.
+- Seeds 6, 12, 41, 49 and 72 of the same scenario: tips were shown twice. The desk went on showing while two replicas had full disks and dropped its marks, and then lost its own disk. It now fetches only after two replicas have synced its last post, and a replica keeps refused marks in memory and lists them.

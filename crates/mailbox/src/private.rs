@@ -37,9 +37,10 @@ impl Replica {
                     let keys = Talk::Keys { dated: self.keys.all(), card: self.card.clone() };
                     io.send(from, keys.encode(&params, 1));
                 }
-                let (rows, next, more) = self.shelf.list(after, peer.is_none());
-                let (caught_up, now) =
-                    (self.caught_up && self.unwritten_marks.is_empty(), self.totals.round);
+                let (mut rows, next, more) = self.shelf.list(after, peer.is_none());
+                let unwritten = self.unwritten_marks.iter().filter(|_| peer.is_none());
+                rows.extend(unwritten.map(|(key, mark)| (*key, mark.era)));
+                let (caught_up, now) = (self.caught_up, self.totals.round);
                 let (periods, card) = (self.keys.periods(), self.card.clone());
                 let listing = Listing { id, rows, next, more, caught_up, now, periods, card };
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));

@@ -12,7 +12,7 @@ use lanternwire_protocol::{Digest, NewsroomCard, Params, Round, Signed, codec};
 use crate::dated::DatedKey;
 use crate::record::{Key, Record};
 
-/// The most rows in a listing.
+/// The most stored records that one listing covers.
 pub const MAX_ROWS: usize = 16_384;
 
 /// The most keys in a fetch.
@@ -69,8 +69,7 @@ pub struct Listing {
     pub rows: Vec<(Key, Era)>,
     pub next: Cursor,
     pub more: bool,
-    /// Whether the replica has caught up with its peers since it started, and lists
-    /// every mark that it has been sent.
+    /// Whether the replica has caught up with its peers since it started.
     pub caught_up: bool,
     pub now: Round,
     /// The periods for which it holds a key, and the newest card.
