@@ -149,7 +149,7 @@ impl HostileRelay {
                 // Its predecessor waits one round, and one more for each receipt that it holds.
                 let distance = (one.receipts[0].0.body.hop.index() - out.hop.index()) as u64;
                 let wait = params.rounds((2..distance + 2).sum());
-                self.hold(out, wait - params.round() / 4, io);
+                self.hold(out, wait - params.rounds(distance) / 8, io);
                 false
             }
             (Dribble, Message::Answers(_)) => !self.pick(&batch, 0),

@@ -90,8 +90,12 @@ fn an_old_disk_yields_no_second_receipt_and_no_second_set_of_answers() {
                 .iter()
                 .find(|one| passing.from == one.0.into() && passing.to == node.into());
             keep.borrow_mut().extend(from.map(|one| (one.1, passing.bytes.clone())));
-            let slow = from.is_some() && matches!(message, Message::Answers(_));
-            if slow { Fate::Delay(ROUND / 4) } else { Fate::Pass }
+            match message {
+                Message::Answers(_) if from.is_some() => Fate::Delay(ROUND / 4),
+                // Neighbours' copies would tell it of the return that it has forgotten.
+                Message::Trail(_) if from.is_some() => Fate::Lose,
+                _ => Fate::Pass,
+            }
         });
         rig.run_into_round(ROUND / 8);
         let between = rig.world.disk(node).clone();

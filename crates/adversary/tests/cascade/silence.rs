@@ -260,14 +260,28 @@ fn an_entry_cant_skip_one_batch_by_sending_the_next() {
 }
 
 #[test]
-fn a_slow_hop_makes_the_entry_rest_and_every_wait_ends_before_witnesses_call_it_silence() {
+fn a_slow_hop_makes_the_entry_rest_and_not_refuse() {
     let mut rig = Rig::with(1, Params { max_in_flight: 2, ..params() }, 10, 12);
     rig.corrupt_one(1, Dribble);
     rig.run(24);
-    let tap = rig.tap();
-    assert!(tap.refusals.is_empty() && !tap.notices.is_empty());
-    for ((batch, ..), filed) in &tap.notices {
-        assert!(*filed < ROUND * (batch.round.0 as u32 + 15) + ROUND / 10);
-    }
-    rig.assert_blame_stops_at(&[1]);
+    assert!(rig.tap().refusals.is_empty());
+    assert_eq!(rig.tap().cuts(), [1].into());
+}
+
+#[test]
+fn a_late_batch_and_dribbled_receipts_cant_put_off_a_notice_past_its_limit() {
+    let mut rig = Rig::new(1);
+    rig.corrupt_one(2, Dribble);
+    let (entry, batch) = (rig.at(0).into(), rig.roster.batch(0, rig.round()));
+    let round = |later| ROUND * (batch.round.0 as u32 + later);
+    let arrives = round(6) - ROUND / 10;
+    rig.meddle(move |passing, message| match message {
+        Message::Batch(_) if passing.from == entry => {
+            Fate::Delay(arrives.saturating_sub(passing.at))
+        }
+        _ => Fate::Pass,
+    });
+    rig.run(17);
+    let filed = rig.tap().notices[&(batch, Hop::new(1).unwrap(), Owed::Return)];
+    assert!((round(14)..round(14) + ROUND / 10).contains(&filed), "{filed:?}");
 }
