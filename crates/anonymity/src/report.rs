@@ -62,7 +62,7 @@ pub struct Plot {
 #[derive(Clone, Debug, Serialize)]
 pub struct Curve {
     pub name: &'static str,
-    /// The mean after one packet, after two, and so on.
+    /// The median after one packet, after two, and so on.
     pub suspects: Vec<Suspects>,
 }
 

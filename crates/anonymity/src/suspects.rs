@@ -23,8 +23,12 @@ impl Suspects {
         Self { left: weights.len() as f64, weighted: entropy.exp() }
     }
 
-    pub(crate) fn mean(all: &[Self]) -> Self {
-        let mean = |of: fn(&Self) -> f64| all.iter().map(of).sum::<f64>() / all.len() as f64;
-        Self { left: mean(|one| one.left), weighted: mean(|one| one.weighted) }
+    /// What this share of conversations fall short of. A mean would hide them behind the lucky ones.
+    pub(crate) fn quantile(all: &[Self], share: f64) -> Self {
+        let pick = |of: fn(&Self) -> f64| {
+            let mut values: Vec<f64> = all.iter().map(of).collect();
+            *values.select_nth_unstable_by((all.len() as f64 * share) as usize, f64::total_cmp).1
+        };
+        Self { left: pick(|one| one.left), weighted: pick(|one| one.weighted) }
     }
 }

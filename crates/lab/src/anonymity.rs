@@ -112,7 +112,7 @@ fn plot(plot: &Plot) -> Markup {
             @for packet in (10..=packets).step_by(10).chain([1]) {
                 text x=(x(packet)) y="360" text-anchor="middle" { (packet) }
             }
-            text x="405" y="380" text-anchor="middle" { "packets that the mailbox has linked" }
+            text x="405" y="380" text-anchor="middle" { "packets that the mailbox has linked (median conversation)" }
             @for (index, (curve, colour)) in plot.curves.iter().zip(COLOURS).enumerate() {
                 g fill="none" stroke=(colour) {
                     polyline points=(points(curve, |one| one.left)) stroke-width="2.5" {}

@@ -92,7 +92,7 @@ fn intersect(effort: Effort) -> Row {
         question: crate::scale::intersection::QUESTION,
         case: format!("a running cohort of {COHORT}, for which the model gives {modelled:.0}"),
         kind: Kind::Defence,
-        value: Suspects::mean(&suspects).left,
+        value: Suspects::quantile(&suspects, 0.5).left,
         unit: Unit::Suspects,
         trials: tips.len(),
         bound: Bound::AtLeast(0.9 * modelled),

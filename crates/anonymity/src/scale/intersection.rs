@@ -42,37 +42,47 @@ const USUAL: Model = Model { awake: 0.9, spell: None, pace: PACE, refusing: fals
 /// A point on a curve that the threat model bounds.
 struct Mark {
     packets: usize,
-    weighted: bool,
+    count: Count,
     kind: Kind,
     bound: Bound,
 }
 
+#[derive(Clone, Copy)]
+enum Count {
+    Median,
+    Weighted,
+    Worst,
+}
+
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let longest = SealedTip::fragments_for(&Params::default(), MAX_TEXT);
-    let mark = |packets, kind, bound| Mark { packets, weighted: false, kind, bound };
+    let mark = |packets, kind, bound| Mark { packets, count: Count::Median, kind, bound };
     let limit = |packets, least| mark(packets, Kind::Limit, Bound::AtLeast(least));
     let control = |packets, most| mark(packets, Kind::Control, Bound::AtMost(most));
     let usual = vec![
         mark(SHORT, Kind::Defence, Bound::AtLeast(900.0)),
-        Mark { weighted: true, ..limit(SHORT, 600.0) },
-        limit(longest, 2.5),
+        Mark { count: Count::Worst, ..limit(SHORT, 850.0) },
+        Mark { count: Count::Weighted, ..limit(SHORT, 600.0) },
+        limit(longest, 2.0),
     ];
     let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
     let spells = Model { spell: Some(12.5), ..sleepy };
     let cases = [
         (SLEEP, "always awake", Model { awake: 1.0, ..USUAL }, vec![limit(longest, 2700.0)]),
         (SLEEP, "awake 9 slots in 10", USUAL, usual),
-        (SLEEP, "awake 1 slot in 10", sleepy, vec![limit(1, 250.0), limit(3, 2.5)]),
-        (SLEEP, "awake 1 slot in 10, ten minutes at a time", spells, vec![limit(SHORT, 15.0)]),
-        (OTHERS, "a third of the entries refuse", refusing, vec![limit(SHORT, 25.0)]),
+        (SLEEP, "awake 1 slot in 10", sleepy, vec![limit(1, 250.0), limit(3, 2.0)]),
+        (SLEEP, "awake 1 slot in 10, ten minutes at a time", spells, vec![limit(SHORT, 2.0)]),
+        (OTHERS, "a third of the entries refuse", refusing, vec![limit(SHORT, 2.0)]),
         (OTHERS, "tips take every slot", Model { pace: 1.0, ..USUAL }, vec![control(SHORT, 600.0)]),
         (OTHERS, "no cohorts", Model { cohorts: false, ..USUAL }, vec![control(3, 2.0)]),
     ];
     let case = |(title, name, model, marks): (_, _, Model, Vec<Mark>)| {
         job(move || {
             let trials = effort.share(if model.cohorts { 1000 } else { 100 }).max(100);
-            let curve = Curve { name, suspects: model.curve(effort.seed, trials, longest) };
-            let rows = marks.iter().map(|mark| mark.row(&curve, trials)).collect();
+            let after = model.run(effort.seed, trials, longest);
+            let rows = marks.iter().map(|mark| mark.row(name, &after[mark.packets - 1])).collect();
+            let suspects = after.iter().map(|all| Suspects::quantile(all, 0.5)).collect();
+            let curve = Curve { name, suspects };
             Report { rows, plots: vec![Plot { title, curves: vec![curve] }] }
         })
     };
@@ -80,12 +90,14 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 impl Mark {
-    fn row(&self, curve: &Curve, trials: usize) -> Row {
-        let Self { packets, weighted, kind, bound } = *self;
-        let suspects = curve.suspects[packets - 1];
-        let (value, how) =
-            if weighted { (suspects.weighted, ", weighted") } else { (suspects.left, "") };
-        let case = format!("{}: after packet {packets}{how}", curve.name);
+    fn row(&self, name: &str, all: &[Suspects]) -> Row {
+        let Self { packets, count, kind, bound } = *self;
+        let (value, how) = match count {
+            Count::Median => (Suspects::quantile(all, 0.5).left, ""),
+            Count::Weighted => (Suspects::quantile(all, 0.5).weighted, ", weighted"),
+            Count::Worst => (Suspects::quantile(all, 0.01).left, ", the worst in a hundred"),
+        };
+        let (case, trials) = (format!("{name}: after packet {packets}{how}"), all.len());
         Row { question: QUESTION, case, kind, value, unit: Unit::Suspects, trials, bound }
     }
 }
@@ -103,8 +115,8 @@ struct Phone {
 type Way = (u16, u16, bool);
 
 impl Model {
-    /// The mean after each packet.
-    fn curve(self, seed: u64, trials: usize, packets: usize) -> Vec<Suspects> {
+    /// After each packet, every trial's suspects.
+    fn run(self, seed: u64, trials: usize, packets: usize) -> Vec<Vec<Suspects>> {
         let (rng, params) = (&mut Rng::seed_from_u64(seed), Params::default());
         let coalition = Coalition::generate(Spec::named(params, 1, 0, 0), rng);
         let founding = Roster::founding(&coalition.expect("the genesis is valid").network);
@@ -125,7 +137,7 @@ impl Model {
             let left = self.suspects(&directory, source.lane, lanes, slots, rng);
             after.iter_mut().zip(left).for_each(|(all, one)| all.push(one));
         }
-        after.iter().map(|all| Suspects::mean(all)).collect()
+        after
     }
 
     /// The suspects after each of the source's packets, the source included.
