@@ -30,3 +30,8 @@ the commit that found it, since any change to a machine moves the run.
   report an entry for a batch that it never signed for.
 - Seeds 27 and 56 of a scenario with overlapping disk faults on mailboxes and desks: confirmed replies never reached their phones. A restored desk took a slot for filled because one replica listed it, that replica lost its disk, and the phone stopped at the gap. A slot now counts once two replicas have listed it, and one left in doubt gets an empty letter.
 - Seeds 6, 12, 41, 49 and 72 of the same scenario: tips were shown twice. The desk went on showing while two replicas had full disks and dropped its marks, and then lost its own disk. It now fetches only after two replicas have synced its last post, and a replica keeps refused marks in memory and lists them.
+- Seeds 6, 12 and 41 of the same scenario: tips were shown twice. The desk went on showing while two replicas had full disks and dropped its marks, and then lost its own disk. It now fetches only after two replicas have synced its last post, and a replica keeps refused marks in memory.
+- `one_complaint_expels_a_relay_that_harmed_one_packet_though_two_witnesses_lie`: a dropper escaped. A hostile witness
+  told the phone that it was convicted, and the phone, waiting for a directory to bear that out, counted as idle and was
+  put to sleep. A waiting phone now counts as busy. It also waits only once, and believes only a directory that lacks one
+  of the two relays that it named.

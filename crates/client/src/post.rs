@@ -25,7 +25,7 @@ pub struct Post {
 impl Post {
     pub fn is_busy(&self, phone: PhoneId) -> bool {
         self.mail.get(&phone).is_some_and(Mail::is_busy)
-            || self.complaints.get(&phone).is_some_and(|held| held.active() > 0)
+            || self.complaints.get(&phone).is_some_and(|held| !held.is_empty())
     }
 
     pub fn hurry(&mut self, phone: PhoneId, round: Round, quick: u8) {

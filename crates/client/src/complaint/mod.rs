@@ -71,7 +71,7 @@ impl Complaints {
     pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         let newest = cx.view.newest();
         let due = self.resting.extract_if(.., |(by, _)| newest.starts >= *by);
-        self.queue.extend(due.map(|(_, case)| case).filter(|case| case.all_still_serve(newest)));
+        self.queue.extend(due.map(|(_, case)| case).filter(|case| case.both_still_serve(newest)));
         while !self.out {
             let case = self.queue.front_mut()?;
             let forgotten = cx.round > case.sent.batch.round + case.roster.params.list_rounds;
@@ -124,7 +124,8 @@ impl Complaints {
         if let Some(hop) = earlier {
             self.queue.push_front(Case::new(case.sent, case.answer, hop, case.roster, cx.rng));
         } else if case.closings < cx.view.network.some_honest() {
-            if convicted {
+            // Only once: a second liar could make it wait until the relays' lists are gone.
+            if convicted && case.closings == 1 {
                 self.resting.push((cx.round + (2 * cx.view.params().lead_rounds), case));
             } else {
                 self.queue.push_front(case);
@@ -153,9 +154,10 @@ impl Case {
     }
 
     /// Whether a later directory gives the lie to a witness that spoke of a conviction.
-    fn all_still_serve(&self, later: &Roster) -> bool {
+    fn both_still_serve(&self, later: &Roster) -> bool {
         let relays = self.roster.cascade(&self.sent.batch);
-        relays.is_ok_and(|relays| relays.iter().all(|relay| later.place_of(relay.id).is_some()))
+        let mut examined = relays.into_iter().flatten().skip(self.complaint.hop.index()).take(2);
+        examined.all(|relay| later.place_of(relay.id).is_some())
     }
 
     /// Whether the hop's own signature shows that the harm was done before it. Walking back gives

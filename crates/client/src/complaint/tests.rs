@@ -108,7 +108,15 @@ fn word_of_a_conviction_holds_only_if_a_relay_leaves_the_directory() {
     let mut phone = Harmed::new();
     phone.hear(Finding::Convicted);
     let (_, case) = &phone.complaints.resting[0];
-    assert!(case.all_still_serve(&case.roster));
-    assert!(!case.all_still_serve(&Roster::founding(&phone.coalition.network)));
+    assert!(case.both_still_serve(&case.roster));
+    assert!(!case.both_still_serve(&Roster::founding(&phone.coalition.network)));
     assert_eq!(phone.complaints.active(), 0);
+}
+
+#[test]
+fn a_second_liar_cannot_make_a_complaint_wait_for_another_directory() {
+    let mut phone = Harmed::new();
+    phone.hear(Finding::NoFault);
+    phone.hear(Finding::Convicted);
+    assert_eq!(phone.complaints.active(), 1);
 }
