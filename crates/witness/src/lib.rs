@@ -57,8 +57,9 @@ pub struct Config {
 
 pub struct Witness {
     station: Station,
-    /// The round as of the last call.
+    /// The round as of the last call, and whether the clock could be trusted by then.
     round: Round,
+    settled: bool,
     accounts: BTreeMap<NodeId, Account>,
     counters: Counters,
     keys: Option<DatedKeys>,
@@ -81,6 +82,7 @@ impl Witness {
         let liaison = Liaison::open(&network, identity.id(), io)?;
         let mut witness = Self {
             round: follower.round(io.now),
+            settled: false,
             accounts: BTreeMap::new(),
             counters: Counters::new(),
             keys: None,
@@ -136,7 +138,8 @@ impl Witness {
             None => DatedKeys::open(follower.network(), MailboxId(seat as u16), io)?,
         };
         let keys = self.keys.insert(keys);
-        if keys.roll(identity, self.round, io) || first {
+        // A wall clock that is days ahead would erase the keys that phones are using.
+        if self.settled && keys.roll(identity, self.round, io) || first {
             follower.publish(Bundle { keys: keys.signed(), cards: Vec::new() }, io);
         }
         Ok(())
@@ -144,10 +147,12 @@ impl Witness {
 
     /// Does what is done once a round.
     fn keep_time(&mut self, io: &mut Io) {
-        let round = self.station.follower.round(io.now);
-        if std::mem::replace(&mut self.round, round) == round {
+        let clock = self.station.follower.clock();
+        let (round, settled) = (clock.round(io.now), clock.is_settled(io.now));
+        if (round, settled) == (self.round, self.settled) {
             return;
         }
+        (self.round, self.settled) = (round, settled);
         self.accounts.clear();
         self.cases.renew_budgets();
         if round.0.is_multiple_of(REVIEW_ROUNDS) {

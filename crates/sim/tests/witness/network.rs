@@ -41,10 +41,10 @@ pub struct Net {
 }
 
 impl Net {
-    /// Runs until the first epoch is three rounds old.
+    /// Runs to the middle of the first epoch's fourth round, when no batch is under way.
     pub fn start(more: &str) -> Self {
         let mut sim = Simulation::of(&scenario(1, 200, more));
-        sim.run_to(3 * ROUND);
+        sim.run_to(7 * ROUND / 2);
         let certified = sim
             .stage
             .recorder

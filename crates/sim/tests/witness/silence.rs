@@ -33,7 +33,8 @@ fn a_relay_that_wakes_from_a_long_pause_clears_itself_at_any_hop() {
         let mut net = Net::start("");
         net.sim.world.pause(net.relay(hop), 16 * ROUND);
         net.run_to_next_epoch();
-        assert!(net.total("silences") >= 4, "hop {hop} was never reported");
+        // An entry that is paused in the middle of a round has signed for nothing.
+        assert_eq!(net.total("silences") >= 4, hop > 0, "hop {hop}");
         assert_eq!(net.sanctioned(), [].into(), "hop {hop}");
     }
 }

@@ -86,17 +86,14 @@ fn a_phone_s_receipt_convicts_an_entry_that_forked_and_no_other() {
 }
 
 #[test]
-fn a_notice_that_only_a_phone_was_shown_closes_the_cascade_and_a_forged_one_does_not() {
+fn a_notice_that_only_a_phone_was_shown_costs_the_link_and_a_forged_one_does_not() {
     let mut net = Net::start("");
     let notice = Notice { batch: net.batch(), hop: Hop::ENTRY, missing: Owed::Receipt };
-    for (signer, closed) in [(1, 0), (0, 9)] {
+    for (signer, told) in [(1, 0), (0, 9)] {
         let shown = Evidence::Notice(Signed::new(notice.clone(), &net.identity(signer)));
         let response = net.ask(Role::Witness.node(0), &Request::Show(Box::new(shown)));
         net.run(3);
-        assert_eq!(
-            (response == Response::Done, net.total("closed_cascades")),
-            (closed > 0, closed)
-        );
+        assert_eq!((response == Response::Done, net.total("cuts")), (told > 0, told));
     }
 }
 
@@ -117,4 +114,17 @@ fn questions_about_old_batches_spend_a_budget_that_recent_ones_do_not_need() {
     assert_eq!(why(&mut net, recent), Decline::Pending);
     let outcome = net.outcome(&Request::Verdict(BatchId { round: first.round + 6, ..first }), 4);
     assert!(matches!(outcome, Some(Outcome::Returned { .. })));
+}
+
+#[test]
+fn a_witness_that_restarts_with_its_clock_a_week_ahead_keeps_its_mailbox_keys() {
+    let mut net = Net::start("");
+    let witness = net.all(Role::Witness)[0];
+    net.sim.world.kill(witness);
+    net.sim.world.skew(witness, 7 * 86_400_000);
+    net.sim.world.start(witness).unwrap();
+    let before = net.ask(Role::Witness.node(1), &Request::Keys);
+    net.run(6);
+    assert!(net.ask(Role::Witness.node(1), &Request::Keys) == before);
+    assert!(net.sim.world.status(witness)["mailbox_packets"].as_u64() > Some(0));
 }
