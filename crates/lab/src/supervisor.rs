@@ -155,14 +155,14 @@ impl Supervisor {
     /// Notices a process that has ended by itself.
     fn reap(&mut self, node: Node) -> Result<()> {
         let round_ms = self.cast.plan.params.round_ms;
-        let drains = self.cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Drain);
+        let cast = self.cast.clone();
         let process = self.process(node);
         let Some(status) = process.child.as_mut().map(Child::try_wait).transpose()?.flatten()
         else {
             return Ok(());
         };
         process.child = None;
-        if status.success() && drains {
+        if status.success() && cast.plan.faults_of(node).any(|one| one.kind == FaultKind::Drain) {
             process.starts_at_ms = now_ms() + process.rest_ms;
             self.went_down(node, FaultKind::Drain);
             return Ok(());

@@ -106,6 +106,8 @@ pub enum Request {
     /// To a witness: the notice, refusal or doubled receipt in a verdict that an entry gave, which
     /// it may have shown to nobody else. Answered by `Done`.
     Show(Box<Evidence>),
+    /// To a relay: a batch's `Trail` without its lists, which is enough to show that a slice failed.
+    Statements(BatchId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

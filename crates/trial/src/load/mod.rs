@@ -3,6 +3,7 @@
 
 mod desk;
 mod observer;
+mod slices;
 mod sources;
 mod tries;
 mod writing;

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lanternwire_client::{self as client, Event, PhoneId, Phones, Slot, State, ThreadId};
+use lanternwire_client::{self as client, Ending, Event, PhoneId, Phones, Slot, State, ThreadId};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::Round;
 
+use super::slices::{Found, Slices};
 use super::tries::Accounts;
 use super::writing::{self, Tip, Tips};
 use crate::{Backlog, Message, MessageId, Node, Plan, Record, Stage};
@@ -24,6 +25,7 @@ pub struct Sources {
     node: Node,
     phones: Phones,
     accounts: Accounts,
+    slices: Slices,
     tips: Tips,
     threads: BTreeMap<(PhoneId, u32), ThreadId>,
     /// The number and length of each tip that is not yet stored whole.
@@ -50,6 +52,7 @@ impl Sources {
             node,
             phones,
             accounts: Accounts::new(network.clone()),
+            slices: Slices::default(),
             tips: Tips::new(plan),
             threads: BTreeMap::new(),
             unstored: BTreeMap::new(),
@@ -84,15 +87,25 @@ impl Sources {
         });
     }
 
-    fn take_events(&mut self) {
+    fn take_events(&mut self, io: &mut Io) {
         let events: Vec<_> = self.phones.events().collect();
         if !events.is_empty() {
             let recorder = self.stage.recorder.clone();
-            recorder.with(|record| events.into_iter().for_each(|one| self.take(one, record)));
+            recorder.with(|record| events.into_iter().for_each(|one| self.take(one, record, io)));
         }
     }
 
-    fn take(&mut self, event: Event, record: &mut Record) {
+    /// What the statements leave open is traced in full.
+    fn take_slices(&mut self, found: Found) {
+        for (sent, verdict) in found {
+            let settle = |record: &mut Record| self.accounts.traced(sent, verdict.as_ref(), record);
+            if let Some(sent) = self.stage.recorder.with(settle) {
+                self.phones.trace(sent);
+            }
+        }
+    }
+
+    fn take(&mut self, event: Event, record: &mut Record, io: &mut Io) {
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
             Event::Offered(slot) => record.slots.entry(slot.round).or_default().offered += 1,
@@ -105,8 +118,12 @@ impl Sources {
                 tries.size = acceptance.receipt.body.input.count.into();
             }
             Event::Ended { sent, ending, at, .. } => {
-                if let Some(sent) = self.accounts.ended(sent, &ending, at, record) {
-                    self.phones.trace(sent);
+                let Some(sent) = self.accounts.ended(sent, &ending, at, record) else { return };
+                match (ending, self.accounts.entry(&sent.batch)) {
+                    (Ending::SliceFailed, Some(entry)) => {
+                        self.slices.ask(sent, entry, self.stage.cast.plan.params.rounds(2), io);
+                    }
+                    _ => self.phones.trace(sent),
                 }
             }
             Event::Traced { sent, verdict, .. } => {
@@ -167,7 +184,8 @@ impl Sources {
         let unsent = self.unstored.len() + self.phones.complaints();
         let backlog = Backlog {
             as_of: (round, now.0.as_millis() as u64),
-            in_flight: self.phones.in_flight() as u64 + u64::from(!cue.is_closed()),
+            in_flight: (self.phones.in_flight() + self.slices.waiting()) as u64
+                + u64::from(!cue.is_closed()),
             unsent: unsent as u64 + u64::from(self.asked.is_none()),
         };
         recorder.with(|record| record.backlog.insert(self.node, backlog));
@@ -208,7 +226,12 @@ fn wakefulness(
 
 impl Machine for Sources {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        self.phones.handle(input, io);
+        let found = match input {
+            Input::Reply { call, bytes } if Slices::owns(call) => self.slices.reply(call, &bytes),
+            Input::Ended { call } if Slices::owns(call) => self.slices.reply(call, &[]),
+            other => return self.phones.handle(other, io),
+        };
+        self.take_slices(found);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
@@ -224,7 +247,9 @@ impl Machine for Sources {
             self.settle(round);
         }
         let wait = self.phones.poll(io);
-        self.take_events();
+        self.take_events(io);
+        let expired = self.slices.expire(io);
+        self.take_slices(expired);
         self.report(round, io.now.steady);
         wait.min(cast.plan.params.round() / 4)
     }

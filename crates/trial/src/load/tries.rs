@@ -8,13 +8,15 @@ use std::sync::Arc;
 
 use lanternwire_client::Ending;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Digest, Epoch, Network, Params, Roster, Round, Verdict};
+use lanternwire_protocol::{
+    Address, BatchId, Digest, Epoch, Network, Params, Roster, Round, Verdict,
+};
 
 use crate::fate::Fate;
 use crate::{BatchKey, Named, Record};
 
 /// A trace that finds nothing is made again, since whoever holds the trail may have been down.
-const TRACES: u8 = 3;
+const TRACES: u8 = 4;
 
 pub struct Accounts {
     network: Network,
@@ -34,6 +36,10 @@ impl Accounts {
         self.rosters.insert(roster.epoch, roster);
     }
 
+    pub fn entry(&self, batch: &BatchId) -> Option<Address> {
+        Some(self.rosters.get(&batch.epoch)?.cascade(batch).ok()?[0].endpoint.public())
+    }
+
     /// Gives the packet back if it must be traced.
     pub fn ended(
         &mut self,
@@ -50,7 +56,7 @@ impl Accounts {
             Ending::Batch(verdict) if self.settle(&sent, verdict, record) => return None,
             Ending::Answered => "traced: answered late",
             Ending::Batch(_) => "traced: no answer, though the batch returned",
-            Ending::SliceFailed => "traced: its mailbox was down",
+            Ending::SliceFailed => "its mailbox was down",
             Ending::Damaged(_) => "traced: its answer was damaged",
             Ending::Unexplained => "traced: no answer and no verdict",
         };
