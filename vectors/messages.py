@@ -61,12 +61,14 @@ def check_reply(key):
     answer = unhex(reply["answer"])
     kind, which, name, index, count, length = struct.unpack_from("<BB16sHHI", answer, 8)
     assert (kind, which, index, count, length) == (2, ERA % 7, 0, 1, V["room_out"] - 34)
-    sealed = answer[34:]
-    assert h(b"name", sealed)[:16] == name
-    plain = AESGCM(h(b"letter-key", key)).decrypt(sealed[:12], sealed[12:], None)
-    letter = struct.pack("<QII", ERA, 0, 1) + unhex(V["tip"]["name"])
+    check, chunk, slot = answer[34:42], answer[42:], struct.pack("<QI", ERA, 0)
+    assert name[:4] == struct.pack("<I", ERA)
+    piece = struct.pack("<HHI", index, count, len(chunk)) + chunk
+    assert check == h(b"piece-check", key + slot + name + piece)[:8]
+    plain = AESGCM(h(b"letter-key", key)).decrypt(name[4:], chunk, slot)
+    letter = struct.pack("<I", 1) + unhex(V["tip"]["name"])
     letter += b"\x01" + unhex(reply["id"]) + string(reply["text"])
-    assert plain == letter.ljust(length - 28, b"\x00")
+    assert plain == letter.ljust(len(chunk) - 16, b"\x00")
 
 
 if __name__ == "__main__":

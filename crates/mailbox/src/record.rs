@@ -48,7 +48,7 @@ impl Record {
                 index: piece.index,
             },
             Body::Parcel { slot, parcel } => {
-                let [a, b, c, d, ..] = MessageId::of(&parcel.sealed).0;
+                let [.., a, b, c, d] = parcel.name.0;
                 Key::Parcel { slot: *slot, version: u32::from_le_bytes([a, b, c, d]) }
             }
             Body::Mark(name) => Key::Mark(*name),

@@ -2,7 +2,7 @@
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
-use lanternwire_message::{Answer, Era, Fragment, MessageId, Payload, Piece, Poll, period};
+use lanternwire_message::{Answer, Era, Payload, Poll, period};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Params, Slice};
 use rand::Rng as _;
@@ -115,9 +115,7 @@ fn parcel(
         .wants()
         .find_map(|(which, tag, index)| Some((which, shelf.tags().find(period, tag)?, index)))?;
     let Body::Parcel { parcel, .. } = shelf.read(io.disk, &key)?.body else { return None };
-    let piece = |index| Piece::of(&parcel.sealed, Fragment::room_out(params), index);
     // A phone that was part way through another parcel may ask past the end of this one.
-    let fragment =
-        Fragment { name: MessageId::of(&parcel.sealed), piece: piece(index).or_else(|| piece(0))? };
+    let fragment = parcel.fragment(params, index).or_else(|| parcel.fragment(params, 0))?;
     Some(Answer::Parcel { which, fragment })
 }

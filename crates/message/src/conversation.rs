@@ -10,6 +10,7 @@ use lanternwire_crypto::{Digest, Rng, Secret};
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use rand::Rng as _;
 
+use crate::parcel::era_in;
 use crate::{
     Answer, Assembly, BadText, Era, Letter, MAX_WORK_BITS, MessageId, Payload, Poll, SealedTip,
     Slot, Tag, ThreadId, ThreadKey, Tip, check_text,
@@ -24,8 +25,8 @@ pub struct Conversation {
     tips: u32,
     /// The next slot's number, for each era that has yielded a parcel.
     next: BTreeMap<Era, u32>,
-    /// The parcel being fetched: its tag's number, its name and its pieces so far.
-    partial: Option<(u8, MessageId, Assembly)>,
+    /// The parcel being fetched: its name and its pieces so far.
+    partial: Option<(MessageId, Assembly)>,
     shown: BTreeMap<MessageId, Era>,
     last_reply: Option<MessageId>,
 }
@@ -114,32 +115,35 @@ impl Conversation {
             let slot = Slot { era, number: self.next_in(era) };
             tags[era.0 as usize % Poll::TAGS] = self.key.ratchet(params, slot, now).tag();
         }
+        // Cover asks for piece 0 of tag 0, so the rest of a parcel that has expired is not asked for.
         let (which, piece) = match &self.partial {
-            Some((which, _, assembly)) => (*which, assembly.missing().unwrap_or(0)),
-            None => (0, 0),
+            Some((name, assembly)) if !era_in(*name).has_expired(Era(newest)) => {
+                ((era_in(*name).0 % Era::LIFE) as u8, assembly.missing().unwrap_or(0))
+            }
+            _ => (0, 0),
         };
         Payload::Poll(Poll { tags, which, piece })
     }
 
-    /// Takes a poll's answer. Late, repeated and forged answers do no harm.
+    /// Takes a poll's answer. A late, repeated or forged one counts as nothing.
     pub fn take(&mut self, answer: Answer) -> Polled {
-        let Answer::Parcel { which, fragment } = answer else {
-            // The parcel may be missing from one replica only, so its pieces are kept.
-            return Polled::Nothing;
-        };
-        let mut assembly = match self.partial.take() {
-            Some((_, name, assembly)) if name == fragment.name => assembly,
-            _ => Assembly::default(),
-        };
-        let Some(sealed) = assembly.add(fragment.piece) else {
-            self.partial = Some((which, fragment.name, assembly));
-            return Polled::Piece;
-        };
-        match self.key.open(&sealed) {
-            Some((slot, letter)) if slot.number == self.next_in(slot.era) => {
-                self.accept(slot, letter)
+        // A parcel may be missing from one replica only, so its pieces are kept on any miss.
+        let Answer::Parcel { fragment, .. } = answer else { return Polled::Nothing };
+        let (name, era) = (fragment.name, era_in(fragment.name));
+        let slot = Slot { era, number: self.next_in(era) };
+        let Some(piece) = self.key.vouch(slot, fragment) else { return Polled::Nothing };
+        let switched = self.partial.take_if(|(held, _)| *held != name).is_some();
+        let (_, assembly) = self.partial.get_or_insert((name, Assembly::default()));
+        let wanted = assembly.missing();
+        match assembly.add(piece) {
+            Some(whole) => {
+                self.partial = None;
+                self.key
+                    .open(slot, name, &whole)
+                    .map_or(Polled::Nothing, |letter| self.accept(slot, letter))
             }
-            _ => Polled::Nothing,
+            None if switched || assembly.missing() == wanted => Polled::Nothing,
+            None => Polled::Piece,
         }
     }
 

@@ -6,13 +6,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, aead};
 use lanternwire_protocol::{Params, Round, codec};
-use rand::Rng as _;
 use zeroize::Zeroizing;
 
 use crate::payload::{pad, short, unpad};
-use crate::{Era, Fragment, MessageId, TagRatchet, ThreadKey, period};
+use crate::{Era, Fragment, MessageId, Piece, TagRatchet, ThreadKey, period};
 
-const NONCE_LEN: usize = 12;
+const CHECK_LEN: usize = 8;
 
 /// What the source finds inside.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,12 +39,34 @@ pub struct Slot {
 /// A letter as the mailbox holds it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Parcel {
+    /// Its era, then its nonce.
+    pub name: MessageId,
     pub ratchet: TagRatchet,
+    /// Whole pieces, each of which begins with a check.
     pub sealed: Vec<u8>,
 }
 
 impl Letter {
     pub const MAX_READ: usize = 64;
+}
+
+impl Parcel {
+    /// What a mailbox answers a poll with, or `None` past the last piece.
+    pub fn fragment(&self, params: &Params, index: u16) -> Option<Fragment> {
+        Some(Fragment {
+            name: self.name,
+            piece: Piece::of(&self.sealed, Fragment::room_out(params), index)?,
+        })
+    }
+}
+
+/// The era that a parcel's name claims.
+pub(crate) fn era_in(name: MessageId) -> Era {
+    Era(u32::from_le_bytes(*name.0.first_chunk().expect("4 of 16")).into())
+}
+
+fn nonce(name: &MessageId) -> &[u8; 12] {
+    name.0.last_chunk().expect("12 of 16")
 }
 
 impl ThreadKey {
@@ -58,16 +79,41 @@ impl ThreadKey {
         now: Round,
         rng: &mut Rng,
     ) -> Parcel {
-        let nonce: [u8; NONCE_LEN] = rng.random();
-        let overhead = NONCE_LEN + aead::TAG_LEN;
-        let plain = Zeroizing::new(pad(&(slot, letter), overhead, Fragment::room_out(params)));
-        let sealed = [&nonce[..], &aead::seal(&self.letter_key(), &nonce, &[], &plain)].concat();
-        Parcel { ratchet: self.ratchet(params, slot, now), sealed }
+        let mut name = MessageId::random(rng);
+        name.0[..4].copy_from_slice(&(slot.era.0 as u32).to_le_bytes());
+        let room = Fragment::room_out(params) - CHECK_LEN;
+        let plain = Zeroizing::new(pad(letter, aead::TAG_LEN, room));
+        let whole = aead::seal(&self.letter_key(), nonce(&name), &codec::bare(&slot), &plain);
+        let checked = |piece: Piece| [&self.check(slot, name, &piece)[..], &piece.bytes].concat();
+        let sealed = Piece::cut(&whole, room).flat_map(checked).collect();
+        Parcel { name, ratchet: self.ratchet(params, slot, now), sealed }
     }
 
-    pub(crate) fn open(&self, sealed: &[u8]) -> Option<(Slot, Letter)> {
-        let (nonce, body) = sealed.split_first_chunk()?;
-        unpad(&Zeroizing::new(aead::open(&self.letter_key(), nonce, &[], body)?))
+    /// A piece without its check, if the desk made it for this slot.
+    ///
+    /// A phone polls again soon after a piece. If a mailbox could make one up, or replay an old
+    /// one, it could keep a source polling in every slot and pick it out of its cohort.
+    pub(crate) fn vouch(
+        &self,
+        slot: Slot,
+        Fragment { name, mut piece }: Fragment,
+    ) -> Option<Piece> {
+        let check: Vec<u8> = piece.bytes.drain(..CHECK_LEN.min(piece.bytes.len())).collect();
+        (check == self.check(slot, name, &piece)).then_some(piece)
+    }
+
+    fn check(&self, slot: Slot, name: MessageId, piece: &Piece) -> [u8; CHECK_LEN] {
+        let parts: [&[u8]; 2] = [&self.0.0, &codec::bare(&(slot, name, piece))];
+        *Digest::of("lanternwire/1/piece-check", &parts).0.first_chunk().expect("8 of 32")
+    }
+
+    pub(crate) fn open(&self, slot: Slot, name: MessageId, whole: &[u8]) -> Option<Letter> {
+        unpad(&Zeroizing::new(aead::open(
+            &self.letter_key(),
+            nonce(&name),
+            &codec::bare(&slot),
+            whole,
+        )?))
     }
 
     /// The name under which mailboxes list a slot, so that a restored desk sees which are taken.

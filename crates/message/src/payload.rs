@@ -41,7 +41,7 @@ pub enum Answer {
     Finding(Piece),
 }
 
-/// A piece of a whole that is named by its own bytes.
+/// A piece of a named whole. A tip's or a complaint's name is a digest of its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fragment {
     pub name: MessageId,

@@ -58,11 +58,7 @@ impl Pair {
     }
 
     fn answer(&self, parcel: &Parcel) -> Answer {
-        let piece = Piece::of(&parcel.sealed, Fragment::room_out(&self.params), 0).unwrap();
-        Answer::Parcel {
-            which: 2,
-            fragment: Fragment { name: MessageId::of(&parcel.sealed), piece },
-        }
+        Answer::Parcel { which: 2, fragment: parcel.fragment(&self.params, 0).unwrap() }
     }
 }
 
@@ -126,6 +122,31 @@ fn a_letter_is_taken_once_and_only_from_the_threads_desk() {
 }
 
 #[test]
+fn each_true_piece_hastens_the_next_poll_once_and_no_other_piece_does() {
+    let mut pair = pair();
+    pair.params.room_out = 250;
+    let tip = pair.write(TEXT).unwrap();
+    let reply = Reply { id: MessageId([4; 16]), text: "x".repeat(MAX_TEXT) };
+    let longest = Letter { read: vec![tip.id; Letter::MAX_READ], reply: Some(reply) };
+    let parcel = pair.parcel(&pair.open(&tip).thread, &longest);
+    let pieces: Vec<Fragment> =
+        (0..).map_while(|index| parcel.fragment(&pair.params, index)).collect();
+    let mut take = |fragment: &Fragment| {
+        pair.phone.take(Answer::Parcel { which: 0, fragment: fragment.clone() })
+    };
+    let (last, rest) = pieces.split_last().unwrap();
+    for fragment in rest {
+        let mut altered = fragment.clone();
+        altered.piece.bytes[20] ^= 1;
+        let taken = [take(&altered), take(fragment), take(fragment)];
+        assert_eq!(taken, [Polled::Nothing, Polled::Piece, Polled::Nothing]);
+    }
+    assert_eq!(take(last), Polled::Letter(longest));
+    assert!(pieces.iter().all(|replayed| take(replayed) == Polled::Nothing));
+    assert!(parcel.sealed.len() <= MAX_WHOLE);
+}
+
+#[test]
 fn a_parcel_matches_later_polls_and_links_no_earlier_one() {
     let mut pair = pair();
     let (tip, earlier) = (pair.write(TEXT).unwrap(), pair.tags(NOW - PERIOD));
@@ -185,11 +206,11 @@ proptest! {
     }
 
     #[test]
-    fn no_answers_make_a_letter_without_the_key(pieces in prop::collection::vec((any::<u8>(), 0u16..4, 0u16..4, any::<Vec<u8>>()), 0..20)) {
+    fn no_answer_made_without_the_key_counts_for_anything(pieces in prop::collection::vec((any::<u8>(), 0u16..4, 0u16..4, any::<Vec<u8>>()), 0..20)) {
         let mut pair = pair();
         for (which, index, count, bytes) in pieces {
             let fragment = Fragment { name: MessageId::default(), piece: Piece { index, count, bytes } };
-            prop_assert_eq!(matches!(pair.phone.take(Answer::Parcel { which, fragment }), Polled::Letter(_)), false);
+            prop_assert_eq!(pair.phone.take(Answer::Parcel { which, fragment }), Polled::Nothing);
             pair.tags(NOW);
         }
     }
