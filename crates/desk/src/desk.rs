@@ -122,14 +122,9 @@ impl Desk {
     pub(crate) fn open(vault: Vault, settings: Settings, io: &mut Io) -> Result<Self, Error> {
         let (network, root, mailbox) =
             (settings.network()?, settings.keys.root(), settings.mailbox);
-        let (newsroom, keys, work_bits) =
-            (settings.newsroom.clone(), settings.keys.clone(), settings.work_bits);
         let store = Store::open(&vault, io.disk)?;
         let mut desk = Self {
-            inbox: Inbox::open(
-                inbox::Config { network: network.clone(), mailbox, newsroom, keys, work_bits },
-                io,
-            )?,
+            inbox: settings.inbox(&network, io)?,
             canary: Canary::new(network.params, &root, mailbox),
             owed: vault.load(OWED, io.disk)?,
             order: store.all().map(|thread| thread.order).max().unwrap_or(0),
@@ -159,6 +154,22 @@ impl Desk {
         }
         if self.vault.0.len() > 1 {
             self.rewrite_all();
+        }
+        Ok(())
+    }
+
+    /// Turns to the replicas that the newest directory lists, if one has moved.
+    fn follow_replicas(&mut self, io: &mut Io) -> Result<(), Error> {
+        if let Some(listed) =
+            self.canary.newsroom().filter(|listed| **listed != self.settings.newsroom)
+        {
+            let old = std::mem::replace(&mut self.settings.newsroom, listed.clone());
+            self.inbox = self
+                .settings
+                .inbox(&self.network, io)
+                .inspect_err(|_| self.settings.newsroom = old)?;
+            self.unsaved.settings = true;
+            self.resume()?;
         }
         Ok(())
     }
@@ -320,6 +331,15 @@ impl Desk {
 }
 
 impl Settings {
+    fn inbox(&self, network: &Network, io: &mut Io) -> Result<Inbox, lanternwire_store::Error> {
+        let (newsroom, keys) = (self.newsroom.clone(), self.keys.clone());
+        let Self { mailbox, work_bits, .. } = *self;
+        Inbox::open(
+            inbox::Config { network: network.clone(), mailbox, newsroom, keys, work_bits },
+            io,
+        )
+    }
+
     pub(crate) fn network(&self) -> Result<Network, Error> {
         self.genesis.clone().verify().map_err(|_| Error::Damaged(SETTINGS.to_owned()))
     }
@@ -334,6 +354,8 @@ impl Machine for Desk {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        // Only a failing disk stops this. That is reported already, and the next poll tries again.
+        self.follow_replicas(io).ok();
         let wait = self.inbox.poll(io);
         let round = self.inbox.summary().round;
         if let Some(round) = round {

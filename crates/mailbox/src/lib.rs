@@ -19,7 +19,7 @@ mod slices;
 mod tags;
 pub mod talk;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
@@ -122,8 +122,12 @@ impl Mailbox {
     }
 
     fn find_place(&mut self, io: &mut Io) -> Result<(), Error> {
-        if self.replica.is_none() && self.follower.take_moved() {
-            let roster = self.follower.newest().clone();
+        if !self.follower.take_moved() {
+            return Ok(());
+        }
+        let roster = self.follower.newest().clone();
+        // When a newsroom replaces a replica, the others start afresh from their disks.
+        if !self.replica.as_ref().is_some_and(|replica| replica.is_listed_in(&roster)) {
             self.replica = Replica::open(&self.follower, &roster, &self.identity, io)?;
             if let Some(replica) = &mut self.replica {
                 replica.publish(&mut self.follower, io);
@@ -248,6 +252,12 @@ impl Replica {
             Bundle { keys: self.keys.signed(), cards: self.card.iter().cloned().collect() },
             io,
         );
+    }
+
+    fn is_listed_in(&self, roster: &Roster) -> bool {
+        let listed: BTreeSet<NodeId> =
+            roster.replicas(self.mailbox).iter().map(|one| one.id).collect();
+        listed == self.peers.iter().map(|one| one.peer).chain([self.me]).collect()
     }
 
     fn desks(&self) -> impl Iterator<Item = NodeId> {

@@ -272,3 +272,18 @@ fn disks_level_off_under_a_steady_stream_of_tips() {
     assert_eq!(desk.shown().len(), 900);
     assert!((0..2).all(|node| peaks[2][node] < peaks[1][node] * 11 / 10), "{peaks:?}");
 }
+
+#[test]
+fn a_replica_that_a_new_directory_adds_catches_up_and_serves_with_the_old_ones() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(2);
+    rig.world.kill(rig.replicas[2]);
+    rig.replace_replica(2);
+    rig.run(6);
+    rig.world.kill(rig.replicas[1]);
+    assert_eq!(rig.replies(2, &mut conversation), ["reply"]);
+    rig.tip(0, "another");
+}

@@ -75,9 +75,19 @@ fn first_epoch(coalition: &Coalition) -> Roster {
     };
     let cascades = vec![std::array::from_fn(entry); CASCADES.into()];
     let founding = Roster::founding(&coalition.network).certified().directory.clone();
-    let directory = Directory { epoch: Epoch(1), cascades, ..founding };
+    certify(coalition, Directory { epoch: Epoch(1), cascades, ..founding })
+}
+
+fn certify(coalition: &Coalition, directory: Directory) -> Roster {
     let signatures = vec![(0, coalition.authorities[0].authority.sign(&directory.digest()))];
     Certified { directory, signatures }.verify(&coalition.network).unwrap()
+}
+
+fn add_replica(world: &mut World, network: &Network, identity: &Identity) -> Handle<Mailbox> {
+    let (network, identity) = (network.clone(), identity.clone());
+    world.add(Place::server(identity.id()), move |io| {
+        Mailbox::open(mailbox::Config { network: network.clone(), identity: identity.clone() }, io)
+    })
 }
 
 impl Rig {
@@ -94,18 +104,22 @@ impl Rig {
                     Ok::<_, Infallible>(StandIn { follower, heard: Vec::new() })
                 })
             });
-        let replica = |identity: &Identity| {
-            let (network, identity) = (coalition.network.clone(), identity.clone());
-            let place = Place::server(identity.id());
-            world.add(place, move |io| {
-                Mailbox::open(
-                    mailbox::Config { network: network.clone(), identity: identity.clone() },
-                    io,
-                )
-            })
-        };
+        let replica = |identity| add_replica(&mut world, &coalition.network, identity);
         let replicas = coalition.newsrooms[0].replicas.iter().map(replica).collect();
         Self { world, coalition, params, roster, replicas, witness, exit, rng, next_cascade: 0 }
+    }
+
+    /// Publishes an epoch in which a new server takes one replica's place.
+    pub fn replace_replica(&mut self, place: usize) {
+        let (identity, mut directory) = (Identity::generate(&mut self.rng), (*self.roster).clone());
+        directory.epoch = directory.epoch + 1;
+        directory.newsrooms[0].replicas[place].id = identity.id();
+        self.roster = certify(&self.coalition, directory);
+        for node in [self.witness, self.exit] {
+            self.world.with(node, |one, io| one.follower.adopt(self.roster.clone(), io));
+        }
+        self.replicas[place] = add_replica(&mut self.world, &self.coalition.network, &identity);
+        self.coalition.newsrooms[0].replicas[place] = identity;
     }
 
     pub fn root(&self) -> Identity {
