@@ -122,7 +122,9 @@ impl Post {
     }
 
     pub fn mind_entry(&mut self, cx: &mut Cx) -> Duration {
-        self.entry.next = self.entry.next.max(cx.round - CATCH_UP_ROUNDS);
+        // A clock steps back when witnesses first correct a wall clock that was ahead.
+        let latest = self.place.roster.starts.max(cx.round);
+        self.entry.next = self.entry.next.clamp(cx.round - CATCH_UP_ROUNDS, latest);
         self.turn_away(cx);
         let mut wait = self.mind_knock(cx);
         if self.entry.next < cx.round {

@@ -76,8 +76,17 @@ impl Ledger {
     }
 
     /// Makes a record durable. Only then does it show on its page, from which it may be sent.
+    ///
+    /// # Panics
+    /// At a batch's second receipt or return. Stopping is safer than a fork.
     pub fn commit(&mut self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
         let number = record.batch().round.0 / self.span;
+        let held = self.volume(number, disk)?.pages.get(&record.batch());
+        let second = held.is_some_and(|page| match record {
+            Record::Receipt(_) => page.receipt.is_some(),
+            _ => page.returned.is_some(),
+        });
+        assert!(!second, "a relay signs one receipt and one return for a batch");
         let journal = self.journal(number, disk)?;
         journal.append(disk, &record)?;
         journal.sync(disk)?;

@@ -27,6 +27,8 @@ mod post;
 mod produce;
 mod queries;
 mod queue;
+#[cfg(test)]
+mod samples;
 mod stall;
 mod status;
 mod timers;

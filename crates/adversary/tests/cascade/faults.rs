@@ -9,6 +9,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Evidence, HOPS, Hop, Params, Reason, codec};
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::Fate;
+use rand::Rng as _;
 
 use crate::rig::{ROUND, Rig, at_each, params};
 
@@ -234,5 +235,51 @@ fn a_quick_restart_between_two_batches_costs_no_link() {
         rig.run(3);
         assert_eq!(rig.status(0)["cascades"][0]["state"], "open");
     }
+    rig.assert_spotless();
+}
+
+#[test]
+fn an_entry_that_starts_alone_with_a_clock_an_hour_ahead_serves_once_it_is_corrected() {
+    let mut rig = alone(1);
+    let entry = rig.at(0);
+    rig.world.kill(entry);
+    rig.world.skew(entry, 3_600_000);
+    rig.world.partition([entry.into()]);
+    rig.world.start(entry).unwrap();
+    rig.run(4);
+    rig.world.heal();
+    run_until_open(&mut rig);
+    rig.assert_blame_stops_at(&[0]);
+}
+
+#[test]
+fn damaged_copies_of_real_messages_from_a_witness_change_nothing() {
+    let mut rig = alone(1);
+    let (seen, from) = (Rc::new(RefCell::new(Vec::new())), rig.network.seats[0].body.witness);
+    let see = seen.clone();
+    rig.meddle(move |passing, message| {
+        if lanternwire_relay::subject(message).is_none() {
+            return Fate::Pass;
+        }
+        // The real one is held up, so that the damaged ones find the relay waiting for it.
+        see.borrow_mut().push((passing.to, passing.bytes.to_vec()));
+        Fate::Delay(ROUND / 64)
+    });
+    for _ in 0..40 * 128 {
+        rig.world.run_for(ROUND / 128);
+        for (to, mut bytes) in seen.take() {
+            let Some(relay) = rig.relays.values().copied().find(|one| to == (*one).into()) else {
+                continue;
+            };
+            let rng = rig.world.rng();
+            let reach = [8, 400, 2000, bytes.len()][rng.random_range(0..4)].min(bytes.len());
+            bytes[rng.random_range(0..reach)] ^= 1 << rng.random_range(0..8);
+            rig.world.with(relay, |relay, io| {
+                relay.handle(Input::Peer { from, bytes: bytes.into() }, io)
+            });
+        }
+    }
+    rig.run(1);
+    assert!((0..HOPS).all(|hop| rig.status(hop)["bad_messages"].as_u64() > Some(20)));
     rig.assert_spotless();
 }
