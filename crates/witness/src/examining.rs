@@ -102,7 +102,10 @@ impl Witness {
         let shown: Vec<Evidence> = unfinished.flat_map(|one| statements(one.trail())).collect();
         match job {
             Job::Reader(request) => match fetch.response() {
-                Some(response) => io.finish(request, response),
+                Some(response) => {
+                    self.counters.charge_trail(response.len(), io.now.steady);
+                    io.finish(request, response);
+                }
                 None => self.decline(request, Decline::Unknown, io),
             },
             Job::Complaint(name, complaint) => {

@@ -5,7 +5,7 @@
 //! and all of them together leave most of a core for relays, complaints and the authority.
 
 use lanternwire_evidence::{MAX_PROOF_BYTES, accused, batch_of, check_evidence, judge};
-use lanternwire_machine::{Bytes, Duration, Io, Origin, RequestId};
+use lanternwire_machine::{Bytes, Duration, Io, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Hop, Proof, Receipt, Signed, Verdict, codec};
 
@@ -34,6 +34,8 @@ const CHANGE: usize = 4;
 const DOCUMENT: usize = 5;
 const SHOWING: usize = 6;
 const RATES: [u64; 7] = [10_000, 2000, 1000, 200, 20, 200, 1000];
+/// With the rate for trails, this makes about 32 MiB a second.
+const TRAIL_BYTES: usize = 160 << 10;
 
 pub struct Counters([Counter; RATES.len()]);
 
@@ -45,6 +47,11 @@ struct Counter {
 impl Counters {
     pub fn new() -> Self {
         Self(RATES.map(|rate| Counter { queue: FairQueue::new(WAITING), rate: Rate::new(rate) }))
+    }
+
+    /// A large trail counts as several, since a request for one is a few bytes.
+    pub fn charge_trail(&mut self, bytes: usize, now: Steady) {
+        self.0[TRAIL].rate.spend(bytes / TRAIL_BYTES, now);
     }
 
     pub fn waiting(&self) -> usize {
