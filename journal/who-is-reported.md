@@ -28,7 +28,7 @@ out who holds it. One procedure then serves notices, overdue loops, inquiries an
 | A deaf receiver makes nine witnesses pull each batch from a slow, honest sender | Reading | Witnesses take turns, and stop when three have carried it. The test counts 3 or 4 pulls |
 
 The last four share a cause: a limit that protects a relay from a witness can make the relay look silent to it. Any
-new limit on that link needs the same question asked. The first three of them have no test of their own.
+new limit on that link needs the same question asked. The rationing has no test of its own.
 
 ## An entry that tells nobody
 

@@ -54,6 +54,33 @@ fn a_deaf_receiver_cannot_make_every_witness_pull_the_batch() {
 }
 
 #[test]
+fn answers_are_carried_only_if_they_are_the_ones_that_were_signed_for() {
+    for altered in [false, true] {
+        let mut net = Net::start("");
+        let (batch, sender, witnesses) = (net.batch(), net.relay(2), net.all(Role::Witness));
+        let (caught, carried) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+        let (catch, carry) = (caught.clone(), carried.clone());
+        net.lose(move |from, to, message| {
+            let Message::Answers(answers) = message else { return false };
+            carry.set(carry.get() || witnesses.contains(&from));
+            if witnesses.contains(&to) && answers.back.returns[0].body.batch == batch {
+                catch.set(Some(answers.clone()));
+            }
+            from == sender
+        });
+        net.sever(vec![net.relay(1)], vec![sender]);
+        net.run(4);
+        let mut answers = caught.take().expect("a witness has asked for them");
+        let mut bytes = answers.answers.to_vec();
+        bytes[0] ^= u8::from(altered);
+        answers.answers = bytes.into();
+        net.tell_witnesses(net.id(2), &Message::Answers(answers));
+        net.run(1);
+        assert_eq!(carried.get(), !altered);
+    }
+}
+
+#[test]
 fn a_slice_that_the_exit_cannot_deliver_is_carried_to_its_mailbox() {
     let mut net = Net::start("");
     net.sever(vec![net.relay(4)], net.all(Role::Mailbox));

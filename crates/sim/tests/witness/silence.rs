@@ -109,6 +109,21 @@ fn a_cascade_that_hides_what_followed_an_old_batch_cannot_frame_the_relay_that_p
 }
 
 #[test]
+fn a_receiver_is_reported_if_it_answers_nothing_but_not_if_one_answer_is_held_up() {
+    for mute in [true, false] {
+        let mut net = Net::start("");
+        let (first, receiver) = (net.batch(), net.relay(2));
+        net.lose(move |from, to, message| match message {
+            Message::Batch(_) => to == receiver,
+            Message::Trail(trail) => from == receiver && (mute || trail.batch == first),
+            _ => false,
+        });
+        net.run(14);
+        assert_eq!(net.total("silences") > 0, mute);
+    }
+}
+
+#[test]
 fn two_framing_witnesses_cut_no_link_and_suspend_nobody() {
     let report = Simulation::of(&scenario(2, 90, &adversary("authority", "frame", 2, ""))).finish();
     assert_eq!(report.broken, Vec::<String>::new());
