@@ -14,8 +14,7 @@ use std::sync::Arc;
 use lanternwire_machine::{Duration, Machine, Wall};
 use lanternwire_protocol::Params;
 use lanternwire_trial::{
-    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run, Scenario,
-    Stage,
+    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Run, Scenario, Stage,
 };
 use lanternwire_world::{Fate, Handle, Passing, Place, World};
 use rand::Rng as _;
@@ -85,9 +84,6 @@ impl Simulation {
         let stage = self.stage.clone();
         let place = Place { id: stage.cast.id(node), public: stage.cast.public(node) };
         let handle = self.world.add(place, move |io| stage.open_afflicted(node, io));
-        if node.role == Role::Desk {
-            self.world.join_calls_to_first_actions(handle);
-        }
         self.tap.borrow_mut().name(handle.into(), node);
         self.nodes.insert(node, handle);
     }

@@ -59,13 +59,6 @@ impl World {
         server.fuse = Some(server.steps + steps);
     }
 
-    /// Makes each call of this node one step with its first action. This is for a machine whose
-    /// calls show something to a person: no protocol can do that and record it exactly once if the
-    /// power may fail between the two.
-    pub fn join_calls_to_first_actions(&mut self, node: impl Into<Node>) {
-        self.servers[node.into().0].finishes_calls = true;
-    }
-
     /// Freezes a node. Its inputs wait, and its awake clock stands still.
     pub fn pause(&mut self, node: impl Into<Node>, time: Duration) {
         let (node, until) = (node.into(), self.tick_after(self.now + time));

@@ -26,8 +26,6 @@ pub struct Server {
     /// Disk changes and actions so far, and the count at which the power fails.
     pub steps: u64,
     pub fuse: Option<u64>,
-    /// Whether a call's first action is performed even if the power failed during the call.
-    pub finishes_calls: bool,
     /// The side of a partition that it is on.
     pub side: u32,
     pub ppm: i64,
@@ -61,7 +59,6 @@ impl Server {
             disk: MemoryDisk::new(),
             steps: 0,
             fuse: None,
-            finishes_calls: false,
             side: 0,
             ppm: 0,
             skew_ms: 0,

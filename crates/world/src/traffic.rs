@@ -104,9 +104,8 @@ impl World {
     }
 
     pub(crate) fn perform_all(&mut self, node: Node, actions: Vec<Action>) {
-        for (index, action) in actions.into_iter().enumerate() {
-            let server = &self.servers[node.0];
-            if server.has_blown() && !(index == 0 && server.finishes_calls) {
+        for action in actions {
+            if self.servers[node.0].has_blown() {
                 break;
             }
             self.servers[node.0].steps += 1;
