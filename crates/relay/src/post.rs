@@ -6,7 +6,7 @@ use lanternwire_crypto::MixSecret;
 use lanternwire_machine::{Duration, NodeId};
 use lanternwire_protocol::packet::Layer;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Drain, Hop, Reason, Round, Signed, codec};
+use lanternwire_protocol::{Digest, Drain, HOPS, Hop, Params, Reason, Round, Signed, codec};
 
 use crate::entry::Entry;
 use crate::exit::Mailboxes;
@@ -91,6 +91,9 @@ impl Post {
         let upstream = courier || self.place.previous() == Some(from);
         let downstream = courier || self.place.next() == Some(from);
         match message {
+            _ if !lists_fit(&message, &self.place.roster.params) => {
+                cx.node.totals.bad_messages += 1
+            }
             Message::Batch(batch) if upstream => self.take_batch(from, batch, cx),
             Message::Progress(progress) if downstream => self.take_progress(progress, cx),
             Message::Answers(answers) if downstream => self.take_answers(answers, cx),
@@ -184,5 +187,16 @@ impl Post {
         let unaware: Vec<NodeId> =
             pongs.filter(|(_, pong)| !listed(&pong.closed)).map(|(id, _)| id).collect();
         unaware.into_iter().for_each(|witness| cx.send(witness, &closure.ground));
+    }
+}
+
+/// The cheap check before any tree is built: no list is longer than the largest batch.
+fn lists_fit(message: &Message, params: &Params) -> bool {
+    let fits = |list: &Vec<Digest>| list.len() <= params.max_packets(HOPS);
+    match message {
+        Message::Batch(batch) => batch.lists.iter().all(fits),
+        Message::Progress(progress) => progress.receipts.iter().all(|(_, list)| fits(list)),
+        Message::Answers(answers) => answers.back.lists.iter().all(fits),
+        _ => true,
     }
 }

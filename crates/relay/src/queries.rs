@@ -25,6 +25,8 @@ const PUBLIC_RATE: u64 = 16 << 20;
 const PEER_RATE: u64 = 4 << 20;
 /// What a visit to the disk is charged, in bytes, besides those that it yields.
 const DISK_COST: usize = 32 << 10;
+/// Lists that are read and not sent are charged at this fraction of their size.
+const READ_DISCOUNT: usize = 16;
 /// One call serves no more than this before batches get their turn.
 const BYTES_A_CALL: usize = 1 << 20;
 /// How soon a queue that is out of allowance is looked at again.
@@ -76,7 +78,9 @@ impl Queries {
         let small = match &request {
             Request::Status => true,
             Request::Verdict(batch) => flight(posts, batch).is_some(),
-            Request::Directory(_) | Request::Keys | Request::Trail(_) => false,
+            Request::Directory(_) | Request::Keys | Request::Trail(_) | Request::Statements(_) => {
+                false
+            }
             _ => return cx.decline(caller.request, Decline::Invalid),
         };
         if small {
@@ -201,6 +205,17 @@ impl Queries {
                 let cost = visits(posts, batch, cx);
                 let trail = self.trail_or_fetch(posts, batch, cx).ok_or(self.missing(batch, cx));
                 (cost, trail.map(|one| codec::encode(&Response::Trail(Box::new(one)))))
+            }
+            Request::Statements(batch) => {
+                let held = flight(posts, batch).map(|one| without_lists(one.chain.trail()));
+                let mut cost = visits(posts, batch, cx);
+                let held = held.or_else(|| {
+                    let whole = self.trail_or_fetch(posts, batch, cx)?;
+                    cost += borsh::object_length(&whole).unwrap_or(0) / READ_DISCOUNT;
+                    Some(without_lists(&whole))
+                });
+                let held = held.ok_or(self.missing(batch, cx));
+                (cost, held.map(|one| codec::encode(&Response::Trail(Box::new(one)))))
             }
             other => (0, cx.node.follower.answer(other, cx.io.now).ok_or(Decline::Invalid)),
         };

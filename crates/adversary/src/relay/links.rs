@@ -45,7 +45,9 @@ impl HostileRelay {
                     });
                     !(self.does(DropNoAck) && batch.is_some_and(|batch| self.pick(&batch, 0)))
                 }
-                Ok(Request::Trail(batch) | Request::Verdict(batch)) if self.is_mute(&batch) => {
+                Ok(
+                    Request::Trail(batch) | Request::Statements(batch) | Request::Verdict(batch),
+                ) if self.is_mute(&batch) => {
                     io.finish(*request, self.relay.follower().decline(Decline::Unknown, io.now));
                     false
                 }

@@ -154,3 +154,23 @@ fn a_flood_of_questions_is_bounded_and_leaves_room_for_others() {
     counter.call(|relay, io| _ = relay.poll(io));
     assert!(matches!(counter.responses[&other][..], [Response::Trail(_)]));
 }
+
+#[test]
+fn statements_are_the_trail_without_its_lists_from_memory_and_from_disk() {
+    let mut counter = Counter::new(100);
+    let batch = counter.rig.roster.batch(0, counter.rig.round() - 1);
+    for _ in 0..2 {
+        let asked = [Request::Trail(batch), Request::Statements(batch)]
+            .map(|one| counter.ask(1, false, &one));
+        counter.call(|relay, io| _ = relay.poll(io));
+        let [[Response::Trail(whole)], [Response::Trail(bare)]] =
+            asked.map(|id| &counter.responses[&id][..])
+        else {
+            panic!("{:?}", counter.responses);
+        };
+        let mut whole = whole.clone();
+        assert_eq!((whole.lists.drain(..).len(), whole.back.lists.drain(..).len()), (6, 6));
+        assert_eq!(whole, *bare);
+        counter.rig.run(10);
+    }
+}
