@@ -17,7 +17,13 @@ use lanternwire_protocol::{
 use lanternwire_store::snapshot;
 
 /// Is shown each payload with its batch's round, and may answer in the honest server's place.
-type Intruder = Box<dyn FnMut(Round, &Payload) -> Option<Answer>>;
+type Intruder = Box<dyn FnMut(Round, &Payload) -> Option<Forgery>>;
+
+pub enum Forgery {
+    Answer(Answer),
+    /// Bytes that don't open, so that the phone complains.
+    Junk,
+}
 
 pub struct Server {
     honest: Box<dyn Machine>,
@@ -29,7 +35,7 @@ pub struct Server {
     /// The round whose slice the meter times.
     pub timed: Option<Round>,
     secrets: BTreeMap<u64, HybridSecret>,
-    forged: BTreeMap<BatchId, Vec<(usize, AnswerKey, Answer)>>,
+    forged: BTreeMap<BatchId, Vec<(usize, AnswerKey, Forgery)>>,
 }
 
 /// A defence taken out.
@@ -93,9 +99,15 @@ impl Server {
     fn forge(&mut self, honest: Delivery, mut answers: Vec<u8>, io: &mut Io) -> Option<Message> {
         let len = packet::answer_len(&self.params, HOPS);
         let mut plain = vec![0; self.params.room_out.into()];
-        for (at, key, answer) in self.forged.remove(&honest.batch)? {
-            answer.encode_into(&mut plain, io.rng);
-            key.seal_into(&plain, &mut answers[at * len..][..len]);
+        for (at, key, forgery) in self.forged.remove(&honest.batch)? {
+            let sealed = &mut answers[at * len..][..len];
+            match forgery {
+                Forgery::Answer(answer) => {
+                    answer.encode_into(&mut plain, io.rng);
+                    key.seal_into(&plain, sealed);
+                }
+                Forgery::Junk => sealed[0] ^= 1,
+            }
         }
         let digests: Vec<_> = answers.chunks(len).map(packet::answer_digest).collect();
         let delivery = Delivery { answers: Commitment::of(&digests), ..honest };

@@ -1,8 +1,9 @@
 //! Experiments on the shipped state machines, with real packets, in a world without sockets.
 
+pub mod cohort;
 pub mod complaints;
-pub mod conversation;
 pub mod copies;
+pub mod drawing;
 pub mod mailbox;
 pub mod observer;
 pub mod surround;

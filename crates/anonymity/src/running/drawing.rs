@@ -1,0 +1,133 @@
+//! A broken mailbox, alone or with a hostile witness, answers so as to draw as many linkable packets
+//! as it can out of the source of a ten-packet tip.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternwire_client::PACE;
+use lanternwire_message::{Answer, Fragment, MessageId, Payload, Piece};
+
+use super::broken::Forgery;
+use super::net::{Net, Setup};
+use super::phone::{Flaw, ME};
+use crate::{Bound, Effort, Job, Kind, Row, Unit, job};
+
+const QUESTION: &str = "How many of a ten-packet tip's phone's packets can be linked in a day?";
+
+const PACKETS: usize = 10;
+const SLOTS_A_DAY: usize = 1800;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Conduct {
+    Records,
+    /// The mailbox answers every poll, cover included, with a piece of a parcel that doesn't
+    /// exist, and looks for polls that ask for the next piece.
+    Baits,
+    /// It confirms no fragment.
+    Withholds,
+    /// The same, while the source opens the app once an hour.
+    WithholdsFromAnxious,
+    /// It confirms every fifth fragment, which ends the back-off before it grows long.
+    Rations,
+    /// It spoils one answer. The witness that hears the complaint hands out an endless finding.
+    Dribbles,
+    /// It spoils one answer. The witness spoils its own, so that each complaint causes more.
+    Breeds,
+}
+
+pub fn jobs(effort: Effort) -> Vec<Job> {
+    let slots = effort.share(SLOTS_A_DAY).clamp(200, SLOTS_A_DAY);
+    let most = |kind, packets| (kind, Bound::AtMost(packets), None);
+    let (defence, limit) =
+        (most(Kind::Defence, PACKETS as f64), |packets| most(Kind::Limit, packets));
+    let control = (Kind::Control, Bound::AtLeast(0.8 * PACE * slots as f64), Some(Flaw::NoBackOff));
+    let cases = [
+        (Conduct::Records, defence, "the mailbox only records"),
+        (Conduct::Baits, defence, "it baits polls with made-up pieces"),
+        (Conduct::Withholds, limit(20.0), "it confirms nothing"),
+        (Conduct::Rations, limit(50.0), "it confirms one fragment in five"),
+        (
+            Conduct::WithholdsFromAnxious,
+            limit(70.0),
+            "it confirms nothing, and the app opens hourly",
+        ),
+        (
+            Conduct::Dribbles,
+            limit(30.0),
+            "it spoils one answer, and a witness stalls the complaint",
+        ),
+        (Conduct::Breeds, limit(30.0), "it spoils one answer, and a witness spoils the rest"),
+        (Conduct::Withholds, control, "it confirms nothing, and phones don't back off"),
+    ];
+    let case = |(conduct, (kind, bound, flaw), case): (_, _, &'static str)| {
+        job(move || {
+            let (value, case) = (draw_out(effort.seed, slots, conduct, flaw) as f64, case.into());
+            Row { question: QUESTION, case, kind, value, unit: Unit::Packets, trials: 1, bound }
+        })
+    };
+    cases.into_iter().map(case).collect()
+}
+
+/// The network's one witness is the hostile one.
+fn draw_out(seed: u64, slots: usize, conduct: Conduct, flaw: Option<Flaw>) -> usize {
+    let mut net = Net::start(&Setup { newsrooms: 1, flaw, ..Setup::default() }, seed);
+    let (linked, room) = (Rc::new(Cell::new(0)), Fragment::room_out(&net.params));
+    for server in [net.replicas[0], net.witnesses[0]] {
+        let (linked, mut asked) = (linked.clone(), 0);
+        let intruder = move |_, payload: &Payload| {
+            linked.set(linked.get() + usize::from(is_linkable(payload)));
+            asked += usize::from(matches!(payload, Payload::WantFinding { piece: 0, .. }));
+            conduct.answer(payload, linked.get(), asked, room)
+        };
+        net.with(server, |server, _| server.intruder = Some(Box::new(intruder)));
+    }
+    net.write(net.phones[0], PACKETS);
+    for slot in 1..=slots {
+        net.run(1);
+        if conduct == Conduct::WithholdsFromAnxious && slot.is_multiple_of(SLOTS_A_DAY / 24) {
+            net.with(net.phones[0], |phone, _| phone.phones.poll_now(ME));
+        }
+    }
+    linked.get()
+}
+
+fn is_linkable(payload: &Payload) -> bool {
+    match payload {
+        Payload::Loop => false,
+        Payload::Poll(poll) => (poll.which, poll.piece) != (0, 0),
+        Payload::Tip(_) | Payload::Complaint(_) | Payload::WantFinding { .. } => true,
+    }
+}
+
+impl Conduct {
+    /// `linked` counts the linkable packets so far, and `asked` the requests for a finding.
+    fn answer(
+        self,
+        payload: &Payload,
+        linked: usize,
+        asked: usize,
+        room: usize,
+    ) -> Option<Forgery> {
+        Some(Forgery::Answer(match (self, payload) {
+            (Self::Baits, Payload::Poll(_)) => {
+                let piece = Piece { index: 0, count: 2, bytes: vec![0; room] };
+                Answer::Parcel {
+                    which: 1,
+                    fragment: Fragment { name: MessageId::default(), piece },
+                }
+            }
+            (Self::Withholds | Self::WithholdsFromAnxious, Payload::Tip(_)) => Answer::Nothing,
+            (Self::Rations, Payload::Tip(_)) if !linked.is_multiple_of(5) => Answer::Nothing,
+            (Self::Dribbles | Self::Breeds, Payload::Tip(_)) if linked == 1 => {
+                return Some(Forgery::Junk);
+            }
+            (Self::Dribbles | Self::Breeds, Payload::Complaint(_)) => Answer::Stored,
+            (Self::Dribbles, Payload::WantFinding { piece: 0, .. }) if asked < 4 => Answer::Pending,
+            (Self::Dribbles, &Payload::WantFinding { piece, .. }) => {
+                Answer::Finding(Piece { index: piece, count: 512, bytes: vec![0] })
+            }
+            (Self::Breeds, Payload::WantFinding { .. }) => return Some(Forgery::Junk),
+            _ => return None,
+        }))
+    }
+}
