@@ -2,13 +2,13 @@
 //!
 //! A phone complains alike whatever the packet held. Each witness gets a complaint at most once,
 //! and no single witness can end one: its word is checked, or must be repeated by enough others to
-//! include an honest one.
+//! include an honest one. A witness can link a complaint's packets, so it gets few of them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lanternwire_machine::{Bytes, Rng};
-use lanternwire_message::{Answer, Filing, Progress};
+use lanternwire_message::{Answer, Filing, Fragment, Progress};
 use lanternwire_protocol::packet::{Sent, answer_digest};
 use lanternwire_protocol::{ByRelay, Complaint, Finding, Hop, MailboxId, Roster, Round, Signed};
 use rand::seq::SliceRandom;
@@ -20,8 +20,14 @@ use crate::mail::Context;
 /// The complaints that one phone holds. Past this, newer damage goes unreported.
 const MAX_HELD: usize = 4;
 
-/// Slots spent on one witness that bring the complaint no further.
+/// Slots spent on one witness in which no packet reaches it.
 const IDLE_SLOTS: u8 = 24;
+
+/// The slots let pass before each further request to a witness that has no finding yet.
+const WAITS: [u8; 4] = [0, 2, 6, 18];
+
+/// No true finding is longer: two statements and two Merkle paths.
+const MAX_FINDING: usize = 3072;
 
 #[derive(Default)]
 pub struct Complaints {
@@ -41,9 +47,19 @@ struct Case {
     filing: Filing,
     /// The witness in hand is the last.
     witnesses: Vec<MailboxId>,
-    idle: u8,
+    patience: Patience,
     /// Witnesses that have called the matter closed, either way.
     closings: usize,
+}
+
+/// What the witness in hand has used up.
+#[derive(Default)]
+struct Patience {
+    idle: u8,
+    waits: usize,
+    /// The slots still to let pass.
+    pause: u8,
+    finding_bytes: usize,
 }
 
 impl Complaints {
@@ -76,14 +92,18 @@ impl Complaints {
             let case = self.queue.front_mut()?;
             let forgotten = cx.round > case.sent.batch.round + case.roster.params.list_rounds;
             match case.witnesses.last().filter(|_| !forgotten) {
+                Some(_) if case.patience.pause > 0 => {
+                    case.patience.pause -= 1;
+                    return None;
+                }
                 Some(witness) if cx.reaches(*witness) => {
                     self.out = true;
                     let payload = case.filing.payload(cx.view.params());
                     return Some(Cargo::new(*witness, Purpose::Complaint, &payload));
                 }
                 // One entry's word that a witness is down must not use that witness up.
-                Some(_) if case.idle < IDLE_SLOTS => {
-                    case.idle += IDLE_SLOTS / 4;
+                Some(_) if case.patience.idle < IDLE_SLOTS => {
+                    case.patience.idle += IDLE_SLOTS / 4;
                     return None;
                 }
                 Some(_) => case.next_witness(),
@@ -101,15 +121,23 @@ impl Complaints {
         self.out = false;
         let Some(case) = self.queue.front_mut() else { return };
         let params = cx.view.params();
+        let patience = &mut case.patience;
+        if let Some(Answer::Finding(_)) = answer {
+            patience.finding_bytes += Fragment::room_out(params);
+        }
         let progress = match answer {
             Some(answer) => case.filing.take(params, answer),
-            None if accepted && !case.filing.is_filed(params) => Progress::Lost,
-            None => Progress::Pending,
+            None if !accepted && patience.idle < IDLE_SLOTS => return patience.idle += 1,
+            None if accepted && case.filing.is_filed(params) => Progress::Pending,
+            None => Progress::Lost,
         };
         match progress {
-            Progress::Going => {}
-            Progress::Pending if case.idle < IDLE_SLOTS => case.idle += 1,
-            Progress::Pending | Progress::Lost => case.next_witness(),
+            Progress::Going if patience.finding_bytes < MAX_FINDING => {}
+            Progress::Pending if patience.waits < WAITS.len() => {
+                patience.pause = WAITS[patience.waits];
+                patience.waits += 1;
+            }
+            Progress::Going | Progress::Pending | Progress::Lost => case.next_witness(),
             Progress::Found(finding) => self.found(finding, cx),
         }
     }
@@ -140,13 +168,14 @@ impl Case {
         let mut witnesses: Vec<_> = roster.mailbox_ids().take(roster.seats.len()).collect();
         witnesses.shuffle(rng);
         let filing = Filing::new(&complaint);
-        Self { sent, answer, roster, complaint, filing, witnesses, idle: 0, closings: 0 }
+        let patience = Patience::default();
+        Self { sent, answer, roster, complaint, filing, witnesses, patience, closings: 0 }
     }
 
     fn next_witness(&mut self) {
         self.witnesses.pop();
         self.filing = Filing::new(&self.complaint);
-        self.idle = 0;
+        self.patience = Patience::default();
     }
 
     fn report(&self, finding: Option<Finding>, cx: &mut Context) {

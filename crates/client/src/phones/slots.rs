@@ -114,6 +114,10 @@ impl Phones {
                 Some(Ending::Answered)
             }
             Err(damage) if slice_failed && damage.layer == HOPS => Some(Ending::SliceFailed),
+            // A witness that spoilt its own answers could otherwise keep a phone complaining for ever.
+            Err(damage) if damage.layer == HOPS && flight.cargo.purpose == Purpose::Complaint => {
+                Some(Ending::Damaged(damage))
+            }
             Err(damage) => {
                 let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
                 self.post.complain(phone, packet, answer, hop, io.rng);
