@@ -35,3 +35,6 @@ the commit that found it, since any change to a machine moves the run.
   told the phone that it was convicted, and the phone, waiting for a directory to bear that out, counted as idle and was
   put to sleep. A waiting phone now counts as busy. It also waits only once, and believes only a directory that lacks one
   of the two relays that it named.
+- Seed 7464: all the authorities and witnesses were cut off as one group, just after an entry had accepted their loops.
+  They reached a quorum and no relay, and suspended the entry. A witness now reports only while it also hears half of
+  the relays.

@@ -153,6 +153,7 @@ impl Witness {
             return;
         }
         (self.round, self.settled) = (round, settled);
+        self.station.take_roll(round);
         self.accounts.clear();
         self.cases.renew_budgets();
         if round.0.is_multiple_of(REVIEW_ROUNDS) {

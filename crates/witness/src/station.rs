@@ -11,7 +11,7 @@ use lanternwire_protocol::{Epoch, Identity, MailboxId, Network, NodeId, Round, S
 
 use crate::case::PATIENCE_ROUNDS;
 
-/// A replica that pinged within this many rounds counts as running.
+/// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
 
 pub struct Station {
@@ -22,6 +22,8 @@ pub struct Station {
     pub pinged: BTreeMap<NodeId, Round>,
     /// The round in which each relay last answered any question.
     pub answered: BTreeMap<NodeId, Round>,
+    /// Whether at least half of the running cascades' relays were pinging as this round began.
+    hears_relays: bool,
     announced: Epoch,
 }
 
@@ -31,7 +33,8 @@ pub struct Outlook<'a> {
     pub identity: &'a Identity,
     pub seat: usize,
     pub round: Round,
-    /// Whether a quorum of authorities is within reach. If not, the fault may be this witness's.
+    /// Whether a quorum of authorities, and half of the relays, are within reach. If not, the fault
+    /// may be on this witness's side.
     pub in_touch: bool,
     pinged: &'a BTreeMap<NodeId, Round>,
     answered: &'a BTreeMap<NodeId, Round>,
@@ -46,8 +49,17 @@ impl Station {
             identity,
             pinged: BTreeMap::new(),
             answered: BTreeMap::new(),
+            hears_relays: false,
             announced,
         }
+    }
+
+    /// Forgets the servers that have stopped pinging. Call it once a round.
+    pub fn take_roll(&mut self, round: Round) {
+        self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= round);
+        let placed = self.follower.running(round).cascades.as_flattened();
+        let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
+        self.hears_relays = 2 * heard.count() >= placed.len();
     }
 
     pub fn seat(&self) -> Option<usize> {
@@ -66,8 +78,7 @@ impl Station {
     /// Sends a new directory to running servers, so that none waits for its next ping. Each gets
     /// it from enough witnesses to include an honest one, and not from all.
     pub fn announce(&mut self, io: &mut Io) {
-        let (roster, round) = (self.follower.newest(), self.follower.round(io.now));
-        self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= round);
+        let roster = self.follower.newest();
         if std::mem::replace(&mut self.announced, roster.epoch) == roster.epoch {
             return;
         }
@@ -80,7 +91,8 @@ impl Station {
 
     pub fn outlook(&self, now: Now) -> Outlook<'_> {
         let Self { follower, liaison, identity, pinged, answered, .. } = self;
-        let (round, in_touch) = (follower.round(now), liaison.reaches_quorum(now));
+        let (round, in_touch) =
+            (follower.round(now), self.hears_relays && liaison.reaches_quorum(now));
         Outlook {
             follower,
             identity,
@@ -124,9 +136,7 @@ impl Outlook<'_> {
     /// A running replica of a newsroom's mailbox. Witnesses differ in the one that they pick.
     pub fn live_replica(&self, mailbox: MailboxId) -> Option<NodeId> {
         let replicas = &self.follower.newest().newsroom(mailbox)?.replicas;
-        let live =
-            |id: &NodeId| self.pinged.get(id).is_some_and(|at| *at + LIVE_ROUNDS >= self.round);
         let in_turn = replicas.iter().cycle().skip(self.seat).take(replicas.len());
-        in_turn.map(|replica| replica.id).find(live)
+        in_turn.map(|replica| replica.id).find(|id| self.pinged.contains_key(id))
     }
 }

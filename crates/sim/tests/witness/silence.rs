@@ -49,6 +49,17 @@ fn witnesses_that_cannot_reach_the_authorities_report_nobody() {
 }
 
 #[test]
+fn witnesses_that_are_cut_off_together_with_their_authorities_report_nobody() {
+    let mut net = Net::start("");
+    withhold(&mut net, 2);
+    net.run(1);
+    net.sim.world.partition([net.all(Role::Witness), net.all(Role::Authority)].concat());
+    net.run(30);
+    assert!(net.total("cases_opened") > 0);
+    assert_eq!(net.total("silences"), 0);
+}
+
+#[test]
 fn neighbours_that_file_notices_and_answer_nothing_cannot_frame_the_relay_between() {
     for wiped in [false, true] {
         let mut net = Net::start("");

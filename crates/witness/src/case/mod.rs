@@ -2,7 +2,7 @@
 //! `docs/isolation.md` gives the rules.
 //!
 //! Time is counted in ticks of the awake clock. Patience starts again whenever the batch moves, or
-//! the authorities are out of reach.
+//! this witness is out of touch.
 
 mod silence;
 
@@ -45,7 +45,7 @@ pub struct Case {
     /// Whether the dossier has grown since the verdict was drawn.
     changed: bool,
     position: Position,
-    /// Ticks since the batch last moved; and of those, since the authorities were out of reach.
+    /// Ticks since the batch last moved; and of those, since this witness was out of touch.
     age: u32,
     waited: u32,
     idle: u32,
