@@ -1,0 +1,221 @@
+"""The genesis, directories and keys, each checked on the genesis alone (docs/spec/documents.md)."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Annotated
+
+from .codec import U8, U16, U32, U64, Bytes32, Signature, decode_file, digest, encode, require
+from .packet import BatchId, Layer
+from .signed import Signed, verifies
+
+
+@dataclass(frozen=True)
+class Params:
+    peel_version: U8
+    round_ms: U64
+    epoch_rounds: U64
+    lead_rounds: U64
+    slot_rounds: U64
+    lanes: U16
+    room_in: U16
+    room_out: U16
+    max_batch: U32
+    max_in_flight: U8
+    relay_loops: U16
+    witness_loops: U16
+    key_rounds: U64
+    list_rounds: U64
+    keep_rounds: U64
+
+
+@dataclass(frozen=True)
+class Address:
+    host: str
+    port: U16
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    peers: Address
+    public_port: U16
+
+
+@dataclass(frozen=True)
+class Seat:
+    serial: U32
+    name: str
+    authority: Bytes32
+    authority_address: Address
+    witness: Bytes32
+    witness_address: Endpoint
+
+
+@dataclass(frozen=True)
+class Newsroom:
+    name: str
+    root: Bytes32
+    replicas: list[tuple[Bytes32, Address]]
+
+
+@dataclass(frozen=True)
+class Genesis:
+    name: str
+    start_ms: U64
+    params: Params
+    seats: list[Signed[Seat]]
+    beacon: bytes
+    newsrooms: list[Newsroom]
+    relays: list[tuple[Bytes32, str]]
+
+    @cached_property
+    def id(self) -> bytes:
+        return digest("genesis", encode(self))
+
+    @property
+    def liars(self) -> int:
+        return (len(self.seats) - 1) // 3
+
+    @property
+    def quorum(self) -> int:
+        return (len(self.seats) + self.liars) // 2 + 1
+
+
+def read_genesis(data: bytes) -> Genesis:
+    genesis: Genesis
+    genesis, signatures = decode_file(data, tuple[Genesis, list[Signature]])
+    require(0 < len(genesis.seats) == len(signatures), "the genesis needs each seat's signature")
+    keys = []
+    for seat, signature in zip(genesis.seats, signatures, strict=True):
+        require(verifies(seat.signer, signature, genesis.id), "a root hasn't signed the genesis")
+        keys += [seat.signer, seat.verified().authority, seat.body.witness]
+    require(len(set(keys)) == len(keys), "a key appears twice in the genesis")
+    require(genesis.params.peel_version == 1, "this network uses a later version of packets")
+    return genesis
+
+
+@dataclass(frozen=True)
+class Relay:
+    id: Bytes32
+    mix_key: Bytes32
+    endpoint: Endpoint
+
+
+@dataclass(frozen=True)
+class Directory:
+    network: Bytes32
+    epoch: U64
+    starts: U64
+    previous: Bytes32
+    record: Bytes32
+    seed: Bytes32
+    params: Params
+    seats: list[Signed[Seat]]
+    newsrooms: list[Newsroom]
+    cascades: list[tuple[Relay, Relay, Relay, Relay, Relay]]
+
+    @cached_property
+    def digest(self) -> bytes:
+        return digest("directory", encode(self))
+
+    @property
+    def owners(self) -> list[bytes]:
+        """Each mailbox's owner."""
+        return [seat.body.witness for seat in self.seats] + [room.root for room in self.newsrooms]
+
+    def replicas(self, mailbox: int) -> list[bytes]:
+        """Who may sign a mailbox's deliveries."""
+        everyone = [[seat.body.witness] for seat in self.seats]
+        everyone += [[replica for replica, _ in room.replicas] for room in self.newsrooms]
+        return everyone[mailbox] if mailbox < len(everyone) else []
+
+    def batch(self, cascade: int, round: int) -> BatchId:
+        return BatchId(self.network, self.epoch, self.digest, cascade, round)
+
+    def layers(self, batch: BatchId) -> list[Layer]:
+        relays, mailboxes = self.cascades[batch.cascade], len(self.owners)
+        return [Layer(batch, hop, relay.mix_key, mailboxes) for hop, relay in enumerate(relays)]
+
+    def supersedes(self, held: "Directory") -> bool:
+        seats = zip(self.seats, held.seats, strict=True)
+        return self.epoch > held.epoch and all(a.body.serial >= b.body.serial for a, b in seats)
+
+
+@dataclass(frozen=True)
+class Certified:
+    directory: Directory
+    signatures: list[tuple[U8, Signature]]
+
+    def verified(self, genesis: Genesis) -> Directory:
+        directory, count = self.directory, len(genesis.seats)
+        require(directory.network == genesis.id, "the directory is another network's")
+        require(len(directory.seats) == count, "the directory has the wrong number of seats")
+        for seat, first in zip(directory.seats, genesis.seats, strict=True):
+            renewed = seat.signer == first.signer and seat.body.serial > first.body.serial
+            require(seat == first or (renewed and seat.authentic), "a seat is not its root's")
+        keys = [seat.body.authority for seat in directory.seats]
+        signers = {
+            keys[seat]
+            for seat, signature in self.signatures[:count]
+            if seat < count and verifies(keys[seat], signature, directory.digest)
+        }
+        require(len(signers) >= genesis.quorum, "too few authorities signed the directory")
+        return directory
+
+
+@dataclass(frozen=True)
+class MailboxKey:
+    network: Bytes32
+    mailbox: U16
+    period: U64
+    serial: U32
+    key: Annotated[bytes, 1216]
+
+
+@dataclass(frozen=True)
+class NewsroomCard:
+    network: Bytes32
+    mailbox: U16
+    serial: U32
+    reading_key: Bytes32
+    lapses: U64
+    work_bits: U8
+    desks: list[Bytes32]
+
+
+@dataclass(frozen=True)
+class Bundle:
+    keys: list[Signed[MailboxKey]]
+    cards: list[Signed[NewsroomCard]]
+
+
+class KeyRing:
+    """The best keys and cards seen. Whatever its mailbox's owner didn't sign is ignored."""
+
+    def __init__(self) -> None:
+        self.keys: dict[tuple[int, int], Signed[MailboxKey]] = {}
+        self.cards: dict[int, Signed[NewsroomCard]] = {}
+
+    def absorb(self, bundle: Bundle, directory: Directory, round: int) -> None:
+        period = round // directory.params.key_rounds
+        for key in bundle.keys:
+            place = key.body.mailbox, key.body.period
+            if _improves(key, self.keys.get(place), directory):
+                self.keys[place] = key
+        self.keys = {place: key for place, key in self.keys.items() if abs(place[1] - period) <= 1}
+        for card in bundle.cards:
+            if _improves(card, self.cards.get(card.body.mailbox), directory):
+                self.cards[card.body.mailbox] = card
+
+
+Published = Signed[MailboxKey] | Signed[NewsroomCard]
+
+
+def _improves(new: Published, held: Published | None, directory: Directory) -> bool:
+    owners, mailbox = directory.owners, new.body.mailbox
+    return (
+        new.body.network == directory.network
+        and mailbox < len(owners)
+        and new.signer == owners[mailbox]
+        and (not held or (new.body.serial, new.signature) > (held.body.serial, held.signature))
+        and new.authentic
+    )

@@ -1,0 +1,139 @@
+"""What is signed about a batch, and whether it belongs to a directory (docs/spec/statements.md)."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import TypeVar
+
+from .codec import U8, U16, Bytes16, Bytes32, require
+from .documents import Directory
+from .merkle import Commitment, Path
+from .packet import HOPS, BatchId, Layer
+from .signed import Signed
+
+
+@dataclass(frozen=True)
+class Receipt:
+    batch: BatchId
+    hop: U8
+    boot: Bytes16
+    mix_key: Bytes32
+    mailboxes: U16
+    input: Commitment
+    output: Commitment
+
+    @property
+    def layer(self) -> Layer:
+        return Layer(self.batch, self.hop, self.mix_key, self.mailboxes)
+
+
+@dataclass(frozen=True)
+class Delivery:
+    batch: BatchId
+    mailbox: U16
+    receipt: Bytes32
+    packets: Commitment
+    answers: Commitment
+
+
+@dataclass(frozen=True)
+class Return:
+    batch: BatchId
+    hop: U8
+    boot: Bytes16
+    receipt: Bytes32
+    onward: Bytes32
+    failed: list[U16]
+    answers_in: Commitment
+    answers_out: Commitment
+
+
+Reason = IntEnum("Reason", "TOO_LATE TOO_LARGE BUSY DISK_FULL NO_MIX_KEY RESTARTED INVALID", start=0)
+
+
+@dataclass(frozen=True)
+class Refusal:
+    batch: BatchId
+    hop: U8
+    reason: Reason
+
+
+@dataclass(frozen=True)
+class OwedBatch:
+    pass
+
+
+@dataclass(frozen=True)
+class OwedReceipt:
+    pass
+
+
+@dataclass(frozen=True)
+class OwedReturn:
+    pass
+
+
+@dataclass(frozen=True)
+class OwedSlice:
+    mailbox: U16
+
+
+Owed = OwedBatch | OwedReceipt | OwedReturn | OwedSlice
+
+
+@dataclass(frozen=True)
+class Notice:
+    batch: BatchId
+    hop: U8
+    missing: Owed
+
+
+@dataclass(frozen=True)
+class Silence:
+    batch: BatchId
+    hop: U8
+    owed: Owed
+
+
+S = TypeVar("S", bound=Receipt | Delivery | Return | Refusal | Notice | Silence)
+
+
+def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
+    """The statement's body, if it is about `batch` and signed by whoever holds its place."""
+    body, label = statement.verified(), statement.label
+    require(body.batch == batch, f"a {label} is about another batch")
+    require(
+        batch == directory.batch(batch.cascade, batch.round)
+        and batch.cascade < len(directory.cascades)
+        and batch.round >= directory.starts,
+        "the batch is not this directory's",
+    )
+    if isinstance(body, Delivery):
+        holders = directory.replicas(body.mailbox)
+    else:
+        require(body.hop < HOPS, f"a {label} names no hop")
+        holders = [directory.cascades[batch.cascade][body.hop].id]
+    if isinstance(body, Silence):
+        holders = [seat.body.witness for seat in directory.seats]
+    require(statement.signer in holders, f"a {label}'s signer doesn't hold that place")
+    if isinstance(body, Receipt):
+        require(body.layer == directory.layers(batch)[body.hop], "a receipt has the wrong keys")
+    return statement.body
+
+
+def check_return(returned: Signed[Return], receipt: Signed[Receipt]) -> Return:
+    """The return's body, if it is the same relay's and names the receipt."""
+    body = returned.verified()
+    require(returned.signer == receipt.signer, "the return is another relay's")
+    require(body.receipt == receipt.digest, "the return names another receipt")
+    return body
+
+
+@dataclass(frozen=True)
+class Acceptance:
+    receipt: Signed[Receipt]
+    path: Path
+
+    def check(self, directory: Directory, batch: BatchId, packet_digest: bytes) -> None:
+        receipt = belonging(self.receipt, directory, batch)
+        require(receipt.hop == 0, "the receipt is not the entry's")
+        require(self.path.places([packet_digest], receipt.input), "the receipt lacks the packet")

@@ -1,0 +1,198 @@
+"""Checks verdicts, and the exhibit files that hold them (docs/spec/statements.md)."""
+
+from dataclasses import dataclass, field
+
+from .codec import U16, Bytes32, decode_file, require
+from .documents import Certified, Directory, Genesis
+from .merkle import Path
+from .packet import EXIT, HOPS, BatchId, mailbox_of, packet_digest
+from .proofs import Proof, check_pair, judge
+from .signed import Signed
+from .statements import (
+    Acceptance,
+    Delivery,
+    Notice,
+    OwedBatch,
+    OwedSlice,
+    Receipt,
+    Refusal,
+    Return,
+    Silence,
+    belonging,
+    check_return,
+)
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """What a checked exhibit shows. `mailbox` is set if it is about one mailbox only."""
+
+    kind: str
+    batch: BatchId
+    named: list[bytes] = field(default_factory=list)
+    offence: str | None = None
+    mailbox: int | None = None
+
+
+def _check_receipts(receipts: list[Signed[Receipt]], directory: Directory, batch: BatchId) -> None:
+    for hop, signed in enumerate(receipts):
+        receipt = belonging(signed, directory, batch)
+        require(receipt.hop == hop, "the receipts are out of order")
+        require(not hop or receipt.input == receipts[hop - 1].body.output, "the receipts don't join")
+
+
+@dataclass(frozen=True)
+class Delivered:
+    receipts: list[Signed[Receipt]]
+    packet: bytes
+    accepted: Path
+    secrets: list[Bytes32]
+    delivery: Signed[Delivery]
+    delivered: Path
+
+    def check(self, genesis: Genesis, directory: Directory) -> Outcome:
+        batch, packet = self.delivery.body.batch, self.packet
+        require(len(self.receipts) == len(self.secrets) == HOPS, "it needs all five hops")
+        _check_receipts(self.receipts, directory, batch)
+        Acceptance(self.receipts[0], self.accepted).check(
+            directory, batch, packet_digest(0, packet)
+        )
+        for receipt, secret in zip(self.receipts, self.secrets, strict=True):
+            packet, _ = receipt.body.layer.peel_revealed(packet, secret)
+        delivery = belonging(self.delivery, directory, batch)
+        require(delivery.receipt == self.receipts[EXIT].digest, "it names another exit's receipt")
+        require(delivery.mailbox == mailbox_of(packet), "the delivery is another mailbox's")
+        stored = self.delivered.places([packet_digest(HOPS, packet)], delivery.packets)
+        require(stored, "the delivery lacks the packet")
+        return Outcome("delivered", batch, mailbox=delivery.mailbox)
+
+
+@dataclass(frozen=True)
+class Returned:
+    receipt: Signed[Receipt]
+    returned: Signed[Return]
+
+    def check(self, genesis: Genesis, directory: Directory) -> Outcome:
+        batch = self.receipt.body.batch
+        _check_receipts([self.receipt], directory, batch)
+        belonging(self.returned, directory, batch)
+        check_return(self.returned, self.receipt)
+        return Outcome("returned", batch)
+
+
+@dataclass(frozen=True)
+class Lie:
+    proof: Proof
+
+    def check(self, genesis: Genesis, directory: Directory | None = None) -> Outcome:
+        offence, first = judge(self.proof, genesis.id), self.proof.first
+        return Outcome("lie", first.body.batch, [first.signer], offence)
+
+
+@dataclass(frozen=True)
+class Doubled:
+    first: Signed[Receipt]
+    second: Signed[Receipt]
+
+    def check(self, genesis: Genesis, directory: Directory) -> Outcome:
+        batch = self.first.body.batch
+        belonging(self.first, directory, batch)
+        belonging(self.second, directory, batch)
+        check_pair(self.first, self.second, same_boot=False)
+        return Outcome("doubled", batch, [self.first.signer])
+
+
+@dataclass(frozen=True)
+class Noticed:
+    notice: Signed[Notice]
+
+
+@dataclass(frozen=True)
+class Refused:
+    refusal: Signed[Refusal]
+
+
+@dataclass(frozen=True)
+class Silent:
+    reports: list[Signed[Silence]]
+
+
+@dataclass(frozen=True)
+class FailedSlice:
+    returned: Signed[Return]
+    mailbox: U16
+
+
+@dataclass(frozen=True)
+class Stalled:
+    receipts: list[Signed[Receipt]]
+    stall: Noticed | Refused | Silent | FailedSlice
+
+    def check(self, genesis: Genesis, directory: Directory) -> Outcome:
+        batch, hops, mailbox = self._place(genesis, directory)
+        require(all(0 <= hop < HOPS for hop in hops), "the stall names no link")
+        if mailbox is not None:
+            require(hops == [EXIT] and mailbox < len(directory.owners), "there is no such slice")
+        _check_receipts(self.receipts, directory, batch)
+        require(len(self.receipts) >= hops[0], "a receipt before the stall is missing")
+        relays = directory.cascades[batch.cascade]
+        return Outcome("stalled", batch, [relays[hop].id for hop in hops], mailbox=mailbox)
+
+    def _place(
+        self, genesis: Genesis, directory: Directory
+    ) -> tuple[BatchId, list[int], int | None]:
+        """The batch, the hops and the mailbox that the stall names."""
+        match self.stall:
+            case Noticed(signed):
+                notice = belonging(signed, directory, signed.body.batch)
+                if isinstance(notice.missing, OwedSlice):
+                    return notice.batch, [notice.hop], notice.missing.mailbox
+                upstream = notice.hop - isinstance(notice.missing, OwedBatch)
+                return notice.batch, [upstream, upstream + 1], None
+            case Refused(refused):
+                refusal = belonging(refused, directory, refused.body.batch)
+                return refusal.batch, sorted({max(refusal.hop - 1, 0), refusal.hop}), None
+            case Silent(reports):
+                witnesses = {report.signer for report in reports}
+                require(len(witnesses) > genesis.liars, "too few witnesses report silence")
+                first = reports[0].body
+                for report in reports:
+                    require(belonging(report, directory, first.batch) == first, "reports differ")
+                return first.batch, [first.hop], None
+            case FailedSlice(exits, mailbox):
+                returned = belonging(exits, directory, exits.body.batch)
+                require(mailbox in returned.failed, "the return doesn't list the slice as failed")
+                return returned.batch, [returned.hop], mailbox
+
+
+Verdict = Delivered | Returned | Lie | Doubled | Stalled
+
+
+@dataclass(frozen=True)
+class ReceiptExhibit:
+    directory: Certified
+    packet: Bytes32
+    acceptance: Acceptance
+
+    def check(self, genesis: Genesis) -> Outcome:
+        batch = self.acceptance.receipt.body.batch
+        self.acceptance.check(self.directory.verified(genesis), batch, self.packet)
+        return Outcome("accepted", batch)
+
+
+@dataclass(frozen=True)
+class VerdictExhibit:
+    directory: Certified
+    verdict: Verdict
+
+    def check(self, genesis: Genesis) -> Outcome:
+        return self.verdict.check(genesis, self.directory.verified(genesis))
+
+
+Exhibit = ReceiptExhibit | VerdictExhibit | Lie
+
+
+def verify_exhibit(data: bytes, genesis: Genesis) -> Outcome:
+    """What an exhibit file shows. Raises `Invalid` if it doesn't hold."""
+    exhibit: Exhibit = decode_file(data, Exhibit)
+    return exhibit.check(genesis)

@@ -1,0 +1,131 @@
+"""The Python client obeys every vector, and rejects what the vectors say must be rejected."""
+
+import json
+
+import pytest
+from lanternwire_client import hpke, packet
+from lanternwire_client.codec import Invalid, decode, encode
+from lanternwire_client.documents import read_genesis
+from lanternwire_client.merkle import Absence, Path, commit
+from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
+from lanternwire_client.verdicts import verify_exhibit
+
+from support import ROOT
+
+PROSE = {"name", "why", "result", "text"}
+
+
+def unhex(value):
+    if isinstance(value, dict):
+        return {key: item if key in PROSE else unhex(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return [unhex(item) for item in value]
+    return bytes.fromhex(value) if isinstance(value, str) else value
+
+
+def load(name):
+    return unhex(json.loads((ROOT / "vectors" / f"{name}.json").read_text(encoding="utf-8")))
+
+
+def flipped(data, at):
+    return data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
+
+
+PACKETS, EVIDENCE = load("packets"), load("evidence")
+JOURNEY = PACKETS["journey"]
+LINKS, BATCH = JOURNEY["links"], BatchId(**JOURNEY["batch"])
+LAYERS = [Layer(BATCH, hop, LINKS[hop]["public_key"], JOURNEY["mailboxes"]) for hop in range(HOPS)]
+PAYLOAD = JOURNEY["payload"].ljust(JOURNEY["room_in"], b"\0")
+SENT = Sent(LINKS[0]["packet"], [link["answer_key"] for link in LINKS])
+
+
+def receive(link, data):
+    secret = LINKS[link]["secret_key"]
+    if link == HOPS:
+        return packet.open_at_mailbox(BATCH, JOURNEY["mailbox"], secret, data)
+    return LAYERS[link].peel(data, secret)
+
+
+@pytest.mark.parametrize("hop", range(HOPS))
+def test_sender_relay_and_judge_agree_on_each_layer(hop):
+    link, inner = LINKS[hop], LINKS[hop + 1]["packet"]
+    secret, key = link["ephemeral_secret"], link["answer_key"]
+    assert hpke.public_key(link["secret_key"]) == link["public_key"]
+    assert LAYERS[hop].wrap(inner, secret) == (link["packet"], key)
+    assert receive(hop, link["packet"]) == (inner, key)
+    assert LAYERS[hop].peel_revealed(link["packet"], secret) == (inner, key)
+
+
+def test_the_mailbox_opens_the_journeys_packet():
+    last = LINKS[HOPS]
+    assert encode(BATCH) == JOURNEY["batch_bytes"]
+    assert hpke.x_wing_public_key(last["secret_key"]) == last["public_key"]
+    assert receive(HOPS, last["packet"]) == (PAYLOAD, last["answer_key"])
+
+
+def test_a_fresh_packet_opens_under_the_journeys_keys():
+    # The library takes no randomness for ML-KEM, so the journey's last layer can't be made again.
+    sent = packet.build(LAYERS, JOURNEY["mailbox"], LINKS[HOPS]["public_key"], PAYLOAD)
+    data = sent.packet
+    for link, expected in enumerate(sent.answer_keys):
+        assert len(data) == len(LINKS[link]["packet"])
+        data, key = receive(link, data)
+        assert key == expected
+    assert data == PAYLOAD
+
+
+def test_answers_and_digests_match_on_every_link():
+    for number, link in enumerate(LINKS):
+        assert packet.packet_digest(number, link["packet"]) == link["packet_digest"]
+        assert packet.answer_digest(link["answer"]) == link["answer_digest"]
+        assert Sent(b"", SENT.answer_keys[number:]).open(link["answer"]) == JOURNEY["answer"]
+
+
+@pytest.mark.parametrize("bad", PACKETS["bad_packets"], ids=lambda bad: bad["why"])
+def test_a_bad_packet_is_rejected(bad):
+    link = bad["link"]
+    with pytest.raises(Invalid):
+        receive(link, bad["packet"])
+    if link < HOPS:
+        with pytest.raises(Invalid):
+            LAYERS[link].peel_revealed(bad["packet"], LINKS[link]["ephemeral_secret"])
+
+
+@pytest.mark.parametrize("bad", PACKETS["bad_answers"])
+def test_damage_is_found_at_its_layer(bad):
+    with pytest.raises(Damaged) as damage:
+        SENT.open(bad["answer"])
+    assert damage.value.layer == bad["damaged_layer"]
+
+
+@pytest.mark.parametrize("tree", PACKETS["trees"])
+def test_paths_and_absences_hold_for_their_own_leaves_only(tree):
+    commitment = commit(tree["leaves"])
+    assert commitment.root == tree["root"]
+    for case in tree["paths"]:
+        path, leaves = decode(case["path"], Path), case["leaves"]
+        assert path.places(leaves, commitment)
+        assert not path.places([flipped(leaves[0], 0), *leaves[1:]], commitment)
+        assert not Path(path.first + 1, path.siblings).places(leaves, commitment)
+        assert not Path(path.first, [*path.siblings, bytes(32)]).places(leaves, commitment)
+    for case in tree["absences"]:
+        absence = decode(case["absence"], Absence)
+        assert absence.excludes(case["digest"], commitment)
+        assert not any(absence.excludes(leaf, commitment) for leaf in tree["leaves"])
+
+
+@pytest.mark.parametrize("exhibit", EVIDENCE["exhibits"], ids=lambda exhibit: exhibit["name"])
+def test_an_exhibit_has_its_result(exhibit):
+    try:
+        outcome = verify_exhibit(exhibit["bytes"], read_genesis(EVIDENCE["genesis"]))
+    except Invalid:
+        assert exhibit["result"] is None
+    else:
+        conviction = outcome.offence and f"{outcome.offence} by {outcome.named[0].hex()}"
+        assert exhibit["result"] == (conviction or outcome.kind)
+
+
+def test_no_altered_genesis_is_accepted():
+    for at in range(len(EVIDENCE["genesis"])):
+        with pytest.raises(Invalid):
+            read_genesis(flipped(EVIDENCE["genesis"], at))
