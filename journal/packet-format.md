@@ -20,7 +20,7 @@ library's X25519 on our side (3e0f9b9):
 
 We wrote RFC 9180's key schedule over library primitives, because a batch has to share its key
 exchanges and a judge has to reach a context from the sender's side. The `hpke` crate checks it both
-ways, for X25519 and for X-Wing, and `vectors/packets.py` checks it a third time.
+ways, for X25519 and for X-Wing, and the Python client checks it a third time.
 
 ## Where judge and relay could have disagreed
 

@@ -149,7 +149,7 @@ def test_silence_takes_equal_reports_from_more_witnesses_than_may_lie(court):
 
     first, second = map(report, court.witnesses[:2])
     assert court.hops_named(v.Silent([first, second]), receipts=2) == [2]
-    assert court.hops_named(v.Silent([first, first, second])) == [2]
+    assert court.hops_named(v.Silent([first, second, first])) is None
     for false in ([], [first], [report(court.witnesses[1], hop=3)], [report(court.relays[0])]):
         assert court.hops_named(v.Silent([first, *false])) is None
 

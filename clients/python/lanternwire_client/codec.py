@@ -74,7 +74,7 @@ def encode(value: Any, kind: Any = None) -> bytes:
         return encode(value.encode())
     if kind is bytes:
         return encode(len(value), U32) + bytes(value)
-    if isinstance(value, IntEnum):
+    if not origin and issubclass(kind, IntEnum):
         return bytes([value])
     return b"".join(encode(getattr(value, name), of) for name, of in _fields(kind).items())
 

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 from .codec import Bytes32, encode, require
 from .merkle import Absence, Path
-from .packet import HOPS, answer_digest, open_answer, packet_digest
+from .packet import answer_digest, open_answer, packet_digest
 from .signed import Signed
 from .statements import Receipt, Return, check_return
 
@@ -22,7 +22,6 @@ class Opening:
     def peel(self) -> tuple[bytes, bytes]:
         """The peeled digest and the layer's answer key."""
         receipt = self.receipt.verified()
-        require(receipt.hop < HOPS, "the receipt names no hop")
         taken = packet_digest(receipt.hop, self.packet)
         require(self.path.places([taken], receipt.input), "the relay didn't sign for the packet")
         inner, key = receipt.layer.peel_revealed(self.packet, self.secret)

@@ -4,17 +4,19 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import TypeVar
 
-from .codec import U8, U16, Bytes16, Bytes32, require
+from .codec import U16, Bytes16, Bytes32, require
 from .documents import Directory
 from .merkle import Commitment, Path
-from .packet import HOPS, BatchId, Layer
+from .packet import BatchId, Layer
 from .signed import Signed
+
+Hop = IntEnum("Hop", "ENTRY SECOND THIRD FOURTH EXIT", start=0)
 
 
 @dataclass(frozen=True)
 class Receipt:
     batch: BatchId
-    hop: U8
+    hop: Hop
     boot: Bytes16
     mix_key: Bytes32
     mailboxes: U16
@@ -38,7 +40,7 @@ class Delivery:
 @dataclass(frozen=True)
 class Return:
     batch: BatchId
-    hop: U8
+    hop: Hop
     boot: Bytes16
     receipt: Bytes32
     onward: Bytes32
@@ -53,7 +55,7 @@ Reason = IntEnum("Reason", "TOO_LATE TOO_LARGE BUSY DISK_FULL NO_MIX_KEY RESTART
 @dataclass(frozen=True)
 class Refusal:
     batch: BatchId
-    hop: U8
+    hop: Hop
     reason: Reason
 
 
@@ -83,14 +85,14 @@ Owed = OwedBatch | OwedReceipt | OwedReturn | OwedSlice
 @dataclass(frozen=True)
 class Notice:
     batch: BatchId
-    hop: U8
+    hop: Hop
     missing: Owed
 
 
 @dataclass(frozen=True)
 class Silence:
     batch: BatchId
-    hop: U8
+    hop: Hop
     owed: Owed
 
 
@@ -110,7 +112,7 @@ def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
     if isinstance(body, Delivery):
         holders = directory.replicas(body.mailbox)
     else:
-        require(body.hop < HOPS, f"a {label} names no hop")
+        require(body.hop < f"a {label} names no hop")
         holders = [directory.cascades[batch.cascade][body.hop].id]
     if isinstance(body, Silence):
         holders = [seat.body.witness for seat in directory.seats]

@@ -131,8 +131,7 @@ class Stalled:
     def check(self, genesis: Genesis, directory: Directory) -> Outcome:
         batch, hops, mailbox = self._place(genesis, directory)
         require(all(0 <= hop < HOPS for hop in hops), "the stall names no link")
-        if mailbox is not None:
-            require(hops == [EXIT] and mailbox < len(directory.owners), "there is no such slice")
+        require(mailbox is None or hops == [EXIT], "only the exit has slices")
         _check_receipts(self.receipts, directory, batch)
         require(len(self.receipts) >= hops[0], "a receipt before the stall is missing")
         relays = directory.cascades[batch.cascade]
@@ -146,6 +145,7 @@ class Stalled:
             case Noticed(signed):
                 notice = belonging(signed, directory, signed.body.batch)
                 if isinstance(notice.missing, OwedSlice):
+                    require(directory.replicas(notice.missing.mailbox), "there is no such mailbox")
                     return notice.batch, [notice.hop], notice.missing.mailbox
                 upstream = notice.hop - isinstance(notice.missing, OwedBatch)
                 return notice.batch, [upstream, upstream + 1], None
@@ -154,6 +154,7 @@ class Stalled:
                 return refusal.batch, sorted({max(refusal.hop - 1, 0), refusal.hop}), None
             case Silent(reports):
                 witnesses = {report.signer for report in reports}
+                require(len(witnesses) == len(reports), "a witness reports twice")
                 require(len(witnesses) > genesis.liars, "too few witnesses report silence")
                 first = reports[0].body
                 for report in reports:
