@@ -54,9 +54,12 @@ class Expelled:
     epoch: U64
 
 
+Membership = tuple[Bytes32, str, Bytes32 | None, Unknown | Good | Suspended | Expelled, U8, U64]
+
+
 def expulsions(archived):
-    reader, standing = Reader(archived.read_bytes()[8:]), Unknown | Good | Suspended | Expelled
-    reader.read(tuple[Certified, list[tuple[Bytes32, str, Bytes32 | None, standing, U8, U64]]])
+    reader = Reader(archived.read_bytes()[8:])
+    reader.read(tuple[Certified, list[Membership]])
     return reader.read(list[tuple[Bytes32, Proof]])
 
 

@@ -81,8 +81,8 @@ class Genesis:
 
 
 def read_genesis(data: bytes) -> Genesis:
-    genesis: Genesis
-    genesis, signatures = decode_file(data, tuple[Genesis, list[Signature]])
+    signed: tuple[Genesis, list[bytes]] = decode_file(data, tuple[Genesis, list[Signature]])
+    genesis, signatures = signed
     require(0 < len(genesis.seats) == len(signatures), "the genesis needs each seat's signature")
     keys = []
     for seat, signature in zip(genesis.seats, signatures, strict=True):

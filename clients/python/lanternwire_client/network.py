@@ -77,12 +77,15 @@ class Network:
         async def read_clock(server: Endpoint) -> tuple[float, int] | None:
             asked = time.monotonic()
             status = await wire.ask_for(wire.Status, server, wire.STATUS, self.round_seconds / 2)
-            return status and ((asked + time.monotonic()) / 2 - status.time_ms / 1000, status.epoch)
+            midway = (asked + time.monotonic()) / 2
+            return (midway - status.time_ms / 1000, status.epoch) if status else None
 
         servers = ([] if self._survey_witnesses else self._relays(7)) or self._witnesses()
         readings = [each for each in await asyncio.gather(*map(read_clock, servers)) if each]
         zeros = [zero for zero, _ in readings]
-        agreed = 2 * len(zeros) > len(servers) and max(zeros) - min(zeros) <= self.round_seconds / 10
+        agreed = (
+            2 * len(zeros) > len(servers) and max(zeros) - min(zeros) <= self.round_seconds / 10
+        )
         if not agreed and len(zeros) < 3:
             self._survey_witnesses = not self._survey_witnesses
             return False

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .codec import Bytes32, Signature, digest, encode, require
 
-T = TypeVar("T", covariant=True)
+T_co = TypeVar("T_co", covariant=True)
 
 
 def verifies(key: bytes, signature: bytes, message: bytes) -> bool:
@@ -21,9 +21,9 @@ def verifies(key: bytes, signature: bytes, message: bytes) -> bool:
 
 
 @dataclass(frozen=True)
-class Signed(Generic[T]):
+class Signed(Generic[T_co]):
     signer: Bytes32
-    body: T
+    body: T_co
     signature: Signature
 
     @property
@@ -38,6 +38,6 @@ class Signed(Generic[T]):
     def authentic(self) -> bool:
         return verifies(self.signer, self.signature, self.digest)
 
-    def verified(self) -> T:
+    def verified(self) -> T_co:
         require(self.authentic, f"a {self.label} has a false signature")
         return self.body

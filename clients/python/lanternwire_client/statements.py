@@ -49,7 +49,9 @@ class Return:
     answers_out: Commitment
 
 
-Reason = IntEnum("Reason", "TOO_LATE TOO_LARGE BUSY DISK_FULL NO_MIX_KEY RESTARTED INVALID", start=0)
+Reason = IntEnum(
+    "Reason", "TOO_LATE TOO_LARGE BUSY DISK_FULL NO_MIX_KEY RESTARTED INVALID", start=0
+)
 
 
 @dataclass(frozen=True)
@@ -112,7 +114,6 @@ def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
     if isinstance(body, Delivery):
         holders = directory.replicas(body.mailbox)
     else:
-        require(body.hop < f"a {label} names no hop")
         holders = [directory.cascades[batch.cascade][body.hop].id]
     if isinstance(body, Silence):
         holders = [seat.body.witness for seat in directory.seats]

@@ -38,7 +38,9 @@ def _check_receipts(receipts: list[Signed[Receipt]], directory: Directory, batch
     for hop, signed in enumerate(receipts):
         receipt = belonging(signed, directory, batch)
         require(receipt.hop == hop, "the receipts are out of order")
-        require(not hop or receipt.input == receipts[hop - 1].body.output, "the receipts don't join")
+        require(
+            not hop or receipt.input == receipts[hop - 1].body.output, "the receipts don't join"
+        )
 
 
 @dataclass(frozen=True)
