@@ -38,3 +38,4 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 7464: all the authorities and witnesses were cut off as one group, just after an entry had accepted their loops.
   They reached a quorum and no relay, and suspended the entry. A witness now reports only while it also hears half of
   the relays.
+- Seeds 72, 138, 144 and 189 of that scenario (`scenarios/newsroom-disks.toml`): tips were shown twice. A desk came back from a partition to one replica, showed what it held, and both then lost their disks. It now shows only within half a round of a post that two replicas synced.

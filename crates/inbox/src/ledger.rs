@@ -18,7 +18,8 @@ pub(crate) struct Ledger {
     cursors: BTreeMap<NodeId, Cursor>,
     /// The newest era in each segment.
     segments: BTreeMap<u64, Era>,
-    expired: Era,
+    /// The era in which expiry last ran.
+    expired: Option<Era>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -46,7 +47,7 @@ impl Ledger {
             names.extend(entry.names);
             cursors = entry.cursors;
         })?;
-        Ok(Self { journal, names, unsaved: Entry::default(), cursors, segments, expired: Era(0) })
+        Ok(Self { journal, names, unsaved: Entry::default(), cursors, segments, expired: None })
     }
 
     pub(crate) fn cursor(&self, replica: NodeId) -> Cursor {
@@ -82,15 +83,17 @@ impl Ledger {
         cursors: BTreeMap<NodeId, Cursor>,
         now: Era,
     ) -> Result<(), Error> {
-        if self.expired < now {
+        if self.expired < Some(now) {
             self.names.retain(|_, era| !era.has_expired(now));
             self.segments.retain(|_, era| !era.has_expired(now));
             self.journal
                 .drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))?;
-            if self.segments.get(&self.journal.end().segment).is_some_and(|newest| *newest < now) {
+            // Each new era starts a segment, but a start within an era needn't.
+            let last = self.segments.get(&self.journal.end().segment);
+            if last.is_some_and(|newest| self.expired.is_some() || *newest < now) {
                 self.journal.roll(disk)?;
             }
-            self.expired = now;
+            self.expired = Some(now);
         }
         if !self.unsaved.names.is_empty() || cursors != self.cursors {
             self.unsaved.cursors = cursors;

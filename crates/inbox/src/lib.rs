@@ -64,6 +64,10 @@ pub struct Inbox {
     caught_up: bool,
     /// A fetch has ended, and the post that follows every fetch has not been made.
     post_due: bool,
+    /// Two replicas synced a post a moment ago, so marks have somewhere to go.
+    may_show: bool,
+    /// The tips in `events` have been offered once, so their owner is not hurried again.
+    offered: bool,
     status: Status,
 }
 
@@ -159,6 +163,8 @@ impl Inbox {
             listed_at: None,
             caught_up: false,
             post_due: false,
+            may_show: false,
+            offered: false,
             ledger,
             config,
         })
@@ -169,7 +175,7 @@ impl Inbox {
     /// `keep` returns true once it has shown or stored the events; if it returns false they are
     /// offered again. It should be the last thing that the call does, because the marks leave next.
     pub fn show(&mut self, io: &mut Io, keep: impl FnOnce(&[Event]) -> bool) {
-        if !self.events.is_empty() && keep(&self.events) {
+        if !self.events().is_empty() && keep(&self.events) {
             let now = self.era();
             for event in std::mem::take(&mut self.events) {
                 let Event::Tip(tip) = event else { continue };
@@ -181,7 +187,7 @@ impl Inbox {
                     self.post_due = true;
                 }
             }
-            self.unshown = Default::default();
+            (self.unshown, self.offered) = Default::default();
         }
         if let Some(round) = self.status.round.filter(|_| std::mem::take(&mut self.post_due)) {
             let queued = io.actions.len();
@@ -193,7 +199,7 @@ impl Inbox {
 
     /// What the next [`Inbox::show`] will offer.
     pub fn events(&self) -> &[Event] {
-        &self.events
+        if self.may_show || self.unshown.0.is_empty() { &self.events } else { &[] }
     }
 
     /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it

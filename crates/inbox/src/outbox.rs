@@ -34,6 +34,8 @@ pub(crate) struct Outbox {
     /// By slot name.
     posted: BTreeMap<MessageId, Posted>,
     puts: BTreeMap<u64, Put>,
+    /// When a post was last synced on enough replicas.
+    pub(crate) synced_at: Option<Steady>,
 }
 
 struct Waiting {
@@ -65,7 +67,7 @@ struct Put {
 impl Outbox {
     pub(crate) fn new(params: Params, replicas: Vec<NodeId>) -> Self {
         let (marks, waiting, in_flight, posted, puts) = Default::default();
-        Self { params, replicas, marks, waiting, in_flight, posted, puts }
+        Self { params, replicas, marks, waiting, in_flight, posted, puts, synced_at: None }
     }
 
     pub(crate) fn mark(&mut self, mark: MessageId, era: Era) {
@@ -184,6 +186,7 @@ impl Outbox {
             }
         }
         self.puts.remove(&id);
+        self.synced_at = Some(now);
         replies
     }
 

@@ -117,10 +117,14 @@ impl Inbox {
             }
             self.outbox.retry(self.era(), io);
             self.save(io);
+            self.check_reach(io.now.steady);
             self.take_turn(io);
         }
         // What is shown after this call is recorded in the next, as soon as its marks have left.
-        let soonest = if self.post_due { Duration::ZERO } else { params.round() / 4 };
+        let showing = self.may_show
+            && !self.unshown.0.is_empty()
+            && !std::mem::replace(&mut self.offered, true);
+        let soonest = if self.post_due || showing { Duration::ZERO } else { params.round() / 4 };
         self.feeds.iter_mut().map(|feed| feed.poll(&params, io)).fold(soonest, Duration::min)
     }
 
@@ -150,7 +154,7 @@ impl Inbox {
             let waited = now - *self.listed_at.get_or_insert(now);
             self.caught_up =
                 listed == self.feeds.len() || waited >= self.config.network.params.round();
-            self.post_due |= self.caught_up;
+
             for (tip, era) in self.ledger.taken().filter(|_| self.caught_up) {
                 let mark = self.config.keys.mark(Mark::Shown, tip);
                 if !self.ledger.has(Name::Mark(mark)) && !era.has_expired(self.era()) {
@@ -173,12 +177,19 @@ impl Inbox {
         }
     }
 
-    /// Replicas take turns, so that each tip is fetched once. A fetch also waits until two replicas
-    /// have synced the last post, so that no tip is shown while its mark has nowhere to go.
+    /// Tips are shown only within half a round of a post that two replicas synced. An empty post
+    /// renews that, whether or not a tip waits.
+    fn check_reach(&mut self, now: Steady) {
+        let (params, unsynced) = (&self.config.network.params, self.outbox.unsynced_for(now));
+        self.may_show = self.outbox.synced_at.is_some_and(|at| now - at < params.round() / 2);
+        self.post_due |= !self.may_show && unsynced.is_none();
+        self.status.stalled = unsynced.is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
+    }
+
+    /// Replicas take turns, so that each tip is fetched once, and no faster than posts are synced.
     fn take_turn(&mut self, io: &mut Io) {
         let (params, unsynced) =
             (&self.config.network.params, self.outbox.unsynced_for(io.now.steady));
-        self.status.stalled = unsynced.is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
         let busy = self.feeds.iter().any(|feed| feed.is_fetching(params, io.now.steady))
             || self.unshown.1 > MAX_UNSHOWN
             || self.post_due

@@ -301,9 +301,10 @@ fn a_reply_that_was_lost_with_its_only_replica_hides_no_later_one() {
 #[test]
 fn tips_shown_as_two_mailbox_disks_fill_are_not_shown_again_when_the_other_disks_are_lost() {
     let (mut rig, desk) = newsroom();
-    rig.run(2);
-    rig.world.pause(desk.node, rig.params.round());
     rig.tip(0, "tip");
+    while desk.shown().is_empty() {
+        rig.world.run_for(Duration::from_millis(1));
+    }
     (1..3).for_each(|replica| rig.world.disk(rig.replicas[replica]).set_full(true));
     rig.run(7);
     assert_eq!(
@@ -316,4 +317,17 @@ fn tips_shown_as_two_mailbox_disks_fill_are_not_shown_again_when_the_other_disks
     (1..3).for_each(|replica| rig.world.disk(rig.replicas[replica]).set_full(false));
     rig.run(6);
     assert_eq!((desk.shown(), desk.tips().len()), (vec!["tip".to_owned()], 2));
+}
+
+#[test]
+fn a_desk_that_is_left_with_one_replica_holds_new_tips_back() {
+    let (mut rig, desk) = newsroom();
+    rig.world.pause(desk.node, rig.params.rounds(2));
+    rig.tip(0, "tip");
+    (1..3).for_each(|replica| rig.world.kill(rig.replicas[replica]));
+    rig.run(8);
+    assert!(desk.shown().is_empty());
+    rig.world.start(rig.replicas[1]).unwrap();
+    rig.run(2);
+    assert_eq!(desk.shown(), ["tip"]);
 }
