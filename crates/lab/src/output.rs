@@ -6,7 +6,7 @@ use std::io::{BufWriter, Write as _};
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
-use lanternwire_protocol::{Cascade, NodeId, codec};
+use lanternwire_protocol::{Cascade, NodeId};
 use lanternwire_trial::{Node, Plan, Report, Role, Run, Sanction, gist};
 use serde_json::{Value, json};
 
@@ -63,7 +63,6 @@ pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {
     write_lines(&out.join("shown.jsonl"), shown)?;
     write_lines(&out.join("verdicts.jsonl"), verdicts)?;
     write_documents(&out.join("documents"), run)?;
-    write_file(&out.join("genesis"), codec::encode(cast.network().signed()))?;
     write_file(&out.join("cast.json"), format!("{:#}\n", cast_json(run)))?;
     write_file(&out.join("report.html"), crate::page::render(run, report).into_string())?;
     write_file(&out.join("report.json"), serde_json::to_string_pretty(report)? + "\n")

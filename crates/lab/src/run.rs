@@ -79,6 +79,8 @@ impl Args {
         let mut uplink = Uplink::new(setup, index);
         let mut bulletin = uplink.exchange(Vec::new())?;
         let cast = setup.cast(bulletin.start_ms)?;
+        // Written first, so that real phones can join the run.
+        lanternwire_node::files::write_genesis(&self.out.join("genesis"), cast.network())?;
         let data = self.data.clone().unwrap_or_else(|| self.out.join("data"));
         let folder = Folder::create(&data, setup, bulletin.start_ms, index)?;
         folder.write("setup", setup)?;

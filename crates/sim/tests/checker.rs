@@ -140,6 +140,12 @@ fn two_documents_for_an_epoch_are_a_fork() {
 }
 
 #[test]
+fn a_node_that_ends_by_itself_fails_the_run() {
+    let crash = (Role::Relay.node(0), 0, "panicked".to_owned());
+    assert_broke(&check(|record, _| record.crashes.push(crash)), "crashed: relay-0");
+}
+
+#[test]
 fn a_run_in_which_nothing_arrived_fails() {
     assert_broke(&check(|record, _| *record = Record::default()), "nothing arrived");
 }

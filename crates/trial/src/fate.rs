@@ -7,8 +7,7 @@ use crate::BatchKey;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// A mailbox signed for the packet that had this digest at the entry. Mailboxes refuse a batch
-    /// before its tenth round is over, so it was in time.
+    /// A mailbox signed for the packet that had this digest at the entry. It doesn't say when.
     Delivered(Digest),
     /// The relay, or the two ends of the link, that the verdict names. For a mailbox, every replica.
     Named(Vec<NodeId>),

@@ -78,8 +78,10 @@ plain! {
         /// All packets in the entry's signed input, witnesses' loops included.
         pub size: u64,
         pub accepted: u64,
-        /// Accepted, and shown to have reached a mailbox in time.
+        /// Accepted, and shown to have reached a mailbox.
         pub delivered: u64,
+        /// Of those, the ones whose phones heard nothing within ten rounds.
+        pub untimed: u64,
     }
 
     #[derive(Default)]
@@ -144,6 +146,7 @@ impl Record {
             held.size = held.size.max(new.size);
             held.accepted += new.accepted;
             held.delivered += new.delivered;
+            held.untimed += new.untimed;
         });
         merge(&mut self.verdicts, other.verdicts, |held, new| held.tries += new.tries);
         merge(&mut self.messages, other.messages, Message::merge);

@@ -10,6 +10,7 @@ mod packets;
 mod sanctions;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lanternwire_protocol::{BatchId, Cascade, Epoch, Round};
 use serde::Serialize;
@@ -19,7 +20,7 @@ pub use messages::Messages;
 pub use packets::{NEVER, Packets, Sample, Waits};
 pub use sanctions::{Caught, Sanction, Sanctions};
 
-use crate::{BatchKey, Cast, Document, Node, Record, Role};
+use crate::{BatchKey, Cast, Document, FaultKind, Record, Role};
 
 /// How many cases of one broken promise a report spells out.
 const EXAMPLES: usize = 5;
@@ -129,16 +130,19 @@ impl<'a> Run<'a> {
         longest.into_values().collect()
     }
 
-    /// A server that crashes is started again and is no excuse for a verdict. A crash in the load
-    /// leaves a hole in the record, so nothing can be vouched for.
+    /// A node may refuse to start on a full disk. Any other end that nobody asked for is a bug.
     fn crashes(&self, findings: &mut Findings) {
-        let say = |(node, at, how): &(Node, u64, String)| {
-            format!("{node} at {:.1} s ({how})", (*at as f64 - self.zero_ms as f64) / 1000.0)
-        };
-        let (load, servers): (Vec<_>, Vec<_>) =
-            self.record.crashes.iter().partition(|crash| crash.0.role == Role::Phones);
-        findings.broke("processes of phones ended early", load.into_iter().map(say));
-        findings.notes.extend(list("processes ended unasked", servers.into_iter().map(say)));
+        let (plan, mut refusals, mut crashes) = (&self.cast.plan, Vec::new(), Vec::new());
+        for (node, at_ms, how) in &self.record.crashes {
+            let at = Duration::from_millis(at_ms.saturating_sub(self.zero_ms));
+            let mut full = plan.faults_of(*node).filter(|one| one.kind == FaultKind::FullDisk);
+            let just_before = at.saturating_sub(plan.params.round());
+            let was_full = full.any(|fault| fault.covers(at) || fault.covers(just_before));
+            let cases = if was_full { &mut refusals } else { &mut crashes };
+            cases.push(format!("{node} at {:.1} s ({how})", at.as_secs_f64()));
+        }
+        findings.broke("processes that crashed", crashes);
+        findings.notes.extend(list("processes that ended on a full disk", refusals));
     }
 
     fn bounds(&self, report: &Report, findings: &mut Findings) {

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{Findings, Run, share};
 use crate::fate::{Fate, gist};
-use crate::{BatchKey, Histogram, Named};
+use crate::{BatchKey, Histogram, Named, Role};
 
 /// The wait of a packet that was never answered.
 pub const NEVER: f64 = 1e9;
@@ -22,9 +22,13 @@ pub struct Packets {
     pub offered: u64,
     pub accepted: u64,
     pub delivered: u64,
+    /// Of the delivered, those that only a trace shows, and not whether they were in time.
+    pub delivered_untimed: u64,
     pub named: u64,
     pub silent_losses: u64,
     pub wrongly_named: u64,
+    /// Tries that failed at a newsroom with only one replica out, which the other two should hide.
+    pub unmasked_replica_faults: u64,
     pub confirmed_share: f64,
     pub wait_rounds: Waits,
     /// Packets a second that phones had slots for, and that were answered.
@@ -70,6 +74,8 @@ impl Run<'_> {
             offered,
             accepted: record.batches.values().map(|tries| tries.accepted).sum(),
             delivered: record.batches.values().map(|tries| tries.delivered).sum(),
+            delivered_untimed: record.batches.values().map(|tries| tries.untimed).sum(),
+            unmasked_replica_faults: self.unmasked_replica_faults(findings),
             named: named.values().sum(),
             silent_losses: self.silent_losses(&named, findings),
             wrongly_named: self.wrongly_named(findings),
@@ -129,6 +135,20 @@ impl Run<'_> {
         });
         findings.broke("verdicts that name sound links", cases);
         wrong.iter().map(|(_, named)| named.tries).sum()
+    }
+
+    fn unmasked_replica_faults(&self, findings: &mut Findings) -> u64 {
+        let is_unmasked = |(batch, ends): &(BatchKey, Vec<NodeId>)| {
+            let nodes = ends.iter().filter_map(|id| self.cast.node(*id));
+            let out = nodes.filter(|node| self.is_fair_game(*node, &self.life_of(batch)));
+            Vec::from_iter(out.map(|node| node.role)) == [Role::Mailbox]
+        };
+        let unmasked = self.record.verdicts.iter().filter(|(key, _)| is_unmasked(key));
+        let tries = unmasked.map(|(_, named)| named.tries).sum();
+        if tries > 0 {
+            findings.notes.push(format!("{tries} tries failed at a newsroom with one replica out"));
+        }
+        tries
     }
 
     fn waits(&self, waits: &Histogram, offered: u64) -> Waits {

@@ -7,8 +7,11 @@ use lanternwire_protocol::{Epoch, NodeId, Round};
 use serde::Serialize;
 
 use super::packets::names;
-use super::{Findings, Run};
+use super::{Findings, Run, list};
 use crate::{BatchKey, Behaviour, Cheat, Document, Node, Role};
+
+/// A document holds evidence from no further back than this.
+const EVIDENCE_EPOCHS: u64 = 4;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanctions {
@@ -16,7 +19,7 @@ pub struct Sanctions {
     pub expelled: Vec<Sanction>,
     pub suspended: Vec<Sanction>,
     pub cuts: Vec<Sanction>,
-    /// Cuts between two honest relays of which neither had had an outage.
+    /// Cuts between two honest relays of which neither had lately had an outage.
     pub sound_links_cut: usize,
     pub cheats: Vec<Caught>,
     /// The worst of the cheats that harmed packets.
@@ -26,7 +29,7 @@ pub struct Sanctions {
     pub harmed: u64,
 }
 
-/// A sanction, and the first document that lists it.
+/// A sanction, and the document in which it begins.
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanction {
     pub relays: String,
@@ -61,7 +64,9 @@ impl Run<'_> {
         let say = |one: &Sanction| format!("{} in epoch {}", one.relays, one.epoch);
         let honest = |one: &&Sanction| one.nodes.iter().all(|node| self.cast.plan.is_honest(*node));
         let unprovoked = |one: &&Sanction| {
-            let before = 0..self.cast.start_of(one.starts);
+            let oldest = self.epochs.get(&(one.epoch - EVIDENCE_EPOCHS));
+            let since = oldest.map_or(Round(0), |oldest| oldest.certified.directory.starts);
+            let before = self.cast.start_of(since)..self.cast.start_of(one.starts);
             !one.nodes.iter().any(|node| self.is_fair_game(*node, &before))
         };
         findings.broke("honest relays expelled", expelled.iter().filter(honest).map(say));
@@ -76,6 +81,9 @@ impl Run<'_> {
         let acted = self.record.cheats.iter();
         let cheats: Vec<_> =
             acted.filter_map(|(node, one)| self.caught(*node, one, &expelled)).collect();
+        let slow = cheats.iter().filter(|cheat| cheat.documents_to_expulsion > Some(2));
+        let slow = slow.map(|cheat| cheat.relay.clone());
+        findings.notes.extend(list("expelled over two documents after the first offence", slow));
         let harmful = cheats.iter().filter(|cheat| cheat.harmed > 0);
         Sanctions {
             epochs: self.epochs.len(),
@@ -94,10 +102,11 @@ impl Run<'_> {
     }
 
     fn first_listed(&self, listed: impl Fn(&Document) -> Vec<Vec<NodeId>>) -> Vec<Sanction> {
-        let (mut seen, mut all) = (BTreeSet::new(), Vec::new());
+        let (mut last, mut all) = (BTreeSet::new(), Vec::new());
         for (epoch, document) in &self.epochs {
-            for ids in listed(document).into_iter().filter(|ids| seen.insert(ids.clone())) {
-                let nodes: Vec<_> = ids.into_iter().filter_map(|id| self.cast.node(id)).collect();
+            let before = std::mem::replace(&mut last, BTreeSet::from_iter(listed(document)));
+            for ids in last.difference(&before) {
+                let nodes: Vec<_> = ids.iter().filter_map(|id| self.cast.node(*id)).collect();
                 let (relays, starts) = (names(nodes.clone()), document.certified.directory.starts);
                 all.push(Sanction {
                     relays,

@@ -1,7 +1,8 @@
 //! Accounts for every accepted try: delivered, named by a checked verdict, or neither.
 //!
 //! A try counts as delivered only if the mailbox's sealed answer opened within ten rounds, or a
-//! trace shows the mailbox's signature on it.
+//! trace shows the mailbox's signature on it. A signature has no time, so those of the second kind
+//! that may have been late are also counted apart.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,8 +24,8 @@ pub struct Accounts {
     rosters: BTreeMap<Epoch, Roster>,
     /// The last verdict checked. A failed batch gives all its tries the same one.
     last: Option<(Verdict, Option<(BatchKey, Fate)>)>,
-    /// How often each open trace has been made.
-    traces: BTreeMap<Digest, u8>,
+    /// How often each open trace has been made, and whether its try ended within ten rounds.
+    traces: BTreeMap<Digest, (u8, bool)>,
 }
 
 impl Accounts {
@@ -48,12 +49,13 @@ impl Accounts {
         at: Round,
         record: &mut Record,
     ) -> Option<Arc<Sent>> {
+        let in_time = at < sent.batch.round + Params::DELIVERY_ROUNDS;
         let why = match ending {
-            Ending::Answered if at < sent.batch.round + Params::DELIVERY_ROUNDS => {
+            Ending::Answered if in_time => {
                 record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
                 return None;
             }
-            Ending::Batch(verdict) if self.settle(&sent, verdict, record) => return None,
+            Ending::Batch(verdict) if self.settle(&sent, verdict, in_time, record) => return None,
             Ending::Answered => "traced: answered late",
             Ending::Batch(_) => "traced: no answer, though the batch returned",
             Ending::SliceFailed => "its mailbox was down",
@@ -61,7 +63,7 @@ impl Accounts {
             Ending::Unexplained => "traced: no answer and no verdict",
         };
         record.count(why, 1);
-        self.traces.insert(sent.digest(0), 1);
+        self.traces.insert(sent.digest(0), (1, in_time));
         Some(sent)
     }
 
@@ -72,17 +74,25 @@ impl Accounts {
         verdict: Option<&Verdict>,
         record: &mut Record,
     ) -> Option<Arc<Sent>> {
-        let made = self.traces.remove(&sent.digest(0))?;
-        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, record)) || made >= TRACES {
+        let (made, in_time) = self.traces.remove(&sent.digest(0))?;
+        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, in_time, record))
+            || made >= TRACES
+        {
             return None;
         }
         record.count("traced again", 1);
-        self.traces.insert(sent.digest(0), made + 1);
+        self.traces.insert(sent.digest(0), (made + 1, in_time));
         Some(sent)
     }
 
     /// Records what a verdict says of a try, if it checks and says anything.
-    fn settle(&mut self, sent: &Sent, verdict: &Verdict, record: &mut Record) -> bool {
+    fn settle(
+        &mut self,
+        sent: &Sent,
+        verdict: &Verdict,
+        in_time: bool,
+        record: &mut Record,
+    ) -> bool {
         let batch = BatchKey::from(&sent.batch);
         let Some(roster) = self.rosters.get(&batch.epoch) else { return false };
         let known = self.last.take().filter(|(last, _)| last == verdict);
@@ -90,7 +100,9 @@ impl Accounts {
         let (_, fate) = self.last.insert(known.unwrap_or_else(check));
         match fate {
             Some((of, Fate::Delivered(packet))) if *of == batch && *packet == sent.digest(0) => {
-                record.batches.entry(batch).or_default().delivered += 1;
+                let tries = record.batches.entry(batch).or_default();
+                tries.delivered += 1;
+                tries.untimed += u64::from(!in_time);
             }
             Some((of, Fate::Named(ends))) if *of == batch => {
                 let first = || Named { tries: 0, verdict: verdict.clone() };
