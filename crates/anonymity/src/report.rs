@@ -173,8 +173,9 @@ impl Score {
         self.row(kind, Bound::AtMost((expected + 4.0 * error).min(1.0)), question, case)
     }
 
+    /// Not 100%: cover that happens to go to the source's newsroom leaves some doubt.
     pub fn control(self, question: &'static str, case: &str) -> Row {
-        self.row(Kind::Control, Bound::AtLeast(0.9), question, case)
+        self.row(Kind::Control, Bound::AtLeast(0.8), question, case)
     }
 
     pub fn row(self, kind: Kind, bound: Bound, question: &'static str, case: &str) -> Row {

@@ -12,7 +12,7 @@ use super::net::{Net, Setup};
 use super::phone::{Flaw, ME};
 use crate::{Bound, Effort, Job, Kind, Row, Unit, job};
 
-const QUESTION: &str = "How many of a ten-packet tip's phone's packets can be linked in a day?";
+const QUESTION: &str = "How many packets can a broken mailbox link to a ten-packet tip in a day?";
 
 const PACKETS: usize = 10;
 const SLOTS_A_DAY: usize = 1800;

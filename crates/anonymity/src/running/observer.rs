@@ -21,7 +21,7 @@ use super::phone::Flaw;
 use super::relay::{Glimpse, Passage};
 use crate::game::{Trial, play, trials_for};
 use crate::report::Score;
-use crate::{Bound, Effort, Job, Kind, Row, job};
+use crate::{Effort, Job, Kind, Row, job};
 
 const WATCHING: &str = "Which phones are sources?";
 const DAMAGING: &str = "Which phones are sources, by how they take damage?";
@@ -40,8 +40,7 @@ enum Damage {
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let control = move |damage, flaw, question, case| {
         let samples = sample(effort.seed, effort.share(1000), damage, Some(flaw));
-        // An eighth of the cover goes to the newsroom too, so even a full leak leaves some doubt.
-        guess(&samples, Sample::seen).row(Kind::Control, Bound::AtLeast(0.8), question, case)
+        guess(&samples, Sample::seen).control(question, case)
     };
     let damaging = move |damage, case| {
         let samples = sample(effort.seed, effort.share(4000), Some(damage), None);

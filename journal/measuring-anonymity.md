@@ -1,0 +1,70 @@
+# Measuring anonymity, and the leaks that it found
+
+An enemy that scores 50% may only be blind. So each enemy has a control, in which a wrapper takes the defence out, and
+the run fails if the enemy doesn't then win.
+
+## Choices
+
+- **A learning enemy, not a list of checks.** It boosts decision stumps over some 250 measures of a phone's messages.
+  Its own test hides a 55% leak in one measure of thirty. Comparing a source's run with an idle twin's, byte for byte,
+  was not built: a tip draws other random numbers, so the two would part for no reason.
+- **Small and real, or full size and bare.** A simulated phone costs about a millisecond a slot, so 2,000,000
+  can't send packets. The intersection runs at full size on the shipped cohorts and order, and a real cohort of 200
+  checks it: 70 suspects in both.
+- **Medians.** With refusing entries the mean was 47 suspects and the median 10. The mean came from the few
+  conversations that met no hostile entry.
+
+## What the controls caught in the experiments
+
+- The mailbox's timing came out near chance, and its control did too, at 45%. It was timing the slice of the round before.
+- Two damage controls stuck at 95% and 83%. Every phone asks for the time at once, every 250 rounds, and the enemy had
+  not learnt from such a window. It now also sees each measure against the window's mean.
+
+## Leaks in the product
+
+A passive enemy found nothing in a phone's visible behaviour. Every measured leak went to a broken mailbox or a hostile
+witness. All were suspected from reading the client, and then measured. "Packets" are those linked to one ten-packet
+tip in a day.
+
+| Leak | Before | After | Fix |
+| --- | --- | --- | --- |
+| A tip took every slot, so a gap showed that its phone was asleep | 101 suspects | 970 | A busy phone uses half of its slots (642744c) |
+| A made-up piece of a reply made a real poll, and no cover, come straight back for the next | 1,786 packets | 10 | The desk vouches for each piece (f1c50bb) |
+| Unlocking the app dropped the back-off for good | 1,734 packets | 49 | It buys two quick packets (0892478) |
+| Each fragment backed off by itself | 86 packets | 9 | A conversation backs off as one (0892478) |
+| A witness could hand out an endless finding | 529 packets | 24 | A limit on its size, and on waiting (9cd58f0) |
+| A spoilt answer to a complaint caused another complaint, for ever, and the tip never left | 1,799 packets | 19 | No complaint about that (9cd58f0) |
+| A retry with no key for its mailbox was never sent, which showed an entry its destination | Not measured | | It goes as cover (0892478) |
+
+My first model said 969 suspects, and was wrong. It used the slots in which the mailbox saw a packet, and ignored those
+in which it saw none. I first thought, too, that the sizes of slices were lost in the noise. They give 58.8% to an enemy
+who is told the newsroom and the slots. Independent phones can't add more than binomial noise, so that stays a limit.
+
+## Designs against intersection
+
+These are variants of the full-size model, in commit a3d7ae5 on the branch `anonymity-designs`. None but the pace was
+built into the phone. Each cell is the median of 200 conversations, with the weighted count in brackets. The tip is
+9 KB, and phones are awake for nine slots in ten, unless the column says otherwise.
+
+| Design | 9 KB | 64 KB | Awake 1 in 10 | The same, in spells | Entries refuse |
+| --- | --- | --- | --- | --- | --- |
+| Use every slot | 107 | 1 | 1 | 1 | 2 |
+| Use 3 slots in 4 | 969 (498) | 3 (1) | 1 | 17 (1) | 11 (6) |
+| **Use 1 slot in 2** | 971 (696) | 3 (1) | 1 | 8 (1) | 10 (8) |
+| Use 1 slot in 4 | 969 (849) | 3 (2) | 1 | 1 | 7 |
+| 15 lanes, not 60 | 3,880 (2,824) | 10 (2) | 1 | 30 (1) | 29 (23) |
+| 4,000 bytes a packet | 2,030 (1,903) | 466 (261) | 4 (3) | 198 | 507 (473) |
+| Retries carry cover | 971 (696) | 3 (1) | 1 | 8 (1) | 255 (165) |
+| Leave packets 1 slot ahead | 2,526 (2,439) | 1,446 (1,101) | 1 | 11 (1) | 33 (32) |
+| Leave packets 37 slots ahead | 2,780 | 2,772 | 2,639 (2,606) | 701 (697) | 15 |
+
+- **Pace.** One slot in two doubles the time of a long tip. One in four doubles it again for a fifth more.
+- **Fewer lanes** is a parameter that a coalition can set today. It makes batches four times as large, and so their
+  bursts on a volunteer's link, and only moves the curve up.
+- **Larger packets** help everywhere, and about double what each volunteer carries, which is already too much.
+- **Retries that carry cover** leave an entry two ways to split a cohort, not four. But a tip that met any closed
+  cascade would wait out a back-off, and the figure flatters it: the modelled entry refuses half, and could refuse more.
+- **Leaving packets ahead** with the entries of later slots is the only design that mends sleep, and is the next thing
+  to build. It is not built because entries would have to hold packets for many rounds before they accept them, and
+  answers until a phone wakes. Half an hour ahead also makes a sleepy phone cost as much as one that is always awake,
+  and delays each tip by that half hour.
