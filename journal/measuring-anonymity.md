@@ -10,7 +10,7 @@ the run fails if the enemy doesn't then win.
   was not built: a tip draws other random numbers, so the two would part for no reason.
 - **Small and real, or full size and bare.** A simulated phone costs about a millisecond a slot, so 2,000,000
   can't send packets. The intersection runs at full size on the shipped cohorts and order, and a real cohort of 200
-  checks it: 70 suspects in both.
+  checks it: 73 suspects against 70.
 - **Medians.** With refusing entries the mean was 47 suspects and the median 10. The mean came from the few
   conversations that met no hostile entry.
 
@@ -30,7 +30,7 @@ tip in a day.
 | --- | --- | --- | --- |
 | A tip took every slot, so a gap showed that its phone was asleep | 101 suspects | 970 | A busy phone uses half of its slots (642744c) |
 | A made-up piece of a reply made a real poll, and no cover, come straight back for the next | 1,786 packets | 10 | The desk vouches for each piece (f1c50bb) |
-| Unlocking the app dropped the back-off for good | 1,734 packets | 49 | It buys two quick packets (0892478) |
+| Unlocking the app dropped the back-off for good | 1,734 packets | 50 | It buys two quick packets (0892478) |
 | Each fragment backed off by itself | 86 packets | 9 | A conversation backs off as one (0892478) |
 | A witness could hand out an endless finding | 529 packets | 24 | A limit on its size, and on waiting (9cd58f0) |
 | A spoilt answer to a complaint caused another complaint, for ever, and the tip never left | 1,799 packets | 19 | No complaint about that (9cd58f0) |
