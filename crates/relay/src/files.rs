@@ -25,17 +25,15 @@ impl BatchFiles {
         Self { kind, held: files.iter().filter_map(parse).collect() }
     }
 
-    /// Writes and syncs a batch's file, in place of any earlier one.
+    /// Writes and syncs a batch's file, in place of any earlier one. It appears whole or not at all.
     pub fn save<'a>(
         &mut self,
         batch: &BatchId,
         parts: impl IntoIterator<Item = &'a [u8]>,
         disk: &mut dyn Disk,
     ) -> Result<()> {
-        let name = self.name(key(batch));
-        if !self.held.insert(key(batch)) {
-            disk.remove(&name)?;
-        }
+        let name = format!("{}.new", self.kind);
+        disk.remove(&name)?;
         let (mut offset, mut buffer) = (0, Vec::new());
         for part in parts {
             if buffer.len() >= WRITE_BYTES {
@@ -46,7 +44,14 @@ impl BatchFiles {
             buffer.extend_from_slice(part);
         }
         disk.write(&name, offset, &buffer)?;
-        disk.sync(&name)
+        disk.sync(&name)?;
+        disk.rename(&name, &self.name(key(batch)))?;
+        self.held.insert(key(batch));
+        Ok(())
+    }
+
+    pub fn holds(&self, batch: &BatchId) -> bool {
+        self.held.contains(&key(batch))
     }
 
     pub fn load(&self, batch: &BatchId, disk: &mut dyn Disk) -> Option<Vec<u8>> {

@@ -90,9 +90,20 @@ fn produce_recorded(
     };
     cx.show(from, Evidence::Receipt(Box::new(receipt)));
     let Some(returned) = page.returned else { return if forgotten { Err(Lost) } else { Ok(()) } };
+    // The return was synced, and the restart took its answers, a failed slice or the trail that
+    // shows the next hop's receipt. A witness reports a relay that gives neither these nor a refusal.
+    let lost = forgotten
+        && match owed {
+            Owed::Slice(mailbox) => returned.body.failed.contains(&mailbox),
+            Owed::Batch => witness && place.next().is_some() && is_trail_lost(batch, cx),
+            Owed::Receipt | Owed::Return => !witness,
+        };
     cx.show(from, Evidence::Return(Box::new(returned)));
-    // The return was synced, and the restart came before its answers had left.
-    if forgotten && !witness && owed != Owed::Batch { Err(Lost) } else { Ok(()) }
+    if lost { Err(Lost) } else { Ok(()) }
+}
+
+fn is_trail_lost(batch: &BatchId, cx: &mut Cx) -> bool {
+    cx.round < batch.round + cx.params().list_rounds && !cx.node.trails.holds(batch)
 }
 
 /// A sign of life for a witness.

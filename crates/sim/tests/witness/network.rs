@@ -69,6 +69,10 @@ impl Net {
         self.rules.borrow_mut().push(Box::new(rule));
     }
 
+    pub fn mend(&mut self) {
+        self.rules.borrow_mut().clear();
+    }
+
     /// Loses everything between two groups.
     pub fn sever(&mut self, one: Vec<Place>, other: Vec<Place>) {
         self.lose(move |from, to, _| {

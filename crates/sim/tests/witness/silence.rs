@@ -120,6 +120,22 @@ fn a_cascade_that_hides_what_followed_an_old_batch_cannot_frame_the_relay_that_p
 }
 
 #[test]
+fn an_exit_that_restarts_after_a_slice_failed_is_not_suspended() {
+    let mut net = Net::start("");
+    let exit = net.relay(4);
+    net.sever(vec![exit], net.all(Role::Mailbox));
+    net.lose(move |_, to, message| {
+        to == exit && matches!(message, Message::Produce(_, Owed::Slice(_)))
+    });
+    net.run(3);
+    net.sim.world.kill(exit);
+    net.mend();
+    net.sim.world.start(exit).unwrap();
+    net.run_to_next_epoch();
+    assert_eq!(net.sanctioned(), [].into());
+}
+
+#[test]
 fn a_receiver_is_reported_if_it_answers_nothing_but_not_if_one_answer_is_held_up() {
     for mute in [true, false] {
         let mut net = Net::start("");
