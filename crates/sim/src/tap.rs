@@ -129,7 +129,8 @@ impl Tap {
     /// A trail ends a relay's answer to a question.
     fn see_trail(&mut self, sender: Node, batch: &BatchId, shown: bool) {
         let relay = self.relay(sender);
-        if (shown || !relay.lost_disk) && relay.owed.remove(batch).is_some() && !shown {
+        let was_owed = (shown || !relay.lost_disk) && relay.owed.remove(batch).is_some();
+        if was_owed && !shown {
             self.findings
                 .insert(format!("{sender} sent its receipt for {batch} before syncing it"));
         }
