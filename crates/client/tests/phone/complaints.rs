@@ -93,12 +93,7 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         let (log, round) = (seen.clone(), rig.params.round().as_millis());
         let witnesses: Vec<_> = rig.witnesses.iter().map(|id| rig.node(*id)).collect();
         rig.world.watch(move |passing| {
-            // A failed batch's phones each call a random witness at a random time.
-            let call = if witnesses.contains(&passing.to) {
-                (0, witnesses[0], passing.bytes.len())
-            } else {
-                (passing.at.as_millis() / round, passing.to, passing.bytes.len())
-            };
+            let call = (passing.at.as_millis() / round, passing.to, passing.bytes.len());
             log.borrow_mut().entry(passing.from).or_default().push(call);
             Fate::Pass
         });
@@ -109,12 +104,19 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         // Within the round in which the cascade closes, a phone's moment decides where it lands.
         let differing = |a: usize, b: usize| {
             let seen = seen.borrow();
-            let [a, b] = [a, b].map(|n| &seen[&phones[n].0]);
+            let [(shown_a, a), (shown_b, b)] = [a, b].map(|n| {
+                let calls = seen[&phones[n].0].iter().copied();
+                calls.partition::<Vec<_>, _>(|(_, to, _)| witnesses.contains(to))
+            });
+            // A failed batch's phones each call a random witness, within four rounds.
+            assert_eq!(shown_a.len(), shown_b.len(), "calls to witnesses");
+            for (one, other) in shown_a.iter().zip(&shown_b) {
+                assert!(one.2 == other.2 && one.0.abs_diff(other.0) <= 4, "{one:?} and {other:?}");
+            }
             let in_round = |calls: &[_], round| -> Vec<(u128, Node, usize)> {
                 calls.iter().copied().filter(|call: &(u128, _, _)| call.0 == round).collect()
             };
-            assert_eq!(in_round(a, 0), in_round(b, 0), "calls to witnesses");
-            (18..58).filter(|round| in_round(a, *round) != in_round(b, *round)).count()
+            (18..58).filter(|round| in_round(&a, *round) != in_round(&b, *round)).count()
         };
         assert!(seen.borrow()[&phones[0].0].len() >= 40);
         assert!(differing(0, 1) <= 1 && differing(1, 2) <= 1, "relay {cheat}");
