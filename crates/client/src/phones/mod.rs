@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanternwire_crypto::Secret;
-use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now};
+use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng};
 use lanternwire_message::{Conversation, check_text};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
@@ -102,10 +102,20 @@ impl Phones {
     /// The disk holds each phone's cohort, and the newest directory and keys. It holds nothing
     /// that depends on a message: the host stores [`Phones::mail`].
     pub fn open(config: Config, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
+        Self::open_drawing(config, Cohort::draw, io)
+    }
+
+    /// For hosts that share out a crowd by cohort. Together their draws must be uniform, since a
+    /// phone hides only among those of its own cohort.
+    pub fn open_drawing(
+        config: Config,
+        mut draw: impl FnMut(&mut Rng) -> Cohort,
+        io: &mut Io,
+    ) -> Result<Self, lanternwire_store::Error> {
         let mut cohorts: Vec<Cohort> =
             snapshot::load(io.disk, COHORTS_FILE, 1)?.unwrap_or_default();
         if cohorts.len() != config.phones as usize {
-            cohorts.resize_with(config.phones as usize, || Cohort::draw(io.rng));
+            cohorts.resize_with(config.phones as usize, || draw(io.rng));
             snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts)?;
         }
         let view = View::open(config.network.clone(), VIEW_CALLS, io)?;

@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lanternwire_client::{self as client, Ending, Event, PhoneId, Phones, Slot, State, ThreadId};
+use lanternwire_client::{
+    self as client, Cohort, Ending, Event, PhoneId, Phones, Slot, State, ThreadId,
+};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::Round;
 
@@ -19,6 +21,10 @@ const OUTBOX_BYTES: usize = 12_000;
 
 /// While the run settles, a phone that is owed a reply asks for it again after this many rounds.
 const ASK_AGAIN_ROUNDS: u64 = 8;
+
+/// How many neighbouring lanes a machine's phones spread over, at least. With one, a stalled
+/// cascade would hold all of a process's connections.
+const LEAST_LANES: u32 = 3;
 
 pub struct Sources {
     stage: Stage,
@@ -46,7 +52,15 @@ impl Sources {
             threads: plan.scenario.network.newsrooms as usize,
             ..client::Config::new(network.clone())
         };
-        let mut phones = Phones::open(config, io)?;
+        let mut phones = Phones::open_drawing(
+            config,
+            |rng| {
+                let Cohort { lane, phase } = Cohort::draw(rng);
+                let lanes = plan.params.lanes.into();
+                Cohort { lane: own_lane(lane, lanes, node.index, plan.phone_nodes), phase }
+            },
+            io,
+        )?;
         phones.set_awake(wakefulness(stage.clone(), node));
         Ok(Self {
             node,
@@ -197,6 +211,13 @@ fn own_share(plan: &Plan, node: Node, count: u32) -> u32 {
     count.saturating_sub(node.index).div_ceil(plan.phone_nodes)
 }
 
+/// Turns a random number into a lane near a node's own, so that its phones share tables and
+/// signature checks. Over all nodes, every lane is as likely as any other.
+fn own_lane(random: u32, lanes: u32, node: u32, nodes: u32) -> u32 {
+    let first = (node * lanes + random % lanes) / nodes;
+    (first + random / lanes % LEAST_LANES.min(nodes)) % lanes
+}
+
 /// Under load, the phones of the lowest ranks are awake, as many as the rate needs. While the run
 /// settles only busy phones are, and no more of them in a round than at the peak.
 fn wakefulness(
@@ -256,5 +277,21 @@ impl Machine for Sources {
 
     fn status(&self) -> serde_json::Value {
         self.phones.status()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_keep_to_their_own_lanes_load_all_lanes_equally() {
+        for (lanes, nodes) in [(60, 40), (60, 200), (6, 4), (7, 2), (1, 20), (6, 1)] {
+            let mut load = vec![0; lanes as usize];
+            for (node, random) in (0..nodes).flat_map(|n| (0..6 * lanes).map(move |r| (n, r))) {
+                load[own_lane(random, lanes, node, nodes) as usize] += 1;
+            }
+            assert!(load.iter().all(|count| *count == 6 * nodes), "{load:?}");
+        }
     }
 }

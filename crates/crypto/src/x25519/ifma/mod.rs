@@ -6,6 +6,7 @@
 
 mod field;
 mod fraction;
+mod kept;
 mod ladder;
 mod table;
 
@@ -18,9 +19,6 @@ use self::fraction::{Fraction, divide_all};
 use self::table::Table;
 use super::{MixKey, Offer, number};
 use crate::Secret;
-
-/// From this many offers to one recipient on, a table is cheaper than ladders.
-const WORTH_A_TABLE: usize = 3 * LANES;
 
 /// Shows that this processor has the instructions.
 #[derive(Clone, Copy)]
@@ -64,7 +62,7 @@ fn offer_all(pairs: &[(&Secret, MixKey)]) -> Vec<Offer> {
     // Each group of lanes gives two fractions: the public values, then the shared secrets.
     let mut groups = Vec::new();
     // Room for every short group too, because growing would leave a copy that is never wiped.
-    let most = pairs.len().div_ceil(LANES) + pairs.len() / WORTH_A_TABLE;
+    let most = pairs.len().div_ceil(LANES) + pairs.len() / kept::WORTH_USING;
     let mut fractions = Vec::with_capacity(2 * most);
     let mut run = |indices: &[usize], table: Option<&Table>| {
         for group in indices.chunks(LANES).map(|group| fill(group).map(|&index| index)) {
@@ -82,7 +80,7 @@ fn offer_all(pairs: &[(&Secret, MixKey)]) -> Vec<Offer> {
     let (mut by_recipient, mut rest): (Vec<usize>, _) = ((0..pairs.len()).collect(), Vec::new());
     by_recipient.sort_unstable_by_key(|&index| &pairs[index].1);
     for same in by_recipient.chunk_by(|&a, &b| pairs[a].1 == pairs[b].1) {
-        match (same.len() >= WORTH_A_TABLE).then(|| Table::new(&pairs[same[0]].1.0)).flatten() {
+        match kept::table(&pairs[same[0]].1, same.len()) {
             Some(table) => run(same, Some(&table)),
             None => rest.extend_from_slice(same),
         }
