@@ -21,6 +21,14 @@ pub fn seal_into(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], plain: &[u8], sea
         .expect("the lengths agree");
 }
 
+/// Seals a buffer from `start` on where it lies, with no associated data, and appends the tag.
+pub fn seal_tail(key: &[u8; 32], nonce: &[u8; 12], buffer: &mut Vec<u8>, start: usize) {
+    let tag = cipher(&AES_256_GCM, key)
+        .seal_in_place_separate_tag(Nonce::from(nonce), Aad::empty(), &mut buffer[start..])
+        .expect("the plaintext is not too long");
+    buffer.extend_from_slice(tag.as_ref());
+}
+
 pub fn open(key: &[u8; 32], nonce: &[u8; 12], aad: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
     let mut plain = vec![0; sealed.len().checked_sub(TAG_LEN)?];
     open_into(key, nonce, aad, sealed, &mut plain).map(|()| plain)

@@ -97,6 +97,11 @@ impl Context {
         aead::seal_into(&self.key.0, &self.nonce, aad, plain, sealed);
     }
 
+    /// As [`aead::seal_tail`].
+    pub fn seal_tail(&self, buffer: &mut Vec<u8>, start: usize) {
+        aead::seal_tail(&self.key.0, &self.nonce, buffer, start);
+    }
+
     /// As [`aead::open_into`].
     pub fn open_into(&self, aad: &[u8], sealed: &[u8], plain: &mut [u8]) -> Option<()> {
         aead::open_into(&self.key.0, &self.nonce, aad, sealed, plain)

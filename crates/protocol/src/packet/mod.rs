@@ -21,7 +21,11 @@ const MAILBOX_HEADER_LEN: usize = 2 + HYBRID_ENC_LEN;
 
 /// The length of every packet on `link`.
 pub fn packet_len(params: &Params, link: usize) -> usize {
-    MAILBOX_HEADER_LEN + usize::from(params.room_in) + TAG_LEN + (HOPS - link) * hpke::OVERHEAD
+    sealed_len(params.room_in, link)
+}
+
+fn sealed_len(room: u16, link: usize) -> usize {
+    MAILBOX_HEADER_LEN + usize::from(room) + TAG_LEN + (HOPS - link) * hpke::OVERHEAD
 }
 
 /// The length of every answer on `link`.

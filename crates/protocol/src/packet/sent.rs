@@ -6,13 +6,12 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{self, Context, Schedule};
+use lanternwire_crypto::hpke::{self, Schedule};
 use lanternwire_crypto::{HybridKey, MixKey, Offer, Rng, Secret};
 use rand::{Rng as _, SeedableRng};
 
 use super::layer::mailbox_schedule;
-use super::{AnswerKey, Layer, LayerSecret, packet_digest};
+use super::{AnswerKey, Layer, LayerSecret, packet_digest, sealed_len};
 use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, MailboxId, Params};
 
 /// Where a packet goes.
@@ -186,14 +185,21 @@ impl Sent {
         let Self { batch, mailbox, mailboxes, .. } = *self;
         let (last, offers) = offers.split_last().expect("every packet has a mailbox layer");
         let mut keys: [AnswerKey; HOPS + 1] = Default::default();
-        let mut payload = self.payload.clone();
-        payload.resize(self.room.into(), 0);
+        // Each layer is sealed where it lies, with its header before it and its tag after it.
+        let mut start = (HOPS - link) * size_of::<MixKey>();
+        let mut packet = Vec::with_capacity(sealed_len(self.room, link));
+        packet.resize(start, 0);
 
         let (enc, kem_secret) = self.mailbox_key.encapsulate(&coins.mlkem, last);
         let schedule = schedules.entry((batch, HOPS, mailbox.0));
         let schedule = schedule.or_insert_with(|| mailbox_schedule(&batch, mailbox));
         let context = schedule.context(&kem_secret);
-        let mut packet = seal(&context, &[&mailbox.0.to_be_bytes(), &enc], &payload);
+        packet.extend_from_slice(&mailbox.0.to_be_bytes());
+        packet.extend_from_slice(&enc);
+        let plain = packet.len();
+        packet.extend_from_slice(&self.payload);
+        packet.resize(plain + usize::from(self.room), 0);
+        context.seal_tail(&mut packet, plain);
         keys[HOPS] = AnswerKey::of(&context);
 
         for (hop, offer) in Hop::all().rev().zip(offers.iter().rev()).take(HOPS - link) {
@@ -201,7 +207,9 @@ impl Sent {
             let schedule = schedules.entry((batch, hop.index(), mailboxes));
             let kem_secret = hpke::x25519_secret(&offer.shared, &offer.public, &layer.mix_key);
             let context = schedule.or_insert_with(|| layer.schedule()).context(&kem_secret);
-            packet = seal(&context, &[&offer.public.0], &packet);
+            context.seal_tail(&mut packet, start);
+            start -= size_of::<MixKey>();
+            packet[start..][..size_of::<MixKey>()].copy_from_slice(&offer.public.0);
             keys[hop.index()] = AnswerKey::of(&context);
         }
         (packet, keys)
@@ -216,16 +224,6 @@ struct Coins {
 
 /// Key schedules by what their `info` holds: batch, layer, and mailbox count or id.
 type Schedules = HashMap<(BatchId, usize, u16), Schedule>;
-
-fn seal(context: &Context, header: &[&[u8]], plain: &[u8]) -> Vec<u8> {
-    let start: usize = header.iter().map(|part| part.len()).sum();
-    let len = start + plain.len() + TAG_LEN;
-    let mut packet = Vec::with_capacity(len);
-    header.iter().for_each(|part| packet.extend_from_slice(part));
-    packet.resize(len, 0);
-    context.seal_into(&[], plain, &mut packet[start..]);
-    packet
-}
 
 /// Shows neither the destination nor the payload.
 impl std::fmt::Debug for Sent {
