@@ -5,13 +5,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_machine::{Address, CallId, Input};
 use mio::event::Event;
 use mio::net::TcpStream;
 use slab::Slab;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::names::Lookup;
@@ -104,7 +105,13 @@ impl Calls {
             }
             let served = self.serve(slot, net);
             let line = &mut self.lines[slot];
-            if served.is_err() || line.last_tag == ONLY && line.calls.is_empty() {
+            let is_done = line.last_tag == ONLY && line.calls.is_empty();
+            if let Some(stream) = line.stream.as_ref().filter(|_| is_done) {
+                // The last response is here, so a reset loses nothing. It spares the server a
+                // segment each way, and a minute of remembering the caller's address.
+                SockRef::from(stream).set_linger(Some(Duration::ZERO)).ok();
+            }
+            if served.is_err() || is_done {
                 self.close(slot, net);
             } else if line.readable {
                 self.list(slot);
