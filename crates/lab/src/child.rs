@@ -25,6 +25,9 @@ const SOURCE_ADDRESSES: u32 = 50_000;
 /// How often a process looks at the bulletin while it may hold news, in milliseconds.
 const EAGER_MS: u64 = 50;
 
+/// With this, a process of phones gets a third of a server's share of a busy core.
+const PHONES_NICE: i32 = 5;
+
 type Driven = Box<dyn Machine>;
 
 #[derive(clap::Args)]
@@ -43,6 +46,7 @@ impl Args {
         ensure!(nix::unistd::getppid().as_raw() == parent, "the lab has ended");
         nix::sys::prctl::set_name(c"lanternwire-lab")?;
         lanternwire_node::logs::init("info");
+        share_cores(node.role);
         let folder = Folder(self.folder);
         let (setup, bulletin): (Setup, Bulletin) =
             (folder.read("setup")?, folder.read("bulletin")?);
@@ -71,6 +75,19 @@ impl Args {
         });
         driver.run()?;
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Hundreds of nodes share the host's cores. A node that is woken lets the running one finish its
+/// turn, and a host that is short of CPU delays phones, whose waits count from their slots, before
+/// it makes servers miss their deadlines. Threads started later inherit both.
+fn share_cores(role: Role) {
+    use nix::libc::{SCHED_BATCH, nice, sched_param, sched_setscheduler};
+    // SAFETY: both calls take integers, and a pointer to a value that outlives the call.
+    #[allow(unsafe_code, reason = "nix wraps neither call")]
+    unsafe {
+        sched_setscheduler(0, SCHED_BATCH, &sched_param { sched_priority: 0 });
+        nice(if role == Role::Phones { PHONES_NICE } else { 0 });
     }
 }
 
