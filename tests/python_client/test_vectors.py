@@ -3,8 +3,8 @@
 import json
 
 import pytest
-from lanternwire_client import hpke, packet
-from lanternwire_client.codec import Invalid, decode, encode
+from lanternwire_client import hpke, messages, packet
+from lanternwire_client.codec import U16, Invalid, decode, decode_padded, encode
 from lanternwire_client.documents import read_genesis
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
@@ -129,3 +129,46 @@ def test_no_altered_genesis_is_accepted():
     for at in range(len(EVIDENCE["genesis"])):
         with pytest.raises(Invalid):
             read_genesis(flipped(EVIDENCE["genesis"], at))
+
+
+MESSAGES = load("messages")
+KEY, KEEP = MESSAGES["thread_key"], MESSAGES["keep_rounds"]
+NEWSROOM = MESSAGES["network"] + encode(MESSAGES["mailbox"], U16)
+READING_KEY = hpke.public_key(MESSAGES["reading_secret"])
+
+
+def unsealed(fragments):
+    """What the desk finds inside a tip, padding included."""
+    sealed = b"".join(fragment.piece.data for fragment in fragments)
+    dh = hpke.exchange(MESSAGES["reading_secret"], sealed[:32])
+    assert messages.cut(sealed, MESSAGES["room_in"]) == fragments
+    return messages.tip_context(dh, sealed[:32], READING_KEY, NEWSROOM).open(sealed[32:])
+
+
+def test_a_fresh_tip_holds_what_the_vectors_tip_does():
+    vector, era = MESSAGES["tip"], MESSAGES["round"] // messages.era_rounds(KEEP)
+    assert messages.thread_key(MESSAGES["restore_secret"], MESSAGES["mailbox"], 0) == KEY
+    assert messages.find_nonce(KEY, NEWSROOM, MESSAGES["work_bits"]) == vector["nonce"]
+    theirs = [decode(payload, messages.Payload) for payload in vector["payloads"]]
+    assert theirs[0].name.hex() == vector["name"]
+    tip = messages.Tip(KEY, vector["nonce"], era, 0, None, vector["text"])
+    ours = messages.seal_tip(tip, READING_KEY, NEWSROOM, MESSAGES["room_in"])
+    assert unsealed(ours) == unsealed(theirs)
+
+
+def test_the_poll_matches_and_its_reply_is_read_once():
+    collector, reply = messages.Collector(KEY, KEEP, []), MESSAGES["reply"]
+    assert encode(collector.poll(MESSAGES["round"]), messages.Payload) == MESSAGES["poll"]
+    parcel, forged = map(messages.read_answer, (reply["answer"], flipped(reply["answer"], 100)))
+    assert isinstance(parcel, messages.Parcel) and isinstance(forged, messages.Parcel)
+    assert collector.take(forged) is False
+    letter = collector.take(parcel)
+    assert isinstance(letter, messages.Letter)
+    assert letter.reply == messages.Reply(reply["id"], reply["text"])
+    assert collector.take(parcel) is False
+
+
+@pytest.mark.parametrize("payload", MESSAGES["rejected_payloads"])
+def test_a_bad_payload_is_rejected(payload):
+    with pytest.raises(Invalid):
+        decode_padded(payload.ljust(MESSAGES["room_in"], b"\0"), messages.Payload)

@@ -1,36 +1,115 @@
 """The command line. Each command prints JSON, which keeps others' text inert on a terminal."""
 
-import argparse
+import asyncio
 import json
 import sys
+import tempfile
+from argparse import ArgumentParser, Namespace
 from pathlib import Path
 
-from .codec import Invalid
-from .documents import Genesis, read_genesis
-from .verdicts import verify_exhibit
+from .codec import VERSION, Invalid, decode_file, encode, require
+from .documents import read_genesis
+from .network import Network
+from .phone import Phone, Thread, find_mailbox
+from .verdicts import Exhibit, verify_exhibit
 
 
-def verify(genesis: Genesis, arguments: argparse.Namespace) -> object:
-    outcome = verify_exhibit(arguments.file.read_bytes(), genesis)
+def load(file: Path) -> Thread:
+    try:
+        thread: Thread = decode_file(file.read_bytes(), Thread)
+    except Invalid as error:
+        raise Invalid(f"{file} is not a conversation's file: {error}") from None
+    return thread
+
+
+def save(file: Path, thread: Thread) -> None:
+    """Replaces the file whole, with one that only its owner can read."""
+    with tempfile.NamedTemporaryFile(dir=file.parent, delete=False) as new:
+        new.write(VERSION + encode(thread))
+    Path(new.name).replace(file)
+
+
+async def newsrooms(network: Network, arguments: Namespace) -> object:
+    await network.refresh()
+    return [newsroom.name for newsroom in network.newest.newsrooms]
+
+
+async def send(network: Network, arguments: Namespace) -> object:
+    try:
+        text = sys.stdin.buffer.read().decode("utf-8-sig")
+    except UnicodeDecodeError:
+        raise Invalid("the text is not UTF-8; save it again as that") from None
+    await network.refresh()
+    mailbox = find_mailbox(network, arguments.to)
+    thread = load(arguments.thread) if arguments.thread.exists() else Thread(mailbox)
+    require(thread.mailbox == mailbox, "that conversation is with another newsroom")
+    # The key must be safe before any packet leaves, or a reply could never be read.
+    save(arguments.thread, thread)
+    try:
+        receipt = await Phone(network, thread).send(text)
+    finally:
+        save(arguments.thread, thread)
+    if arguments.receipt:
+        arguments.receipt.write_bytes(VERSION + encode(receipt, Exhibit))
+    return {"state": "stored"}
+
+
+async def read(network: Network, arguments: Namespace) -> object:
+    thread = load(arguments.thread)
+    try:
+        await Phone(network, thread).fetch(arguments.wait)
+    finally:
+        save(arguments.thread, thread)
+    return [reply.text for reply in thread.replies]
+
+
+async def verify(network: Network, arguments: Namespace) -> object:
+    try:
+        outcome = verify_exhibit(arguments.file.read_bytes(), network.genesis)
+    except Invalid as error:
+        raise Invalid(f"{arguments.file} does not hold: {error}") from None
     batch, named = outcome.batch, [relay.hex() for relay in outcome.named]
     place = {"epoch": batch.epoch, "cascade": batch.cascade, "round": batch.round}
     return {"kind": outcome.kind, "offence": outcome.offence, "batch": place, "named": named}
 
 
-def parser() -> argparse.ArgumentParser:
-    top = argparse.ArgumentParser("lanternwire-client", description="A Lanternwire client.")
+def parser() -> ArgumentParser:
+    top = ArgumentParser("lanternwire-client", description="A Lanternwire client.")
     top.add_argument("--genesis", type=Path, required=True, help="the coalition's genesis file")
+    top.add_argument("--timeout", type=float, default=3600, help="seconds (default: 3600)")
     commands = top.add_subparsers(required=True)
+    commands.add_parser("newsrooms", help="list the newsrooms").set_defaults(run=newsrooms)
+
+    command = commands.add_parser("send", help="send standard input, and wait until it is stored")
+    command.add_argument("thread", type=Path, help="the conversation's file, made if it is new")
+    command.add_argument("--to", required=True, help="the newsroom's name")
+    command.add_argument("--receipt", type=Path, help="write the entry's receipt to this file")
+    command.set_defaults(run=send)
+
+    command = commands.add_parser("read", help="fetch replies, and print them all")
+    command.add_argument("thread", type=Path, help="the conversation's file")
+    command.add_argument("--wait", action="store_true", help="go on until there is a new one")
+    command.set_defaults(run=read)
+
     command = commands.add_parser("verify", help="check a receipt, verdict or proof offline")
     command.add_argument("file", type=Path)
     command.set_defaults(run=verify)
     return top
 
 
+def open_network(file: Path) -> Network:
+    try:
+        return Network(read_genesis(file.read_bytes()))
+    except Invalid as error:
+        raise Invalid(f"{file} is not a valid genesis: {error}") from None
+
+
 def main() -> None:
     arguments = parser().parse_args()
     try:
-        result = arguments.run(read_genesis(arguments.genesis.read_bytes()), arguments)
+        work = arguments.run(open_network(arguments.genesis), arguments)
+        print(json.dumps(asyncio.run(asyncio.wait_for(work, arguments.timeout))))
+    except TimeoutError:
+        sys.exit(f"error: not done after {arguments.timeout:g} s; is the network running?")
     except (Invalid, OSError) as error:
         sys.exit(f"error: {error}")
-    print(json.dumps(result))

@@ -1,0 +1,129 @@
+"""One conversation, sent and fetched in a phone's slots among cover (docs/spec/phones.md)."""
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from .codec import U16, U32, U64, Bytes32, Invalid, encode, require
+from .messages import (
+    Answer,
+    Collector,
+    Letter,
+    Parcel,
+    Payload,
+    Reply,
+    Slot,
+    Stored,
+    Tip,
+    cover,
+    era_rounds,
+    find_nonce,
+    read_answer,
+    seal_tip,
+)
+from .network import Network, random
+from .slots import Slots
+from .verdicts import ReceiptExhibit
+
+
+@dataclass
+class Thread:
+    """All that a source keeps. Whoever has it can read the replies and write as that source."""
+
+    mailbox: U16
+    key: Bytes32 = field(default_factory=lambda: os.urandom(32))
+    lane: U32 = field(default_factory=lambda: random.getrandbits(32))
+    phase: U32 = field(default_factory=lambda: random.getrandbits(32))
+    nonce: U64 = 0
+    tips: U32 = 0
+    wanted: list[Slot] = field(default_factory=list)
+    replies: list[Reply] = field(default_factory=list)
+
+
+def find_mailbox(network: Network, newsroom: str) -> int:
+    names = [each.name for each in network.newest.newsrooms]
+    require(newsroom in names, f"there is no newsroom {newsroom!r}; choose from {names}")
+    return len(network.newest.seats) + names.index(newsroom)
+
+
+class Phone:
+    def __init__(self, network: Network, thread: Thread) -> None:
+        self.network, self.thread = network, thread
+        self.slots = Slots(network, thread.lane, thread.phase)
+        self.receipt: ReceiptExhibit | None = None
+        self._failed: list[int] = []
+
+    async def send(self, text: str) -> ReceiptExhibit:
+        """Sends a tip until it is stored, and gives the entry's receipt for its last packet."""
+        network, thread = self.network, self.thread
+        await network.refresh()
+        card, round = network.ring.cards.get(thread.mailbox), int(network.now())
+        if not card or card.body.lapses <= round:
+            raise Invalid("the newsroom has no current card; try again later")
+        newsroom = network.genesis.id + encode(thread.mailbox, U16)
+        thread.nonce = find_nonce(thread.key, newsroom, card.body.work_bits, thread.nonce)
+        era_length = era_rounds(network.params.keep_rounds)
+        seen = thread.replies[-1].id if thread.replies else None
+        tip = Tip(thread.key, thread.nonce, round // era_length, thread.tips, seen, text)
+        fragments = seal_tip(tip, card.body.reading_key, newsroom, network.params.room_in)
+        opens, thread.tips = thread.tips == 0, thread.tips + 1
+        failures = 0
+        while fragments:
+            require(network.now() < (tip.era + 4) * era_length, "the tip expired on its way")
+            if await self._exchange(lambda: fragments[0], opens) == Stored():
+                del fragments[0]
+                failures = 0
+            else:
+                await self._delay(failures)
+                failures += 1
+            opens = False
+        assert self.receipt
+        return self.receipt
+
+    async def fetch(self, wait: bool) -> None:
+        """Polls until the mailbox has no more, and with `wait` until there is a new reply too."""
+        thread, known, misses = self.thread, len(self.thread.replies), 0
+        collector = Collector(thread.key, self.network.params.keep_rounds, thread.wanted)
+        while True:
+            answer = await self._exchange(lambda: collector.poll(self.slots.round))
+            found = isinstance(answer, Parcel) and collector.take(answer)
+            if isinstance(found, Letter):
+                thread.wanted = list(collector.wanted.values())
+                if found.reply and all(found.reply.id != each.id for each in thread.replies):
+                    thread.replies.append(found.reply)
+            elif not found:
+                if answer and (not wait or len(thread.replies) > known):
+                    return
+                await self._delay(misses)
+                misses += 1
+
+    async def _exchange(self, payload: Callable[[], Payload], opens: bool = False) -> Answer | None:
+        """Sends one payload to the newsroom, in a slot that it may take."""
+        while True:
+            await self.slots.wait()
+            if self.thread.mailbox in self._usable() and (opens or random.getrandbits(1)):
+                return await self._fill(self.thread.mailbox, payload())
+            await self._cover()
+
+    async def _delay(self, earlier: int) -> None:
+        least = 6 << min(earlier, 6)
+        for _ in range(random.randint(least, 2 * least)):
+            await self.slots.wait()
+            await self._cover()
+
+    async def _cover(self) -> None:
+        if usable := self._usable():
+            await self._fill(random.choice(usable), cover())
+
+    def _usable(self) -> list[int]:
+        now = self.slots.round // self.network.params.key_rounds
+        keyed = [mailbox for mailbox, period in self.network.ring.keys if period == now]
+        return [mailbox for mailbox in keyed if mailbox not in self._failed] or keyed
+
+    async def _fill(self, mailbox: int, payload: Payload) -> Answer | None:
+        carried = await self.slots.carry(mailbox, encode(payload, Payload))
+        self._failed = carried.failed_mailboxes if carried else []
+        if not carried or carried.answer is None:
+            return None
+        self.receipt = carried.receipt
+        return read_answer(carried.answer)

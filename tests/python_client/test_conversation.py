@@ -1,0 +1,70 @@
+"""The Python client's command line, on a running network with a real desk."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from support import AWKWARD, PROGRAM, until
+
+
+@pytest.fixture
+def client(demo):
+    def run(*arguments, text=b"", fails=False):
+        command = [sys.executable, "-m", "lanternwire_client", "--genesis", demo["genesis"]]
+        command += ["--timeout", "90", *arguments]
+        done = subprocess.run(command, input=text, capture_output=True, check=False)
+        assert done.returncode == fails, done.stderr.decode()
+        return done.stderr.decode() if fails else json.loads(done.stdout)
+
+    return run
+
+
+@pytest.fixture
+def desk(demo):
+    def run(*arguments):
+        home = f"{demo['folder']}/lanternwire-desk"
+        environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": demo["desk_passphrase"]}
+        command = [PROGRAM, "desk", "--home", home, "--json", *arguments]
+        return json.loads(subprocess.check_output(command, env=environment))
+
+    return run
+
+
+def test_a_tip_of_two_fragments_reaches_the_desk_and_its_reply_comes_back(
+    demo, client, desk, tmp_path
+):
+    thread, receipt = tmp_path / "thread", tmp_path / "receipt"
+    tip, reply = f"From Python: {AWKWARD * 4}", AWKWARD * 2
+    assert client("newsrooms") == [demo["newsroom"]]
+    sent = client("send", thread, "--to", demo["newsroom"], "--receipt", receipt, text=tip.encode())
+    assert sent == {"state": "stored"}
+    assert client("verify", receipt)["kind"] == "accepted"
+    subprocess.run([PROGRAM, "verify", "--genesis", demo["genesis"], receipt], check=True)
+
+    def listed():
+        threads = desk("list")["threads"]
+        return [each["id"] for each in threads if each["preview"].startswith("From Python")]
+
+    until(listed)
+    [shown] = listed()
+    assert [message["text"] for message in desk("read", shown)["messages"]] == [tip]
+    desk("reply", shown, reply)
+    assert client("read", thread, "--wait") == [reply]
+
+    client("send", thread, "--to", demo["newsroom"], text="One more thing.".encode("utf-8-sig"))
+    until(lambda: desk("read", shown)["messages"][-1]["text"] == "One more thing.")
+    assert thread.stat().st_mode & 0o077 == 0
+
+
+def test_mistakes_are_named(demo, client, tmp_path):
+    def refusal(newsroom, text):
+        return client("send", tmp_path / "thread", "--to", newsroom, text=text, fails=True)
+
+    assert demo["newsroom"] in refusal("The Nonesuch", b"a tip")
+    assert "not UTF-8" in refusal(demo["newsroom"], "a tip".encode("utf-16"))
+    assert "65537 bytes" in refusal(demo["newsroom"], b"x" * 65537)
+    assert "does not hold" in client("verify", demo["genesis"], fails=True)
+    assert "not a conversation" in client("read", demo["genesis"], fails=True)
