@@ -39,3 +39,6 @@ the commit that found it, since any change to a machine moves the run.
   They reached a quorum and no relay, and suspended the entry. A witness now reports only while it also hears half of
   the relays.
 - Seeds 72, 138, 144 and 189 of that scenario (`scenarios/newsroom-disks.toml`): tips were shown twice. A desk came back from a partition to one replica, showed what it held, and both then lost their disks. It now shows only within half a round of a post that two replicas synced.
+- Seed 20364 (`caa85d3`): a relay that signed two receipts was not expelled. The fault was the adversary's: it showed
+  the pair only to relays that a partition had kept the batch from, and they had nothing to compare it with. It now shows
+  the second only to a hop that holds the first.

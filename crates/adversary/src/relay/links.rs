@@ -70,6 +70,16 @@ impl HostileRelay {
             Message::Private(bytes) if self.does(Shirk) => {
                 !(matches!(codec::decode(bytes), Ok(Signal::Knock(_))) && self.pick(&batch, 0))
             }
+            Message::Progress(one) if self.does(Equivocate) => {
+                let holder =
+                    one.receipts.iter().map(|(one, _)| one.signer).find(|id| self.is_honest(*id));
+                if let Some(to) = holder
+                    && let Some(second) = self.unshown.take_if(|one| one.body.batch == batch)
+                {
+                    self.show_second(second, to, io);
+                }
+                true
+            }
             Message::Progress(_) => {
                 let dropped =
                     self.does(DropThenNotice) && self.relay.mixer().harmed_in == Some(batch);
@@ -177,18 +187,10 @@ impl HostileRelay {
     }
 
     /// Between two honest neighbours it gives each a different receipt. Elsewhere only colluders
-    /// would see one of them, so it shows a second receipt once the batch has passed everyone.
+    /// would see one of them, so it shows the second to an honest hop that holds the first.
     fn equivocate(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
-        let colluders = &self.relay.mixer().plan.colluders;
-        let honest =
-            |hop: &Hop| *hop != out.hop && !colluders.contains(&out.relays[hop.index()].id);
-        let between =
-            [out.hop.previous(), out.hop.next()].iter().all(|hop| hop.as_ref().is_some_and(honest));
-        let audience: Vec<Hop> = Hop::all().filter(honest).collect();
         let own = match &message {
-            Message::Progress(one) => {
-                one.receipts.first().map(|(receipt, list)| (receipt, &list[..]))
-            }
+            Message::Progress(one) => one.receipts.first().map(|(one, list)| (one, &list[..])),
             Message::Batch(one) if out.hop == Hop::ENTRY => {
                 one.receipts.last().map(|one| (one, &[][..]))
             }
@@ -198,32 +200,33 @@ impl HostileRelay {
             return true;
         };
         let (other, list) = forge::fork(&own.body, list, &self.identity);
+        let honest = |hop: Hop| Some(out.relays[hop.index()].id).filter(|id| self.is_honest(*id));
+        let between =
+            [out.hop.previous(), out.hop.next()].iter().all(|hop| hop.and_then(honest).is_some());
+        let upstream = Hop::all().rev().filter(|hop| *hop < out.hop).find_map(honest);
         if between && self.pick(&out.batch, 0) {
             let progress = Progress { receipts: vec![(other, list)] };
             io.send(out.to, codec::encode(&Message::Progress(progress)));
             return false;
         }
-        if !audience.is_empty() && self.pick_anew(&out.batch) {
-            self.show_late(own.clone(), other, &audience, out, io);
+        match upstream {
+            Some(to) => self.show_second(other, to, io),
+            None => self.unshown = Some(other),
         }
         true
     }
 
-    fn show_late(
-        &mut self,
-        one: Signed<Receipt>,
-        other: Signed<Receipt>,
-        audience: &[Hop],
-        out: &Outgoing,
-        io: &Io,
-    ) {
-        let at = io.now.steady + self.relay.follower().network().params.round() / 2;
-        for receipt in [one, other] {
+    /// It waits a little, so that the first receipt has reached that hop.
+    fn show_second(&mut self, receipt: Signed<Receipt>, to: NodeId, io: &Io) {
+        if self.pick_anew(&receipt.body.batch) {
+            let at = io.now.steady + self.relay.follower().network().params.round() / 2;
             let bytes = codec::encode(&Message::Evidence(Evidence::Receipt(Box::new(receipt))));
-            let send =
-                |hop: &Hop| Action::Send { to: out.relays[hop.index()].id, bytes: bytes.clone() };
-            self.held.entry(at).or_default().extend(audience.iter().map(send));
+            self.held.entry(at).or_default().push(Action::Send { to, bytes });
         }
+    }
+
+    fn is_honest(&self, relay: NodeId) -> bool {
+        relay != self.identity.id() && !self.relay.mixer().plan.colluders.contains(&relay)
     }
 
     fn hide_lists(&mut self, mut message: Message, out: &Outgoing, io: &mut Io) -> bool {
@@ -317,7 +320,7 @@ impl HostileRelay {
             Evidence::Doubled(both) => both[0].signer,
             _ => return false,
         };
-        relay == self.identity.id() || self.relay.mixer().plan.colluders.contains(&relay)
+        !self.is_honest(relay)
     }
 
     fn place(&self, batch: &BatchId) -> Option<(Hop, Cascade)> {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, Steady};
-use lanternwire_protocol::{BatchId, Identity, Round};
+use lanternwire_protocol::{BatchId, Identity, Receipt, Round, Signed};
 use lanternwire_relay::{Config, Error, Relay};
 use mixer::Cheat;
 pub use mixer::Score;
@@ -23,6 +23,8 @@ pub struct HostileRelay {
     identity: Identity,
     /// The batches that it has picked to cheat on as a whole.
     picked: BTreeSet<BatchId>,
+    /// A second receipt that waits for an honest hop to have seen the first.
+    unshown: Option<Signed<Receipt>>,
     /// Messages to be sent later, in order.
     held: BTreeMap<Steady, Vec<Action>>,
     /// The honest relay's awake clock stands still while a batch is held back, so that it
@@ -37,6 +39,7 @@ impl HostileRelay {
             relay: Relay::with_mixer(config, cheat, io)?,
             identity,
             picked: BTreeSet::new(),
+            unshown: None,
             held: BTreeMap::new(),
             stalled: (Duration::ZERO, io.now.awake),
         })
