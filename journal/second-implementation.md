@@ -31,8 +31,8 @@ Each was guessed, confirmed against the programs or vectors, and written down.
 
 ## Still open
 
-- No page gives the encoding of `Complaint`, `Finding` or `Trail`, and no vector holds one. So this client neither
-  complains nor traces.
+- No page gives the encoding of `Trail`. Those of `Complaint` and `Finding` were missing too, and were added after this
+  client was written. No vector holds any of the three, and this client neither complains nor traces.
 - The order of cascades has no vector. The Python one has the properties that the page claims, but has not been compared
   with the Rust one. A mismatch would work, and would make its users stand out.
 - `Status` names a key ring by a digest that no page defines. This client fetches keys only when it lacks some.
