@@ -1,7 +1,8 @@
 //! Answering "send me what you owe for this batch", from a neighbour or a witness.
 //!
 //! A request alone never makes a relay sign anything, or a hostile witness could cut any link.
-//! The one exception is a round that began before a restart, for which it may have lost its word.
+//! The exceptions are a round that began before a restart, for which it may have lost its word,
+//! and one whose trail it could not write.
 
 use std::collections::BTreeMap;
 
@@ -48,14 +49,16 @@ pub fn serve(
     }
     let next_to_close = post.as_ref().map(|post| post.entry.next);
     if produce_recorded(&place, from, batch, owed, next_to_close, cx).is_err() {
+        let restarted = cx.node.began_before_start(batch.round);
+        let reason = if restarted { Reason::Restarted } else { Reason::DiskFull };
         match post {
-            Some(post) => post.refuse(batch.round, Reason::Restarted, cx),
-            None => drop(place.refusal(batch.round, Reason::Restarted, cx)),
+            Some(post) => post.refuse(batch.round, reason, cx),
+            None => drop(place.refusal(batch.round, reason, cx)),
         }
     }
 }
 
-/// A restart has taken what is owed.
+/// A restart or a full disk has taken what is owed.
 struct Lost;
 
 /// Answers for a batch that is not in memory.
@@ -90,14 +93,14 @@ fn produce_recorded(
     };
     cx.show(from, Evidence::Receipt(Box::new(receipt)));
     let Some(returned) = page.returned else { return if forgotten { Err(Lost) } else { Ok(()) } };
-    // The return was synced, and the restart took its answers, a failed slice or the trail that
-    // shows the next hop's receipt. A witness reports a relay that gives neither these nor a refusal.
-    let lost = forgotten
-        && match owed {
-            Owed::Slice(mailbox) => returned.body.failed.contains(&mailbox),
-            Owed::Batch => witness && place.next().is_some() && is_trail_lost(batch, cx),
-            Owed::Receipt | Owed::Return => !witness,
-        };
+    // The return was synced. A restart then took its answers or a failed slice, or a restart or a
+    // full disk took the trail that shows the next hop's receipt. A witness reports a relay that
+    // gives neither these nor a refusal.
+    let lost = match owed {
+        Owed::Slice(mailbox) => forgotten && returned.body.failed.contains(&mailbox),
+        Owed::Batch => witness && place.next().is_some() && is_trail_lost(batch, cx),
+        Owed::Receipt | Owed::Return => forgotten && !witness,
+    };
     cx.show(from, Evidence::Return(Box::new(returned)));
     if lost { Err(Lost) } else { Ok(()) }
 }

@@ -2,6 +2,7 @@
 
 mod carrying;
 mod complaints;
+mod lost_trail;
 mod network;
 mod silence;
 mod verdicts;

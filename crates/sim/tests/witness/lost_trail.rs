@@ -1,0 +1,76 @@
+//! A trail is written a little after the return, and holds the only sign that the batch was passed
+//! on. A relay that loses it must not be framed by a cascade that hides its own copies.
+
+use lanternwire_evidence::batch_of;
+use lanternwire_machine::Disk as _;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{BatchId, Evidence, Hop, Notice, Owed, Signed};
+
+use crate::network::{Net, ROUND};
+
+const VICTIM: usize = 2;
+
+/// The entry leaves out the witnesses' loops, so none of them knows that the batch came back.
+fn start() -> Net {
+    Net::start("[params]\nwitness_loops = 0")
+}
+
+fn has_trail(net: &mut Net, batch: BatchId) -> bool {
+    let name = format!("trail-{}-{}", batch.round.0, batch.epoch.0);
+    net.sim.world.disk(net.relay(VICTIM)).list().unwrap().contains(&name)
+}
+
+/// Whether the other four get the victim suspended, by hiding every receipt after its own.
+fn is_framed(mut net: Net, batch: BatchId) -> bool {
+    let (victim, after) = (net.relay(VICTIM), [net.relay(3), net.relay(4)]);
+    let relays = net.relays();
+    net.lose(move |from, _, message| match message {
+        Message::Trail(trail) => trail.batch == batch && from != victim && relays.contains(&from),
+        Message::Evidence(evidence) => *batch_of(evidence) == batch && after.contains(&from),
+        _ => false,
+    });
+    let notice = Notice { batch, hop: Hop::new(1).unwrap(), missing: Owed::Return };
+    let notice = Evidence::Notice(Signed::new(notice, &net.identity(1)));
+    net.tell_witnesses(net.id(1), &Message::Evidence(notice));
+    net.run_to_next_epoch();
+    net.sanctioned().contains(&net.id(VICTIM))
+}
+
+/// Runs until the victim has returned the batch that is being gathered, and no further.
+fn run_to_return(net: &mut Net) -> BatchId {
+    let (batch, victim) = (net.batch(), net.relay(VICTIM));
+    let returned = std::rc::Rc::new(std::cell::Cell::new(false));
+    let seen = returned.clone();
+    net.lose(move |from, _, message| {
+        if let (true, Message::Answers(answers)) = (from == victim, message) {
+            seen.set(answers.back.returns[0].body.batch == batch);
+        }
+        false
+    });
+    while !returned.get() {
+        net.sim.world.run_for(ROUND / 50);
+    }
+    batch
+}
+
+#[test]
+fn a_relay_that_crashes_between_its_return_and_its_trail_is_not_framed() {
+    let mut net = start();
+    let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
+    net.sim.world.crash(victim);
+    net.sim.world.start(victim).unwrap();
+    assert!(!has_trail(&mut net, batch));
+    assert!(!is_framed(net, batch));
+}
+
+#[test]
+fn a_relay_whose_disk_has_room_for_its_return_and_not_its_trail_is_not_framed() {
+    let mut net = start();
+    let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
+    net.sim.world.disk(victim).set_full(true);
+    net.sim.world.run_for(ROUND / 2);
+    net.sim.world.disk(victim).set_full(false);
+    net.run(6);
+    assert!(!has_trail(&mut net, batch));
+    assert!(!is_framed(net, batch));
+}
