@@ -42,3 +42,8 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 20364 (`caa85d3`): a relay that signed two receipts was not expelled. The fault was the adversary's: it showed
   the pair only to relays that a partition had kept the batch from, and they had nothing to compare it with. It now shows
   the second only to a hop that holds the first.
+- Seed 30 again: the skew began 1.5 s before the restart, too late for the wall clock's error to be saved, and two
+  witnesses then told the wrong hour for ever, even once their wall clocks were right. The error is now saved at
+  once, and a witness with no agreed time tells its wall clock's.
+- `newsroom-disks.toml`, 44 of 200 seeds: "can't start again". The simulator's own bug: it armed a power cut on a
+  node that was already down.

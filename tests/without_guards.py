@@ -63,7 +63,13 @@ GUARDS = [
     ),
     Guard(
         "the quorum of six",
-        [("protocol/src/genesis.rs", "(self.seats.len() + self.liars()) / 2", "self.seats.len() / 2")],
+        [
+            (
+                "protocol/src/genesis.rs",
+                "(self.seats.len() + self.liars()) / 2",
+                "self.seats.len() / 2",
+            )
+        ],
         "-p lanternwire-directory --test authorities two_liars_that_back_both_sides",
         "two documents",
     ),

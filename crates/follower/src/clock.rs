@@ -153,8 +153,12 @@ impl OwnTime {
     }
 
     /// Moves to the network's time if it is over a round away, as after a start on a wrong clock.
-    pub fn rejoin(&mut self, clock: &RoundClock) {
-        if clock.is_locked() && (clock.offset - self.offset).abs() > clock.round {
+    /// Until there is such a time it goes by the wall clock, so that setting that right ends a
+    /// disagreement.
+    pub fn rejoin(&mut self, clock: &RoundClock, now: Now) {
+        if !clock.is_locked() && clock.is_settled(now) {
+            *self = Self::new(now);
+        } else if clock.is_locked() && (clock.offset - self.offset).abs() > clock.round {
             self.offset = clock.offset;
         }
     }

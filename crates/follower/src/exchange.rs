@@ -104,8 +104,7 @@ impl Follower {
         }
         self.shelf.save(io.disk);
         self.keys.save(io.disk);
-        self.wall_error.keep(&self.clock, io);
-        self.own_time.rejoin(&self.clock);
+        self.own_time.rejoin(&self.clock, now);
 
         let sent = u64::try_from(now.steady.0.as_micros()).unwrap_or(u64::MAX);
         let ping = Ping { sent, descriptor: self.descriptor.clone() };

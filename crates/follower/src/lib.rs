@@ -243,6 +243,7 @@ impl Follower {
             self.ping(io);
         }
         self.fetch_keys(io);
+        self.wall_error.keep(&self.clock, io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);
         next_round.min(self.next_ping - io.now.steady)
     }

@@ -53,10 +53,11 @@ impl World {
         self.server(node).steps
     }
 
-    /// Cuts a node's power once it has made this many more steps, even in the middle of a call.
+    /// Cuts a running node's power once it has made this many more steps, even in the middle of a
+    /// call.
     pub fn crash_after(&mut self, node: impl Into<Node>, steps: u64) {
         let server = &mut self.servers[node.into().0];
-        server.fuse = Some(server.steps + steps);
+        server.fuse = server.process.is_some().then_some(server.steps + steps);
     }
 
     /// Freezes a node. Its inputs wait, and its awake clock stands still.
