@@ -1,0 +1,49 @@
+# Keeping floods away from agreement and from real evidence
+
+Authorities hear only from each other and from witnesses, and what a witness passes up is bounded by the number of relays.
+So a flood can't lengthen agreement. The harder part is that a real complaint must not wait behind false ones. A false
+complaint about a packet that opens can be refuted only by its batch's trail, which is about a megabyte at the design load.
+
+## What we changed
+
+The first version (`cda0cf4`) asked all five relays for every trail, with 16 fetches open at once and one queue for all. Reading
+it as an enemy would, we found three ways to starve it, and changed them in `90b86ac`:
+
+- A public request for a trail costs nothing, and competed with complaints. They now have separate budgets.
+- A fetch from a cascade with a dead relay held its place for two rounds, so two such cascades could hold all 16.
+- "Newest batch first" let an enemy keep asking for the round in progress. The witness's own loops now wait for no turn.
+
+It also asks the entry first, and the others only if that trail isn't whole. A witness received 730 KB for each trail that it
+fetched before, and 430 KB after, although the second run's flood was twice as heavy and its batches longer.
+
+The first flood showed two more faults. Relays send their statements with every trail, and these opened needless cases and
+were charged to the allowance that their pings and proofs need. And cached trails went to the public with no limit on bytes.
+
+## Measurements
+
+Real processes on one 32-core AMD EPYC, with 30 relays, 9 authorities, 500 ms rounds and 30 s epochs, so each flood is 120 times
+as dense as it would be with one-hour epochs. A fifth of the requests are complaints, of several real packets each. One relay drops
+1% of packets. Each row is one run of `lanternwire-lab run scenarios/flood-NAME.toml`. The last is `flood-5000.toml` with
+`count = 15000` and `duration_s = 70`.
+
+| Flood | Requests a second, sent of planned | Load average before | Median agreement, ms | Bytes to an authority | Phones' p99, rounds | Dropper expelled in |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | | 58 | 33 | | 1.06 | the next document |
+| None | | 60 | 82 | 1.76 MB | 1.20 | the next document |
+| 100,000 × 1 | 3,300 of 3,300 | under 20 | 24 | 1.76 MB | 0.95 | the next document |
+| 5,000 × 100 | 14,000 of 16,700 | 25 | 41 | 1.74 MB | 1.68 | the next document |
+| 15,000 × 100 | 38,000 of 50,000 | 6 | 39 | | 1.64 | the next document |
+
+Other work shared the machine, and the two controls differ by more than any flood does from them. So these runs neither show nor
+refute a bound of 1.2 times. What they do show is that an authority receives no more under a flood. In the simulator, which doesn't count CPU,
+median agreement was 22 ms without a flood and 22.5 ms under 100,000 × 1.
+
+## Where it gives
+
+At 38,000 requests a second every promise still held. Each witness turned away about a fifth of its public requests with `Busy`, and 18%
+of its loops didn't come back intact. None was damaged; we didn't find out whether entries declined them or they left late. The hostile
+processes couldn't send more.
+
+Before the changes above, with a load average over 100, `flood-5000.toml` did break a promise: witnesses that were short of CPU answered their
+slices late, exits gave up on them, and 3,567 verdicts named sound links. Opening packets at its own mailbox is the one piece of
+work that a witness can't refuse, so that is what we expect to give first.
