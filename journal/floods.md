@@ -40,7 +40,7 @@ median agreement was 22 ms without a flood and 22.5 ms under 100,000 × 1.
 
 ## Where it gives
 
-At 38,000 requests a second every promise still held. Each witness turned away about a fifth of its public requests with `Busy`, and 18%
+At 38,000 requests a second every promise still held. The witness that we looked at turned away about a fifth of its public requests with `Busy`, and 18%
 of its loops didn't come back intact. None was damaged; we didn't find out whether entries declined them or they left late. The hostile
 processes couldn't send more.
 
