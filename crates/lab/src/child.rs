@@ -69,7 +69,7 @@ impl Args {
         })?;
         std::thread::spawn(move || {
             if let Err(error) = watch(&stage, node, &folder, &handle) {
-                tracing::debug!("no longer reporting: {error:#}");
+                tracing::warn!("no longer reporting: {error:#}");
                 handle.stop();
             }
         });

@@ -18,6 +18,9 @@ use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::names::Lookup;
 use crate::net::{Net, Source};
 
+/// A call that would leave the process fewer descriptors than this, for its files, ends at once.
+const SPARE_DESCRIPTORS: u64 = 64;
+
 #[derive(Default)]
 pub struct Calls {
     lines: Slab<Line>,
@@ -54,7 +57,8 @@ impl Calls {
 
     pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes, net: &mut Net) {
         self.hang_up(call);
-        if bytes.len() > net.options.limits.request {
+        let full = self.lines.len() as u64 + SPARE_DESCRIPTORS >= net.traffic.descriptor_limit;
+        if full || bytes.len() > net.options.limits.request {
             return net.inputs.push(Input::Ended { call });
         }
         let (slot, tag) = if net.options.share_calls {
