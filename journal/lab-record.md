@@ -40,5 +40,8 @@ One figure is taken on trust: `harmed` is the hostile relay's own count, since o
   sound witnesses. The same scenarios passed in the simulator. We kept the checker strict, since a rule that
   excused slow nodes would also excuse slow code, and added a note from the kernel's count of time spent waiting
   for a core.
+- **The lab's desk needed no store.** It wrote a line and then marked the tip, microseconds apart. On separate machines
+  a real power cut fell between the two, and one tip was shown twice. It now commits each showing to its own
+  disk first, as the product's desk does, and a showing that is recorded twice counts once.
 - **A confirmed reply can always be fetched.** `colluders.toml` has five relays and expels one, which leaves no
   cascade. Replies are now waived, with a note, when fewer than five relays are left.

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use lanternwire_protocol::{Digest, NodeId, Verdict};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::{Cast, Document, Node, Plan, Record, Report, Role, Run, millis};
+use lanternwire_trial::{Cast, Document, Node, Plan, Record, Report, Role, Run, Showing, millis};
 
 const SCENARIO: &str = r#"
     name = "checker"
@@ -104,9 +104,19 @@ fn naming_a_relay_is_wrong_if_it_was_not_down_or_only_drifted_or_briefly_paused(
 
 #[test]
 fn a_confirmed_message_must_be_shown_once_and_as_written() {
-    assert_broke(&check(|record, _| drop(record.shown.drain(..1))), "confirmed and never shown");
-    assert_broke(&check(|record, _| record.shown.push(record.shown[0])), "shown twice");
-    assert_broke(&check(|record, _| record.shown[0].1 = Digest::default()), "not as written");
+    let last_showing = |record: &Record| *record.shown.keys().next_back().unwrap();
+    let repeat = |record: &mut Record| {
+        record.shown.insert(Showing(0, 0), record.shown[&last_showing(record)]);
+    };
+    assert_broke(
+        &check(|record, _| drop(record.shown.split_off(&last_showing(record)))),
+        "confirmed and never shown",
+    );
+    assert_broke(&check(|record, _| repeat(record)), "shown twice");
+    assert_broke(
+        &check(|record, _| record.shown.first_entry().unwrap().get_mut().1 = Digest::default()),
+        "not as written",
+    );
 }
 
 #[test]

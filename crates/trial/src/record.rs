@@ -6,7 +6,9 @@ use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::Io;
 use lanternwire_protocol::{BatchId, Certified, Digest, Epoch, NodeId, Round, Verdict};
+use rand::Rng as _;
 use sha2::{Digest as _, Sha256};
 
 use crate::{FaultKind, Histogram, Node};
@@ -22,7 +24,7 @@ pub struct Record {
     pub verdicts: BTreeMap<(BatchKey, Vec<NodeId>), Named>,
     pub messages: BTreeMap<MessageId, Message>,
     /// One entry for each time that a message was shown as new.
-    pub shown: Vec<(MessageId, Digest)>,
+    pub shown: BTreeMap<Showing, (MessageId, Digest)>,
     pub documents: BTreeMap<Digest, Document>,
     /// Every document that each seat served for each epoch.
     pub served: BTreeSet<(Epoch, u32, Digest)>,
@@ -57,6 +59,9 @@ plain! {
         pub cascade: u16,
         pub round: Round,
     }
+
+    /// Names one showing of a message, so that it can be recorded twice and counted once.
+    pub struct Showing(pub u64, pub u64);
 
     /// A reply has the number of the tip that it answers.
     pub enum MessageId {
@@ -177,9 +182,9 @@ impl Record {
     }
 
     /// Notes that a text was shown as new. One without an id gets an id that no message has.
-    pub fn show(&mut self, text: &str) -> MessageId {
+    pub fn show(&mut self, showing: Showing, text: &str) -> MessageId {
         let id = MessageId::in_text(text).unwrap_or(MessageId::Tip(0));
-        self.shown.push((id, Message::of(text).sha256));
+        self.shown.insert(showing, (id, Message::of(text).sha256));
         id
     }
 
@@ -212,6 +217,13 @@ impl Message {
         self.sha256 = self.sha256.max(news.sha256);
         self.left |= news.left || news.confirmed;
         self.confirmed |= news.confirmed;
+    }
+}
+
+impl Showing {
+    /// Showings sort by their times.
+    pub fn new(io: &mut Io) -> Self {
+        Self(crate::millis(io.now.wall), io.rng.random())
     }
 }
 

@@ -56,7 +56,7 @@ impl Stage {
                 let config = lanternwire_inbox::Config::new(network, self.identity(node)?)?;
                 // The work that a first contact costs would only measure the load generator.
                 let inbox = Inbox::open(lanternwire_inbox::Config { work_bits: 0, ..config }, io)?;
-                Ok(Box::new(Desk::new(self.clone(), node, inbox)))
+                Ok(Box::new(Desk::open(self.clone(), node, inbox, io)?))
             }
             Role::Phones => Ok(Box::new(Sources::open(self.clone(), node, io)?)),
             Role::Mob => self.mob(node),

@@ -22,7 +22,7 @@ pub struct Messages {
 impl Run<'_> {
     fn showings(&self) -> BTreeMap<MessageId, u64> {
         let mut times = BTreeMap::new();
-        self.record.shown.iter().for_each(|(id, _)| *times.entry(*id).or_default() += 1);
+        self.record.shown.values().for_each(|(id, _)| *times.entry(*id).or_default() += 1);
         times
     }
 
@@ -47,7 +47,7 @@ impl Run<'_> {
     pub(super) fn messages(&self, findings: &mut Findings) -> Messages {
         let (sent, shown, unshown) = (&self.record.messages, self.showings(), self.unshown());
         let twice = shown.iter().filter(|(_, times)| **times > 1).map(|(id, _)| id.to_string());
-        let altered = (self.record.shown.iter())
+        let altered = (self.record.shown.values())
             .filter(|(id, sha256)| sent.get(id).is_none_or(|one| one.sha256 != *sha256));
         findings.broke("confirmed and never shown", unshown.iter().map(MessageId::to_string));
         findings.broke("shown twice", twice.clone());

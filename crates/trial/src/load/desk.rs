@@ -1,22 +1,53 @@
 //! A journalist who reads every tip as it comes, on the real inbox, and answers some.
+//!
+//! As in the product's desk, showing a tip is a synced commit to the desk's own disk. A tip that is
+//! offered again after a crash is the same showing. After the disk is lost, it is a second one.
+
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use lanternwire_inbox::{Event, Inbox};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::MessageId as LetterId;
+use lanternwire_store::{Error, Journal};
 
 use super::writing;
-use crate::{Backlog, Message, MessageId, Node, Record, Stage};
+use crate::{Backlog, Message, MessageId, Node, Record, Showing, Stage};
 
 pub struct Desk {
     stage: Stage,
     node: Node,
     inbox: Inbox,
+    journal: Journal<(LetterId, Showing)>,
+    /// Tips in the journal that the inbox may still offer.
+    committed: BTreeMap<LetterId, Showing>,
     report_at: Steady,
 }
 
 impl Desk {
-    pub fn new(stage: Stage, node: Node, inbox: Inbox) -> Self {
-        Self { stage, node, inbox, report_at: Steady::default() }
+    pub fn open(stage: Stage, node: Node, inbox: Inbox, io: &mut Io) -> Result<Self, Error> {
+        let mut committed = BTreeMap::new();
+        let journal = Journal::open(io.disk, "showings", 1, |_, one| committed.extend([one]))?;
+        Ok(Self { stage, node, inbox, journal, committed, report_at: Steady::default() })
+    }
+
+    /// Commits the tips that the inbox offers, and leaves them on offer.
+    fn commit(&mut self, io: &mut Io) -> Result<(), Error> {
+        let mut offered = Vec::new();
+        self.inbox.show(io, |events| {
+            offered.extend(events.iter().filter_map(|event| match event {
+                Event::Tip(tip) if tip.fresh => Some(tip.id),
+                _ => None,
+            }));
+            false
+        });
+        for id in offered {
+            if let Entry::Vacant(entry) = self.committed.entry(id) {
+                let showing = Showing::new(io);
+                self.journal.append(io.disk, &(id, showing))?;
+                entry.insert(showing);
+            }
+        }
+        self.journal.sync(io.disk)
     }
 }
 
@@ -27,6 +58,9 @@ impl Machine for Desk {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.inbox.poll(io);
+        if self.commit(io).is_err() {
+            return wait;
+        }
         let Stage { cast, cue, recorder } = &self.stage;
         // The network's round, because this machine's wall clock may be wrong.
         let round = self.inbox.summary().round;
@@ -35,7 +69,8 @@ impl Machine for Desk {
         let mut replies = Vec::new();
         let mut see = |event: &Event, record: &mut Record| match event {
             Event::Tip(tip) if tip.fresh => {
-                if let MessageId::Tip(number) = record.show(&tip.text)
+                let showing = self.committed.remove(&tip.id).expect("it was just committed");
+                if let MessageId::Tip(number) = record.show(showing, &tip.text)
                     && !is_over
                     && writing::gets_reply(&cast.plan, number)
                 {

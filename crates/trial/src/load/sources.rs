@@ -13,7 +13,7 @@ use lanternwire_protocol::Round;
 use super::slices::{Found, Slices};
 use super::tries::Accounts;
 use super::writing::{self, Tip, Tips};
-use crate::{Backlog, Message, MessageId, Node, Plan, Record, Stage};
+use crate::{Backlog, Message, MessageId, Node, Plan, Record, Showing, Stage};
 
 /// A source writes no tip while this many messages, or this many bytes, wait in its phone.
 const OUTBOX: usize = 4;
@@ -155,7 +155,7 @@ impl Sources {
                 }
             }
             Event::Reply { phone, text, .. } => {
-                if let MessageId::Reply(number) = record.show(&text) {
+                if let MessageId::Reply(number) = record.show(Showing::new(io), &text) {
                     self.owed.remove(&(phone, number));
                 }
             }
