@@ -47,3 +47,7 @@ the commit that found it, since any change to a machine moves the run.
   once, and a witness with no agreed time tells its wall clock's.
 - `newsroom-disks.toml`, 44 of 200 seeds: "can't start again". The simulator's own bug: it armed a power cut on a
   node that was already down.
+- Seeds 861, 912 and 30 or so more (`7ff1734`): replies were lost and cheats escaped after the wall clocks of half the
+  authorities stepped an hour ahead, even for a moment. Authorities went by the median of their wall clocks, so they
+  certified an epoch that started an hour later, and agreed on nothing more until then. They now take the round from
+  the witnesses, like everyone else.

@@ -48,6 +48,8 @@ pub(crate) struct Contact {
     pub epoch: Epoch,
     /// Its wall clock less ours.
     pub skew_ms: i64,
+    /// The network's time as it told it, less our steady clock.
+    pub offset_ms: Option<i64>,
     boot: u64,
     /// How much of its pool we have had.
     cursor: u64,
@@ -141,6 +143,8 @@ impl Clerk {
         contact.epoch = hello.epoch;
         let theirs = i64::try_from(hello.time_ms).unwrap_or(i64::MAX);
         contact.skew_ms = theirs.saturating_sub(now.wall.0.as_millis() as i64);
+        let told = hello.network_ms.and_then(|ms| i64::try_from(ms).ok());
+        contact.offset_ms = told.map(|ms| ms - now.steady.0.as_millis() as i64);
         restarted
     }
 

@@ -26,12 +26,14 @@ pub struct Liaison {
     offered: BTreeMap<NodeId, Awake>,
     next_tick: Steady,
     ticks: u64,
+    /// The network's time at the last poll, if it was known.
+    time: Option<(Duration, Steady)>,
 }
 
 impl Liaison {
     pub fn open(network: &Network, witness: NodeId, io: &mut Io) -> Result<Self, store::Error> {
         let clerk = Clerk::open(network, witness, io)?;
-        Ok(Self { clerk, offered: BTreeMap::new(), next_tick: io.now.steady, ticks: 0 })
+        Ok(Self { clerk, offered: BTreeMap::new(), next_tick: io.now.steady, ticks: 0, time: None })
     }
 
     /// The authorities, which the witness must admit. They change only with [`Self::latest`].
@@ -63,7 +65,10 @@ impl Liaison {
         None
     }
 
-    pub fn poll(&mut self, io: &mut Io) -> Duration {
+    /// `time` is the time since round 0 began, once the witnesses have agreed on it. The
+    /// authorities have no other clock.
+    pub fn poll(&mut self, time: Option<Duration>, io: &mut Io) -> Duration {
+        self.time = time.map(|time| (time, io.now.steady));
         let flush = self.clerk.flush(io);
         self.clerk.catch_up(io);
         if io.now.steady >= self.next_tick {
@@ -137,7 +142,9 @@ impl Liaison {
 
     fn greet(&self, to: NodeId, io: &mut Io) {
         let live = (Some(to) == self.own_authority()).then(|| self.live(io.now));
-        let hello = Hello { live, ..self.clerk.hello(to, io.now) };
+        let network_ms =
+            self.time.map(|(time, at)| (time + (io.now.steady - at)).as_millis() as u64);
+        let hello = Hello { live, network_ms, ..self.clerk.hello(to, io.now) };
         io.send(to, Talk::Hello(Box::new(hello)).to_message());
     }
 

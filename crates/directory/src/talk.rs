@@ -45,8 +45,10 @@ pub struct Hello {
     pub echo: u64,
     /// The sender has had the receiver's pool up to this number.
     pub cursor: u64,
-    /// The sender's wall clock, in milliseconds since 1970.
+    /// The sender's wall clock, in milliseconds since 1970. It serves only to name a wrong one.
     pub time_ms: u64,
+    /// From a witness that has agreed on it with the others: milliseconds since round 0 began.
+    pub network_ms: Option<u64>,
     /// Its newest document.
     pub epoch: Epoch,
     /// From a witness to its own authority: which of that document's members are live.

@@ -71,6 +71,11 @@ impl RoundClock {
         duration(self.reading(micros(now.steady.0)) - self.start)
     }
 
+    /// The same, once it is locked.
+    pub fn agreed(&self, now: Now) -> Option<Duration> {
+        self.is_locked().then(|| self.time(now))
+    }
+
     pub fn round(&self, now: Now) -> Round {
         self.round_of(self.time(now))
     }

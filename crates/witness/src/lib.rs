@@ -199,7 +199,7 @@ impl Machine for Witness {
             self.serve(io),
             self.examine(io),
             self.pursue(io),
-            self.station.liaison.poll(io),
+            self.station.liaison.poll(self.station.follower.clock().agreed(io.now), io),
             self.station.follower.poll(io),
         ];
         self.charges.save(io.disk);

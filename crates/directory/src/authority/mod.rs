@@ -32,6 +32,8 @@ pub struct Authority {
     agreement: Agreement,
     recovery: Recovery,
     started: Steady,
+    /// The network's time less the steady clock. It takes no turn until witnesses have told it.
+    offset_ms: Option<i64>,
     next_tick: Steady,
     /// The bases asked for in this tick, and of whom.
     asked: BTreeSet<(u8, Digest)>,
@@ -93,6 +95,7 @@ impl Authority {
             agreement,
             recovery,
             started: io.now.steady,
+            offset_ms: None,
             clerk,
             next_tick: io.now.steady,
             asked: BTreeSet::new(),
@@ -136,19 +139,27 @@ impl Authority {
         io.actions.push(Action::Admit(peers.filter(|peer| peer.id != self.clerk.me).collect()));
     }
 
-    /// How far the median of the authorities' clocks is ahead of its own.
-    fn correction_ms(&self, now: Now) -> i64 {
-        let contacts = self.others().filter_map(|id| self.clerk.contact(id, now));
-        let mut skews: Vec<_> = contacts.map(|contact| contact.skew_ms).chain([0]).collect();
-        skews.sort_unstable();
-        if 2 * skews.len() > self.ledger().network().seats.len() {
-            skews[skews.len() / 2]
+    /// Takes the median of the witnesses' times, or its own witness's if no majority tells one.
+    /// A step in the wall clock must not date an epoch: the old one would run on until that date.
+    fn set_clock(&mut self, now: Now) {
+        let told = |witness| self.clerk.contact(witness, now)?.offset_ms;
+        let mut offsets: Vec<_> = self.ledger().roster().witnesses().filter_map(told).collect();
+        offsets.sort_unstable();
+        self.offset_ms = if 2 * offsets.len() > self.ledger().network().seats.len() {
+            Some(offsets[offsets.len() / 2])
         } else {
-            0
-        }
+            told(self.own_witness()).or(self.offset_ms)
+        };
     }
 
-    /// Time since round 0 began, by that median.
+    /// How far the network's time is ahead of the wall clock, or 0 until that is known.
+    fn correction_ms(&self, now: Now) -> i64 {
+        let start = self.ledger().network().start_ms as i64;
+        let gap = start + now.steady.0.as_millis() as i64 - now.wall.0.as_millis() as i64;
+        self.offset_ms.map_or(0, |offset| offset.saturating_add(gap))
+    }
+
+    /// Time since round 0 began.
     fn time(&self, now: Now) -> Duration {
         let wall = (now.wall.0.as_millis() as u64).saturating_add_signed(self.correction_ms(now));
         Duration::from_millis(wall.saturating_sub(self.ledger().network().start_ms))
@@ -215,7 +226,9 @@ impl Machine for Authority {
             self.asked.clear();
             self.greet_all();
         }
-        let turn = if self.is_seated() { self.take_turn(io) } else { Duration::MAX };
+        self.set_clock(io.now);
+        let takes_part = self.is_seated() && self.offset_ms.is_some();
+        let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);
         self.clerk.catch_up(io);
         self.greet(io);

@@ -6,7 +6,7 @@ use super::Authority;
 use super::reporting::{Holdup, report_round};
 use crate::agreement::Stage;
 
-/// A clock this far from the median is named. Greetings take time to arrive, so less can't be told.
+/// A clock this far from the network's time is named. Greetings take time to arrive, so less can't be told.
 const SKEW_MS: u64 = 1000;
 
 pub fn of(authority: &Authority) -> Value {
@@ -54,6 +54,7 @@ fn state(authority: &Authority) -> &'static str {
         _ if !authority.is_seated() => {
             "its key holds no seat: it has been replaced, or its change is still to come"
         }
+        _ if authority.offset_ms.is_none() => "waiting for the witnesses to tell the time",
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
         (Stage::Asking | Stage::Abstaining(_), _) if authority.recovery.is_strict => {
@@ -70,7 +71,7 @@ fn state(authority: &Authority) -> &'static str {
 
 fn problems(authority: &Authority) -> Vec<String> {
     let Authority { clerk, now, .. } = authority;
-    let median = authority.correction_ms(*now);
+    let correction = authority.correction_ms(*now);
     let mut problems = Vec::new();
     for seat in clerk.ledger.roster().seats.iter().map(|seat| &seat.body) {
         let name = &seat.name;
@@ -85,7 +86,7 @@ fn problems(authority: &Authority) -> Vec<String> {
                 continue;
             }
         };
-        let error = skew.saturating_sub(median);
+        let error = skew.saturating_sub(correction);
         if error.unsigned_abs() >= SKEW_MS {
             let way = if error > 0 { "fast" } else { "slow" };
             let seconds = error.unsigned_abs() as f64 / 1000.0;

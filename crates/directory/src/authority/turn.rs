@@ -54,7 +54,7 @@ impl Authority {
     fn recover(&mut self, io: &Io) {
         let ledger = &self.clerk.ledger;
         let started = self.time(io.now).saturating_sub(io.now.steady - self.started);
-        // A round early, in case the median of the clocks has moved.
+        // A round early, in case the network's time has moved.
         let may_have_voted = started >= self.clerk.params().rounds((report_round(ledger) - 1).0);
         self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }

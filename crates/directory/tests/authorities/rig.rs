@@ -237,7 +237,10 @@ impl Machine for Watcher {
                 self.liaison.heard(relay, Some(relays.offer(network, epoch, relay)), io);
             }
         }
-        self.liaison.poll(io).min(self.next_round - io.now.steady)
+        let start = Duration::from_millis(self.liaison.ledger().network().start_ms);
+        self.liaison
+            .poll(Some(io.now.wall.0.saturating_sub(start)), io)
+            .min(self.next_round - io.now.steady)
     }
 
     fn status(&self) -> serde_json::Value {

@@ -1,0 +1,42 @@
+//! Wall clocks that step by an hour, on more seats than could be outvoted.
+
+use lanternwire_sim::Simulation;
+
+const HOURS: [i64; 2] = [3_600_000, -3_600_000];
+
+/// Also checks that the network has kept the true time.
+fn survives(faults: &str) {
+    let mut simulation = Simulation::of(&format!(
+        r#"
+name = "clocks"
+seed = 1
+duration_s = 12
+network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 15 }}
+traffic = {{ phones = 24, rate = 40, tip_share = 0.3, reply_share = 0.3, tip_bytes = [30, 200] }}
+fault = [{faults}]
+"#
+    ));
+    let report = simulation.finish();
+    assert!(report.passed(), "{:#?}", report.broken);
+    let cast = simulation.cast();
+    let round = cast.round_at(simulation.now_ms()).0;
+    for relay in cast.plan.nodes().filter(|node| node.role == lanternwire_trial::Role::Relay) {
+        let status = simulation.world.status(simulation.node(relay));
+        assert!(status["round"].as_u64().unwrap().abs_diff(round) <= 1, "{round}: {status}");
+        assert!(status["epoch"].as_u64().unwrap() >= round / 15 - 1, "{round}: {status}");
+    }
+}
+
+fn skew(count: u32, at_s: f64, for_s: f64, ms: i64) -> String {
+    format!(
+        r#"{{ kind = "clock_skew", role = "authority", count = {count}, at_s = {at_s}, for_s = {for_s}, ms = {ms} }}"#
+    )
+}
+
+#[test]
+fn a_step_in_the_authorities_wall_clocks_moves_no_epoch() {
+    for ms in HOURS {
+        survives(&skew(2, 2.0, 1.0, ms));
+        survives(&skew(4, 2.0, 1.0, ms));
+    }
+}
