@@ -1,0 +1,271 @@
+"""The wire's values, read into plain objects. Nothing here checks anything but the encoding."""
+
+import struct
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any
+
+HOPS = 5
+
+
+class Broken(Exception):
+    """Bytes or a claim that don't hold."""
+
+
+def require(holds: object, otherwise: str) -> None:
+    if not holds:
+        raise Broken(otherwise)
+
+
+class Value(SimpleNamespace):
+    """A struct's fields by name, with its encoding as `raw`."""
+
+
+class Reader:
+    def __init__(self, data: bytes) -> None:
+        self.data, self.at = data, 0
+
+    def take(self, count: int) -> bytes:
+        require(self.at + count <= len(self.data), "it is cut short")
+        self.at += count
+        return self.data[self.at - count : self.at]
+
+
+Shape = Callable[[Reader], Any]
+
+
+def fixed(count: int) -> Shape:
+    return lambda reader: reader.take(count)
+
+
+def number(size: int) -> Shape:
+    return lambda reader: int.from_bytes(reader.take(size), "little")
+
+
+U8, U16, U32, U64 = (number(size) for size in (1, 2, 4, 8))
+KEY = DIGEST = fixed(32)
+
+
+def many(item: Shape, count: int | None = None) -> Shape:
+    return lambda reader: [item(reader) for _ in range(U32(reader) if count is None else count)]
+
+
+def blob(reader: Reader) -> bytes:
+    return reader.take(U32(reader))
+
+
+def maybe(item: Shape) -> Shape:
+    return lambda reader: item(reader) if U8(reader) else None
+
+
+def record(**fields: Shape) -> Shape:
+    def read(reader: Reader) -> Value:
+        start = reader.at
+        values = {name: shape(reader) for name, shape in fields.items()}
+        return Value(**values, raw=reader.data[start : reader.at])
+
+    return read
+
+
+def choice(**variants: Shape | None) -> Shape:
+    """Reads an enum as its variant's name and value."""
+
+    def read(reader: Reader) -> tuple[str, Any]:
+        index = U8(reader)
+        require(index < len(variants), "an unknown variant")
+        name, shape = list(variants.items())[index]
+        return name, shape(reader) if shape else None
+
+    return read
+
+
+def signed(label: str, **fields: Shape) -> Shape:
+    """Its `raw` is the signer and the body, which is what the signature covers."""
+    shape = record(signer=KEY, **fields)
+    return lambda reader: Value(**vars(shape(reader)), label=label, signature=reader.take(64))
+
+
+def decode(shape: Shape, message: bytes) -> Any:
+    reader = Reader(message)
+    require(U8(reader) == 1, "an unknown version")
+    value = shape(reader)
+    require(reader.at == len(message), "bytes are left over")
+    return value
+
+
+def batch_id(directory: Value, digest: bytes, cascade: int, round_: int) -> bytes:
+    return struct.pack("<32sQ32sHQ", directory.network, directory.epoch, digest, cascade, round_)
+
+
+ADDRESS = record(host=blob, port=U16)
+ENDPOINT = record(peers=ADDRESS, public_port=U16)
+PARAMS = record(
+    peel_version=U8,
+    round_ms=U64,
+    epoch_rounds=U64,
+    lead_rounds=U64,
+    slot_rounds=U64,
+    lanes=U16,
+    room_in=U16,
+    room_out=U16,
+    max_batch=U32,
+    max_in_flight=U8,
+    relay_loops=U16,
+    witness_loops=U16,
+    key_rounds=U64,
+    list_rounds=U64,
+    keep_rounds=U64,
+)
+SEAT = signed(
+    "seat", serial=U32, name=blob, authority=KEY, address=ADDRESS, witness=KEY, endpoint=ENDPOINT
+)
+NEWSROOM = record(name=blob, root=KEY, replicas=many(record(id=KEY, address=ADDRESS)))
+GENESIS = record(
+    genesis=record(
+        name=blob,
+        start_ms=U64,
+        params=PARAMS,
+        seats=many(SEAT),
+        beacon=blob,
+        newsrooms=many(NEWSROOM),
+        relays=many(record(id=KEY, operator=blob)),
+    ),
+    signatures=many(fixed(64)),
+)
+CERTIFIED = record(
+    directory=record(
+        network=DIGEST,
+        epoch=U64,
+        starts=U64,
+        previous=DIGEST,
+        record=DIGEST,
+        seed=DIGEST,
+        params=PARAMS,
+        seats=many(SEAT),
+        newsrooms=many(NEWSROOM),
+        cascades=many(many(record(id=KEY, mix_key=KEY, endpoint=ENDPOINT), HOPS)),
+    ),
+    signatures=many(record(seat=U8, signature=fixed(64))),
+)
+MAILBOX_KEY = signed(
+    "mailbox-key", network=DIGEST, mailbox=U16, period=U64, serial=U32, key=fixed(1216)
+)
+BUNDLE = record(
+    keys=many(MAILBOX_KEY),
+    cards=many(
+        signed(
+            "newsroom-card",
+            network=DIGEST,
+            mailbox=U16,
+            serial=U32,
+            reading_key=KEY,
+            lapses=U64,
+            work_bits=U8,
+            desks=many(KEY),
+        )
+    ),
+)
+
+BATCH = record(network=DIGEST, epoch=U64, directory=DIGEST, cascade=U16, round=U64)
+COMMITMENT = record(root=DIGEST, count=U32)
+PATH = record(first=U32, siblings=many(DIGEST))
+OWED = choice(Batch=None, Receipt=None, Return=None, Slice=U16)
+BOOT = fixed(16)
+RECEIPT = signed(
+    "receipt",
+    batch=BATCH,
+    hop=U8,
+    boot=BOOT,
+    mix_key=KEY,
+    mailboxes=U16,
+    input=COMMITMENT,
+    output=COMMITMENT,
+)
+DELIVERY = signed(
+    "delivery", batch=BATCH, mailbox=U16, receipt=DIGEST, packets=COMMITMENT, answers=COMMITMENT
+)
+RETURN = signed(
+    "return",
+    batch=BATCH,
+    hop=U8,
+    boot=BOOT,
+    receipt=DIGEST,
+    onward=DIGEST,
+    failed=many(U16),
+    answers_in=COMMITMENT,
+    answers_out=COMMITMENT,
+)
+OPENING = record(receipt=RECEIPT, packet=blob, path=PATH, secret=KEY)
+PROOF = choice(
+    Omission=record(opening=OPENING, below=maybe(DIGEST), above=maybe(DIGEST), path=PATH),
+    Garbling=record(
+        opening=OPENING,
+        output=PATH,
+        returned=RETURN,
+        taken=DIGEST,
+        taken_path=PATH,
+        given=blob,
+        given_path=PATH,
+    ),
+    ReceiptFork=many(RECEIPT, 2),
+    ReturnFork=many(RETURN, 2),
+)
+STALL = choice(
+    Notice=signed("notice", batch=BATCH, hop=U8, missing=OWED),
+    Refusal=signed("refusal", batch=BATCH, hop=U8, reason=U8),
+    Silence=many(signed("silence", batch=BATCH, hop=U8, owed=OWED)),
+    Slice=record(returned=RETURN, mailbox=U16),
+)
+VERDICT = choice(
+    Delivered=record(
+        receipts=many(RECEIPT),
+        packet=blob,
+        accepted=PATH,
+        secrets=many(KEY),
+        delivery=DELIVERY,
+        delivered=PATH,
+    ),
+    Returned=record(receipt=RECEIPT, returned=RETURN),
+    Lie=PROOF,
+    Doubled=many(RECEIPT, 2),
+    Stalled=record(receipts=many(RECEIPT), stall=STALL),
+)
+TRAIL = record(
+    batch=BATCH,
+    receipts=many(RECEIPT),
+    lists=many(many(DIGEST)),
+    deliveries=many(DELIVERY),
+    returns=many(RETURN),
+    answers=many(many(DIGEST)),
+)
+STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
+RESPONSE = choice(
+    Status=STATUS,
+    Directory=CERTIFIED,
+    Keys=BUNDLE,
+    Taken=None,
+    Accepted=record(receipt=RECEIPT, path=PATH),
+    Answered=record(returned=RETURN, path=PATH, answer=blob, status=STATUS),
+    Verdict=VERDICT,
+    Trail=TRAIL,
+    Document=blob,
+    Done=None,
+    Declined=record(reason=U8, status=STATUS),
+)
+
+# The start of a document: all that comes before its reports.
+DOCUMENT_HEAD = record(
+    version=U8,
+    certified=CERTIFIED,
+    members=many(
+        record(
+            id=KEY,
+            operator=blob,
+            ticket=maybe(KEY),
+            standing=choice(Unknown=None, Good=None, Suspended=U64, Expelled=U64),
+            strikes=U8,
+            judged=U64,
+        )
+    ),
+    expulsions=many(record(relay=KEY, proof=PROOF)),
+)

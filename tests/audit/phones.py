@@ -1,0 +1,165 @@
+"""Phones that join a running lab, and record every packet and all that comes back for it.
+
+They make no attempt to hide. Each round they send a few loops into every cascade, and they chase
+each accepted one that isn't answered until someone accounts for it.
+"""
+
+import asyncio
+import random
+import struct
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from ipaddress import ip_address
+from typing import Any
+
+from .claims import Batch, Network, directory_digest
+from .formats import BATCH, CERTIFIED, RESPONSE, Broken, Reader, Value, batch_id, decode, require
+from .onion import Loop, build
+
+KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE = (
+    bytes([index]) for index in (2, 3, 4, 5, 6, 9, 10)
+)
+ANSWER_ROUNDS = 4
+CHASE_ROUNDS = 40
+RECALL_ROUNDS, RECALLS = 4, 5
+
+
+@dataclass
+class Try:
+    """One packet. `responses` holds each one's bytes, with the round in which it came."""
+
+    loop: Loop
+    responses: list[tuple[float, bytes]] = field(default_factory=list)
+
+    def batch(self) -> Value:
+        return BATCH(Reader(self.loop.batch))
+
+    def heard(self) -> list[tuple[float, tuple[str, Any]]]:
+        return [(at, decode(RESPONSE, raw)) for at, raw in self.responses]
+
+
+@dataclass
+class Record:
+    tries: list[Try] = field(default_factory=list)
+    # Each witness's response for each epoch, by seat and epoch.
+    documents: dict[tuple[int, int], bytes] = field(default_factory=dict)
+    directories: dict[int, Value] = field(default_factory=dict)
+    # For some answered tries, one relay and all that it said when it was asked for the trail later.
+    recalls: list[tuple[Try, int, list[bytes]]] = field(default_factory=list)
+    # The round in which the network was last seen running.
+    ended: float = 0
+
+
+class Phones:
+    def __init__(self, network: Network, per_batch: int) -> None:
+        self.network, self.per_batch, self.record = network, per_batch, Record()
+        self.round_s = network.genesis.params.round_ms / 1000
+        self.witnesses = [seat.endpoint for seat in network.genesis.seats]
+        self.keys: dict[tuple[int, int], Value] = {}
+
+    def now(self) -> float:
+        return self.network.rounds_at(time.time())
+
+    async def call(self, to: Value, request: bytes, rounds: float = 2) -> list[tuple[float, bytes]]:
+        """The responses that come before the last one, a failure or the deadline."""
+        host, responses = to.peers.host.decode(), []
+        require(ip_address(host).is_loopback, "the audit sends load only to loopback")
+        with suppress(OSError, EOFError):
+            async with asyncio.timeout(rounds * self.round_s):
+                reader, writer = await asyncio.open_connection(host, to.public_port)
+                try:
+                    writer.write(struct.pack(">IIB", len(request) + 1, 0, 1) + request)
+                    tag = 0
+                    while not tag >> 31:
+                        length, tag = struct.unpack(">II", await reader.readexactly(8))
+                        body = await reader.readexactly(length)
+                        responses.append((self.now(), body))
+                finally:
+                    writer.close()
+        return responses
+
+    async def fetch(self, to: Value, request: bytes, kind: str) -> Any:
+        for _, raw in await self.call(to, request):
+            if (response := decode(RESPONSE, raw))[0] == kind:
+                return response[1]
+        return None
+
+    async def follow(self, seat: int) -> None:
+        """Takes each epoch's document, and the mailboxes' keys, from one witness."""
+        witness, epoch = self.witnesses[seat], 1
+        while True:
+            which = struct.pack("<Q", epoch)
+            if document := await self.fetch(witness, DOCUMENT + which, "Document"):
+                self.record.documents[seat, epoch] = document
+                with suppress(Broken):
+                    certified = CERTIFIED(Reader(document[1:]))
+                    self.record.directories[epoch] = self.network.check(certified)
+                epoch += 1
+                continue
+            if bundle := await self.fetch(witness, KEYS, "Keys"):
+                self.keys |= {(key.period, key.mailbox): key for key in bundle.keys}
+                self.record.ended = self.now()
+            await asyncio.sleep(self.round_s / 4)
+
+    async def send(self, directory: Value, cascade: int, round_: int, key: Value) -> None:
+        name = batch_id(directory, directory_digest(directory), cascade, round_)
+        loop, packet = build(name, directory, cascade, key)
+        one, entry = Try(loop), directory.cascades[cascade][0].endpoint
+        self.record.tries.append(one)
+        head = struct.pack("<QQ", directory.epoch, round_)
+        request = SUBMIT + head + struct.pack("<I", len(packet)) + packet
+        one.responses += await self.call(entry, request, ANSWER_ROUNDS)
+        receipt = next(
+            (body.receipt for _, (kind, body) in one.heard() if kind == "Accepted"), None
+        )
+        if receipt is None:
+            return
+        batch = Batch(self.network, directory, one.batch())
+        relays = [relay.endpoint for relay in directory.cascades[cascade]]
+        new = one.responses
+        while not any(batch.fate(decode(RESPONSE, raw), loop) for _, raw in new):
+            if self.now() > round_ + CHASE_ROUNDS:
+                return
+            calls = [
+                self.call(entry, COLLECT + head + loop.digests[0]),
+                self.call(random.choice(self.witnesses), INQUIRE + receipt.raw + receipt.signature),
+                self.call(random.choice(self.witnesses), TRAIL + name),
+                self.call(random.choice(relays), TRAIL + name),
+            ]
+            new = [response for some in await asyncio.gather(*calls) for response in some]
+            one.responses += new
+            await asyncio.sleep(self.round_s / 2)
+        if one.heard()[-1][1][0] == "Answered":
+            hop = random.randrange(len(relays))
+            await self.recall(one, hop, relays[hop])
+
+    async def recall(self, one: Try, hop: int, relay: Value) -> None:
+        """Asks a relay for a batch that it has passed on, once it has left the relay's memory."""
+        said: list[bytes] = []
+        await asyncio.sleep(RECALL_ROUNDS * self.round_s)
+        while len(said) < RECALLS and not any(decode(RESPONSE, raw)[0] == "Trail" for raw in said):
+            await asyncio.sleep(2 * self.round_s)
+            said += [raw for _, raw in await self.call(relay, TRAIL + one.loop.batch)]
+        self.record.recalls.append((one, hop, said))
+
+    async def run(self, sending: Callable[[], bool], running: Callable[[], bool]) -> Record:
+        tasks = [asyncio.create_task(self.follow(seat)) for seat in range(len(self.witnesses))]
+        while running():
+            await asyncio.sleep((1.1 - self.now() % 1) * self.round_s)
+            round_ = int(self.now())
+            begun = [one for one in self.record.directories.values() if one.starts <= round_]
+            period = round_ // self.network.genesis.params.key_rounds
+            keys = [key for (of, _), key in self.keys.items() if of == period]
+            if begun and keys and sending():
+                directory = max(begun, key=lambda one: one.epoch)
+                for cascade in list(range(len(directory.cascades))) * self.per_batch:
+                    packet = self.send(directory, cascade, round_, random.choice(keys))
+                    tasks.append(asyncio.create_task(packet))
+        for task in tasks:
+            task.cancel()
+        for outcome in await asyncio.gather(*tasks, return_exceptions=True):
+            if isinstance(outcome, Exception):
+                raise outcome
+        return self.record

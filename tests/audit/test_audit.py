@@ -1,0 +1,133 @@
+"""One short run of the lab under audit, and the same record doctored to break each promise."""
+
+import copy
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support import PROGRAM
+
+from .formats import DOCUMENT_HEAD, Reader
+from .lab import Json, Run, observe
+from .phones import Try
+from .promises import TIMED, Audit
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory: pytest.TempPathFactory) -> Run:
+    scenario = Path(__file__).with_name("short.toml")
+    return observe(f"{PROGRAM}-lab", scenario, tmp_path_factory.mktemp("audit"), per_batch=3)
+
+
+def test_every_promise_holds_with_a_dropper_and_restarts(run: Run) -> None:
+    audit = Audit(run)
+    assert {what: cases for what, cases in audit.broken.items() if what not in TIMED} == {}
+    assert audit.counts["expelled"] == 1
+    assert audit.counts["receipts shown again"] and audit.counts["messages confirmed"]
+
+
+def answered(run: Run) -> Try:
+    """A try that was accepted and answered, and asked nothing more."""
+    tries = run.record.tries
+    return next(
+        one for one in tries if [k for _, (k, _) in one.heard()] == ["Accepted", "Answered"]
+    )
+
+
+def dropper(run: Run) -> Json:
+    return next(part for part in run.cast["relays"].values() if part["behaviour"])
+
+
+def flip(data: bytes, at: int) -> bytes:
+    return data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
+
+
+def lose_an_answer(run: Run) -> None:
+    answered(run).responses.pop()
+    run.record.ended += 100
+
+
+def forge_an_answer(run: Run) -> None:
+    responses = answered(run).responses
+    responses[1] = (responses[1][0], flip(responses[1][1], len(responses[1][1]) - 100))
+    run.record.ended += 100
+
+
+def delay_an_answer(run: Run) -> None:
+    responses = answered(run).responses
+    responses[1] = (responses[1][0] + 10, responses[1][1])
+
+
+def accept_another_packet(run: Run) -> None:
+    answered(run).loop.digests[0] = bytes(32)
+    dropper(run)["behaviour"] = None
+
+
+def call_the_dropper_honest(run: Run) -> None:
+    dropper(run)["behaviour"] = None
+
+
+def add_a_liar_that_got_away(run: Run) -> None:
+    part = next(part for part in run.cast["relays"].values() if not part["behaviour"])
+    part.update(behaviour="corrupt", harmed=1)
+
+
+def forget_every_batch(run: Run) -> None:
+    for _, _, said in run.record.recalls:
+        said.clear()
+
+
+def spoil_the_proof(run: Run) -> None:
+    for place, raw in run.record.documents.items():
+        if (head := DOCUMENT_HEAD(Reader(raw))).expulsions:
+            run.record.documents[place] = flip(raw, len(head.raw) - 1)
+
+
+def split_the_authorities(run: Run) -> None:
+    next(iter(run.documents.values()))[0]["cascades"].append([])
+
+
+def lose_a_message(run: Run) -> None:
+    lost = next(one["id"] for one in run.sent if one["confirmed"])
+    run.shown = [one for one in run.shown if one["id"] != lost]
+
+
+def repeat_a_message(run: Run) -> None:
+    run.shown.append(run.shown[0])
+
+
+def alter_a_message(run: Run) -> None:
+    run.shown[0]["sha256"] = "0" * 64
+
+
+@pytest.mark.parametrize(
+    ("doctor", "promise"),
+    [
+        (lose_an_answer, "lost in silence"),
+        (forge_an_answer, "lost in silence"),
+        (delay_an_answer, "delivered late"),
+        (accept_another_packet, "false receipt"),
+        (call_the_dropper_honest, "honest relay expelled"),
+        (add_a_liar_that_got_away, "liar not expelled"),
+        (forget_every_batch, "receipt not kept"),
+        (spoil_the_proof, "false document"),
+        (split_the_authorities, "two documents"),
+        (lose_a_message, "confirmed and lost"),
+        (repeat_a_message, "shown twice"),
+        (alter_a_message, "altered"),
+    ],
+)
+def test_a_doctored_record_fails(run: Run, doctor: Callable[[Run], None], promise: str) -> None:
+    doctored = copy.deepcopy(run)
+    doctor(doctored)
+    assert len(Audit(doctored).broken[promise]) > len(Audit(run).broken[promise])
+
+
+def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
+    if not any(what.startswith("named") for what in Audit(run).counts):
+        pytest.skip("none of the audit's own loops met the dropper or a restart")
+    doctored = copy.deepcopy(run)
+    call_the_dropper_honest(doctored)
+    doctored.scenario["fault"].clear()
+    assert Audit(doctored).broken["sound link named"]
