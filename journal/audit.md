@@ -61,3 +61,11 @@ no way to lose or repeat a message beyond the limits in `docs/promises.md`.
 | Rates and waits leave out the settling | Stricter than before |
 | Replies are waived when fewer than five relays are left | Right, since no phone can poll. It also waives replies that could have been fetched earlier |
 | `colluders.toml` went from 30 rounds an epoch to 60 | It fits the test to a real limit. The complaint took 19 rounds with a slot every 4, so at the default 12 it would take about 60. A lie that only a phone sees, in about the last 7% of an epoch, is expelled one document later. That figure is scaled, not measured |
+| An outage up to 16 rounds after a batch excuses a verdict, if its cascade holds a hostile relay | Right: such a relay can keep a batch open until an honest one fails. The audit's own checker still allows only 10 |
+| The lab's desk commits each showing to its disk, and a repeat after a crash counts once | True to the shipped desk. But the lab no longer sees the inbox offer a tip twice on a kept disk |
+
+## Left open
+
+The lab met one escape that the audit's runs did not. A relay delayed two packets in a batch that the next hop then
+refused for a full disk. Phones retried without complaining, so it lost only a link. A lie in a batch that fails
+is proved only if it hit a relay's or a witness's loop.
