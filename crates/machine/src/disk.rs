@@ -28,3 +28,64 @@ pub trait Disk {
     /// Removes a file, if it exists.
     fn remove(&mut self, name: &str) -> Result<()>;
 }
+
+/// A disk that shows each change to a closure first. An error from the closure stops the change.
+pub struct WatchedDisk<'a, F> {
+    disk: &'a mut dyn Disk,
+    before: F,
+}
+
+/// What is about to be done to a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskChange {
+    Write { offset: u64, len: usize },
+    Truncate,
+    Sync,
+    Rename,
+    Remove,
+}
+
+impl<'a, F: FnMut(&str, DiskChange) -> Result<()>> WatchedDisk<'a, F> {
+    pub fn new(disk: &'a mut dyn Disk, before: F) -> Self {
+        Self { disk, before }
+    }
+}
+
+impl<F: FnMut(&str, DiskChange) -> Result<()>> Disk for WatchedDisk<'_, F> {
+    fn list(&mut self) -> Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        self.disk.size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        self.disk.read(name, offset, len)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        (self.before)(name, DiskChange::Write { offset, len: bytes.len() })?;
+        self.disk.write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        (self.before)(name, DiskChange::Truncate)?;
+        self.disk.truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        (self.before)(name, DiskChange::Sync)?;
+        self.disk.sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        (self.before)(from, DiskChange::Rename)?;
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        (self.before)(name, DiskChange::Remove)?;
+        self.disk.remove(name)
+    }
+}

@@ -7,12 +7,14 @@
 
 mod address;
 mod disk;
+mod queue;
 mod time;
 
 pub use address::{Address, BadAddress};
 pub use bytes::Bytes;
-pub use disk::Disk;
+pub use disk::{Disk, DiskChange, WatchedDisk};
 pub use lanternwire_crypto::{NodeId, Rng};
+pub use queue::FairQueue;
 pub use std::time::Duration;
 pub use time::{Awake, Now, Steady, Wall};
 

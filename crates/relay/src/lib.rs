@@ -26,7 +26,6 @@ mod node;
 mod post;
 mod produce;
 mod queries;
-mod queue;
 #[cfg(test)]
 mod samples;
 mod stall;

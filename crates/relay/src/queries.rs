@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::{Chain, check_verdict};
-use lanternwire_machine::{Bytes, Duration, NodeId, Origin, RequestId, Steady};
+use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Round, Trail, Verdict, codec};
 
@@ -15,7 +15,6 @@ use crate::flight::Flight;
 use crate::ledger::Record;
 use crate::node::Cx;
 use crate::post::Post;
-use crate::queue::FairQueue;
 
 /// Requests that may wait: in all, and from one asker.
 const PUBLIC_QUEUE: (usize, usize) = (4096, 256);
@@ -74,7 +73,7 @@ impl Default for Queries {
 
 impl Queries {
     pub fn request(&mut self, posts: &Posts, caller: Caller, request: Request, cx: &mut Cx) {
-        let idle = self.public.len() == 0 && self.public_spent.has_room(cx.io.now.steady);
+        let idle = self.public.is_empty() && self.public_spent.has_room(cx.io.now.steady);
         let small = match &request {
             Request::Status => true,
             Request::Verdict(batch) => flight(posts, batch).is_some(),
@@ -88,8 +87,10 @@ impl Queries {
         } else if caller.crowded && idle {
             let cost = self.answer_public(posts, caller.request, &request, cx);
             self.public_spent.spend(cost, PUBLIC_RATE, cx.io.now.steady);
-        } else if caller.crowded || !self.public.push(caller.origin, (caller.request, request)) {
+        } else if caller.crowded {
             cx.decline(caller.request, Decline::Busy);
+        } else if let Some((shed, _)) = self.public.push(caller.origin, (caller.request, request)) {
+            cx.decline(shed, Decline::Busy);
         }
     }
 

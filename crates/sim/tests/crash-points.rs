@@ -1,7 +1,7 @@
 //! Each kind of node loses power at every step of a round, in turn: between any two of its disk
 //! changes and actions. A machine with fewer than 16 cores takes an even sample of the steps.
 
-use lanternwire_protocol::{HOPS, Round};
+use lanternwire_protocol::Round;
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Node, Role};
 
@@ -47,8 +47,8 @@ fn a_relay_may_lose_power_at_any_step_in_any_position() {
         let mut all = record.epochs().into_values().map(|one| &one.certified.directory);
         all.rfind(|directory| directory.starts <= round).unwrap().cascades[0].clone()
     });
-    for hop in 0..HOPS {
-        crash_at_every_step(cast.node(cascade[hop].id).unwrap(), 3..4);
+    for relay in cascade {
+        crash_at_every_step(cast.node(relay.id).unwrap(), 3..4);
     }
 }
 

@@ -3,10 +3,10 @@
 //! The driver's wall clock is taken as true. Kills, pauses and lost disks are the driver's job.
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Result};
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use lanternwire_machine::{Action, Disk, Input, Io, Machine, NodeId, Now};
+use lanternwire_machine::{Action, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk};
 
 use crate::{Cast, Cue, Fault, FaultKind, Node};
 
@@ -50,7 +50,10 @@ impl Afflictions {
     /// Makes a call with the clocks, disk and links as the faults leave them.
     pub fn during<T>(&self, io: &mut Io, call: impl FnOnce(&mut Io) -> T) -> T {
         let full = self.active(FaultKind::FullDisk, io.now).next().is_some();
-        let mut disk = MaybeFull { disk: io.disk, full };
+        let mut disk = WatchedDisk::new(io.disk, |_, change| match change {
+            DiskChange::Write { .. } if full => Err(ErrorKind::StorageFull.into()),
+            _ => Ok(()),
+        });
         let mut actions = Vec::new();
         let now = self.clocks(io.now);
         let result = call(&mut Io { now, disk: &mut disk, rng: io.rng, actions: &mut actions });
@@ -125,47 +128,5 @@ impl<M: Machine> Machine for Afflicted<M> {
 
     fn status(&self) -> serde_json::Value {
         self.inner.status()
-    }
-}
-
-struct MaybeFull<'a> {
-    disk: &'a mut dyn Disk,
-    full: bool,
-}
-
-impl Disk for MaybeFull<'_> {
-    fn list(&mut self) -> Result<Vec<String>> {
-        self.disk.list()
-    }
-
-    fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        self.disk.size(name)
-    }
-
-    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
-        self.disk.read(name, offset, len)
-    }
-
-    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        if self.full {
-            return Err(ErrorKind::StorageFull.into());
-        }
-        self.disk.write(name, offset, bytes)
-    }
-
-    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        self.disk.truncate(name, len)
-    }
-
-    fn sync(&mut self, name: &str) -> Result<()> {
-        self.disk.sync(name)
-    }
-
-    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        self.disk.rename(from, to)
-    }
-
-    fn remove(&mut self, name: &str) -> Result<()> {
-        self.disk.remove(name)
     }
 }

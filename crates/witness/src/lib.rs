@@ -10,7 +10,6 @@ mod closures;
 mod courier;
 mod dossier;
 mod examining;
-mod fair;
 mod fetch;
 mod hearing;
 mod loops;

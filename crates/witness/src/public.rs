@@ -5,14 +5,13 @@
 //! and all of them together leave most of a core for relays, complaints and the authority.
 
 use lanternwire_evidence::{MAX_PROOF_BYTES, accused, batch_of, check_evidence, judge};
-use lanternwire_machine::{Bytes, Duration, Io, Origin, RequestId, Steady};
+use lanternwire_machine::{Bytes, Duration, FairQueue, Io, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Hop, Proof, Receipt, Signed, Verdict, codec};
 
 use crate::Witness;
 use crate::cases::Grounds;
 use crate::dossier::receipt_conflict;
-use crate::fair::FairQueue;
 use crate::rate::Rate;
 use crate::trails::Job;
 
@@ -46,7 +45,12 @@ struct Counter {
 
 impl Counters {
     pub fn new() -> Self {
-        Self(RATES.map(|rate| Counter { queue: FairQueue::new(WAITING), rate: Rate::new(rate) }))
+        Self(
+            RATES.map(|rate| Counter {
+                queue: FairQueue::new(WAITING, WAITING),
+                rate: Rate::new(rate),
+            }),
+        )
     }
 
     /// A large trail counts as several, since a request for one is a few bytes.
@@ -111,8 +115,8 @@ impl Witness {
         for kind in 0..RATES.len() {
             for _ in 0..SERVED_A_POLL {
                 let Counter { queue, rate } = &mut self.counters.0[kind];
-                let next = rate.wait(now).is_zero().then(|| queue.pop());
-                let Some((id, request)) = next.flatten() else { break };
+                let next = rate.wait(now).is_zero().then(|| queue.pop(|_| true));
+                let Some((_, (id, request))) = next.flatten() else { break };
                 rate.spend(1, now);
                 match self.respond(id, request, io) {
                     Ok(Some(response)) => io.finish(id, codec::encode(&response)),
@@ -121,7 +125,7 @@ impl Witness {
                 }
             }
         }
-        let busy = self.counters.0.iter().filter(|counter| counter.queue.len() > 0);
+        let busy = self.counters.0.iter().filter(|counter| !counter.queue.is_empty());
         busy.map(|counter| counter.rate.wait(now)).min().unwrap_or(Duration::MAX)
     }
 

@@ -2,17 +2,17 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Error, Result};
+use std::io::Error;
 
 use lanternwire_machine::{
-    Action, Awake, Disk, Duration, Input, Io, Machine, NodeId, Now, Rng, Steady, Wall,
+    Action, Awake, Duration, Input, Io, Machine, NodeId, Now, Rng, Steady, Wall, WatchedDisk,
 };
 use lanternwire_store::MemoryDisk;
 
 pub trait Hosted: Machine + Any {}
 impl<M: Machine + Any> Hosted for M {}
 
-pub type Open = Box<dyn FnMut(&mut Io) -> std::result::Result<Box<dyn Hosted>, String>>;
+pub type Open = Box<dyn FnMut(&mut Io) -> Result<Box<dyn Hosted>, String>>;
 
 pub struct Server {
     pub id: Option<NodeId>,
@@ -94,7 +94,13 @@ impl Server {
     pub fn lend<T>(&mut self, now: Now, work: impl FnOnce(&mut Io) -> T) -> (T, Vec<Action>) {
         let mut actions = Vec::new();
         let Self { disk, steps, fuse, rng, .. } = self;
-        let mut disk = FusedDisk { disk, steps, fuse: *fuse };
+        let mut disk = WatchedDisk::new(disk, |_, _| {
+            if fuse.is_some_and(|fuse| *steps >= fuse) {
+                return Err(Error::other("the power has failed"));
+            }
+            *steps += 1;
+            Ok(())
+        });
         let done = work(&mut Io { now, disk: &mut disk, rng, actions: &mut actions });
         (done, actions)
     }
@@ -109,55 +115,4 @@ const MILLION: i64 = 1_000_000;
 fn scale(time: Duration, by: i64, over: i64) -> Duration {
     let nanos = time.as_nanos() * u128::from(by.unsigned_abs()) / u128::from(over.unsigned_abs());
     Duration::from_nanos(u64::try_from(nanos).expect("a world lasts under 49 days"))
-}
-
-/// Counts changes, and makes none once the power has failed.
-struct FusedDisk<'a> {
-    disk: &'a mut MemoryDisk,
-    steps: &'a mut u64,
-    fuse: Option<u64>,
-}
-
-impl FusedDisk<'_> {
-    fn powered(&mut self) -> Result<&mut MemoryDisk> {
-        if self.fuse.is_some_and(|fuse| *self.steps >= fuse) {
-            return Err(Error::other("the power has failed"));
-        }
-        *self.steps += 1;
-        Ok(self.disk)
-    }
-}
-
-impl Disk for FusedDisk<'_> {
-    fn list(&mut self) -> Result<Vec<String>> {
-        self.disk.list()
-    }
-
-    fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        self.disk.size(name)
-    }
-
-    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
-        self.disk.read(name, offset, len)
-    }
-
-    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.powered()?.write(name, offset, bytes)
-    }
-
-    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        self.powered()?.truncate(name, len)
-    }
-
-    fn sync(&mut self, name: &str) -> Result<()> {
-        self.powered()?.sync(name)
-    }
-
-    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        self.powered()?.rename(from, to)
-    }
-
-    fn remove(&mut self, name: &str) -> Result<()> {
-        self.powered()?.remove(name)
-    }
 }

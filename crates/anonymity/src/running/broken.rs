@@ -1,12 +1,13 @@
 //! A mailbox replica or a witness, metered, and open to an enemy who has broken in.
 
 use std::collections::BTreeMap;
-use std::io::Result;
 use std::time::Instant;
 
 use lanternwire_crypto::merkle::Commitment;
 use lanternwire_crypto::{HybridSecret, Secret};
-use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{
+    Action, Disk, DiskChange, Duration, Input, Io, Machine, Steady, WatchedDisk,
+};
 use lanternwire_mailbox::talk::Talk;
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::{self, AnswerKey};
@@ -116,7 +117,16 @@ impl Server {
 
     fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut dyn Machine, &mut Io) -> T) -> T {
         let mut actions = Vec::new();
-        let disk = &mut Metered { disk: io.disk, meter: &mut self.meter };
+        let disk = &mut WatchedDisk::new(io.disk, |name, change| {
+            match change {
+                DiskChange::Write { len, .. } if !name.starts_with("kept") => {
+                    self.meter.ring_bytes += len as u64;
+                }
+                DiskChange::Sync => self.meter.syncs += 1,
+                _ => {}
+            }
+            Ok(())
+        });
         let began = Instant::now();
         let done = work(
             &mut *self.honest,
@@ -179,48 +189,5 @@ impl Machine for Server {
 
     fn status(&self) -> serde_json::Value {
         self.honest.status()
-    }
-}
-
-struct Metered<'a> {
-    disk: &'a mut dyn Disk,
-    meter: &'a mut Meter,
-}
-
-impl Disk for Metered<'_> {
-    fn list(&mut self) -> Result<Vec<String>> {
-        self.disk.list()
-    }
-
-    fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        self.disk.size(name)
-    }
-
-    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
-        self.disk.read(name, offset, len)
-    }
-
-    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        if !name.starts_with("kept") {
-            self.meter.ring_bytes += bytes.len() as u64;
-        }
-        self.disk.write(name, offset, bytes)
-    }
-
-    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        self.disk.truncate(name, len)
-    }
-
-    fn sync(&mut self, name: &str) -> Result<()> {
-        self.meter.syncs += 1;
-        self.disk.sync(name)
-    }
-
-    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        self.disk.rename(from, to)
-    }
-
-    fn remove(&mut self, name: &str) -> Result<()> {
-        self.disk.remove(name)
     }
 }
