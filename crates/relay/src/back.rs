@@ -35,7 +35,7 @@ impl Post {
         let taken = flight.chain.take_progress(progress).map(drop);
         if let Some(first) = flight.chain.receipts().get(before).map(|new| new.body.hop) {
             let sent = flight.sent;
-            flight.watch = Watch::default();
+            (flight.watch, flight.overdue) = (Watch::default(), false);
             if let Some(previous) = self.place.previous() {
                 let news = Message::Progress(flight.chain.progress_from(first));
                 self.place.carry(previous, codec::encode(&news), cx);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
-use lanternwire_protocol::{Owed, Round, Verdict, codec};
+use lanternwire_protocol::{HOPS, Owed, Round, Verdict, codec};
 
 use crate::entry::Audience;
 use crate::exit::Parcel;
@@ -35,6 +35,8 @@ pub struct Flight {
     pub watch: Watch,
     /// The wait once the batch's time is up, which no news starts again.
     pub overtime: Watch,
+    /// Whether its receipts so far are being saved because it has waited into its last round.
+    pub overdue: bool,
     /// Its place in the order in which this relay sent batches on.
     pub sent: u64,
     /// Why the wait ended without answers.
@@ -57,6 +59,7 @@ impl Flight {
             audience: None,
             watch: Watch::default(),
             overtime: Watch::default(),
+            overdue: false,
             sent,
             stalled: None,
             returned_in: None,
@@ -95,6 +98,15 @@ impl Flight {
         self.save_at.get_or_insert(cx.io.now.steady + timers::nudge(&cx.params()));
     }
 
+    /// Has the trail written once if the wait lasts into the batch's last round. That tells a
+    /// later start that the answers were missing before it, and not lost through it.
+    pub fn mind_overdue(&mut self, cx: &Cx) {
+        if self.is_waiting() && !self.overdue && is_overdue(self.chain.batch().round, cx) {
+            self.overdue = true;
+            self.save_soon(cx);
+        }
+    }
+
     /// Writes the trail if that is due. Returns the time until it is.
     pub fn mind_trail(&mut self, cx: &mut Cx) -> Duration {
         match self.save_at {
@@ -127,4 +139,9 @@ impl Flight {
         }
         allowed
     }
+}
+
+/// Whether the last round in which a batch may be delivered has begun.
+pub fn is_overdue(round: Round, cx: &Cx) -> bool {
+    cx.round >= cx.params().last_round(round, HOPS)
 }

@@ -11,7 +11,7 @@ use lanternwire_protocol::{
     Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Signed, bulk, codec,
 };
 
-use crate::flight::Flight;
+use crate::flight::{Flight, is_overdue};
 use crate::gate::Cause;
 use crate::ledger::Record;
 use crate::loops::Loops;
@@ -178,6 +178,9 @@ pub fn is_current(round: Round, cx: &Cx) -> bool {
 /// After a start, settles each batch that the journal shows as taken and not returned. The
 /// journal may be an old copy that lacks a return, so the relay refuses to seal any answers. It
 /// still sends the packets on, if it can get them again and they mix to the same output.
+///
+/// If it had already waited out the batch's time, it files the notice that it was about to. A
+/// refusal would name the link before it, and hide the relay that kept the answers.
 pub fn recover(posts: &mut BTreeMap<Epoch, Post>, cx: &mut Cx) {
     for batch in cx.node.ledger.unreturned() {
         let Some(place) = cx.node.place(&batch) else { continue };
@@ -188,8 +191,12 @@ pub fn recover(posts: &mut BTreeMap<Epoch, Post>, cx: &mut Cx) {
             }
             continue;
         };
-        if !settled {
-            post.refuse(batch.round, Reason::Restarted, cx);
+        let waited_out =
+            place.next().is_some() && is_overdue(batch.round, cx) && cx.node.trails.holds(&batch);
+        match (settled, waited_out) {
+            (true, _) => {}
+            (false, true) => post.file(batch.round, Owed::Return, cx),
+            (false, false) => post.refuse(batch.round, Reason::Restarted, cx),
         }
         if post.is_in_time(batch.round, cx) && place.hop == Hop::ENTRY {
             post.resend_accepted(batch.round, cx);

@@ -71,6 +71,7 @@ impl Post {
 
     pub fn mind_flight(&mut self, round: Round, cx: &mut Cx) -> Duration {
         let Some(flight) = self.flights.get_mut(&round) else { return Duration::MAX };
+        flight.mind_overdue(cx);
         let wait = flight.mind_trail(cx);
         if !flight.is_waiting() {
             return wait;
