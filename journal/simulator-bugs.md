@@ -51,3 +51,17 @@ the commit that found it, since any change to a machine moves the run.
   authorities stepped an hour ahead, even for a moment. Authorities went by the median of their wall clocks, so they
   certified an epoch that started an hour later, and agreed on nothing more until then. They now take the round from
   the witnesses, like everyone else.
+- Seeds 754, 1209, 4047 and 6320 (`7ff1734`): an entry hid a batch while most witnesses were down or cut off, and no
+  verdict ever came. Witnesses reported nothing from before the last epoch but one, in case a relay with a lost disk
+  didn't know that directory. Relays fetch 16, so the limit is now eight epochs.
+- The same seeds' late cases had a second obstacle. A holder that answered about any other batch was assumed to have
+  the question in its queue, for ever. It must now be seen to answer about 16 batches in 8 rounds.
+- Seed 4150 (`7ff1734`): three of four witnesses were cut off until their case had run out, and the fourth reported
+  alone. The others then opened a case on its report, but had no receipt to hold against the entry. A case that runs
+  out while its witness is out of touch now starts again, and the entry's receipt goes with each report.
+- Seeds 3956, 4848 and 20228 (`7ff1734`): the second hop dribbled a batch past its tenth round, the entry was killed
+  while still waiting, and its refusal named only itself. A relay now saves the trail of a batch that it is still
+  waiting for in the last round. If it finds that after a start, it files the notice for the missing return.
+- Seed 6177 (`7ff1734`) still fails with "nothing arrived". Six of 15 relays lose their disks every 9.5 rounds, so every
+  cascade of all three loaded epochs lacks a mix key before it starts. No packet is lost without a verdict, and every
+  tip arrives afterwards. `docs/promises.md` states the limit.

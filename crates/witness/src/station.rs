@@ -1,18 +1,26 @@
 //! The witness's place in the network: its clock, its directories, its authority, and who is
 //! running.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_directory::Liaison;
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Now, Peer};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Epoch, Identity, MailboxId, Network, NodeId, Round, Standing, codec};
+use lanternwire_protocol::{
+    BatchId, Epoch, Identity, MailboxId, Network, NodeId, Round, Standing, codec,
+};
 
 use crate::case::PATIENCE_ROUNDS;
 
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
+/// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
+/// witness's patience, it answers at least this many others meanwhile, even with the longest lists.
+const BACKLOG: usize = 16;
+
+/// The last few batches that each relay has answered about, and when. Oldest first.
+type Answers = BTreeMap<NodeId, VecDeque<(BatchId, Round)>>;
 
 pub struct Station {
     pub follower: Follower,
@@ -20,8 +28,7 @@ pub struct Station {
     pub identity: Identity,
     /// The round of each server's last ping.
     pub pinged: BTreeMap<NodeId, Round>,
-    /// The round in which each relay last answered any question.
-    pub answered: BTreeMap<NodeId, Round>,
+    answered: Answers,
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
     announced: Epoch,
@@ -37,7 +44,7 @@ pub struct Outlook<'a> {
     /// may be on this witness's side.
     pub in_touch: bool,
     pinged: &'a BTreeMap<NodeId, Round>,
-    answered: &'a BTreeMap<NodeId, Round>,
+    answered: &'a Answers,
 }
 
 impl Station {
@@ -60,6 +67,15 @@ impl Station {
         let placed = self.follower.running(round).cascades.as_flattened();
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
+    }
+
+    pub fn note_answer(&mut self, relay: NodeId, batch: BatchId, round: Round) {
+        let answers = self.answered.entry(relay).or_default();
+        answers.retain(|(other, _)| *other != batch);
+        if answers.len() == BACKLOG {
+            answers.pop_front();
+        }
+        answers.push_back((batch, round));
     }
 
     pub fn seat(&self) -> Option<usize> {
@@ -124,7 +140,17 @@ impl Outlook<'_> {
     }
 
     pub fn is_mute(&self, relay: NodeId) -> bool {
-        self.answered.get(&relay).is_none_or(|at| *at + PATIENCE_ROUNDS < self.round)
+        self.answered_lately(relay) == 0
+    }
+
+    /// Whether a question to this relay may be waiting behind this witness's others.
+    pub fn is_backlogged(&self, relay: NodeId) -> bool {
+        self.answered_lately(relay) == BACKLOG
+    }
+
+    fn answered_lately(&self, relay: NodeId) -> usize {
+        let answers = self.answered.get(&relay).into_iter().flatten();
+        answers.filter(|(_, at)| *at + PATIENCE_ROUNDS >= self.round).count()
     }
 
     /// Slices are carried to newsrooms that are running. A witness's slice holds no tips, and a

@@ -19,6 +19,7 @@ use lanternwire_protocol::{
 
 use crate::dossier::{Debt, Dossier, Position};
 use crate::station::Outlook;
+use silence::PATIENCE;
 pub use silence::PATIENCE_ROUNDS;
 
 /// All times here are in ticks.
@@ -119,9 +120,13 @@ impl Case {
         self.changed |= new;
         if new && self.position != self.dossier.position() {
             self.position = self.dossier.position();
-            (self.age, self.waited, self.heard) = (0, 0, [false; HOPS]);
+            self.start_again();
         }
         Ok(new)
+    }
+
+    fn start_again(&mut self) {
+        (self.age, self.waited, self.heard) = (0, 0, [false; HOPS]);
     }
 
     /// Draws the verdict again if the dossier has grown. Returns it if it is a new one.
@@ -184,6 +189,9 @@ impl Case {
     pub fn tick(&mut self, outlook: &Outlook, io: &mut Io) -> Vec<News> {
         self.next_tick = io.now.awake + self.roster.params.round() / TICKS_A_ROUND;
         let mut news = Vec::new();
+        if self.was_cut_short() && outlook.in_touch {
+            self.start_again();
+        }
         if self.is_asking(outlook) {
             self.idle = 0;
             if self.age == 0 {
@@ -193,10 +201,15 @@ impl Case {
                 self.waited = 0;
                 self.errands.values_mut().for_each(|errand| errand.asked = None);
             }
-            news.extend(self.report(outlook).map(News::Silence));
+            if let Some(report) = self.report(outlook) {
+                self.show_receipt(outlook, io);
+                news.push(News::Silence(report));
+            }
             self.ask(outlook, io);
             self.run_errands(outlook, io);
             (self.age, self.waited) = (self.age + 1, self.waited + 1);
+        } else if self.was_cut_short() {
+            self.postponed += 1;
         } else {
             self.idle += 1;
         }
@@ -210,6 +223,11 @@ impl Case {
             }
         }
         news
+    }
+
+    /// Whether the questions ran out before this witness had been in touch for its whole patience.
+    fn was_cut_short(&self) -> bool {
+        self.age >= ASKING && self.waited <= PATIENCE && self.verdict.is_none() && !self.reported
     }
 
     fn is_asking(&self, outlook: &Outlook) -> bool {
@@ -245,9 +263,14 @@ impl Case {
         {
             io.send(self.relay(hop), self.demand(Owed::Return));
         }
-        // A report needs several witnesses, and the others may not know that the batch exists.
-        if self.age == REPLY - 1
-            && self.verdict.is_none()
+        if self.age == REPLY - 1 {
+            self.show_receipt(outlook, io);
+        }
+    }
+
+    /// A verdict needs several reports, and the other witnesses may not know that the batch exists.
+    fn show_receipt(&self, outlook: &Outlook, io: &mut Io) {
+        if self.verdict.is_none()
             && let Some(receipt) = self.dossier.receipt(Hop::ENTRY)
         {
             let shown = Message::Evidence(Evidence::Receipt(Box::new(receipt.clone())));

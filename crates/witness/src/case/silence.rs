@@ -12,9 +12,12 @@ use crate::station::Outlook;
 
 /// How long a relay is asked before it is reported.
 pub const PATIENCE_ROUNDS: u64 = 8;
-const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
+pub(super) const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
 /// An honest relay files a notice for a missing return by this many rounds after the batch's.
 const RETURN_ROUNDS: u64 = 16;
+/// A relay that has lost its disk fetches the last 16 directories. Half of them leaves room for
+/// the epochs that pass while it is asked.
+const ANSWERABLE_EPOCHS: u64 = 8;
 
 impl Case {
     /// Signs at most one report a tick, and none until the batch's time is up.
@@ -35,7 +38,7 @@ impl Case {
     /// otherwise still has the batch's trail.
     fn is_answerable(&self) -> bool {
         let (batch, (round, newest)) = (self.dossier.batch, self.moved);
-        batch.epoch + 1 >= newest
+        batch.epoch + ANSWERABLE_EPOCHS >= newest
             && round + 2 * PATIENCE_ROUNDS <= batch.round + self.roster.params.list_rounds
     }
 
@@ -60,8 +63,12 @@ impl Case {
         // A flood of false complaints can put this witness's question at the back of a long queue
         // of its own others. A relay that answers any of those is not silent.
         let mute = |hop: Hop| !self.heard[hop.index()] && outlook.is_mute(self.relay(hop));
-        let has_had_its_say =
-            |hop: Hop| self.is_prompt(outlook.round) || self.heard[hop.index()] || mute(hop);
+        // A holder can't plead that queue unless it is seen to be working through one.
+        let has_had_its_say = |hop: Hop| {
+            self.is_prompt(outlook.round)
+                || self.heard[hop.index()]
+                || !outlook.is_backlogged(self.relay(hop))
+        };
         match self.position {
             _ if self.waited < PATIENCE || self.came_back => None,
             Position::Outward(hop) if !self.dossier.excuses(hop) => {

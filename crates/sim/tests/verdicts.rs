@@ -1,0 +1,145 @@
+//! Verdicts that are asked for late, or that a second fault could misdirect.
+
+#[allow(dead_code)]
+#[path = "witness/network.rs"]
+mod network;
+
+use lanternwire_evidence::{Blame, Outcome, batch_of};
+use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::{BatchId, Evidence, Receipt, Signed, Trail, Verdict};
+use lanternwire_sim::Simulation;
+use lanternwire_store::MemoryDisk;
+use lanternwire_trial::Role;
+
+use network::Net;
+
+/// A batch that only the entry and one phone know of, with that phone's inquiry.
+fn secret_batch(net: &mut Net) -> (BatchId, Request) {
+    let real = net.batch();
+    net.run(3);
+    let Response::Verdict(Verdict::Returned(real)) =
+        net.ask(Role::Witness.node(0), &Request::Verdict(real))
+    else {
+        panic!("the batch came back");
+    };
+    // With the cascade down, no second hop expects a batch and no witness has a loop in one.
+    net.relays().into_iter().for_each(|relay| net.sim.world.kill(relay));
+    net.run(2);
+    let batch = net.batch();
+    net.run(2);
+    net.relays().into_iter().for_each(|relay| net.sim.world.start(relay).unwrap());
+    let receipt = Signed::new(Receipt { batch, ..real.0.body }, &net.identity(0));
+    (batch, Request::Inquire(Box::new(receipt)))
+}
+
+/// The entry hears no question about the batch, and answers all others.
+fn hide(net: &mut Net, batch: BatchId) {
+    let entry = net.relay(0);
+    net.lose(move |_, to, message| match message {
+        Message::Produce(about, _) | Message::WantStatements(about) => {
+            to == entry && *about == batch
+        }
+        _ => false,
+    });
+}
+
+fn naming_the_entry(net: &Net, batch: BatchId) -> Option<Outcome> {
+    Some(Outcome::Stalled { batch, blame: Blame::Relay(net.id(0)) })
+}
+
+#[test]
+fn an_entry_that_ignores_only_an_old_batch_is_named_unless_it_is_working_through_a_queue() {
+    for others in [1, 16] {
+        let mut net = Net::start("");
+        let (batch, inquiry) = secret_batch(&mut net);
+        hide(&mut net, batch);
+        net.run(26);
+        net.ask(Role::Witness.node(0), &inquiry);
+        for _ in 0..16 {
+            for other in 1..=others {
+                let batch = BatchId { round: batch.round + other, ..batch };
+                let answer = Message::Trail(Box::new(Trail { batch, ..Trail::default() }));
+                net.tell_witnesses(net.id(0), &answer);
+            }
+            net.run(1);
+        }
+        let expected = naming_the_entry(&net, batch).filter(|_| others == 1);
+        assert_eq!(net.outcome(&inquiry, 1), expected);
+    }
+}
+
+#[test]
+fn a_hidden_batch_gets_its_verdict_three_epochs_later() {
+    let mut net = Net::start("");
+    let (batch, inquiry) = secret_batch(&mut net);
+    hide(&mut net, batch);
+    net.run(125);
+    assert_eq!(net.outcome(&inquiry, 16), naming_the_entry(&net, batch));
+}
+
+#[test]
+fn an_honest_entry_that_lost_its_disk_is_not_reported_three_epochs_later() {
+    let mut net = Net::start("");
+    let (batch, inquiry) = secret_batch(&mut net);
+    net.run(125);
+    net.sim.world.kill(net.relay(0));
+    *net.sim.world.disk(net.relay(0)) = MemoryDisk::default();
+    net.sim.world.start(net.relay(0)).unwrap();
+    net.lose(move |_, _, message| {
+        let report = matches!(message, Message::Evidence(one @ Evidence::Silence(_)) if *batch_of(one) == batch);
+        assert!(!report, "the entry is reported");
+        false
+    });
+    assert_eq!(net.outcome(&inquiry, 16), naming_the_entry(&net, batch));
+    net.run(24);
+}
+
+#[test]
+fn witnesses_finish_a_case_once_they_are_back_in_touch() {
+    let mut net = Net::start("");
+    let (batch, inquiry) = secret_batch(&mut net);
+    hide(&mut net, batch);
+    net.sever(net.all(Role::Witness), net.all(Role::Authority));
+    net.ask(Role::Witness.node(0), &inquiry);
+    net.run(36);
+    net.mend();
+    hide(&mut net, batch);
+    net.run(14);
+    assert_eq!(net.outcome(&Request::Verdict(batch), 1), naming_the_entry(&net, batch));
+}
+
+#[test]
+fn witnesses_that_missed_the_receipt_get_it_with_the_first_report() {
+    let mut net = Net::start("");
+    let (batch, inquiry) = secret_batch(&mut net);
+    hide(&mut net, batch);
+    net.sever(net.all(Role::Witness), net.all(Role::Witness));
+    net.ask(Role::Witness.node(0), &inquiry);
+    net.run(4);
+    net.mend();
+    hide(&mut net, batch);
+    net.run(20);
+    assert_eq!(net.outcome(&Request::Verdict(batch), 1), naming_the_entry(&net, batch));
+}
+
+#[test]
+fn a_relay_that_restarts_after_waiting_out_a_batch_names_the_link_that_kept_it() {
+    let report = Simulation::of(
+        r#"
+name = "late-restart"
+seed = 3956
+duration_s = 12
+network = { relays = 17, authorities = 9, newsrooms = 1, round_ms = 300, epoch_rounds = 15 }
+traffic = { phones = 24, rate = 40, tip_share = 0.15, reply_share = 0.4, tip_bytes = [30, 1500] }
+params = { relay_loops = 1, witness_loops = 1 }
+adversary = [{ role = "relay", behaviour = "dribble", count = 1, from_s = 1.5, share = 1.0 }]
+fault = [
+    { at_s = 2.304, kind = "full_disk", role = "authority", count = 9, for_s = 0.09 },
+    { at_s = 4.503, kind = "kill", role = "relay", count = 6, for_s = 0.3, every_s = 2.4 },
+]
+"#,
+    )
+    .finish();
+    assert_eq!(report.broken, Vec::<String>::new());
+    assert!(report.packets.named > 0);
+}
