@@ -21,6 +21,7 @@ mod mail;
 mod outage;
 mod phones;
 mod post;
+mod search;
 mod timers;
 mod tries;
 mod view;

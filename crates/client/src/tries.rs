@@ -47,8 +47,12 @@ pub enum Setback {
 
 pub enum Outcome {
     NotAccepted,
-    Answer { answer: Bytes, failed: Vec<MailboxId> },
-    Verdict(Option<Arc<Verdict>>),
+    Answer {
+        answer: Bytes,
+        failed: Vec<MailboxId>,
+    },
+    /// With the number of packets that the entry signed for.
+    Verdict(Option<Arc<Verdict>>, u32),
 }
 
 pub struct Tries {
@@ -256,12 +260,9 @@ impl Tries {
     fn judged(&mut self, call: CallId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
         let Some(one) = self.open.get(&call) else { return };
         self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
-        let accepted = one.accepted.is_some();
-        self.finish(
-            call,
-            if accepted { Outcome::Verdict(verdict) } else { Outcome::NotAccepted },
-            io,
-        );
+        let size = one.accepted.as_ref().map(|(entry, _)| entry.receipt.body.input.count);
+        let outcome = size.map_or(Outcome::NotAccepted, |size| Outcome::Verdict(verdict, size));
+        self.finish(call, outcome, io);
     }
 
     /// Ends every try that waits for this batch's verdict.

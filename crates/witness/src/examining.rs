@@ -62,8 +62,10 @@ impl Witness {
             }
             Sign::Missing(sent, receipt) => {
                 if let Some(case) = self.file(&Evidence::Receipt(receipt), io) {
-                    case.lost_loops.push(*sent);
+                    case.lost_loops.push((*sent).clone());
                 }
+                // The batch may never come back, and a stall must not hide a drop before it.
+                self.want_trail(sent.batch, Job::Loop(sent, Bytes::new()), io);
             }
         }
     }

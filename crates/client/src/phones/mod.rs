@@ -17,6 +17,7 @@ use crate::inquiry::Inquiries;
 use crate::mail::Context;
 use crate::outage::Outages;
 use crate::post::Post;
+use crate::search::{Omitted, Searches};
 use crate::tries::Tries;
 use crate::view::View;
 use crate::{Cohort, Event, Mail, MessageId, PhoneId, Refused, Slot, ThreadId};
@@ -26,6 +27,7 @@ const COHORTS_FILE: &str = "cohorts";
 /// Where each part's call ids begin. All stay below 2^63, so that a host may use the rest.
 const VIEW_CALLS: u64 = 1 << 61;
 const INQUIRY_CALLS: u64 = 1 << 62;
+const SEARCH_CALLS: u64 = 3 << 61;
 
 /// Waking no oftener than this lets packets share their key exchanges.
 const TICK: Duration = Duration::from_millis(2);
@@ -58,6 +60,7 @@ pub struct Phones {
     flights: Flights,
     tries: Tries,
     inquiries: Inquiries,
+    searches: Searches,
     outages: Outages,
     post: Post,
     awake: Box<dyn FnMut(Slot, bool) -> bool + Send>,
@@ -127,6 +130,7 @@ impl Phones {
             flights: Flights::default(),
             tries: Tries::new(0),
             inquiries: Inquiries::new(INQUIRY_CALLS),
+            searches: Searches::new(SEARCH_CALLS),
             outages: Outages::default(),
             post: Post::default(),
             awake: Box::new(|_, _| true),
@@ -252,7 +256,12 @@ impl Phones {
     }
 
     fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
-        if call.0 >= INQUIRY_CALLS {
+        if call.0 >= SEARCH_CALLS {
+            let omitted = self.searches.reply(call, response, &self.view, io);
+            for Omitted { phone, packet, hop } in omitted.into_iter().flatten() {
+                self.post.complain(phone, packet, Bytes::new(), hop, io.rng);
+            }
+        } else if call.0 >= INQUIRY_CALLS {
             self.inquiries.reply(call, response, &self.view, &mut self.events, io);
         } else if call.0 >= VIEW_CALLS {
             self.view.reply(call, response, &mut self.events, io);
@@ -286,6 +295,7 @@ impl Machine for Phones {
             self.tries.poll(&self.view, &clock, &mut self.inquiries, io);
             wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
             self.take_reports(io);
+            wakes.push(self.searches.poll(io));
             self.begin_slots(&clock, io);
             for (slot, flight) in self.flights.poll(&mut self.view, &clock, &mut self.tries, io) {
                 self.close(slot, flight, io.rng);

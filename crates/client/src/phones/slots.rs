@@ -84,10 +84,22 @@ impl Phones {
         let phone = id.slot.phone;
         let (answer, failed) = match outcome {
             Outcome::NotAccepted => return None,
-            Outcome::Verdict(None) => return Some(Ending::Unexplained),
-            Outcome::Verdict(Some(verdict)) => {
-                if let Verdict::Returned(_) = *verdict {
-                    self.post.complain(phone, packet, Bytes::new(), Hop::ENTRY, io.rng);
+            Outcome::Verdict(None, _) => return Some(Ending::Unexplained),
+            Outcome::Verdict(Some(verdict), size) => {
+                match &*verdict {
+                    Verdict::Returned(_) => {
+                        self.post.complain(phone, packet, Bytes::new(), Hop::ENTRY, io.rng);
+                    }
+                    Verdict::Stalled { receipts, .. } => {
+                        self.searches.consider(
+                            phone,
+                            packet,
+                            (size, receipts.len()),
+                            &self.view,
+                            io,
+                        );
+                    }
+                    _ => {}
                 }
                 return Some(Ending::Batch(verdict));
             }
