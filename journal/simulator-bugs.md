@@ -65,3 +65,15 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 6177 (`7ff1734`) still fails with "nothing arrived". Six of 15 relays lose their disks every 9.5 rounds, so every
   cascade of all three loaded epochs lacks a mix key before it starts. No packet is lost without a verdict, and every
   tip arrives afterwards. `docs/promises.md` states the limit.
+- Seeds 1644, 1764, 4787, 6064, 7284 and 7879: a dropper was never expelled, because each batch in which it dropped
+  also stalled. Witnesses examined a lost loop only if its batch came back, and phones took the stall for the whole
+  story. A witness now examines every lost loop, and phones search a stalled batch's trail. In a large batch only a
+  sample searches, and it complains only of the entry: a complaint about a later hop would have tied the packet to
+  the few phones that were seen to ask.
+- Seed 5524: the same, with the witnesses' loops lost in a kill, so that only phones could find the drop. The first
+  search had two faults of its own. Its call ids were in the host's range, so no reply reached it. And a phone hung up
+  after two rounds, just when a witness stops waiting for relays that are cut off.
+- Seeds 1308 and 5815: of two neighbouring garblers, only one was expelled. The checker asked for too much. A proof
+  needs the garbled bytes, and only the two ever held them. It now excuses that case alone.
+- Seed 5249: an entry that withheld was suspended but "lost no link". It had cheated only before the second hop's
+  wait for a first batch was up, so nobody could file a notice. The checker now demands just the suspension there.

@@ -1,0 +1,91 @@
+//! Cheats that a stall or another cheat could hide, and the two that the checker excuses.
+
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_sim::{Simulation, draw};
+use lanternwire_trial::{Record, Run, millis};
+use lanternwire_world::{Fate, Node, Passing, Via};
+
+/// Whether a dropper is expelled although no batch of its cascade ever comes back. Relays send no
+/// loops. `is_lost` is given each message and the dropper.
+fn is_expelled(witness_loops: u16, is_lost: fn(&Passing, Node) -> bool) -> bool {
+    let mut simulation = Simulation::of(&format!(
+        r#"
+name = "stalled"
+seed = 1
+duration_s = 80
+network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }}
+traffic = {{ phones = 24, rate = 3, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }}
+params = {{ relay_loops = 0, witness_loops = {witness_loops} }}
+adversary = [{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = 0 }}]
+"#
+    ));
+    let cheat = *simulation.cast().plan.hostile.keys().next().unwrap();
+    let dropper = Node::from(simulation.node(cheat));
+    simulation.watch(move |passing| {
+        let goes_back = matches!(message(passing), Some(Message::Answers(_)));
+        let stalls = goes_back && [passing.from, passing.to].contains(&dropper);
+        if stalls || is_lost(passing, dropper) { Fate::Lose } else { Fate::Pass }
+    });
+    let sanctions = simulation.finish().sanctions;
+    assert!(sanctions.harmed > 0);
+    sanctions.expelled.iter().any(|one| one.relays == cheat.to_string())
+}
+
+fn message(passing: &Passing) -> Option<Message> {
+    codec::decode(passing.bytes).ok().filter(|_| passing.via == Via::Link)
+}
+
+fn is_search(passing: &Passing, _: Node) -> bool {
+    matches!((passing.via, codec::decode(passing.bytes)), (Via::Request(_), Ok(Request::Trail(_))))
+}
+
+#[test]
+fn a_witnesss_loop_convicts_a_drop_in_a_stalled_batch() {
+    assert!(is_expelled(1, is_search));
+}
+
+#[test]
+fn a_phones_search_convicts_a_drop_in_a_stalled_batch() {
+    assert!(is_expelled(0, |_, _| false));
+}
+
+#[test]
+fn a_phone_waits_while_a_witness_waits_for_relays_that_are_cut_off() {
+    assert!(is_expelled(0, |passing, dropper| {
+        matches!(message(passing), Some(Message::WantTrail(_))) && passing.to != dropper
+    }));
+}
+
+#[test]
+fn a_stall_hides_a_drop_that_nobody_looks_for() {
+    assert!(!is_expelled(0, is_search));
+}
+
+/// The cheats that escaped in a seed's true record, and in a doctored one.
+fn escapes(seed: u64, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
+    let mut simulation = Simulation::new(draw(seed)).unwrap();
+    while simulation.step() {}
+    let stage = &simulation.stage;
+    let (mut record, zero_ms) = (stage.recorder.take(), millis(stage.cue.zero().unwrap()));
+    let before = Run::new(&stage.cast, &record, zero_ms).escaped().len();
+    doctor(&mut record);
+    [before, Run::new(&stage.cast, &record, zero_ms).escaped().len()]
+}
+
+#[test]
+fn a_garbler_is_excused_only_for_batches_that_the_hop_before_garbled_too() {
+    let unequal = |record: &mut Record| {
+        record.cheats.values_mut().zip(0..).for_each(|(cheat, more)| cheat.offences += more);
+    };
+    assert_eq!(escapes(1308, unequal), [0, 1]);
+}
+
+#[test]
+fn an_entry_that_withholds_only_its_first_batches_must_still_be_suspended() {
+    let pardon = |record: &mut Record| {
+        record.documents.values_mut().for_each(|document| document.suspended.clear());
+    };
+    let [true_record, doctored] = escapes(5249, pardon);
+    assert!(true_record == 0 && doctored > 0);
+}
