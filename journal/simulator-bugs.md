@@ -77,3 +77,6 @@ the commit that found it, since any change to a machine moves the run.
   needs the garbled bytes, and only the two ever held them. It now excuses that case alone.
 - Seed 5249: an entry that withheld was suspended but "lost no link". It had cheated only before the second hop's
   wait for a first batch was up, so nobody could file a notice. The checker now demands just the suspension there.
+- Seeds 5856 and 6809 ("never answered"), and 933, 1081, 2225, 2569, 2787, 3074, 4425 and 5356 ("the exit gave up"), at
+  `7ff1734`: the nodes that they name were down at the end of the run. The power cut that the simulator armed on a node
+  that was already down fell after its next start, and nothing started it again. `10af4f5` fixed that.

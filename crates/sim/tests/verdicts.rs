@@ -5,8 +5,9 @@
 mod network;
 
 use lanternwire_evidence::{Blame, Outcome, batch_of};
+use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::{Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Receipt, Signed, Trail, Verdict};
+use lanternwire_protocol::{BatchId, Evidence, Params, Receipt, Signed, Trail, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
@@ -124,7 +125,7 @@ fn witnesses_that_missed_the_receipt_get_it_with_the_first_report() {
 
 #[test]
 fn a_relay_that_restarts_after_waiting_out_a_batch_names_the_link_that_kept_it() {
-    let report = Simulation::of(
+    let mut sim = Simulation::of(
         r#"
 name = "late-restart"
 seed = 3956
@@ -138,8 +139,20 @@ fault = [
     { at_s = 4.503, kind = "kill", role = "relay", count = 6, for_s = 0.3, every_s = 2.4 },
 ]
 "#,
-    )
-    .finish();
-    assert_eq!(report.broken, Vec::<String>::new());
-    assert!(report.packets.named > 0);
+    );
+    assert_eq!(sim.finish().broken, Vec::<String>::new());
+    let cast = sim.cast();
+    let zero_ms = sim.now_ms() - sim.time().unwrap().as_millis() as u64;
+    let verdicts =
+        sim.stage.recorder.with(|record| Vec::from_iter(record.verdicts.keys().cloned()));
+    assert!(!verdicts.is_empty());
+    // A kill after a batch's tenth round can't be what lost it.
+    for (batch, ends) in verdicts {
+        let limit = cast.start_of(batch.round + Params::DELIVERY_ROUNDS) - zero_ms;
+        let at_fault = |node| {
+            !cast.plan.is_honest(node)
+                || cast.plan.faults_of(node).any(|one| one.start < Duration::from_millis(limit))
+        };
+        assert!(ends.iter().filter_map(|id| cast.node(*id)).any(at_fault), "{batch}");
+    }
 }
