@@ -80,3 +80,6 @@ the commit that found it, since any change to a machine moves the run.
 - Seeds 5856 and 6809 ("never answered"), and 933, 1081, 2225, 2569, 2787, 3074, 4425 and 5356 ("the exit gave up"), at
   `7ff1734`: the nodes that they name were down at the end of the run. The power cut that the simulator armed on a node
   that was already down fell after its next start, and nothing started it again. `10af4f5` fixed that.
+- Seed 2560 (`7ff1734`): sound links were named after the network's time jumped by an hour. Three of four witnesses
+  were down while their wall clocks came right, so the error that each had saved was now wrong, and they agreed with
+  each other. Pings now carry the time, and a witness that starts takes it from the relays that kept running.

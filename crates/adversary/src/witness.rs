@@ -194,7 +194,7 @@ impl HostileWitness {
                 && to.0[0] % 2 == 0
                 && let Ok(Message::Pong(mut pong)) = codec::decode(bytes)
             {
-                pong.time += 5000 * params.round_ms;
+                pong.time = pong.time.map(|time| time + 5000 * params.round_ms);
                 pong.closed.1 =
                     (0..self.witness.follower().newest().cascades.len() as u16).collect();
                 pong.standing = Standing::Expelled { epoch: Epoch(1) };

@@ -1,11 +1,12 @@
 //! The round clock: a monotonic clock, steered by the median of the witnesses' times.
 //!
-//! The wall clock is read once, at the start, so a step in it moves no round. No reading is ever
+//! The wall clock is read once, at the start, so a step in it moves no round. A witness that starts
+//! takes the time from those that kept running before it trusts that reading. No reading is ever
 //! evidence.
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Disk, Duration, Io, Now, Steady};
+use lanternwire_machine::{Disk, Duration, Io, NodeId, Now, Steady};
 use lanternwire_protocol::{Network, Round};
 use lanternwire_store::snapshot;
 
@@ -15,6 +16,8 @@ const SLEW: i64 = 8;
 const OWN_SLEW: i64 = 2000;
 /// A sample counts for this many rounds.
 const FRESH_ROUNDS: i64 = 4;
+/// A server waits this many rounds after a start to be told the time.
+const SETTLE_ROUNDS: i64 = 2;
 /// Samples agree if they are this many microseconds from their median, or a round if that is more.
 const AGREEMENT: i64 = 5_000_000;
 
@@ -34,6 +37,10 @@ pub struct RoundClock {
     majority: usize,
     /// For each seat, the offset that it implies and when it was heard.
     samples: BTreeMap<usize, (i64, i64)>,
+    /// Until it is locked, the offset that each placed relay's ping implies.
+    reminders: BTreeMap<NodeId, i64>,
+    /// Whether most of the placed relays have agreed on the time.
+    reminded: bool,
 }
 
 /// The time that a witness tells. While it is within a round of the network's it depends on no
@@ -52,6 +59,14 @@ fn duration(micros: i64) -> Duration {
     Duration::from_micros(micros.max(0).unsigned_abs())
 }
 
+/// The median of one or more offsets, and how many are `within` that much of it.
+fn median(offsets: impl Iterator<Item = i64>, within: i64) -> (i64, usize) {
+    let mut offsets: Vec<i64> = offsets.collect();
+    offsets.sort_unstable();
+    let median = offsets[offsets.len() / 2];
+    (median, offsets.iter().filter(|offset| (*offset - median).abs() <= within).count())
+}
+
 impl RoundClock {
     pub fn new(network: &Network, now: Now) -> Self {
         Self {
@@ -63,6 +78,8 @@ impl RoundClock {
             booted: micros(now.steady.0),
             majority: network.seats.len() / 2 + 1,
             samples: BTreeMap::new(),
+            reminders: BTreeMap::new(),
+            reminded: false,
         }
     }
 
@@ -98,7 +115,7 @@ impl RoundClock {
 
     /// Whether it is locked, or has waited two rounds for that and runs on the wall clock's word.
     pub fn is_settled(&self, now: Now) -> bool {
-        self.is_locked() || micros(now.steady.0) - self.booted >= 2 * self.round
+        self.is_locked() || micros(now.steady.0) - self.booted >= SETTLE_ROUNDS * self.round
     }
 
     /// How far the wall clock is ahead of the network's time, in milliseconds.
@@ -117,11 +134,27 @@ impl RoundClock {
         self.samples.insert(seat, (told - sent.midpoint(at), at));
         self.samples.retain(|_, (_, heard)| at - *heard <= FRESH_ROUNDS * self.round);
         if self.samples.len() >= self.majority {
-            let mut offsets: Vec<i64> = self.samples.values().map(|sample| sample.0).collect();
-            offsets.sort_unstable();
-            let median = offsets[offsets.len() / 2];
-            offsets.retain(|offset| (offset - median).abs() <= self.round.max(AGREEMENT));
-            self.steer(median, offsets.len() >= self.majority, at);
+            let offsets = self.samples.values().map(|sample| sample.0);
+            let (median, agreeing) = median(offsets, self.round.max(AGREEMENT));
+            self.steer(median, agreeing >= self.majority, at);
+        }
+    }
+
+    /// Microseconds since 1970, once it is locked.
+    pub(crate) fn tell(&self, now: Now) -> Option<u64> {
+        self.is_locked().then(|| self.reading(micros(now.steady.0)).max(0).unsigned_abs())
+    }
+
+    /// Takes the `time` of one of the `placed` relays, which remember it when most witnesses have
+    /// restarted. Their word replaces the wall clock's, and only witnesses lock the clock.
+    pub(crate) fn remind(&mut self, relay: NodeId, placed: usize, time: u64, now: Now) {
+        if self.is_locked() {
+            return;
+        }
+        self.reminders.insert(relay, micros(Duration::from_micros(time)) - micros(now.steady.0));
+        let (median, agreeing) = median(self.reminders.values().copied(), self.round);
+        if 2 * agreeing > placed {
+            (self.offset, self.reminded) = (median, true);
         }
     }
 
@@ -157,19 +190,23 @@ impl OwnTime {
         Self { offset: micros(now.wall.0) - micros(now.steady.0), read: micros(now.steady.0) }
     }
 
-    /// Moves to the network's time if it is over a round away, as after a start on a wrong clock.
-    /// Until there is such a time it goes by the wall clock, so that setting that right ends a
-    /// disagreement.
-    pub fn rejoin(&mut self, clock: &RoundClock, now: Now) {
-        if !clock.is_locked() && clock.is_settled(now) {
+    /// Microseconds since 1970, or `None` while the running network may yet correct the wall clock.
+    pub fn tell(&mut self, clock: &RoundClock, is_running: bool, now: Now) -> Option<u64> {
+        let waited = (micros(now.steady.0) - clock.booted) / clock.round;
+        if clock.is_locked() || clock.reminded {
+            if (clock.offset - self.offset).abs() > clock.round {
+                self.offset = clock.offset;
+            }
+        } else if waited >= 2 * SETTLE_ROUNDS {
+            // The witnesses disagree and nobody remembers. Setting their wall clocks must end that.
             *self = Self::new(now);
-        } else if clock.is_locked() && (clock.offset - self.offset).abs() > clock.round {
-            self.offset = clock.offset;
+        } else if waited < SETTLE_ROUNDS && is_running {
+            return None;
         }
+        Some(self.read(now))
     }
 
-    /// Microseconds since 1970.
-    pub fn read(&mut self, now: Now) -> u64 {
+    fn read(&mut self, now: Now) -> u64 {
         let steady = micros(now.steady.0);
         let most = (steady - self.read) / OWN_SLEW;
         self.read += most * OWN_SLEW;

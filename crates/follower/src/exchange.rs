@@ -76,7 +76,9 @@ impl Follower {
     fn take_pong(&mut self, from: NodeId, mut pong: Pong, io: &mut Io) {
         let Some(seat) = self.newest().witnesses().position(|id| id == from) else { return };
         let now = io.now;
-        self.clock.hear(seat, Steady(Duration::from_micros(pong.sent)), pong.time, now);
+        if let Some(time) = pong.time {
+            self.clock.hear(seat, Steady(Duration::from_micros(pong.sent)), time, now);
+        }
         if pong.epoch > self.newest().epoch {
             // The first witness to mention it is asked alone, and all are if that one fails.
             let patience = self.network.params.round() / 2;
@@ -104,14 +106,13 @@ impl Follower {
         }
         self.shelf.save(io.disk);
         self.keys.save(io.disk);
-        self.own_time.rejoin(&self.clock, now);
 
         let sent = u64::try_from(now.steady.0.as_micros()).unwrap_or(u64::MAX);
-        let ping = Ping { sent, descriptor: self.descriptor.clone() };
+        let ping = Ping { sent, time: self.clock.tell(now), descriptor: self.descriptor.clone() };
         self.tell_witnesses(&Message::Ping(Box::new(ping)), io);
         let seat = self.newest().witnesses().position(|id| id == self.me);
-        if let Some(seat) = seat {
-            self.clock.hear(seat, now.steady, self.own_time.read(now), now);
+        if let Some((seat, time)) = seat.zip(self.own_time(now)) {
+            self.clock.hear(seat, now.steady, time, now);
         }
         self.hand_over_published(io);
     }

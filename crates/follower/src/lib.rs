@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_machine::{Action, Bytes, Duration, Io, NodeId, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
-    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Signed, Standing,
-    codec,
+    BatchId, Bundle, Descriptor, Digest, Epoch, HOPS, KeyRing, Network, Roster, Round, Signed,
+    Standing, codec,
 };
 
 use clock::WallError;
@@ -206,9 +206,12 @@ impl Follower {
     }
 
     /// A witness's reply to a ping, less `closed` and `standing`.
-    pub fn pong(&mut self, ping: &Ping, now: Now) -> Pong {
+    pub fn pong(&mut self, from: NodeId, ping: &Ping, now: Now) -> Pong {
+        if let Some(time) = ping.time.filter(|_| self.newest().place_of(from).is_some()) {
+            self.clock.remind(from, self.newest().cascades.len() * HOPS, time, now);
+        }
         let (epoch, keys) = (self.newest().epoch, self.keys.digest);
-        Pong { sent: ping.sent, time: self.own_time.read(now), epoch, keys, ..Pong::default() }
+        Pong { sent: ping.sent, time: self.own_time(now), epoch, keys, ..Pong::default() }
     }
 
     pub fn status(&self, now: Now) -> Status {
@@ -246,6 +249,10 @@ impl Follower {
         self.wall_error.keep(&self.clock, io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);
         next_round.min(self.next_ping - io.now.steady)
+    }
+
+    fn own_time(&mut self, now: Now) -> Option<u64> {
+        self.own_time.tell(&self.clock, !self.shelf.newest().cascades.is_empty(), now)
     }
 
     fn admit(&self, io: &mut Io) {

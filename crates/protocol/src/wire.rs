@@ -52,6 +52,8 @@ pub enum Message {
 pub struct Ping {
     /// The sender's own clock, in microseconds, to be echoed.
     pub sent: u64,
+    /// The network's time in microseconds since 1970, if witnesses have agreed on it to the sender.
+    pub time: Option<u64>,
     /// A relay's offer for the next epoch. A relay that leaves it out asks not to be placed.
     pub descriptor: Option<Signed<Descriptor>>,
 }
@@ -59,8 +61,8 @@ pub struct Ping {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pong {
     pub sent: u64,
-    /// The witness's own time, in microseconds since 1970.
-    pub time: u64,
+    /// The witness's own time, in microseconds since 1970. None just after a start.
+    pub time: Option<u64>,
     /// Its newest directory, and the digest of its key ring.
     pub epoch: Epoch,
     pub keys: Digest,

@@ -40,3 +40,17 @@ fn a_step_in_the_authorities_wall_clocks_moves_no_epoch() {
         survives(&skew(4, 2.0, 1.0, ms));
     }
 }
+
+#[test]
+fn witnesses_that_restart_on_a_wrong_hour_take_the_time_from_the_relays() {
+    for ms in HOURS {
+        for count in [3, 4] {
+            let kill = format!(
+                r#"{{ kind = "kill", role = "authority", count = {count}, at_s = 3, for_s = 1 }}"#
+            );
+            // The clocks go wrong while the witnesses are down, or come right again then.
+            survives(&format!("{kill}, {}", skew(4, 3.5, 3.0, ms)));
+            survives(&format!("{kill}, {}", skew(4, 1.0, 2.5, ms)));
+        }
+    }
+}

@@ -92,7 +92,7 @@ impl Witness {
         let pong = Pong {
             closed: (epoch, self.closed()),
             standing: self.station.standing(from),
-            ..self.station.follower.pong(&ping, io.now)
+            ..self.station.follower.pong(from, &ping, io.now)
         };
         io.send(from, codec::encode(&Message::Pong(pong)));
         self.station.pinged.insert(from, self.round);

@@ -48,9 +48,8 @@ impl Machine for StandIn {
     fn handle(&mut self, input: Input, io: &mut Io) {
         let Input::Peer { from, bytes } = input else { return };
         match self.follower.handle(from, codec::decode(&bytes).unwrap(), io) {
-            Some(Message::Ping(ping)) => {
-                io.send(from, codec::encode(&Message::Pong(self.follower.pong(&ping, io.now))))
-            }
+            Some(Message::Ping(ping)) => io
+                .send(from, codec::encode(&Message::Pong(self.follower.pong(from, &ping, io.now)))),
             other => self.heard.extend(other),
         }
     }
