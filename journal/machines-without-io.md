@@ -27,3 +27,11 @@ neighbour whose receipt is already waiting in its socket.
 
 The round clock reads the wall clock once and is then steered by the witnesses' median. Witnesses tell their own
 unsteered time. If they told the steered time, two liars could move the median a little each round, for ever.
+
+Authorities first had a clock of their own, the median of their wall clocks. It outvoted one wrong clock, and half of
+them stepping for a fraction of a second stopped epochs for an hour. There is now one time, the witnesses'.
+
+Saving the wall clock's error was not enough for restarts, since the clock can step while the process is down. So a
+starting witness asks who kept running. Relays and mailboxes don't: a relay's time decides what it may sign again, and
+other relays must not choose that. In 200 scenarios that each put an hour's step next to a restart, two named a link, both
+because a relay or mailbox started on the wrong hour with most witnesses down.

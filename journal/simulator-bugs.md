@@ -83,3 +83,5 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 2560 (`7ff1734`): sound links were named after the network's time jumped by an hour. Three of four witnesses
   were down while their wall clocks came right, so the error that each had saved was now wrong, and they agreed with
   each other. Pings now carry the time, and a witness that starts takes it from the relays that kept running.
+- `nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late` (`96277d8`): tips took up to 70 rounds with no
+  packet lost. Each waited behind the polls of 20 older conversations. A conversation's first fragment now goes first.

@@ -230,19 +230,22 @@ impl Mail {
     }
 
     /// The fragment or poll that has been due longest, among those whose mailbox is within reach.
+    /// A conversation's first fragment goes ahead of them all.
     pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
         let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls));
-        let (_, id, purpose) =
-            turns.filter(|(due, ..)| *due <= cx.round).min_by_key(|one| one.0)?;
-        let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
         // Nothing came before a conversation's first fragment, so there is no gap to hide.
-        let opens = thread.resend.misses == 0
-            && matches!(purpose, Purpose::Fragment { number: 0, index: 0, .. });
-        if !opens && !cx.rng.random_bool(cx.pace) {
+        let opens = |id: &ThreadId, purpose: &Purpose| {
+            self.threads[id].resend.misses == 0
+                && matches!(purpose, Purpose::Fragment { number: 0, index: 0, .. })
+        };
+        let due = turns.filter(|(due, ..)| *due <= cx.round);
+        let (_, id, purpose) = due.min_by_key(|(due, id, purpose)| (!opens(id, purpose), *due))?;
+        if !opens(&id, &purpose) && !cx.rng.random_bool(cx.pace) {
             return None;
         }
+        let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
         let payload = if let Purpose::Fragment { number, index, .. } = purpose {
             if thread.resend.misses > 0 {
                 thread.resend.leave(cx.round);

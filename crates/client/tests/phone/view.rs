@@ -182,3 +182,13 @@ fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
     rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
     rig.until(40, "the new card comes", |rig| serial(rig) > before);
 }
+
+#[test]
+fn a_new_tip_does_not_wait_for_the_polls_of_other_conversations() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    for count in 1..=20 {
+        rig.send(phone, "tip");
+        rig.until(4, "the tip is shown", |rig| rig.texts().len() == count);
+    }
+}
