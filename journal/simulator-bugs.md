@@ -85,3 +85,5 @@ the commit that found it, since any change to a machine moves the run.
   each other. Pings now carry the time, and a witness that starts takes it from the relays that kept running.
 - `nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late` (`96277d8`): tips took up to 70 rounds with no
   packet lost. Each waited behind the polls of 20 older conversations. A conversation's first fragment now goes first.
+- `colluders.toml`: "only 0.382 of messages arrived". The simulator asked for traffic from a network of five relays
+  after one was rightly expelled. The check now applies only while five are left.

@@ -12,9 +12,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Machine, Wall};
-use lanternwire_protocol::Params;
+use lanternwire_protocol::{HOPS, Params};
 use lanternwire_trial::{
-    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Run, Scenario, Stage,
+    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run, Scenario,
+    Stage,
 };
 use lanternwire_world::{Fate, Handle, Passing, Place, World};
 use rand::Rng as _;
@@ -171,12 +172,13 @@ impl Simulation {
         report
     }
 
-    /// With every fault healed, what was sent must arrive.
+    /// With every fault healed, what was sent must arrive, unless expulsions have left no cascade.
     fn progress(&self, report: &Report) -> Option<String> {
         let plan = &self.cast().plan;
         let share = report.messages.messages_arrived_share;
         let healed = !plan.nodes().any(|node| plan.stays_dead(node));
-        (healed && share < 0.99)
+        let left = plan.count(Role::Relay) as usize - report.sanctions.expelled.len();
+        (healed && left >= HOPS && share < 0.99)
             .then(|| format!("only {share:.3} of messages arrived after healing"))
     }
 }
