@@ -10,7 +10,7 @@ use lanternwire_protocol::packet::{self, Route};
 use lanternwire_protocol::{BatchId, Epoch, MailboxId, Params, Roster, Round};
 use rand::Rng as _;
 
-use crate::cargo::Cargo;
+use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
 use crate::cohort::Order;
 use crate::timers::Timers;
@@ -34,7 +34,7 @@ const BUILT_AT_ONCE: usize = 256;
 
 #[derive(Default)]
 pub struct Flights {
-    /// Never iterated.
+    /// Never iterated where the order could matter.
     open: HashMap<Slot, Flight>,
     /// Each names the try that is due then, unless it has been made.
     timers: Timers<TryId>,
@@ -67,6 +67,15 @@ impl Flights {
 
     pub fn get(&mut self, slot: Slot) -> Option<&mut Flight> {
         self.open.get_mut(&slot)
+    }
+
+    /// Keeps the answers to a phone's open fragments and polls from reaching its mail.
+    pub fn disown(&mut self, phone: crate::PhoneId) {
+        for (slot, Flight { cargo, .. }) in &mut self.open {
+            if slot.phone == phone && cargo.purpose != Purpose::Complaint {
+                cargo.purpose = Purpose::Cover;
+            }
+        }
     }
 
     pub fn wake(&self) -> Option<Steady> {

@@ -187,6 +187,13 @@ impl Phones {
         self.post.mail.entry(phone).or_default()
     }
 
+    /// Forgets every conversation of a phone. Their ids will be used again, so packets that are
+    /// still on their way no longer speak for them.
+    pub fn forget(&mut self, phone: PhoneId) {
+        self.post.mail.remove(&phone);
+        self.flights.disown(phone);
+    }
+
     /// Starts a conversation under a random key. This does the newsroom's work, which may take
     /// seconds: a host that minds does it first, and calls [`Phones::open_thread`].
     pub fn send_tip(

@@ -156,3 +156,17 @@ fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires() {
     assert!(phone.count(|e| matches!(e, Event::Ended { ending: Ending::SliceFailed, .. })) >= 5);
     assert_eq!(phone.count(|event| matches!(event, Event::Complained { .. })), 0);
 }
+
+#[test]
+fn an_answer_to_a_forgotten_tip_does_not_confirm_the_next() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    let forgotten = rig.send(phone, "forgotten");
+    rig.until(20, "it leaves", |rig| {
+        rig.phone(phone).count(|event| matches!(event, Event::Carries(..))) == 1
+    });
+    assert!(!rig.phone(phone).states().contains(&State::Stored));
+    rig.world.with(phone, |one, _| one.phones.forget(ME));
+    assert_eq!(rig.send(phone, "the next"), forgotten, "nothing shows that one came before");
+    rig.until(200, "it arrives", |rig| rig.texts().contains(&"the next".to_owned()));
+}

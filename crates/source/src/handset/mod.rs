@@ -99,7 +99,7 @@ impl Handset {
 
     /// Replaces whatever the vault held with an empty history.
     pub(crate) fn create(&mut self, key: Key) {
-        *self.phones.mail(ME) = Mail::default();
+        self.phones.forget(ME);
         self.carrying.clear();
         self.unlocked = Some(Unlocked { key, history: History::new() });
     }
@@ -133,7 +133,7 @@ impl Handset {
 
     pub(crate) fn wipe(&mut self, io: &mut Io) -> Result<(), SourceError> {
         self.unlocked = None;
-        *self.phones.mail(ME) = Mail::default();
+        self.phones.forget(ME);
         self.vault = Vault::blank(io.rng);
         self.save(io)
     }
