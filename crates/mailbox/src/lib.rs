@@ -145,7 +145,7 @@ impl Machine for Mailbox {
                     codec::decode(&bytes).ok().and_then(|one| self.follower.handle(from, one, io));
                 let (Some(replica), Some(message)) = (&mut self.replica, message) else { return };
                 match message {
-                    Message::Slice(slice) => replica.queue(from, slice, io),
+                    Message::Slice(slice) => replica.queue(from, slice, &self.follower, io),
                     Message::Produce(batch, _) if self.follower.newest().is_witness(from) => {
                         replica.produce(from, batch, io);
                     }

@@ -4,7 +4,7 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
 use lanternwire_message::{Answer, Era, Payload, Poll, period};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Params, Slice};
+use lanternwire_protocol::{BatchId, Hop, Params, Slice};
 use rand::Rng as _;
 
 use crate::commit::Owed;
@@ -17,8 +17,11 @@ use crate::{Replica, Waiter};
 /// The slices that one sender may have waiting. More are ignored.
 const MAX_QUEUED: usize = 64;
 
-/// The bytes of slices that may wait in all.
+/// The bytes of slices that may wait for epochs that are held, and again for those that are not.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+
+/// A run's path has at most two digests for each of a tree's 32 levels.
+const MAX_PATH_BYTES: usize = 8 + 2 * 32 * 32;
 
 /// The records that a replica holds, at about 150 bytes of memory each. Past this, fragments are
 /// answered `Nothing` and stay on their phones.
@@ -28,10 +31,21 @@ const MAX_RECORDS: usize = 8_000_000;
 const HOLD_ROUNDS: u64 = 2;
 
 impl Replica {
-    pub(crate) fn queue(&mut self, from: NodeId, slice: Box<Slice>, io: &Io) {
+    /// Any admitted server can name an epoch that is not held, and nothing can be checked until it
+    /// is. So those slices wait under a bound of their own.
+    pub(crate) fn queue(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, io: &Io) {
+        let roster_of = |slice: &Slice| follower.roster(slice.receipt.body.batch.epoch);
+        let roster = roster_of(&slice);
+        let entitled = roster.is_none_or(|roster| {
+            let exit = roster.relay(&slice.receipt.body.batch, Hop::EXIT);
+            exit.is_ok_and(|exit| exit.id == from) || follower.newest().is_witness(from)
+        });
         let theirs = self.slices.iter().filter(|(sender, ..)| *sender == from).count();
-        let bytes: usize = self.slices.iter().map(|(_, slice, _)| slice.packets.len()).sum();
-        if theirs < MAX_QUEUED && bytes < MAX_QUEUED_BYTES {
+        let alike =
+            self.slices.iter().filter(|(_, one, _)| roster_of(one).is_some() == roster.is_some());
+        let bytes: usize = alike.map(|(_, slice, _)| slice.packets.len()).sum();
+        let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
+        if entitled && short && theirs < MAX_QUEUED && bytes < MAX_QUEUED_BYTES {
             self.slices.push_back((from, slice, io.now.steady));
         } else {
             self.totals.refused_slices += 1;

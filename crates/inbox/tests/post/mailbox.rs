@@ -287,3 +287,15 @@ fn a_replica_that_a_new_directory_adds_catches_up_and_serves_with_the_old_ones()
     assert_eq!(rig.replies(2, &mut conversation), ["reply"]);
     rig.tip(0, "another");
 }
+
+#[test]
+fn slices_of_an_unknown_epoch_crowd_out_no_others() {
+    let (mut rig, _desk) = newsroom();
+    let mut junk = rig.slice(&[Payload::Loop]).slice;
+    junk.receipt.body.batch.epoch = junk.receipt.body.batch.epoch + 9;
+    junk.packets = vec![0; 32 << 20].into();
+    let (to, junk) =
+        (rig.coalition.newsrooms[0].replicas[0].id(), codec::encode(&Message::Slice(junk.into())));
+    rig.world.with(rig.exit, |_, io| (0..9).for_each(|_| io.send(to, junk.clone())));
+    assert_eq!(rig.ask(0, &[Payload::Loop]), Some(vec![Answer::Nothing]));
+}
