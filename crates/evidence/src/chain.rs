@@ -54,6 +54,7 @@ impl Chain {
         if !trail.lists.is_empty() && trail.lists.len() != trail.receipts.len() + 1 {
             return Err(BadTrail::List(0));
         }
+        chain.check_sizes(trail.lists.iter().chain(&trail.back.lists).map(Vec::len))?;
         let mut lists = trail.lists.into_iter().map(List::new);
         let mut input = lists.next();
         for receipt in trail.receipts {
@@ -73,6 +74,7 @@ impl Chain {
         }
         let mut chain = Self::new(roster, first.body.batch)?;
         let len = packet_len(&roster.params, link);
+        chain.check_sizes(batch.lists.iter().map(Vec::len).chain([batch.packets.len() / len]))?;
         let packets = std::iter::once_with(|| List::of_packets(link, &batch.packets, len));
         let mut lists = batch.lists.iter().map(|list| Some(List::new(list.clone()))).chain(packets);
         let mut input = lists.next().flatten();
@@ -142,6 +144,12 @@ impl Chain {
             *self = other;
         }
         Ok(())
+    }
+
+    /// Comes before any tree is built, so that a huge list costs no hashing.
+    fn check_sizes(&self, mut sizes: impl Iterator<Item = usize>) -> Result<(), BadTrail> {
+        let oversized = sizes.position(|size| size > self.roster.params.max_packets(HOPS));
+        oversized.map_or(Ok(()), |link| Err(BadTrail::TooLarge(link.min(HOPS))))
     }
 
     fn push(

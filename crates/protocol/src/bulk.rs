@@ -6,11 +6,20 @@ use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch};
+use crate::{Answers, Batch, Digest, Receipt, Signed};
 
 /// The positions of these two among [`Message`]'s variants.
 const BATCH: u8 = 6;
 const ANSWERS: u8 = 8;
+
+/// A batch without its packets.
+#[derive(BorshDeserialize)]
+struct Head {
+    receipts: Vec<Signed<Receipt>>,
+    #[borsh(deserialize_with = "crate::trail::lists")]
+    lists: Vec<Vec<Digest>>,
+    probe: bool,
+}
 
 /// Encodes a batch, a slice or a set of answers whose tail is left empty, with `parts` in its place.
 ///
@@ -31,7 +40,7 @@ pub fn encode(head: &Message, parts: &[impl AsRef<[u8]>]) -> Bytes {
 pub fn decode(bytes: &Bytes) -> Result<Message, DecodeError> {
     let shared = match &bytes[..] {
         [VERSION, BATCH, rest @ ..] => {
-            split(bytes, rest).map(|((receipts, lists, probe), packets)| {
+            split(bytes, rest).map(|(Head { receipts, lists, probe }, packets)| {
                 Message::Batch(Batch { receipts, lists, probe, packets })
             })
         }
@@ -51,7 +60,21 @@ fn split<T: BorshDeserialize>(whole: &Bytes, mut rest: &[u8]) -> Option<(T, Byte
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Digest, WayBack};
+    use crate::{HOPS, WayBack};
+
+    #[test]
+    fn more_lists_than_links_are_refused() {
+        for (count, taken) in [(HOPS + 1, true), (HOPS + 2, false)] {
+            let (lists, packets) = (vec![Vec::new(); count], Bytes::new());
+            let back = WayBack { lists: lists.clone(), ..WayBack::default() };
+            let answers = Message::Answers(Answers { back, answers: Bytes::new() });
+            let batch = Message::Batch(Batch { receipts: Vec::new(), lists, probe: true, packets });
+            assert_eq!(
+                [batch, answers].map(|one| decode(&codec::encode(&one)).is_ok()),
+                [taken; 2]
+            );
+        }
+    }
 
     #[test]
     fn it_reads_and_writes_what_the_codec_does_and_shares_the_tail() {

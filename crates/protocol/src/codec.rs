@@ -1,5 +1,7 @@
 //! The one encoding: a version byte, then Borsh. Each value has exactly one encoding.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -36,4 +38,14 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
 /// The encoding without its version byte, as it is hashed and signed.
 pub fn bare(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("protocol values always encode")
+}
+
+/// Reads a list, and refuses a longer one than `MOST` before reading any of it.
+pub(crate) fn at_most<const MOST: usize, T: BorshDeserialize, R: Read>(
+    reader: &mut R,
+) -> io::Result<Vec<T>> {
+    match u32::deserialize_reader(reader)? as usize {
+        len if len <= MOST => (0..len).map(|_| T::deserialize_reader(reader)).collect(),
+        len => Err(io::Error::other(format!("a list of {len} where {MOST} is the most"))),
+    }
 }

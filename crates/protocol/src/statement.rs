@@ -54,6 +54,7 @@ pub struct Return {
     /// The successor's return or, at the exit, [`Delivery::digest_all`].
     pub onward: Digest,
     /// Slices that no mailbox signed for, in rising order. Each hop repeats the exit's list.
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ crate::MAX_MAILBOXES }, _, _>")]
     pub failed: Vec<MailboxId>,
     /// Answer digests in the order of the receipt's output, and of its input.
     pub answers_in: Commitment,

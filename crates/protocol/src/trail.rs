@@ -5,7 +5,7 @@ use bytes::Bytes;
 use lanternwire_crypto::Digest;
 use lanternwire_crypto::merkle::Path;
 
-use crate::{BatchId, Delivery, MailboxId, Receipt, Return, Signed};
+use crate::{BatchId, Delivery, HOPS, MailboxId, Receipt, Return, Signed, codec};
 
 /// All that is known of a batch's way out and back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +14,7 @@ pub struct Trail {
     /// From the entry on.
     pub receipts: Vec<Signed<Receipt>>,
     /// Packet digests on each link from 0 on: one more list than receipts, or none.
+    #[borsh(deserialize_with = "lists")]
     pub lists: Vec<Vec<Digest>>,
     pub back: WayBack,
 }
@@ -26,6 +27,7 @@ pub struct WayBack {
     /// From the exit back.
     pub returns: Vec<Signed<Return>>,
     /// Answer digests on each link from 5 back: one more list than returns, or none.
+    #[borsh(deserialize_with = "lists")]
     pub lists: Vec<Vec<Digest>>,
 }
 
@@ -35,6 +37,7 @@ pub struct Batch {
     /// From the entry's to the sender's.
     pub receipts: Vec<Signed<Receipt>>,
     /// Each receipt's input list. The receiver computes the last output list from the packets.
+    #[borsh(deserialize_with = "lists")]
     pub lists: Vec<Vec<Digest>>,
     /// An empty batch that tests a closed cascade. The next round's is not to be expected.
     pub probe: bool,
@@ -65,4 +68,9 @@ pub struct Slice {
     /// Places the run in the receipt's output.
     pub path: Path,
     pub packets: Bytes,
+}
+
+/// At most one for each link. An empty list takes six times the memory that it does bytes.
+pub(crate) fn lists<R: std::io::Read>(reader: &mut R) -> std::io::Result<Vec<Vec<Digest>>> {
+    codec::at_most::<{ HOPS + 1 }, _, _>(reader)
 }

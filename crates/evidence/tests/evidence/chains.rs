@@ -106,3 +106,20 @@ fn an_exit_cannot_hide_a_failed_slice_or_a_delivery() {
         assert!(chain.returned(Hop::EXIT).is_none());
     }
 }
+
+#[test]
+fn an_oversized_list_is_refused_before_it_is_hashed() {
+    let worked = work(1, 5, None);
+    let mut trail = worked.chain.trail().clone();
+    trail.lists[2] = vec![Digest::default(); worked.roster.params.max_packets(HOPS) + 1];
+    assert!(matches!(Chain::check(&worked.roster, trail), Err(BadTrail::TooLarge(2))));
+}
+
+#[test]
+fn a_return_that_fails_more_mailboxes_than_there_can_be_does_not_decode() {
+    let mut returned = work(1, 5, None).chain.returned(Hop::EXIT).unwrap().clone();
+    for (count, decodes) in [(MAX_MAILBOXES, true), (MAX_MAILBOXES + 1, false)] {
+        returned.body.failed = vec![MailboxId(0); count];
+        assert_eq!(codec::decode::<Signed<Return>>(&codec::encode(&returned)).is_ok(), decodes);
+    }
+}
