@@ -41,12 +41,14 @@ impl FileDisk {
             )),
             TryLockError::Error(cause) => explain(cause),
         })?;
+        // A process killed just after a rename left a snapshot that is about to be acted on.
+        folder.sync_all().map_err(explain)?;
         Ok(Self {
             path: path.to_owned(),
             folder,
             open: BTreeMap::new(),
             unsynced: BTreeSet::new(),
-            names_unsynced: true,
+            names_unsynced: false,
         })
     }
 
