@@ -379,3 +379,35 @@ fn a_desk_that_cannot_renew_its_keys_warns_before_they_lapse_and_one_that_can_do
     office.rig.run(6);
     assert!(!warns(&mut office));
 }
+
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/folders/1/desk");
+
+#[test]
+fn the_store_of_version_one_still_opens() {
+    let mut disk = MemoryDisk::new();
+    for file in std::fs::read_dir(SAMPLE).unwrap().map(Result::unwrap) {
+        let bytes = std::fs::read(file.path()).unwrap();
+        disk.write(file.file_name().to_str().unwrap(), 0, &bytes).unwrap();
+    }
+    let (desk, ada) = on_disk(&mut disk, &mut Rig::new(Params::default()), |io| {
+        Desk::unlock("Ada", PASSPHRASE, io).unwrap()
+    });
+    let query = Query { folder: Folder::Inbox, search: "harbour".into(), offset: 0, limit: 50 };
+    let found = desk.list(&ada, &query).unwrap().threads;
+    let messages = &desk.thread(&ada, found[0].id).unwrap().messages;
+    let texts: Vec<&str> = messages.iter().map(|one| &*one.text).collect();
+    assert_eq!(texts, ["The harbour contract.", "Thank you."]);
+}
+
+#[test]
+#[ignore = "writes the sample; run it only to add a new format version's"]
+fn write_sample() {
+    let mut office = office();
+    let (_, thread) = office.tip("The harbour contract.");
+    office.with(|desk, ada, io| desk.reply(ada, thread, "Thank you.", io)).unwrap();
+    office.rig.run(4);
+    std::fs::create_dir_all(SAMPLE).unwrap();
+    for (name, bytes) in files(&mut office.disk()) {
+        std::fs::write(format!("{SAMPLE}/{name}"), bytes).unwrap();
+    }
+}

@@ -112,3 +112,27 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
     assert_eq!(phone.threads().unwrap().len(), 1);
 }
+
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/folders/1/phone/vault");
+
+#[test]
+fn the_vault_of_version_one_still_opens() {
+    let mut disk = Watched::default();
+    disk.write("vault", 0, &std::fs::read(SAMPLE).unwrap()).unwrap();
+    let mut phone = disk.start();
+    disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
+    assert_eq!(phone.threads().unwrap()[0].messages[0].text, "Thank you.");
+}
+
+#[test]
+#[ignore = "writes the sample; run it only to add a new format version's"]
+fn write_sample() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut phone);
+    let reply = Message::new("Thank you.".into(), Progress::Received);
+    phone.record(ThreadId(0)).unwrap().messages.push(reply);
+    disk.lend(|io| phone.save(io)).unwrap();
+    let len = disk.size("vault").unwrap().unwrap() as usize;
+    std::fs::write(SAMPLE, disk.read("vault", 0, len).unwrap()).unwrap();
+}
