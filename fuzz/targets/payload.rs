@@ -1,0 +1,30 @@
+//! What rides in packets and answers, and the reassembly behind it. An input is also read as a run
+//! of values, since pieces act together.
+#![no_main]
+
+use borsh::BorshDeserialize;
+use lanternwire_fuzz::assert_pads;
+use lanternwire_message::{Answer, Assembly, Docket, Letter, MAX_WHOLE, Payload, Tip, unpad};
+use lanternwire_protocol::{Finding, Params};
+
+const SALT_LEN: usize = 8;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    Payload::decode(bytes).inspect(|one| assert_pads(one, bytes));
+    Answer::decode(bytes).inspect(|one| assert_pads(one, &bytes[SALT_LEN..]));
+    unpad::<Tip>(bytes).inspect(|one| assert_pads(one, bytes));
+    unpad::<Letter>(bytes).inspect(|one| assert_pads(one, bytes));
+    unpad::<Finding>(bytes).inspect(|one| assert_pads(one, bytes));
+
+    let (mut docket, mut assembly) = (Docket::new(&Params::default()), Assembly::default());
+    let mut rest = bytes;
+    while let Ok(payload) = Payload::deserialize(&mut rest) {
+        match payload {
+            Payload::Tip(fragment) => {
+                assert!(assembly.add(fragment.piece).is_none_or(|all| all.len() <= MAX_WHOLE));
+            }
+            Payload::Poll(poll) => assert_eq!(poll.wants().count(), poll.tags.len()),
+            other => drop(docket.answer(other, |_, _| Some(Finding::NoFault))),
+        }
+    }
+});
