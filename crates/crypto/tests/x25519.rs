@@ -80,3 +80,19 @@ fn offers_match_for_shared_distinct_and_odd_recipients() {
         }
     }
 }
+
+/// A sender keeps fewer tables than there are recipients here, so some are dropped and made again.
+#[test]
+fn offers_match_when_recipients_come_back_in_later_calls() {
+    let mut rng = Rng::seed_from_u64(4);
+    let known: Vec<MixKey> = (0..100).map(|_| MixSecret::generate(&mut rng).public()).collect();
+    for _ in 0..200 {
+        let mut draw = || vec![known[rng.random_range(..known.len())]; rng.random_range(1..32)];
+        let recipients = [draw(), draw(), draw()].concat();
+        let secrets: Vec<Secret> = recipients.iter().map(|_| Secret(rng.random())).collect();
+        let pairs: Vec<(&Secret, MixKey)> = secrets.iter().zip(recipients).collect();
+        for ((secret, recipient), offer) in pairs.iter().zip(Offer::all(&pairs)) {
+            assert_eq!(offer.shared.0, x25519(secret.0, recipient.0), "with {recipient}");
+        }
+    }
+}
