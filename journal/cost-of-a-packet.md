@@ -1,0 +1,75 @@
+# What a packet costs the whole network
+
+Costs are `cpu_us_per_packet` from `lanternwire-lab run`, in µs. "Total" is a phone, an entry, three
+middles, an exit and the mailboxes. There were two 32-vCPU AMD EPYC machines: a quiet one, and a Zen 5
+that had other work at a load of 25 to 150.
+
+## The problem, and our wrong guess
+
+On the quiet machine `steady` used every core, and its p99 was 4.3 rounds against a target of 1.5. A
+packet cost 2.5 times what it cost on a tenth of the network on the Zen 5. We blamed saturation: shared
+hardware threads, cold caches, and 300,000 sockets in the kernel.
+
+The cause was the processor. The quiet machine is a Zen 3 with no AVX-512, so every key exchange there
+went to the library. We should have read `/proc/cpuinfo` first. What finally pointed to it was that the
+extra time was nearly all user time, and the same 33 µs at every hop.
+
+| Machine | Network | Entry | Middle | Exit | Mailbox | Phone |
+| --- | --- | --- | --- | --- | --- | --- |
+| Zen 3 | `steady`, saturated | 109 | 53 | 52 | 75 | 458 |
+| Zen 3 | `steady` at half the rate, median of three | 112 | 54 | 58 | 86 | 435 |
+| Zen 5 | `steady`, saturated by other work | 62 | 17 | 19 | 41 | 135 |
+| Zen 5 | A tenth | 59 | 15 | 16 | 59 | 125 |
+| Zen 5 | A tenth, built with `no-ifma` | 81 | 32 | 32 | 75 | 295 |
+
+All rows have the changes below. `steady` ran for 20 s with short tips. A tenth is 30 relays, 4
+authorities and 40 newsrooms, at 4,000 packets a second for 16 s.
+
+## What we changed
+
+| Change | Commit | Why |
+| --- | --- | --- |
+| Senders keep 64 tables, and a process of phones keeps to a few lanes | a8c7743 | Ladders were 12% of a phone. With one lane a process, a stalled cascade could use up its descriptors, so each has at least three |
+| A packet's layers are sealed in one buffer | 19282e5 | The allocator was about 7% of a phone |
+| A finished call ends with a reset | afc9d49 | It spares the entry TIME_WAIT and the update of `tcp_metrics` |
+| The lab's nodes are batch jobs, and phones are nicer than servers | 4d6b8ff | A short host should delay its load before its servers |
+| Thin LTO and one code unit | f8b4a20 | Some of ML-KEM's intrinsics were calls |
+
+The first four were measured only together. Each pair ran at the same moment, on a tenth, on the Zen 5.
+
+| Pair | Entry | Phone | Total |
+| --- | --- | --- | --- |
+| Before, and with the first four | 64 → 62, 70 → 72, 67 → 65 | 150 → 129, 152 → 141, 162 → 141 | 333 → 311, 370 → 367, 358 → 338 |
+| Without LTO, and with | 70 → 68, 69 → 68, 66 → 66 | 146 → 146, 145 → 140, 143 → 141 | 364 → 357, 355 → 347, 346 → 342 |
+
+So phones gained about 12%, the entry is a tie, and LTO is worth 2%. It takes a clean build of the lab from
+54 s to 100 s. Only the first and fourth changes concern the lab more than the product.
+
+## Waits
+
+These are p99 in rounds on the Zen 3, alternating between 8cbd2ca and f8b4a20.
+
+| `steady` | Before | After |
+| --- | --- | --- |
+| As it is, one run | 4.22 | 3.10 |
+| With huge pages for the heap, one run | 3.42 | 3.20 |
+| With the disks in memory, one run, to see what they cost | 2.48 | 2.38 |
+| At half the rate, three runs | 1.76, 1.30, 1.30 | 1.26, 1.38, 1.30 |
+
+The target is missed on that machine, with or without the changes. On the Zen 5 a total of 308 µs comes to
+12 cores, but we never had it idle. Other work left the lab about ten cores, and p99 was 4.8 and 5.0 after
+the changes and 3.5 before, at different moments. So on a host that is far too small, nicer phones may
+lengthen waits. Every promise held in all of these runs.
+
+## What didn't help
+
+| Idea | Result |
+| --- | --- |
+| Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | A tenth of the page faults, and the same cost: a phone 455 against 458. Not kept, and it needed no commit |
+| Looking for hashes computed twice | We found none worth removing. A hop hashes each packet and answer once in and once out, and its receipts need all four |
+
+## What is left
+
+Without IFMA, key exchanges are about half of the total, and most of that is the load generator's. An AVX2
+field under the same tables would be the largest gain there, and a second primitive of our own. With IFMA,
+three fifths of an entry is the kernel's TCP, part of it the phone's half on loopback.
