@@ -35,6 +35,7 @@ impl Post {
         let taken = flight.chain.take_progress(progress).map(drop);
         if let Some(first) = flight.chain.receipts().get(before).map(|new| new.body.hop) {
             let sent = flight.sent;
+            self.entry.throttle.heard(round, &self.place.roster.params, cx.io.now.awake);
             (flight.watch, flight.overdue) = (Watch::default(), false);
             if let Some(previous) = self.place.previous() {
                 let news = Message::Progress(flight.chain.progress_from(first));

@@ -20,6 +20,7 @@ use crate::intake::{Declined, Held, Intake, MAX_WAITERS};
 use crate::knock::Knocker;
 use crate::node::Cx;
 use crate::post::Post;
+use crate::throttle::Throttle;
 
 /// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
 const CATCH_UP_ROUNDS: u64 = 2;
@@ -38,6 +39,7 @@ pub struct Entry {
     pub next: Round,
     intakes: BTreeMap<Round, Intake>,
     pub knocker: Knocker,
+    pub throttle: Throttle,
     /// The round from which a new cascade that hasn't answered a knock is probed.
     probe_from: Option<Round>,
     /// Witnesses count a cascade as open again when they see a batch return.
@@ -63,8 +65,8 @@ enum Ending {
 
 impl Entry {
     pub fn new(next: Round, probe_from: Option<Round>) -> Self {
-        let (intakes, knocker) = (BTreeMap::new(), Knocker::default());
-        Self { next, intakes, knocker, probe_from, tell_witnesses: false }
+        let (intakes, knocker, throttle) = Default::default();
+        Self { next, intakes, knocker, throttle, probe_from, tell_witnesses: false }
     }
 
     /// The round after the last one that has packets, or has been closed.
@@ -87,9 +89,9 @@ impl Post {
         let (None, Some(secret)) = (why, &self.secret) else {
             return cx.decline(caller.request, why.unwrap_or(Decline::Closed));
         };
+        let limit = self.entry.throttle.limit(&params);
         let intake = self.entry.intakes.entry(round);
-        let intake =
-            intake.or_insert_with(|| Intake::new(layer, secret.clone(), params.max_packets(0)));
+        let intake = intake.or_insert_with(|| Intake::new(layer, secret.clone(), limit));
         let mut declined = Declined::new();
         let digest = intake.take(packet, caller.origin, &mut declined);
         match digest.and_then(|digest| intake.waiters(&digest)) {
@@ -229,6 +231,7 @@ impl Post {
         let flight = self.flights.get_mut(&round).expect("the batch was just passed on");
         let receipt = flight.chain.receipt(Hop::ENTRY).expect("the entry has signed").clone();
         let held = vec![0; inputs.leaves().len()];
+        self.entry.throttle.sent(round, held.len(), cx.io.now.awake);
         let audience = Audience { receipt, inputs, waiting: Vec::new(), held, ending: None };
         let audience = flight.audience.insert(audience);
         if let Some(verdict) = &flight.stalled {

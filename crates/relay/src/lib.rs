@@ -30,6 +30,7 @@ mod queries;
 mod samples;
 mod stall;
 mod status;
+mod throttle;
 mod timers;
 
 use std::collections::BTreeMap;

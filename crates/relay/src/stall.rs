@@ -213,6 +213,7 @@ impl Post {
         };
         if let Some(audience) = &mut flight.audience {
             audience.fail(&verdict, cx);
+            self.entry.throttle.heard(round, &roster.params, cx.io.now.awake);
         }
         flight.stalled = Some(verdict);
         flight.save_soon(cx);
