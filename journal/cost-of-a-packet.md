@@ -73,3 +73,8 @@ lengthen waits. Every promise held in all of these runs.
 Without IFMA, key exchanges are about half of the total, and most of that is the load generator's. An AVX2
 field under the same tables would be the largest gain there, and a second primitive of our own. With IFMA,
 three fifths of an entry is the kernel's TCP, part of it the phone's half on loopback.
+
+`one-cascade` was not timed on an idle Zen 5 either. At a load of 55 it failed alike before and after the
+changes: hops missed their deadlines, the cascade closed again and again, and about half of the packets were
+confirmed after 40 s. It had not recovered two minutes after the load ended, when we stopped the longer run. We suspect
+that retries refill the only cascade with batches too large for a starved hop, and did not check.
