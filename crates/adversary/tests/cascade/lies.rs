@@ -159,9 +159,16 @@ fn a_false_notice_doesnt_hide_a_dropped_loop() {
 fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_link() {
     let mut rig = phones_only(1);
     rig.corrupt([(0, once(PrivateNotice))]);
-    let document = rig.next_document();
+    rig.run_until(20, |rig| rig.tap().proofs.contains_key(&rig.id(0)));
     assert_eq!((rig.score(0).harmed, rig.tally.batch_failed), (1, 1));
+    assert_eq!(rig.tap().cuts(), [1].into());
+    let (proved_in, document) = (rig.round(), rig.next_document());
     assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(0))));
+    assert_eq!(document.record.expelled().collect::<Vec<_>>(), [rig.id(0)]);
+    // It ignores the proof, so the next hop refuses one more batch. Nothing else fails.
+    let refused: Vec<_> = rig.tap().refusals.keys().map(|(batch, _)| batch.round).collect();
+    assert!(matches!(refused[..], [round] if round >= proved_in), "{refused:?}");
+    assert_eq!((rig.score(0).harmed, rig.tap().notices.len()), (1, 1));
     rig.assert_blame_stops_at(&[0]);
 }
 
