@@ -281,7 +281,16 @@ fn a_late_batch_and_dribbled_receipts_cant_put_off_a_notice_past_its_limit() {
         }
         _ => Fate::Pass,
     });
-    rig.run(17);
+    // The limit runs from this round's start on the hop's own clock. Delays of 1 to 5 ms each way
+    // can put that clock 2 ms out.
+    let (tick, ends) = (Duration::from_millis(1), rig.world.elapsed() + ROUND * 17);
+    rig.run_for(round(10) - 3 * tick - rig.world.elapsed());
+    while rig.status(1)["round"].as_u64().unwrap() < batch.round.0 + 10 {
+        rig.world.run_for(tick);
+    }
+    let began = rig.world.elapsed();
+    assert!(began.abs_diff(round(10)) <= 2 * tick, "{began:?}");
+    rig.run_for(ends - began);
     let filed = rig.tap().notices[&(batch, Hop::new(1).unwrap(), Owed::Return)];
-    assert!((round(14)..round(14) + ROUND / 10).contains(&filed), "{filed:?}");
+    assert!((began + ROUND * 4..round(14) + ROUND / 10).contains(&filed), "{began:?} {filed:?}");
 }
