@@ -47,7 +47,8 @@ pub struct Links {
     ready: Vec<usize>,
     /// Peers that have messages waiting and no connection.
     to_dial: BTreeSet<NodeId>,
-    strangers: BTreeSet<usize>,
+    /// Oldest first. Their times can't order them, since one turn's are all the same.
+    strangers: Vec<usize>,
     /// Bytes of half-received messages, over all links.
     held: usize,
 }
@@ -67,7 +68,7 @@ impl Links {
             peers: HashMap::new(),
             ready: Vec::new(),
             to_dial: BTreeSet::new(),
-            strangers: BTreeSet::new(),
+            strangers: Vec::new(),
             held: 0,
         })
     }
@@ -195,17 +196,14 @@ impl Links {
 
     /// Past the bound, the address with the most strangers loses its oldest.
     fn make_room(&mut self, newcomer: usize, net: &mut Net) {
-        self.strangers.insert(newcomer);
+        self.strangers.push(newcomer);
         if self.strangers.len() > net.options.limits.strangers {
             let mut counts = HashMap::<_, usize>::new();
             for slot in &self.strangers {
                 *counts.entry(self.links[*slot].state).or_default() += 1;
             }
-            let rank = |slot: &usize| {
-                let link = &self.links[*slot];
-                (counts[&link.state], Reverse(link.since))
-            };
-            let slot = self.strangers.iter().copied().max_by_key(rank).unwrap_or(newcomer);
+            let rank = |slot: &usize| Reverse(counts[&self.links[*slot].state]);
+            let slot = self.strangers.iter().copied().min_by_key(rank).unwrap_or(newcomer);
             self.close(slot, &Broken::Other("too many strangers"), net);
         }
     }
@@ -267,7 +265,8 @@ impl Links {
     }
 
     fn open(&mut self, slot: usize, id: NodeId, net: &mut Net) -> NodeId {
-        let dialled = !self.strangers.remove(&slot);
+        let dialled = matches!(self.links[slot].state, State::Dialling(_));
+        self.strangers.retain(|one| *one != slot);
         self.links[slot].state = State::Open { peer: id, dialled };
         let peer = self.peers.get_mut(&id).expect("the caller checked");
         // A peer calls again only if it has lost its last call. But when both ends call at once,
@@ -292,7 +291,7 @@ impl Links {
         net.traffic.bad_frames += u64::from(bad);
         match link.state {
             State::Stranger(_) => {
-                self.strangers.remove(&slot);
+                self.strangers.retain(|one| *one != slot);
                 tracing::debug!("closed a stranger's connection: {why}");
             }
             State::Dialling(id) => {

@@ -141,6 +141,19 @@ fn silent_and_babbling_strangers_keep_no_server_out() {
 }
 
 #[test]
+fn of_strangers_that_arrive_in_one_turn_the_newest_is_kept() {
+    let mut small = server(1);
+    small.limits.strangers = 8;
+    let one = Probe::start(small);
+    let resume = one.stall();
+    let connect = |_| TcpStream::connect(one.node.listening.peers.unwrap()).unwrap();
+    let mut strangers: Vec<_> = (0..16).map(connect).collect();
+    strangers[15].write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    drop(resume);
+    one.until(|traffic| traffic.bad_frames == 1);
+}
+
+#[test]
 fn a_stall_is_left_out_of_the_awake_clock_and_input_is_read_before_timers() {
     let (one, two) = pair(server(1), server(2));
     one.send(2, "hello");
