@@ -12,9 +12,6 @@ use crate::{BatchKey, FaultKind, Node, Role};
 /// and dialled its neighbours.
 const STARTING_ROUNDS: u64 = 2;
 
-/// A hostile relay can keep a batch open for as long as relays hold one.
-const DRAGGED_ROUNDS: u64 = 16;
-
 /// For each node, in milliseconds since 1970.
 pub(super) type Outages = BTreeMap<Node, Vec<Range<u64>>>;
 
@@ -63,11 +60,7 @@ impl Run<'_> {
 
     /// The time in which a batch may be on its way.
     pub(super) fn life_of(&self, batch: &BatchKey) -> Range<u64> {
-        let mut relays = self.cascade(batch).into_iter().flatten();
-        let is_hostile = |node| !self.cast.plan.is_honest(node);
-        let dragged = relays.any(|relay| self.cast.node(relay.id).is_some_and(is_hostile));
-        let rounds = if dragged { DRAGGED_ROUNDS } else { Params::DELIVERY_ROUNDS };
-        self.cast.start_of(batch.round)..self.cast.start_of(batch.round + rounds)
+        self.cast.start_of(batch.round)..self.cast.start_of(batch.round + Params::DELIVERY_ROUNDS)
     }
 
     /// Whether enough authorities outlive the run to agree on another document.
