@@ -90,6 +90,9 @@ impl Params {
     /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
     pub const DELIVERY_ROUNDS: u64 = 10;
 
+    /// The bytes of trails that a relay reads in a second to answer one server's questions.
+    pub const ANSWER_RATE: u64 = 4 << 20;
+
     pub fn check(&self) -> Result<(), BadParam> {
         let version = Self::PEEL_VERSION.into();
         let ranges = [

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use lanternwire_evidence::{Chain, check_verdict};
 use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Round, Trail, Verdict, codec};
+use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Params, Round, Trail, Verdict, codec};
 
 use crate::entry::Caller;
 use crate::flight::Flight;
@@ -21,7 +21,7 @@ const PUBLIC_QUEUE: (usize, usize) = (4096, 256);
 const PEER_QUEUE: (usize, usize) = (4096, 64);
 /// Bytes a second, and the most that may be saved up is a second's worth.
 const PUBLIC_RATE: u64 = 16 << 20;
-const PEER_RATE: u64 = 4 << 20;
+const PEER_RATE: u64 = Params::ANSWER_RATE;
 /// What a visit to the disk is charged, in bytes, besides those that it yields.
 const DISK_COST: usize = 32 << 10;
 /// Lists that are read and not sent are charged at this fraction of their size.

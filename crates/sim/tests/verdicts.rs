@@ -50,22 +50,28 @@ fn naming_the_entry(net: &Net, batch: BatchId) -> Option<Outcome> {
 
 #[test]
 fn an_entry_that_ignores_only_an_old_batch_is_named_unless_it_is_working_through_a_queue() {
-    for others in [1, 16] {
+    // A relay reads about one trail of a full batch in eight of these rounds.
+    for (others, packets, named) in [(1, 100, true), (16, 100, false), (1, 32_000, false)] {
         let mut net = Net::start("");
         let (batch, inquiry) = secret_batch(&mut net);
         hide(&mut net, batch);
         net.run(26);
         net.ask(Role::Witness.node(0), &inquiry);
+        let Request::Inquire(mut receipt) = inquiry.clone() else { unreachable!() };
+        receipt.body.output.count = packets;
         for _ in 0..16 {
             for other in 1..=others {
                 let batch = BatchId { round: batch.round + other, ..batch };
-                let answer = Message::Trail(Box::new(Trail { batch, ..Trail::default() }));
+                let receipts =
+                    vec![Signed::new(Receipt { batch, ..receipt.body.clone() }, &net.identity(0))];
+                let answer =
+                    Message::Trail(Box::new(Trail { batch, receipts, ..Trail::default() }));
                 net.tell_witnesses(net.id(0), &answer);
             }
             net.run(1);
         }
-        let expected = naming_the_entry(&net, batch).filter(|_| others == 1);
-        assert_eq!(net.outcome(&inquiry, 1), expected);
+        let expected = naming_the_entry(&net, batch).filter(|_| named);
+        assert_eq!(net.outcome(&inquiry, 1), expected, "{others} of {packets} packets");
     }
 }
 

@@ -103,7 +103,7 @@ impl Witness {
 
     /// The statements in a relay's trail. Its arrival also shows that the relay is answering.
     pub(crate) fn hear_trail(&mut self, from: NodeId, trail: &Trail) {
-        self.station.note_answer(from, trail.batch, self.round);
+        self.station.note_answer(from, trail, self.round);
         let Some(case) = self.cases.get(&trail.batch) else { return };
         let Some(hop) = case.hop_of(from) else { return };
         let outcome = statements(trail).try_for_each(|one| case.add(&one).map(drop));

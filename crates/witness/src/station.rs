@@ -8,7 +8,8 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Now, Peer};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Epoch, Identity, MailboxId, Network, NodeId, Round, Standing, codec,
+    BatchId, Digest, Epoch, HOPS, Identity, MailboxId, Network, NodeId, Params, Round, Standing,
+    Trail, codec,
 };
 
 use crate::case::PATIENCE_ROUNDS;
@@ -16,11 +17,20 @@ use crate::case::PATIENCE_ROUNDS;
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
 /// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
-/// witness's patience, it answers at least this many others meanwhile, even with the longest lists.
+/// witness's patience, it answers at least this many others meanwhile, or fewer whose lists come to
+/// this fraction of what it reads for one server in that time.
 const BACKLOG: usize = 16;
+const BACKLOG_SHARE: u64 = 4;
 
-/// The last few batches that each relay has answered about, and when. Oldest first.
-type Answers = BTreeMap<NodeId, VecDeque<(BatchId, Round)>>;
+/// The last few batches that each relay has answered about. Oldest first.
+type Answers = BTreeMap<NodeId, VecDeque<Answer>>;
+
+struct Answer {
+    batch: BatchId,
+    at: Round,
+    /// The size of the batch's lists, which the relay reads whether or not it sends them.
+    bytes: u64,
+}
 
 pub struct Station {
     pub follower: Follower,
@@ -69,13 +79,15 @@ impl Station {
         self.hears_relays = 2 * heard.count() >= placed.len();
     }
 
-    pub fn note_answer(&mut self, relay: NodeId, batch: BatchId, round: Round) {
+    pub fn note_answer(&mut self, relay: NodeId, trail: &Trail, at: Round) {
+        let packets = trail.receipts.last().map_or(0, |one| one.body.output.count);
+        let bytes = u64::from(packets) * (2 * (HOPS + 1) * size_of::<Digest>()) as u64;
         let answers = self.answered.entry(relay).or_default();
-        answers.retain(|(other, _)| *other != batch);
+        answers.retain(|other| other.batch != trail.batch);
         if answers.len() == BACKLOG {
             answers.pop_front();
         }
-        answers.push_back((batch, round));
+        answers.push_back(Answer { batch: trail.batch, at, bytes });
     }
 
     pub fn seat(&self) -> Option<usize> {
@@ -140,17 +152,20 @@ impl Outlook<'_> {
     }
 
     pub fn is_mute(&self, relay: NodeId) -> bool {
-        self.answered_lately(relay) == 0
+        self.answered_lately(relay).next().is_none()
     }
 
     /// Whether a question to this relay may be waiting behind this witness's others.
     pub fn is_backlogged(&self, relay: NodeId) -> bool {
-        self.answered_lately(relay) == BACKLOG
+        let patience_ms = PATIENCE_ROUNDS * self.network().params.round_ms;
+        let bytes: u64 = self.answered_lately(relay).map(|one| one.bytes).sum();
+        self.answered_lately(relay).count() == BACKLOG
+            || bytes >= Params::ANSWER_RATE * patience_ms / 1000 / BACKLOG_SHARE
     }
 
-    fn answered_lately(&self, relay: NodeId) -> usize {
+    fn answered_lately(&self, relay: NodeId) -> impl Iterator<Item = &Answer> {
         let answers = self.answered.get(&relay).into_iter().flatten();
-        answers.filter(|(_, at)| *at + PATIENCE_ROUNDS >= self.round).count()
+        answers.filter(|one| one.at + PATIENCE_ROUNDS >= self.round)
     }
 
     /// Slices are carried to newsrooms that are running. A witness's slice holds no tips, and a
