@@ -104,7 +104,8 @@ fn a_dropper_is_expelled_and_the_files_say_so() {
 #[test]
 fn a_host_that_is_killed_takes_its_nodes_with_it_and_can_rejoin() {
     let folder = folder_with(QUIET);
-    let port = rand::rng().random_range(5000..16_000).to_string();
+    // These hosts listen on every address, so they keep below the ports that other tests' labs draw.
+    let port = rand::rng().random_range(3400..4900).to_string();
     let host = |index: &str| {
         let hosts = ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--host-index", index];
         let shares = ["--relay-hosts", "1", "--phone-hosts", "2", "--other-hosts", "0"];
