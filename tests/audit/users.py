@@ -162,6 +162,9 @@ class Users:
                 for job in jobs:
                     job.result()
                 time.sleep(SETTLING_S)
+                for name, server in self.servers.items():
+                    if (code := server.poll()) is not None:
+                        raise RuntimeError(f"{name} ended by itself with {code}; see its log")
                 texts, cast = self.shown(sources, pool), self.cast()
             finally:
                 over = True
