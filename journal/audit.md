@@ -68,4 +68,50 @@ no way to lose or repeat a message beyond the limits in `docs/promises.md`.
 
 The lab met one escape that the audit's runs did not. A relay delayed two packets in a batch that the next hop then
 refused for a full disk. Phones retried without complaining, so it lost only a link. A lie in a batch that fails
-is proved only if it hit a relay's or a witness's loop.
+was proved only if it hit a relay's loop. Since 13c817f, witnesses and phones search such a batch too.
+
+## The second round
+
+Another model, which also wrote none of the code, audited the fixes above and the changes up to a58b647: the search of
+stalled batches, late reports of silence, the authorities' time and the entry's throttle. The machine was as busy.
+No run broke a promise.
+
+| Run | The audit's loops accepted | Delivered in 10 rounds | Named | Lost | Confirmed messages, each shown once | Expelled |
+| --- | --- | --- | --- | --- | --- | --- |
+| `silence.toml`, twice: 6 relays withhold, 5 are killed, 2 witnesses try to frame | 1,553 | 1,155 | 398 | 0 | 8,970 | None |
+| `mixed.toml` | 1,262 | 1,186 | 76 | 0 | 10,449 | The 5 liars |
+| `users`, seed 4: 45 s, 16 faults | 234 | 216 | 18 | 0 | 146 | None |
+
+28 loops ended in a verdict of silence. Only hostile and killed relays were suspended. The audit's check of doubled
+receipts is still not exercised. `lanternwire-lab anonymity` passed every bound and control. No defence's figure
+moved beyond its sampling error; two others did, and the threat model now has that run's figures.
+
+A first `users` run with the same seed gave no record. One replica ended without a word in its log, in the second
+for which it was paused. The shell that had started the run in the background exited in that second, which we suspect
+and did not prove to be the cause. The replica lived through the same pause in the foreground run. The audit now
+names a server that ends by itself, with its exit code.
+
+### Found by reading
+
+| Finding | Outcome |
+| --- | --- |
+| A witness reported a relay that was slow to answer about an old batch, unless it had answered about 16 others in 8 rounds. With full batches a relay reads only about 11 trails in that time, so inquiries about many old ones could get an honest entry suspended | Fixed: a few large answers count too. The test gives a witness such answers; the whole flood was not run |
+| Four hostile relays and a witness can show a small stalled batch's trail to one phone alone, and so know whose complaint follows | Stated in the threat model, not measured |
+| A hostile hop can hold an honest entry at a quarter of `max_batch` | Stated there too |
+| A hostile entry can ignore the throttle, and overload a slow link between two honest relays | Stated in the promises |
+
+We found no way to expel an honest relay or to lose or repeat a message. Whether and when a phone searches doesn't
+depend on what its packet held. Seeds 30403 and 30461 fail with "nothing arrived". Both wipe five relays' disks every
+few rounds, which is a stated limit, and every message arrives once that stops.
+
+### Tests that were changed after a failure
+
+| Change | Judgement |
+| --- | --- |
+| 16 rounds of excuse in a cascade with a hostile relay | No longer needed. It is 10 again, and seeds 0 to 299 pass |
+| A garbler is excused if the hop before it garbled the same answers | Right. That hop must be expelled, and must have garbled every answer of as many batches |
+| An entry that withholds only its first batches needn't lose a link | Right. It must still be suspended |
+| 99% of messages needn't arrive when fewer than five relays are left | Right. Every confirmed tip must still be shown |
+| The private notice's test counts failed tries at the proof, not at the epoch's end | Stricter: it now demands the expulsion, one notice and one refusal |
+| A notice's earliest time is taken from the hop's own clock | Right. That clock must be within 2 ms, and the latest time is unchanged |
+| Two of the lab's tests take their ports from separate ranges | Right. No check changed |
