@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use lanternwire_machine::{Io, Steady};
+use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_protocol::packet::{self, Route};
 use lanternwire_protocol::{BatchId, Epoch, MailboxId, Params, Roster, Round};
 use rand::Rng as _;
@@ -23,6 +23,10 @@ use crate::{Slot, TryId};
 /// both outlast a pause of half a round.
 const ACCEPTED_BY: u32 = 175;
 const ANSWERED_BY: u32 = 275;
+
+/// What each thousand packets of its batch add to the wait for an answer. A large batch takes
+/// that long over five hops, and trying again meanwhile would make the next one larger still.
+const PER_THOUSAND: Duration = Duration::from_millis(150);
 
 /// The tries that a packet may make in its first round of trying, and in each later one. Past
 /// that the network is mostly closed, and more would only add to its load.
@@ -101,11 +105,11 @@ impl Flights {
     }
 
     /// Gives a try that was accepted longer to be answered.
-    pub fn accepted(&mut self, id: TryId, round: Round, clock: &Clock) {
+    pub fn accepted(&mut self, id: TryId, (round, packets): (Round, u32), clock: &Clock) {
         let Some(flight) = self.open.get_mut(&id.slot) else { return };
         flight.first_accepted |= id.number == 0;
         if flight.made == id.number + 1 {
-            self.retry_at(id.slot, clock.at(round, ANSWERED_BY));
+            self.retry_at(id.slot, clock.at(round, ANSWERED_BY) + PER_THOUSAND * (packets / 1000));
         }
     }
 

@@ -50,7 +50,9 @@ impl Phones {
             match report {
                 Report::Accepted(id, sent, acceptance) => {
                     self.totals.accepted += 1;
-                    self.flights.accepted(id, sent.batch.round, &clock);
+                    let most = self.view.params().max_batch;
+                    let packets = acceptance.receipt.body.input.count.min(most);
+                    self.flights.accepted(id, (sent.batch.round, packets), &clock);
                     self.events.push(Event::Accepted { id, sent, acceptance });
                     let phone = id.slot.phone;
                     if let Some(mail) = self.post.mail.get_mut(&phone)
