@@ -1,0 +1,40 @@
+# What happens when the open cascades are too few
+
+## The problem
+
+The simulator ran `siege.toml` at a 400th of its load with a p99 of 2.9 rounds, and we expected real machines to
+add a little. It also showed the open cascades falling to 16 of 55, and we didn't work out what that meant: batches
+of 30,000 packets, 70 MB, over each link in each round. The simulator has no bandwidth.
+
+## Five runs
+
+All had 300 cores for the relays, on virtual machines in three sites 80 ms apart. Their traffic went through
+user-space tunnels that use the same cores. We stopped the first four once their course was plain.
+
+| Commit | Phones | Hosts' TCP buffers | What happened |
+| --- | --- | --- | --- |
+| `7ff1734` | 96 cores, a connection a packet | 4 MB | From 90 s the phones' processes vanished. We take it that they used up their descriptors and could not read their own files; with a reserve (`404e2cf`) it didn't recur |
+| `404e2cf` | The same, in 240 processes | 4 MB | The phones' hosts were saturated. 75,000 of 120,000 packets a second were confirmed at 160 s |
+| `404e2cf` | 240 cores | 4 MB | Worse: 15,000 a second at 200 s. More capacity to retry brought on a collapse |
+| `404e2cf` | Shared connections | 32 MB | It kept up until 240 s, then fell to between 7,000 and 57,000 a second |
+| `a58b647` | Shared connections | 32 MB | It kept up until 240 s, fell to 18,000 a second, and came back to about 70,000 |
+
+In the third run nearly every relay logged notices for missing receipts, on every link. A batch that needs over a
+round to cross a link cuts it. That cascade's phones move to the others, whose batches grow until they are cut too.
+Cut cascades reopen, since a third are closed, and are cut again.
+
+## What we changed
+
+- **The entry times its hops** (`a58b647`). It takes no more than its slowest link carried in 60% of a round, and
+  never under a quarter of `max_batch`. That is the last row. It softened the collapse and did not prevent it.
+- **Phones wait longer for a large batch** (`de54911`). One cascade at 20,000 packets a second showed the second
+  cause. A batch of 40,000 takes over two rounds to go through five hops and back, phones tried again after 1.75,
+  and the next batch doubled. On a busy machine the change took that run from 7,600 confirmed a second and a cut
+  link to 13,700 and none. It came too late for the siege.
+
+## Not tried
+
+- Peeling while a batch arrives, and several TCP streams on a link. Either would shorten a hop.
+- An early epoch once half the cascades are closed. Most closed cascades hold four sound relays, so this would
+  bring back the most capacity. It would also give an enemy more draws of the placement.
+- Telling a phone which cascades are closed, to spare the tries. We rejected it: an entry could then steer phones.
