@@ -38,3 +38,10 @@ Cut cascades reopen, since a third are closed, and are cut again.
 - An early epoch once half the cascades are closed. Most closed cascades hold four sound relays, so this would
   bring back the most capacity. It would also give an enemy more draws of the placement.
 - Telling a phone which cascades are closed, to spare the tries. We rejected it: an entry could then steer phones.
+
+## Left: an entry with more phones than connections
+
+With 20,000 descriptors an entry holds 12,000 connections, and tells further phones to come back and collect. One
+cascade at 10,000 packets a second, each on its own connection, confirmed 5%. The log shows the port full and
+shedding. From reading the code, we think that collecting multiplies the connections, and that a phone whose
+connection is shed sends its packet again. We have not fixed it. The third siege run logged the same line.
