@@ -23,6 +23,14 @@ In the third run nearly every relay logged notices for missing receipts, on ever
 round to cross a link cuts it. That cascade's phones move to the others, whose batches grow until they are cut too.
 Cut cascades reopen, since a third are closed, and are cut again.
 
+The last run went to its end: 75% confirmed, with packets left without verdicts, 37 sound relays suspended and two
+liars not expelled. Its report showed that we had found only one cause. Confirmations fell to 16% while 34 cascades
+were still open, and 22 million tries ended with "its mailbox was down". The first of those named witnesses'
+mailboxes. Witnesses heard 636,000 complaints, although only 35,000 answers were damaged, and their hosts were starved.
+Phones that search a stalled batch's trail, and those whose answer didn't come, are the likely complainers; we didn't
+confirm it. A witness that is behind also can't give verdicts. That run shared 28 cores among 9 witnesses, 9 authorities
+and 120 mailboxes, so the next should give each witness its own.
+
 ## What we changed
 
 - **The entry times its hops** (`a58b647`). It takes no more than its slowest link carried in 60% of a round, and
