@@ -1,0 +1,10 @@
+# Designs that lost
+
+Each file holds the commits of the branch of that name, as the journal cites them. To rebuild one, check out the
+`base-commit` that it names and run `git am` on it.
+
+| Branch | Decided in |
+| --- | --- |
+| `smaller-packets` | [packet-size.md](../packet-size.md) |
+| `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
+| `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
