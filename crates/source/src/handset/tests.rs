@@ -1,9 +1,7 @@
 //! What a phone's disk shows, with no network.
 
-use std::io::Result;
-
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_machine::{Disk, Now, Rng};
+use lanternwire_machine::{Disk, DiskChange, Now, Rng, WatchedDisk};
 use lanternwire_protocol::Params;
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
@@ -18,38 +16,16 @@ struct Watched {
     writes: Vec<(Steady, String, u64, usize)>,
 }
 
-impl Disk for Watched {
-    fn list(&mut self) -> Result<Vec<String>> {
-        self.disk.list()
-    }
-    fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        self.disk.size(name)
-    }
-    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
-        self.disk.read(name, offset, len)
-    }
-    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.writes.push((self.now, name.to_owned(), offset, bytes.len()));
-        self.disk.write(name, offset, bytes)
-    }
-    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        self.disk.truncate(name, len)
-    }
-    fn sync(&mut self, name: &str) -> Result<()> {
-        self.disk.sync(name)
-    }
-    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        self.disk.rename(from, to)
-    }
-    fn remove(&mut self, name: &str) -> Result<()> {
-        self.disk.remove(name)
-    }
-}
-
 impl Watched {
     fn lend<T>(&mut self, work: impl FnOnce(&mut Io) -> T) -> T {
         let now = Now { steady: self.now, ..Now::default() };
-        work(&mut Io { now, disk: self, rng: &mut Rng::from_os_rng(), actions: &mut Vec::new() })
+        let disk = &mut WatchedDisk::new(&mut self.disk, |name, change| {
+            if let DiskChange::Write { offset, len } = change {
+                self.writes.push((now.steady, name.to_owned(), offset, len));
+            }
+            Ok(())
+        });
+        work(&mut Io { now, disk, rng: &mut Rng::from_os_rng(), actions: &mut Vec::new() })
     }
 
     fn start(&mut self) -> Handset {
@@ -118,7 +94,7 @@ const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/folders
 #[test]
 fn the_vault_of_version_one_still_opens() {
     let mut disk = Watched::default();
-    disk.write("vault", 0, &std::fs::read(SAMPLE).unwrap()).unwrap();
+    disk.disk.write("vault", 0, &std::fs::read(SAMPLE).unwrap()).unwrap();
     let mut phone = disk.start();
     disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
     assert_eq!(phone.threads().unwrap()[0].messages[0].text, "Thank you.");
@@ -133,6 +109,6 @@ fn write_sample() {
     let reply = Message::new("Thank you.".into(), Progress::Received);
     phone.record(ThreadId(0)).unwrap().messages.push(reply);
     disk.lend(|io| phone.save(io)).unwrap();
-    let len = disk.size("vault").unwrap().unwrap() as usize;
-    std::fs::write(SAMPLE, disk.read("vault", 0, len).unwrap()).unwrap();
+    let len = disk.disk.size("vault").unwrap().unwrap() as usize;
+    std::fs::write(SAMPLE, disk.disk.read("vault", 0, len).unwrap()).unwrap();
 }
