@@ -33,7 +33,10 @@ pub struct Args {
     /// The hosts that take phones and hostile clients [default: all]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     phone_hosts: Option<Indexes>,
-    /// The hosts that take authorities, witnesses, mailboxes and desks [default: all]
+    /// The hosts that take authorities with their witnesses [default: the other hosts]
+    #[arg(long, requires = "hosts", value_name = "INDEXES")]
+    authority_hosts: Option<Indexes>,
+    /// The hosts that take everything else: mailboxes and desks [default: all]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     other_hosts: Option<Indexes>,
     /// The run takes this port and two more for each server
@@ -82,8 +85,10 @@ impl Args {
         if self.hosts.is_empty() {
             return self.on_loopback(plan).map(|(layout, hub)| (layout, Some(hub)));
         }
-        let lists = [&self.relay_hosts, &self.phone_hosts, &self.other_hosts].into_iter().flatten();
-        let lists = lists.chain(self.outside_faults.iter().map(|fault| &fault.hosts));
+        let lists =
+            [&self.relay_hosts, &self.phone_hosts, &self.authority_hosts, &self.other_hosts];
+        let faulted = self.outside_faults.iter().map(|fault| &fault.hosts);
+        let lists = lists.into_iter().flatten().chain(faulted);
         let highest = lists.flat_map(|list| &list.0).fold(self.index(), |most, one| most.max(*one));
         let count = self.hosts.len();
         ensure!(highest < count, "there is no host {highest}: --hosts lists {count}, from 0 on");
@@ -124,6 +129,7 @@ impl Args {
             let allowed = match node.role {
                 Role::Relay => &self.relay_hosts,
                 Role::Phones | Role::Mob => &self.phone_hosts,
+                Role::Authority if self.authority_hosts.is_some() => &self.authority_hosts,
                 _ => &self.other_hosts,
             };
             // A newsroom's replicas go to different hosts while there are any.
