@@ -25,6 +25,9 @@ const SOURCE_ADDRESSES: u32 = 50_000;
 /// How often a process looks at the bulletin while it may hold news, in milliseconds.
 const EAGER_MS: u64 = 50;
 
+/// The seconds between two statuses in a node's log.
+const STATUS_SECONDS: u64 = 10;
+
 /// With this, a process of phones gets a third of a server's share of a busy core.
 const PHONES_NICE: i32 = 5;
 
@@ -146,6 +149,10 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
                 record.usage.insert((node, ended), added);
                 record.peak_kib.insert(node, peak_kib);
             });
+            if ended / STATUS_SECONDS != now_ms() / 1000 / STATUS_SECONDS {
+                let (cpu_ms, waited_ms) = (used.cpu_us / 1000, used.starved_us / 1000);
+                tracing::info!(cpu_ms, waited_ms, peak_kib, "status: {}", handle.status()?);
+            }
             (second, before) = (now_ms() / 1000, used);
         }
         if is_new_second || is_load {
