@@ -59,6 +59,9 @@ pub struct Io<'a> {
 pub enum Input {
     /// A message from an admitted server, whose identity the link has proved.
     Peer { from: NodeId, bytes: Bytes },
+    /// A long message to `peer` (if `leaving`) or from it has moved. This comes about eight times
+    /// a round while one does, and to the sender once more when the peer has all of it.
+    Underway { peer: NodeId, leaving: bool },
     /// A request from the public. `crowded` says that connections are running out, so the
     /// machine should finish the request now and not hold it.
     Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
@@ -73,7 +76,8 @@ pub enum Input {
 pub enum Action {
     /// Replaces the set of servers that may connect, and says where to dial them.
     Admit(Vec<Peer>),
-    /// Sends to an admitted server, in order, at most once. A message to a server that can't be
+    /// Sends to an admitted server. Messages keep their order, except that short ones overtake
+    /// long ones. One may come twice if a connection breaks. A message to a server that can't be
     /// reached is dropped, so machines resend on their own timers.
     Send { to: NodeId, bytes: Bytes },
     /// Answers a public request, which may have several responses. `last` ends it.

@@ -158,7 +158,7 @@ impl Machine for Mailbox {
             Input::Request { request, .. } => {
                 io.finish(request, self.follower.decline(Decline::Closed, io.now))
             }
-            Input::Reply { .. } | Input::Ended { .. } => {}
+            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => {}
         }
     }
 

@@ -8,9 +8,22 @@ use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
 use crate::{Answers, Batch, Digest, Receipt, Signed};
 
-/// The positions of these two among [`Message`]'s variants.
+/// The positions of these among [`Message`]'s variants.
 const BATCH: u8 = 6;
 const ANSWERS: u8 = 8;
+const SLICE: u8 = 9;
+const DELIVERY: u8 = 10;
+const TRAIL: u8 = 15;
+
+/// A link carries a long message in pieces of this size.
+pub const PIECE: usize = 256 << 10;
+
+/// Whether an encoded message crosses a link in pieces, so that later ones may overtake it.
+/// Receipts never do, since the answers that follow them can't be checked alone.
+pub fn is_long(bytes: &[u8]) -> bool {
+    bytes.len() > PIECE
+        && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
+}
 
 /// A batch without its packets.
 #[derive(BorshDeserialize)]

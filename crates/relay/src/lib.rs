@@ -304,7 +304,7 @@ impl<M: Mixer> Machine for Relay<M> {
                     Cx::new(&mut self.node, &mut self.mixer, io).decline(request, Decline::Invalid)
                 }
             },
-            Input::Reply { .. } | Input::Ended { .. } => {}
+            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => {}
         }
     }
 

@@ -181,6 +181,7 @@ impl Machine for Witness {
                 }
             }
             Input::Ended { call } => self.loops.ended(call),
+            Input::Underway { .. } => {}
         }
     }
 

@@ -202,7 +202,7 @@ impl Machine for Mob {
                 }
             }
             Input::Ended { call } => drop(self.calls.remove(&call)),
-            Input::Peer { .. } | Input::Request { .. } => {}
+            Input::Peer { .. } | Input::Underway { .. } | Input::Request { .. } => {}
         }
     }
 

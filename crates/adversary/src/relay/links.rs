@@ -53,7 +53,7 @@ impl HostileRelay {
                 }
                 _ => true,
             },
-            Input::Reply { .. } | Input::Ended { .. } => true,
+            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => true,
         }
     }
 

@@ -292,7 +292,7 @@ impl Machine for Phones {
                 );
             }
             Input::Ended { call } => self.reply(call, None, io),
-            Input::Peer { .. } | Input::Request { .. } => {}
+            Input::Peer { .. } | Input::Underway { .. } | Input::Request { .. } => {}
         }
     }
 
