@@ -168,3 +168,12 @@ fn a_scenario_can_set_bounds_of_its_own() {
     assert!(bound(10.0).passed());
     assert_broke(&bound(0.01), "wait_rounds.p50 is");
 }
+
+#[test]
+fn a_hostile_relay_that_was_left_out_of_the_cascades_is_noted() {
+    let is_noted = |report: Report| report.notes.iter().any(|one| one.contains("no cascade took"));
+    assert!(!is_noted(check(|_, _| {})));
+    assert!(is_noted(check(|record, _| {
+        record.documents.values_mut().for_each(|one| one.certified.directory.cascades.clear());
+    })));
+}

@@ -86,6 +86,7 @@ impl Run<'_> {
         let slow = cheats.iter().filter(|cheat| cheat.documents_to_expulsion > Some(2));
         let slow = slow.map(|cheat| cheat.relay.clone());
         findings.notes.extend(list("expelled over two documents after the first offence", slow));
+        findings.notes.extend(list("hostile relays that no cascade took", self.benched()));
         let harmful = cheats.iter().filter(|cheat| cheat.harmed > 0);
         Sanctions {
             epochs: self.epochs.len(),
@@ -101,6 +102,21 @@ impl Run<'_> {
             cuts,
             cheats,
         }
+    }
+
+    /// The hostile relays that had no chance to cheat, so that the run shows nothing about them.
+    fn benched(&self) -> impl Iterator<Item = String> {
+        let is_placed = |node: Node, from_s: f64| {
+            let first = self.cast.round_at(self.zero_ms + (from_s * 1000.0) as u64);
+            let mut running = (first.0..self.last_round().0).filter_map(|n| self.running(Round(n)));
+            let id = self.cast.id(node);
+            running.any(|one| id.and_then(|id| one.certified.directory.place_of(id)).is_some())
+        };
+        (self.cast.plan.hostile.iter())
+            .filter(move |(node, block)| {
+                node.role == Role::Relay && !is_placed(**node, block.from_s)
+            })
+            .map(|(node, _)| node.to_string())
     }
 
     fn first_listed(&self, listed: impl Fn(&Document) -> Vec<Vec<NodeId>>) -> Vec<Sanction> {
