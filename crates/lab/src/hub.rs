@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{Digest, codec};
-use lanternwire_trial::{Cast, Conductor, FaultKind, Phase, Record, Role};
+use lanternwire_trial::{Cast, Conductor, FaultKind, Phase, Record, Role, Run};
 
 use crate::now_ms;
+use crate::progress::Progress;
 use crate::setup::{Bulletin, Setup};
 use crate::tape::{Frame, read_frame, write_frame};
 
@@ -62,13 +63,13 @@ struct Heard {
 }
 
 impl Hub {
-    pub fn start(setup: Setup, listener: TcpListener) -> Result<Arc<Self>> {
+    pub fn start(setup: Setup, conductor: Conductor, listener: TcpListener) -> Result<Arc<Self>> {
         let bulletin = Bulletin { start_ms: now_ms(), ..Bulletin::default() };
         let hub = Arc::new(Self {
             cast: setup.cast(bulletin.start_ms)?,
             digest: setup.digest(),
             setup,
-            state: Mutex::new(State { bulletin, ..State::default() }),
+            state: Mutex::new(State { bulletin, conductor, ..State::default() }),
         });
         let serving = hub.clone();
         std::thread::spawn(move || {
@@ -125,6 +126,9 @@ impl Hub {
     /// Moves the run on as far as the record allows.
     pub fn conduct(&self) -> Result<Bulletin> {
         let state = &mut *self.state();
+        if state.bulletin.phase == Phase::Over {
+            return Ok(state.bulletin);
+        }
         let (plan, record, now_ms) = (&self.cast.plan, &state.record, now_ms());
         let mut awaited = plan.nodes().filter(|node| !node.role.starts_late());
         let mut hosts = self.setup.layout.hosts.iter().enumerate();
@@ -168,13 +172,14 @@ impl Hub {
         std::mem::take(&mut self.state().record)
     }
 
-    /// A line on how far the run has come.
-    pub fn progress(&self) -> String {
-        let state = self.state();
-        let Record { slots, shown, documents, .. } = &state.record;
-        let offered: u64 = slots.values().map(|slots| slots.offered).sum();
-        let confirmed: u64 = slots.values().map(|slots| slots.waits.count()).sum();
-        let (shown, documents) = (shown.len(), documents.len());
-        format!("{offered} offered, {confirmed} confirmed, {shown} shown, {documents} documents")
+    pub fn is_cut_short(&self) -> bool {
+        self.state().conductor.is_cut_short()
+    }
+
+    /// A few lines on how the run goes, if they are due.
+    pub fn progress(&self, progress: &mut Progress) -> Option<String> {
+        let State { record, bulletin, .. } = &*self.state();
+        let zero_ms = bulletin.zero_ms.filter(|_| bulletin.phase != Phase::Over)?;
+        progress.report(&Run::new(&self.cast, record, zero_ms), bulletin.phase, now_ms())
     }
 }

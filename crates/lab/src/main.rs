@@ -13,6 +13,7 @@ mod hosts;
 mod hub;
 mod output;
 mod page;
+mod progress;
 mod run;
 mod setup;
 mod simulate;

@@ -123,7 +123,7 @@ fn cast_json(Run { cast, record, .. }: &Run) -> Value {
     json!({"relays": all(Role::Relay), "authorities": all(Role::Authority)})
 }
 
-pub fn announce(plan: &Plan, hosts: usize) {
+pub fn announce(plan: &Plan, hosts: usize, settling_ms: u64) {
     let (scenario, peak) = (&plan.scenario, plan.scenario.peak_rate());
     eprintln!(
         "{}: {} processes on {hosts} host(s); {} of {} phones awake at the peak, a slot every {} \
@@ -133,6 +133,11 @@ pub fn announce(plan: &Plan, hosts: usize) {
         plan.awake_for(peak),
         scenario.traffic.phones,
         plan.params.slot_rounds,
+    );
+    eprintln!(
+        "the load lasts {} s, and settling at most {} s more",
+        scenario.duration_s,
+        settling_ms.div_ceil(1000),
     );
     let most = f64::from(plan.awake_for(peak)) / plan.slot_period().as_secs_f64();
     if most < 0.99 * peak {

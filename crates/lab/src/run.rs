@@ -7,14 +7,15 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use lanternwire_trial::{Cast, FaultKind, Phase, Plan, Record, Run, Scenario};
+use lanternwire_trial::{Cast, Conductor, FaultKind, Phase, Plan, Record, Run, Scenario};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::hub::Hub;
+use crate::progress::Progress;
 use crate::setup::{Bulletin, Folder, Setup, make_folder, remove_folder};
 use crate::supervisor::Supervisor;
 use crate::uplink::Uplink;
-use crate::{hosts, now_ms, output, tape};
+use crate::{hosts, output, tape};
 
 /// How late a fault may begin or end.
 const TICK: Duration = Duration::from_millis(10);
@@ -24,7 +25,7 @@ const TICK: Duration = Duration::from_millis(10);
 const EAGER: Duration = Duration::from_millis(30);
 const LEISURELY: Duration = Duration::from_millis(250);
 
-const PROGRESS_MS: u64 = 10_000;
+const INTERRUPTED: &str = "the run was interrupted";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +43,9 @@ pub struct Args {
     /// How many processes share the phones [default: enough for the rate]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     phone_processes: Option<u32>,
+    /// Ends the run at most this long after its load. What is unfinished then counts against it
+    #[arg(long, value_name = "SECONDS")]
+    settle_s: Option<u32>,
     #[command(flatten)]
     hosts: hosts::Args,
 }
@@ -61,19 +65,23 @@ impl Args {
         let (layout, listener) = self.hosts.lay_out(&plan)?;
         let setup = Setup { scenario, phone_nodes: plan.phone_nodes, layout };
         make_folder(&self.out)?;
-        let hub = listener.map(|listener| Hub::start(setup.clone(), listener)).transpose()?;
-        if hub.is_some() {
-            output::clear(&self.out)?;
-            output::announce(&plan, setup.layout.hosts.len());
-        }
-        let hosted = self.host(&setup, hub.as_ref());
-        let Some(hub) = hub else { return hosted.map(|_| ExitCode::SUCCESS) };
+        let Some(listener) = listener else {
+            let ended = self.host(&setup, None)?;
+            ensure!(ended.1.phase == Phase::Over, INTERRUPTED);
+            return Ok(ExitCode::SUCCESS);
+        };
+        let conductor = Conductor::with_limit(self.settle_s.map(|s| u64::from(s) * 1000));
+        let settling_ms = conductor.longest_settling_ms(&plan.params);
+        let hub = Hub::start(setup.clone(), conductor, listener)?;
+        output::clear(&self.out)?;
+        output::announce(&plan, setup.layout.hosts.len(), settling_ms);
+        let hosted = self.host(&setup, Some(&hub));
         let record = hub.finish();
         let (cast, bulletin) = hosted?;
-        self.report(&setup, &cast, record, bulletin.zero_ms.context("the run never began")?)
+        self.report(&setup, &cast, record, &bulletin, hub.is_cut_short())
     }
 
-    /// Runs this host's nodes until the run is over.
+    /// Runs this host's nodes until the run is over, or this host is interrupted.
     fn host(&self, setup: &Setup, hub: Option<&Arc<Hub>>) -> Result<(Arc<Cast>, Bulletin)> {
         let index = self.hosts.index();
         let mut uplink = Uplink::new(setup, index);
@@ -102,8 +110,7 @@ impl Args {
         let (nodes, logs) = (setup.layout.nodes_on(index), self.out.join("logs"));
         let mut supervisor = Supervisor::new(cast.clone(), nodes, folder.clone(), logs)?;
         let mut supervise = || {
-            while bulletin.phase != Phase::Over {
-                ensure!(!interrupted.load(Ordering::Relaxed), "the run was interrupted");
+            while bulletin.phase != Phase::Over && !interrupted.load(Ordering::Relaxed) {
                 supervisor.step(&bulletin)?;
                 if let Ok(news) = news.recv_timeout(TICK) {
                     bulletin = news?;
@@ -115,7 +122,7 @@ impl Args {
         let done = supervise();
         drop(supervisor);
         // A host that stops while the run goes on may come back for its disks.
-        if !self.keep_data && (done.is_ok() || hub.is_some()) {
+        if !self.keep_data && (bulletin.phase == Phase::Over || hub.is_some()) {
             remove_folder(&folder.0)?;
             if self.data.is_none() {
                 std::fs::remove_dir(data).ok();
@@ -129,8 +136,10 @@ impl Args {
         setup: &Setup,
         cast: &Cast,
         mut record: Record,
-        zero_ms: u64,
+        bulletin: &Bulletin,
+        is_cut_short: bool,
     ) -> Result<ExitCode> {
+        let zero_ms = bulletin.zero_ms.context(INTERRUPTED)?;
         for fault in &self.hosts.outside_faults {
             let (from_ms, to_ms) = fault.span(zero_ms);
             for node in fault.hosts.0.iter().flat_map(|host| setup.layout.nodes_on(*host)) {
@@ -138,9 +147,16 @@ impl Args {
             }
         }
         let run = Run::new(cast, &record, zero_ms);
-        let report = run.check();
+        let mut report = run.check();
+        if is_cut_short {
+            report.notes.push("--settle-s ended the run before it had settled".to_owned());
+        }
+        if bulletin.phase != Phase::Over {
+            report.broken.insert(0, format!("{INTERRUPTED}, so unfinished work counts as lost"));
+        }
         output::write(&self.out, &run, &report)?;
         output::summarise(&self.out, &report);
+        ensure!(bulletin.phase == Phase::Over, INTERRUPTED);
         Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
@@ -168,19 +184,14 @@ fn ship(mut uplink: Uplink, mut tapes: tape::Reader, tell: &mpsc::Sender<News>) 
 
 /// Moves the run on until it is over, and says on the terminal how it goes.
 fn conduct(hub: &Hub) -> Result<()> {
-    let (mut phase, mut next_line_ms) = (Phase::Starting, u64::MAX);
+    let (mut phase, mut progress) = (Phase::Starting, Progress::default());
     while phase != Phase::Over {
         let bulletin = hub.conduct()?;
-        if let Some(zero_ms) = bulletin.zero_ms {
-            if phase == Phase::Starting {
-                eprintln!("time 0 is {:.3} (seconds since 1970)", zero_ms as f64 / 1000.0);
-                next_line_ms = zero_ms + PROGRESS_MS;
-            } else if now_ms() >= next_line_ms && bulletin.phase != Phase::Over {
-                let seconds = (next_line_ms - zero_ms) / 1000;
-                let phase = format!("{:?}", bulletin.phase).to_lowercase();
-                eprintln!("{seconds:>5} s  {phase:<8}  {}", hub.progress());
-                next_line_ms += PROGRESS_MS;
-            }
+        if let Some(zero_ms) = bulletin.zero_ms.filter(|_| phase == Phase::Starting) {
+            eprintln!("time 0 is {:.3} (seconds since 1970)", zero_ms as f64 / 1000.0);
+        }
+        if let Some(lines) = hub.progress(&mut progress) {
+            eprintln!("{lines}");
         }
         phase = bulletin.phase;
         pause(&bulletin);

@@ -7,6 +7,8 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rand::Rng as _;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -29,9 +31,9 @@ impl Lab {
         Self(command.args(options).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
     }
 
-    fn await_time_zero(&mut self) {
+    fn await_line(&mut self, words: &str) {
         let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().starts_with("time 0")), "the run never began");
+        assert!(lines.any(|line| line.unwrap().contains(words)), "the lab never said {words:?}");
     }
 
     #[track_caller]
@@ -113,7 +115,7 @@ fn a_host_that_is_killed_takes_its_nodes_with_it_and_can_rejoin() {
         Lab::start(folder.path(), &format!("host-{index}"), &options)
     };
     let [mut first, relays, phones] = ["0", "1", "2"].map(host);
-    first.await_time_zero();
+    first.await_line("time 0");
     std::thread::sleep(Duration::from_secs(4));
     let of_relays = folder.path().join("host-1");
     assert_eq!(processes_in(&of_relays), 11);
@@ -128,6 +130,31 @@ fn a_host_that_is_killed_takes_its_nodes_with_it_and_can_rejoin() {
     let report = json(folder.path().join("host-0/report.json")).remove(0);
     assert_eq!(report["counts"]["hosts that rejoined"], 1);
     assert!(report["messages_shown"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_limit_on_settling_ends_a_run_that_would_wait_for_a_document() {
+    let folder = folder_with(&format!(
+        r#"{}
+        adversary = [{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = 1 }}]"#,
+        QUIET.replace("epoch_rounds = 10", "epoch_rounds = 1000")
+    ));
+    let said = Lab::start(folder.path(), "out", &["--settle-s", "8"]).ends_with(1);
+    let expected = ["at most 8 s more", "1 cheats unpunished", "--settle-s ended", "not expelled"];
+    assert!(expected.iter().all(|words| said.contains(words)), "{said}");
+}
+
+#[test]
+fn an_interrupted_run_leaves_a_report_that_says_so() {
+    let folder = folder_with(&QUIET.replace("duration_s = 6", "duration_s = 600"));
+    let mut lab = Lab::start(folder.path(), "out", &[]);
+    lab.await_line("confirmed a second");
+    kill(Pid::from_raw(lab.0.id() as i32), Signal::SIGINT).unwrap();
+    lab.ends_with(2);
+    let report = json(folder.path().join("out/report.json")).remove(0);
+    assert!(report["broken"][0].as_str().unwrap().contains("interrupted"));
+    assert!(report["offered"].as_u64() > Some(0));
+    assert_eq!(processes_in(folder.path()), 0);
 }
 
 #[test]

@@ -15,6 +15,9 @@ const LONGEST_SETTLING_ROUNDS: u64 = 40 * Params::DELIVERY_ROUNDS;
 /// A cheat from the run's last moment may miss one document, and its proof a second.
 const MOST_DOCUMENTS_AWAITED: u64 = 3;
 
+/// Of a limit on settling, this many rounds are kept for the last packets to land, or half of it.
+const CLOSING_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
+
 /// How far a run has come. It only moves forward.
 #[derive(
     Clone,
@@ -47,9 +50,28 @@ pub struct Conductor {
     phase_began_ms: u64,
     /// A measure of progress, and when it last changed.
     progress: ([u64; 3], u64),
+    limit_ms: Option<u64>,
+    is_cut_short: bool,
 }
 
 impl Conductor {
+    /// One that ends a run at most `limit_ms` after its load, whatever is left undone.
+    pub fn with_limit(limit_ms: Option<u64>) -> Self {
+        Self { limit_ms, ..Self::default() }
+    }
+
+    /// The longest that a run can go on after its load, if each step comes on time.
+    pub fn longest_settling_ms(&self, params: &Params) -> u64 {
+        let settling = document_rounds(params).max(LONGEST_SETTLING_ROUNDS + 1);
+        let unlimited = (settling + 1 + LONGEST_SETTLING_ROUNDS + 1) * params.round_ms;
+        self.limit_ms.map_or(unlimited, |limit| limit.min(unlimited))
+    }
+
+    /// Whether the limit ended a phase.
+    pub fn is_cut_short(&self) -> bool {
+        self.is_cut_short
+    }
+
     /// Time 0, in milliseconds since 1970.
     pub fn zero_ms(&self) -> Option<u64> {
         self.zero_ms
@@ -60,18 +82,28 @@ impl Conductor {
         self.zero_ms = self.zero_ms.or_else(|| find_zero(cast, record, now_ms));
         let Some(zero_ms) = self.zero_ms else { return self.phase };
         let run = || Run::new(cast, record, zero_ms);
-        let phase = self.phase;
+        let (phase, end_ms) = (self.phase, zero_ms + cast.plan.duration().as_millis() as u64);
         let next = match phase {
             Phase::Starting => Phase::Loading,
-            Phase::Loading if now_ms >= zero_ms + cast.plan.duration().as_millis() as u64 => {
-                Phase::Settling
-            }
+            Phase::Loading if now_ms >= end_ms => Phase::Settling,
             Phase::Settling if self.has_settled(&run(), now_ms) => Phase::Closing,
             Phase::Closing if self.has_closed(&run(), now_ms) => Phase::Over,
+            Phase::Settling if self.cuts_short(cast, end_ms, now_ms) => Phase::Closing,
+            Phase::Closing if self.cuts_short(cast, end_ms, now_ms) => Phase::Over,
             _ => return self.phase,
         };
         (self.phase, self.phase_began_ms, self.progress.1) = (next, now_ms, now_ms);
         next
+    }
+
+    /// Whether this phase has used up its part of the limit.
+    fn cuts_short(&mut self, cast: &Cast, end_ms: u64, now_ms: u64) -> bool {
+        let Some(limit_ms) = self.limit_ms else { return false };
+        let closing_ms = (CLOSING_ROUNDS * cast.plan.params.round_ms).min(limit_ms / 2);
+        let kept_ms = if self.phase == Phase::Settling { closing_ms } else { 0 };
+        let is_due = now_ms >= end_ms + limit_ms - kept_ms;
+        self.is_cut_short |= is_due;
+        is_due
     }
 
     fn has_settled(&mut self, run: &Run, now_ms: u64) -> bool {
@@ -118,12 +150,17 @@ fn find_zero(cast: &Cast, record: &Record, now_ms: u64) -> Option<u64> {
         .then(|| cast.start_of(directory.starts))
 }
 
+/// The longest wait for the documents that follow the load.
+fn document_rounds(params: &Params) -> u64 {
+    (MOST_DOCUMENTS_AWAITED + 1) * params.epoch_rounds + PATIENCE_ROUNDS
+}
+
 fn awaits_document(run: &Run, now_ms: u64) -> bool {
     let (params, end) = (&run.cast.plan.params, run.last_round());
     let cheated = run.record.cheats.values().any(|cheat| cheat.harmed + cheat.offences > 0);
     let starts = run.record.documents.values().map(|one| one.certified.directory.starts);
     let following = starts.filter(|starts| *starts >= end + params.lead_rounds).count() as u64;
-    let overdue = end + (MOST_DOCUMENTS_AWAITED + 1) * params.epoch_rounds + PATIENCE_ROUNDS;
+    let overdue = end + document_rounds(params);
     cheated
         && run.quorum_survives()
         && now_ms < run.cast.start_of(overdue)

@@ -108,7 +108,7 @@ impl<'a> Run<'a> {
     }
 
     /// The document of the epoch that runs a round.
-    fn running(&self, round: Round) -> Option<&'a Document> {
+    pub fn running(&self, round: Round) -> Option<&'a Document> {
         self.epochs.values().rfind(|one| one.certified.directory.starts <= round).copied()
     }
 

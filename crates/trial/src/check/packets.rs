@@ -122,6 +122,11 @@ impl Run<'_> {
         lost.map(|(_, count)| count).sum()
     }
 
+    /// The report's `wrongly_named`, without the cost of a whole check.
+    pub fn wrongly_named_so_far(&self) -> u64 {
+        self.wrongly_named(&mut Findings::default())
+    }
+
     fn wrongly_named(&self, findings: &mut Findings) -> u64 {
         let nodes =
             |ends: &[NodeId]| Vec::from_iter(ends.iter().filter_map(|id| self.cast.node(*id)));

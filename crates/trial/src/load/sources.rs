@@ -40,6 +40,8 @@ pub struct Sources {
     owed: BTreeSet<(PhoneId, u64)>,
     asked: Option<Round>,
     report_at: Steady,
+    /// How many tries have been reported, accepted or not.
+    tries: u64,
 }
 
 impl Sources {
@@ -73,6 +75,7 @@ impl Sources {
             owed: BTreeSet::new(),
             asked: None,
             report_at: Steady::default(),
+            tries: 0,
             stage,
         })
     }
@@ -159,7 +162,8 @@ impl Sources {
                     self.owed.remove(&(phone, number));
                 }
             }
-            Event::Carries(..) | Event::Unconfirmed(_) | Event::Message { .. } => {}
+            Event::Unconfirmed(_) => record.count("packets given up", 1),
+            Event::Carries(..) | Event::Message { .. } => {}
         }
     }
 
@@ -202,7 +206,11 @@ impl Sources {
                 + u64::from(!cue.is_closed()),
             unsent: unsent as u64 + u64::from(self.asked.is_none()),
         };
-        recorder.with(|record| record.backlog.insert(self.node, backlog));
+        let tries = self.phones.status()["tries"].as_u64().unwrap_or(self.tries);
+        recorder.with(|record| {
+            record.backlog.insert(self.node, backlog);
+            record.count("tries made", tries - std::mem::replace(&mut self.tries, tries));
+        });
     }
 }
 
