@@ -252,7 +252,7 @@ impl<M: Machine + 'static> Node<M> {
         let (net, mut sent) = (&mut self.net, false);
         for action in self.lent.actions.drain(..) {
             match (action, &mut self.links, &mut self.public) {
-                (Action::Admit(peers), Some(links), _) => links.admit(peers, net),
+                (Action::Admit(peers), Some(links), _) => links.admit(peers),
                 (Action::Send { to, bytes }, Some(links), _) => {
                     links.send(to, bytes, net);
                     sent = true;

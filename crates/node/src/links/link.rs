@@ -5,13 +5,14 @@ use std::io::{self, BufRead, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Awake, Input, NodeId, Origin};
+use lanternwire_machine::{Awake, NodeId, Origin};
 use mio::net::TcpStream;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
-use super::tls::peer_of;
-use crate::frame::{Outbox, Oversize, Reader};
+use super::freight::Mark;
+use super::tls::{is_side, peer_of};
+use crate::frame::{ONLY, Outbox, Oversize, Reader};
 use crate::net::{Net, would_block};
 
 /// The most that one link reads or writes in a turn, so that a long batch delays no other link.
@@ -24,14 +25,27 @@ const TURN_MESSAGES: usize = 16;
 /// The most that a stranger may send before it is admitted, give or take one read.
 const STRANGER_BYTES: usize = 16 << 10;
 
+/// The tags of frames that belong to long messages. A piece follows the frame that places it.
+const PLACE: u32 = 1;
+const PIECE: u32 = 2;
+const GOT: u32 = 3;
+
 pub struct Link {
     pub stream: TcpStream,
     tls: Connection,
     pub state: State,
+    /// Whether it carries only pieces of long messages.
+    pub side: bool,
+    /// When it was made, and then when it opened.
     pub since: Awake,
     pub reader: Reader,
     /// Whole messages that wait for their turn.
-    inbox: VecDeque<Bytes>,
+    inbox: VecDeque<Frame>,
+    /// Where the next piece belongs.
+    place: Option<Mark>,
+    /// Recent messages since which the other end has sent nothing. If its host has lost power,
+    /// the first sign of that is a reset in answer to them.
+    pub in_doubt: VecDeque<(Awake, Bytes)>,
     /// Why it is to end, once they have had it.
     broken: Option<Broken>,
     pub outbox: Outbox,
@@ -41,6 +55,12 @@ pub struct Link {
     pub hung_up: bool,
     /// Whether it is in the list of links to serve.
     pub listed: bool,
+}
+
+pub enum Frame {
+    Short(Bytes),
+    Piece(Mark, Bytes),
+    Got(Mark),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -66,8 +86,17 @@ pub enum Broken {
     Frame(#[from] Oversize),
     #[error("the server at its address has the key {}; check the address", .0.short())]
     WrongKey(NodeId),
+    #[error("it sent a frame that the rules for long messages don't allow")]
+    Rule,
     #[error("{0}")]
     Other(&'static str),
+}
+
+impl Broken {
+    /// Whether the other end may have been gone before the last messages were written.
+    pub fn is_abrupt(&self) -> bool {
+        matches!(self, Self::Socket(error) if error.kind() != io::ErrorKind::UnexpectedEof)
+    }
 }
 
 impl Link {
@@ -82,9 +111,12 @@ impl Link {
             stream,
             tls,
             state,
+            side: false,
             since: net.now.awake,
             reader: Reader::default(),
             inbox: VecDeque::new(),
+            place: None,
+            in_doubt: VecDeque::new(),
             broken: None,
             outbox: Outbox::default(),
             readable: true,
@@ -109,11 +141,30 @@ impl Link {
             }
         }
         self.write_tls(net)?;
+        self.side |= is_side(&self.tls);
         Ok(peer_of(&self.tls))
     }
 
+    pub fn push(&mut self, frame: Frame) {
+        match frame {
+            Frame::Short(message) => self.outbox.push(ONLY, message),
+            Frame::Got(mark) => self.outbox.push(GOT, mark.encode()),
+            Frame::Piece(mark, piece) => {
+                self.outbox.push(PLACE, mark.encode());
+                self.outbox.push(PIECE, piece);
+            }
+        }
+    }
+
+    /// Writes out of turn. A failure ends the link at its next turn.
+    pub fn flush(&mut self, net: &mut Net) {
+        if self.broken.is_none() {
+            self.broken = self.write(net).err();
+        }
+    }
+
     /// Reads and writes a turn's worth. Returns whether it has more to do at once.
-    pub fn exchange(&mut self, from: NodeId, net: &mut Net) -> Result<bool, Broken> {
+    pub fn exchange(&mut self, frames: &mut Vec<Frame>, net: &mut Net) -> Result<bool, Broken> {
         let mut unwritten = false;
         if self.broken.is_none() {
             match self.read(net).and_then(|()| self.write(net)) {
@@ -121,8 +172,7 @@ impl Link {
                 Err(why) => self.broken = Some(why),
             }
         }
-        let messages = self.inbox.drain(..self.inbox.len().min(TURN_MESSAGES));
-        net.inputs.extend(messages.map(|bytes| Input::Peer { from, bytes }));
+        frames.extend(self.inbox.drain(..self.inbox.len().min(TURN_MESSAGES)));
         match self.broken.take_if(|_| self.inbox.is_empty()) {
             Some(why) => Err(why),
             None => Ok(unwritten || self.has_unread()),
@@ -142,6 +192,9 @@ impl Link {
             let len = net.read(&self.stream)?;
             self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
             total += len;
+            if len > 0 {
+                self.in_doubt.clear();
+            }
             net.traffic.link_bytes_received += len as u64;
             let mut input = &net.scratch[..len];
             while !input.is_empty() {
@@ -159,8 +212,15 @@ impl Link {
         let mut plaintext = self.tls.reader();
         while let Ok(mut input @ [_, ..]) = plaintext.fill_buf() {
             let len = input.len();
-            while let Some((_, message)) = self.reader.next(&mut input, limit)? {
-                self.inbox.push_back(message);
+            while let Some((tag, body)) = self.reader.next(&mut input, limit)? {
+                let mark = || Mark::decode(&body).ok_or(Broken::Rule);
+                match (tag, self.place.take()) {
+                    (ONLY, None) if !self.side => self.inbox.push_back(Frame::Short(body)),
+                    (PLACE, None) => self.place = Some(mark()?),
+                    (PIECE, Some(mark)) => self.inbox.push_back(Frame::Piece(mark, body)),
+                    (GOT, None) => self.inbox.push_back(Frame::Got(mark()?)),
+                    _ => return Err(Broken::Rule),
+                }
             }
             plaintext.consume(len);
         }

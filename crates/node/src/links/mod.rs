@@ -1,31 +1,35 @@
 //! Server links: who is admitted, dialling them on demand, and which connection carries what.
 //!
 //! No message goes to or comes from a connection until its handshake has proved an admitted
-//! identity. Messages to a peer go on one connection until it breaks, which keeps their order;
-//! messages from it are taken on any.
+//! identity. Short messages to a peer go on one connection until it breaks, which keeps their
+//! order; messages from it are taken on any.
 
+mod freight;
 mod link;
 mod peer;
+mod shipping;
 mod tls;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_crypto::Identity;
 use lanternwire_machine::{Input, NodeId, Peer};
+use lanternwire_protocol::bulk;
 use mio::Interest;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use slab::Slab;
 
-use self::link::{Broken, Link, State};
+use self::freight::SIDES;
+use self::link::{Broken, Frame, Link, State};
 use self::peer::Admitted;
 use self::tls::Tls;
 use crate::Error;
-use crate::frame::ONLY;
 use crate::names::Lookup;
 use crate::net::{Net, Source, listen, would_block};
 
@@ -34,6 +38,9 @@ const TURN_STRANGERS: usize = 16;
 
 /// Connections that one identity may hold. A newsroom's desks may share one.
 const MAX_LINKS: usize = 4;
+
+/// Two servers' calls count as made at once if one opened this soon before the other came.
+const AT_ONCE: Duration = Duration::from_secs(1);
 
 pub struct Links {
     me: NodeId,
@@ -47,6 +54,8 @@ pub struct Links {
     ready: Vec<usize>,
     /// Peers that have messages waiting and no connection.
     to_dial: BTreeSet<NodeId>,
+    /// Peers that have long messages waiting or on their way.
+    shipping: BTreeSet<NodeId>,
     /// Oldest first. Their times can't order them, since one turn's are all the same.
     strangers: Vec<usize>,
     /// Bytes of half-received messages, over all links.
@@ -68,6 +77,7 @@ impl Links {
             peers: HashMap::new(),
             ready: Vec::new(),
             to_dial: BTreeSet::new(),
+            shipping: BTreeSet::new(),
             strangers: Vec::new(),
             held: 0,
         })
@@ -92,16 +102,18 @@ impl Links {
     pub fn has_unsent(&self) -> bool {
         self.links.iter().any(|(_, link)| link.has_unsent())
             || self.peers.values().any(|peer| peer.dialling.is_some())
+            || !self.shipping.is_empty()
     }
 
-    pub fn admit(&mut self, admitted: Vec<Peer>, net: &mut Net) {
+    pub fn admit(&mut self, admitted: Vec<Peer>) {
         let mut old = std::mem::take(&mut self.peers);
         for Peer { id, address } in admitted {
             let peer = self.peers.entry(id).or_insert_with(|| old.remove(&id).unwrap_or_default());
             peer.address = address.or(peer.address.take());
         }
-        for slot in old.into_values().flat_map(|peer| peer.links.into_iter().chain(peer.dialling)) {
-            self.close(slot, &Broken::Other("it is no longer admitted"), net);
+        for peer in old.into_values() {
+            self.held -= peer.incoming.held();
+            peer.slots().for_each(|slot| drop(self.remove(slot)));
         }
         // A server that heard of an epoch before we did is waiting among the strangers.
         for slot in self.strangers.clone() {
@@ -114,14 +126,24 @@ impl Links {
             return net.inputs.push(Input::Peer { from: to, bytes });
         }
         let limit = net.options.limits.message;
-        let Some(peer) = self.peers.get_mut(&to).filter(|_| bytes.len() <= limit) else {
+        if !self.peers.contains_key(&to) || bytes.len() > limit {
             tracing::debug!(to = to.short(), "dropped a message: not admitted, or too long");
-            return net.traffic.messages_dropped += 1;
-        };
+            net.traffic.messages_dropped += 1;
+        } else if bulk::is_long(&bytes) {
+            self.queue_long(to, bytes, net);
+        } else if let Some(slot) = self.queue_short(to, bytes.clone(), net) {
+            self.links[slot].in_doubt.push_back((net.now.awake, bytes));
+        }
+    }
+
+    /// Returns the connection that took it, if one is open.
+    fn queue_short(&mut self, to: NodeId, bytes: Bytes, net: &mut Net) -> Option<usize> {
+        let (limit, peer) = (net.options.limits.message, self.peers.get_mut(&to)?);
         match peer.links.first().copied() {
             Some(slot) if self.links[slot].outbox.len() + bytes.len() <= 2 * limit => {
-                self.links[slot].outbox.push(ONLY, bytes);
+                self.links[slot].push(Frame::Short(bytes));
                 self.list(slot);
+                return Some(slot);
             }
             None if peer.address.is_some() && peer.waiting_len + bytes.len() <= 2 * limit => {
                 peer.wait(bytes, net.now.awake);
@@ -129,6 +151,11 @@ impl Links {
             }
             _ => net.traffic.messages_dropped += 1,
         }
+        None
+    }
+
+    fn peer(&mut self, id: NodeId) -> &mut Admitted {
+        self.peers.get_mut(&id).expect("the caller knows that it is admitted")
     }
 
     pub fn knock(&mut self) {
@@ -152,6 +179,7 @@ impl Links {
     /// Accepts, dials, reads and writes, each within its bound for one turn.
     pub fn turn(&mut self, net: &mut Net) {
         self.accept(net);
+        self.ship(net);
         for id in self.to_dial.clone() {
             self.dial(id, net);
         }
@@ -171,17 +199,16 @@ impl Links {
         }
         self.ready.splice(..0, later);
         if self.held > 2 * net.options.limits.message {
-            let slot = self.links.iter().max_by_key(|(_, link)| link.reader.held());
-            let slot = slot.expect("held bytes belong to a link").0;
-            self.close(slot, &Broken::Other("too many long messages were arriving at once"), net);
+            self.shed(net);
         }
+        self.ship(net);
     }
 
     fn accept(&mut self, net: &mut Net) {
         for _ in 0..TURN_STRANGERS {
             let Some(listener) = self.listener.as_ref().filter(|_| self.knocked) else { return };
             let added = listener.accept().and_then(|(stream, caller)| {
-                self.add(stream, State::Stranger(net.origin(caller)), net)
+                self.add(stream, State::Stranger(net.origin(caller)), false, net)
             });
             match added {
                 Ok(slot) => self.make_room(slot, net),
@@ -208,11 +235,18 @@ impl Links {
         }
     }
 
-    fn add(&mut self, mut stream: TcpStream, state: State, net: &Net) -> io::Result<usize> {
+    fn add(
+        &mut self,
+        mut stream: TcpStream,
+        state: State,
+        side: bool,
+        net: &Net,
+    ) -> io::Result<usize> {
         let dialling = matches!(state, State::Dialling(_));
-        let tls = self.tls.connection(dialling).map_err(io::Error::other)?;
+        let tls = self.tls.connection(dialling, side).map_err(io::Error::other)?;
         net.watch(&mut stream, Source::Link(self.links.vacant_key()))?;
         let slot = self.links.insert(Link::new(stream, tls, state, net)?);
+        self.links[slot].side = side;
         self.list(slot);
         Ok(slot)
     }
@@ -222,20 +256,23 @@ impl Links {
             self.to_dial.remove(&id);
             return;
         };
-        let Some(address) = peer.address.as_ref().filter(|_| net.now.awake >= peer.dial_at) else {
-            return;
-        };
-        let stream = match net.names.lookup(address) {
-            Lookup::Pending => return,
+        if net.now.awake >= peer.dial_at {
+            match self.call(id, false, net) {
+                Some(Ok(slot)) => self.peer(id).dialling = Some(slot),
+                Some(Err(error)) => self.peer(id).unreachable(id, &error, net),
+                None => {}
+            }
+        }
+    }
+
+    /// Starts a connection. Returns `None` if the peer has no address, or its name is being looked up.
+    fn call(&mut self, id: NodeId, side: bool, net: &mut Net) -> Option<io::Result<usize>> {
+        let stream = match net.names.lookup(self.peers.get(&id)?.address.as_ref()?) {
+            Lookup::Pending => return None,
             Lookup::Missing => Err(io::Error::other("its host name is unknown")),
             Lookup::Found(address) => TcpStream::connect(address),
         };
-        let added = stream.and_then(|stream| self.add(stream, State::Dialling(id), net));
-        let peer = self.peers.get_mut(&id).expect("it was there above");
-        match added {
-            Ok(slot) => peer.dialling = Some(slot),
-            Err(error) => peer.unreachable(id, &error, net),
-        }
+        Some(stream.and_then(|stream| self.add(stream, State::Dialling(id), side, net)))
     }
 
     fn serve(&mut self, slot: usize, net: &mut Net) -> Result<(), Broken> {
@@ -251,13 +288,11 @@ impl Links {
             },
         };
         let link = &mut self.links[slot];
-        let inputs = net.inputs.len();
+        let mut frames = Vec::new();
         self.held -= link.reader.held();
-        let more = link.exchange(peer, net);
+        let more = link.exchange(&mut frames, net);
         self.held += link.reader.held();
-        if net.inputs.len() > inputs {
-            self.peers.get_mut(&peer).expect("open links are admitted").heard_on(slot);
-        }
+        self.take_frames(slot, peer, frames, net)?;
         if more? {
             self.list(slot);
         }
@@ -265,49 +300,78 @@ impl Links {
     }
 
     fn open(&mut self, slot: usize, id: NodeId, net: &mut Net) -> NodeId {
-        let dialled = matches!(self.links[slot].state, State::Dialling(_));
+        let link = &mut self.links[slot];
+        let dialled = matches!(link.state, State::Dialling(_));
+        let came = std::mem::replace(&mut link.since, net.now.awake);
+        link.state = State::Open { peer: id, dialled };
         self.strangers.retain(|one| *one != slot);
-        self.links[slot].state = State::Open { peer: id, dialled };
         let peer = self.peers.get_mut(&id).expect("the caller checked");
-        // A peer calls again only if it has lost its last call. But when both ends call at once,
-        // ours stays first.
-        let ours = State::Open { peer: id, dialled: true };
-        let second =
-            peer.links.first().is_some_and(|one| dialled || self.links[*one].state == ours);
-        peer.links.insert(usize::from(second), slot);
-        for message in peer.reached(slot) {
-            self.links[slot].outbox.push(ONLY, message);
+        if link.side {
+            peer.their_sides.extend((!dialled).then_some(slot));
+            if peer.their_sides.len() > SIDES {
+                let oldest = peer.their_sides[0];
+                self.close(oldest, &Broken::Other("it has newer connections"), net);
+            }
+            return id;
         }
-        if let Some(&oldest) = peer.links.get(MAX_LINKS) {
+        // A peer calls again only if it has lost its last call. But when both ends call at once,
+        // ours stays first. Desks share an identity, so one's call says nothing of another's.
+        let first = peer.links.first().copied();
+        let is_old = |one: &usize| came - self.links[*one].since > AT_ONCE;
+        let lost = first.filter(|one| !dialled && peer.address.is_some() && is_old(one));
+        let ours = State::Open { peer: id, dialled: true };
+        let second = first.is_some_and(|one| dialled || self.links[one].state == ours);
+        peer.links.insert(usize::from(second && lost.is_none()), slot);
+        peer.reached(slot).for_each(|message| self.links[slot].push(Frame::Short(message)));
+        if let Some(lost) = lost {
+            self.start_over(id, net);
+            for (_, message) in std::mem::take(&mut self.links[lost].in_doubt) {
+                self.queue_short(id, message, net);
+            }
+        }
+        if let Some(&oldest) = self.peer(id).links.get(MAX_LINKS) {
             self.close(oldest, &Broken::Other("it has newer connections"), net);
         }
         id
     }
 
-    fn close(&mut self, slot: usize, why: &Broken, net: &mut Net) {
+    fn remove(&mut self, slot: usize) -> Link {
         let link = self.links.remove(slot);
         self.held -= link.reader.held();
-        let bad = matches!(why, Broken::Tls(_) | Broken::Frame(_) | Broken::WrongKey(_));
+        link
+    }
+
+    fn close(&mut self, slot: usize, why: &Broken, net: &mut Net) {
+        let link = self.remove(slot);
+        let bad =
+            matches!(why, Broken::Tls(_) | Broken::Frame(_) | Broken::WrongKey(_) | Broken::Rule);
         net.traffic.bad_frames += u64::from(bad);
         match link.state {
             State::Stranger(_) => {
                 self.strangers.retain(|one| *one != slot);
                 tracing::debug!("closed a stranger's connection: {why}");
             }
+            State::Dialling(id) if link.side => self.peer(id).sides.retain(|one| *one != slot),
             State::Dialling(id) => {
-                if let Some(peer) = self.peers.get_mut(&id) {
-                    peer.unreachable(id, why, net);
-                    self.to_dial.insert(id);
-                }
+                self.peer(id).unreachable(id, why, net);
+                self.to_dial.insert(id);
             }
-            State::Open { peer: id, .. } => {
+            State::Open { peer: id, dialled } => {
                 if bad {
                     tracing::warn!(peer = id.short(), "closed a link: {why}");
                 } else {
                     tracing::debug!(peer = id.short(), "lost a link: {why}");
                 }
-                if let Some(peer) = self.peers.get_mut(&id) {
-                    peer.links.retain(|one| *one != slot);
+                let peer = self.peer(id);
+                let carried = peer.links.first() == Some(&slot) || link.side && dialled;
+                for slots in [&mut peer.links, &mut peer.sides, &mut peer.their_sides] {
+                    slots.retain(|one| *one != slot);
+                }
+                if carried {
+                    self.start_over(id, net);
+                }
+                for (_, message) in link.in_doubt.into_iter().filter(|_| why.is_abrupt()) {
+                    self.queue_short(id, message, net);
                 }
             }
         }
@@ -328,6 +392,10 @@ impl Links {
         for slot in slots {
             self.close(slot, &Broken::Other("it didn't answer in time"), net);
         }
+        for (_, link) in &mut self.links {
+            link.in_doubt.retain(|(sent, _)| net.now.awake - *sent <= net.options.round);
+        }
+        self.sweep_long(net);
         while self.queued().sum::<usize>() > 4 * net.options.limits.message {
             let longest = self.links.iter().max_by_key(|(_, link)| link.outbox.len());
             let slot = longest.expect("queued bytes belong to a link").0;

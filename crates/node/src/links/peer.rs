@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternwire_machine::{Address, Awake, NodeId};
 
+use super::freight::{Incoming, Outgoing};
 use crate::frame::HEADER;
 use crate::net::Net;
 
@@ -21,6 +22,11 @@ pub struct Admitted {
     /// Its open connections. We send on the first.
     pub links: Vec<usize>,
     pub dialling: Option<usize>,
+    /// The side connections that we dialled, open or not, and the open ones that it dialled.
+    pub sides: Vec<usize>,
+    pub their_sides: Vec<usize>,
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
     pub dial_at: Awake,
     failures: u32,
     waiting: VecDeque<(Awake, Bytes)>,
@@ -34,7 +40,14 @@ impl Admitted {
     }
 
     pub fn needs_dialling(&self) -> bool {
-        self.dialling.is_none() && !self.waiting.is_empty()
+        let stranded = self.links.is_empty() && !self.outgoing.queue.is_empty();
+        self.dialling.is_none() && self.address.is_some() && (stranded || !self.waiting.is_empty())
+    }
+
+    /// All its connections.
+    pub fn slots(&self) -> impl Iterator<Item = usize> {
+        let open = self.links.iter().chain(&self.their_sides);
+        open.chain(&self.sides).chain(&self.dialling).copied()
     }
 
     /// A connection has opened. Returns the messages that were waiting for it.
@@ -62,6 +75,9 @@ impl Admitted {
         }
         if let Some(address) = &self.address {
             net.names.failed(address);
+        }
+        if self.links.is_empty() && now - self.outgoing.pace.moved > round {
+            net.traffic.messages_dropped += self.outgoing.keep(0);
         }
         while let Some((_, message)) = self.waiting.pop_front_if(|(since, _)| now - *since > round)
         {

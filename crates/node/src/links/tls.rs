@@ -21,6 +21,8 @@ use rustls::{
 use zeroize::Zeroizing;
 
 const ALPN: &[u8] = b"lanternwire/1";
+/// Names a connection that carries only pieces of long messages.
+const SIDE_ALPN: &[u8] = b"lanternwire/1/side";
 
 /// What precedes an Ed25519 key's 32 bytes in its DER forms (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -31,6 +33,7 @@ const SEND_BUFFER: usize = 256 << 10;
 
 pub struct Tls {
     client: Arc<ClientConfig>,
+    side: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
 
@@ -56,21 +59,24 @@ impl Tls {
             )));
         client.resumption = Resumption::disabled();
         client.alpn_protocols = vec![ALPN.to_vec()];
+        let mut side = client.clone();
+        side.alpn_protocols = vec![SIDE_ALPN.to_vec()];
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = vec![ALPN.to_vec()];
-        Ok(Self { client: client.into(), server: server.into() })
+        server.alpn_protocols = vec![ALPN.to_vec(), SIDE_ALPN.to_vec()];
+        Ok(Self { client: client.into(), side: side.into(), server: server.into() })
     }
 
-    pub fn connection(&self, dialling: bool) -> Result<Connection, Error> {
+    pub fn connection(&self, dialling: bool, side: bool) -> Result<Connection, Error> {
         let mut connection: Connection = if dialling {
             // Naming an address, not a host, keeps any name out of the hello.
             let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-            ClientConnection::new(self.client.clone(), name)?.into()
+            ClientConnection::new(if side { &self.side } else { &self.client }.clone(), name)?
+                .into()
         } else {
             ServerConnection::new(self.server.clone())?.into()
         };
@@ -83,6 +89,10 @@ impl Tls {
 pub fn peer_of(connection: &Connection) -> Option<NodeId> {
     let key = connection.peer_certificates().filter(|_| !connection.is_handshaking())?.first()?;
     id_in(key).ok()
+}
+
+pub fn is_side(connection: &Connection) -> bool {
+    connection.alpn_protocol() == Some(SIDE_ALPN)
 }
 
 fn id_in(key: &CertificateDer) -> Result<NodeId, Error> {

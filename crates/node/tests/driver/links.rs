@@ -8,33 +8,34 @@ use lanternwire_node::Options;
 
 use crate::{Probe, address, any_port, options};
 
-fn id(seed: u8) -> NodeId {
+pub fn id(seed: u8) -> NodeId {
     Identity::from_seed([seed; 32]).id()
 }
 
-fn server(seed: u8) -> Options {
+pub fn server(seed: u8) -> Options {
     Options { identity: Some(Identity::from_seed([seed; 32])), peers: any_port(), ..options() }
 }
 
 impl Probe {
-    fn admit(&self, seed: u8, at: Option<&Probe>) {
+    pub fn admit(&self, seed: u8, at: Option<&Probe>) {
         let address = at.map(|other| address(other.node.listening.peers));
         self.act(Action::Admit(vec![Peer { id: id(seed), address }]));
     }
 
-    fn send(&self, seed: u8, bytes: impl Into<Bytes>) {
+    pub fn send(&self, seed: u8, bytes: impl Into<Bytes>) {
         self.act(Action::Send { to: id(seed), bytes: bytes.into() });
     }
 
-    fn message(&self, seed: u8) -> Bytes {
+    pub fn message(&self, seed: u8) -> Bytes {
         match self.next() {
             Input::Peer { from, bytes } if from == id(seed) => bytes,
+            Input::Underway { .. } => self.message(seed),
             other => panic!("unexpected {other:?}"),
         }
     }
 }
 
-fn pair(first: Options, second: Options) -> (Probe, Probe) {
+pub fn pair(first: Options, second: Options) -> (Probe, Probe) {
     let (one, two) = (Probe::start(first), Probe::start(second));
     one.admit(2, Some(&two));
     two.admit(1, Some(&one));

@@ -2,6 +2,8 @@
 
 mod files;
 mod links;
+mod long;
+mod path;
 mod public;
 
 use std::convert::Infallible;

@@ -1,0 +1,164 @@
+//! Which connections carry the pieces of long messages, and the bounds on what those may hold.
+//!
+//! Pieces go on side connections that the sender dials, so that nothing urgent waits behind them.
+//! The last piece goes on the main connection, so a long message overtakes no short one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternwire_machine::{Input, NodeId};
+
+use super::Links;
+use super::freight::{SIDES, Taken};
+use super::link::{Broken, Frame, State};
+use crate::net::Net;
+
+/// A shorter message fits in one stream's window, and is not worth four handshakes.
+const WORTH_SIDES: usize = 2 << 20;
+
+/// Side connections are closed once they have been idle for this many rounds.
+const IDLE_ROUNDS: u32 = 16;
+
+impl Links {
+    /// Queues a long message, unless the same one is already on its way to that peer.
+    pub(super) fn queue_long(&mut self, to: NodeId, message: Bytes, net: &mut Net) {
+        let same = |one: &&Bytes| {
+            one.len() == message.len() && (one.as_ptr() == message.as_ptr() || **one == message)
+        };
+        // Many witnesses may want one batch, and its holder may read it from disk for each.
+        let mut queued = self.shipping.iter().filter_map(|id| self.peers.get(id));
+        let shared = queued.find_map(|peer| peer.outgoing.queue.iter().find(same)).cloned();
+        let (limit, peer) = (net.options.limits.message, self.peer(to));
+        if peer.outgoing.queue.iter().any(|one| same(&one)) {
+            return;
+        }
+        let reachable = peer.address.is_some() || !peer.links.is_empty();
+        if !reachable || peer.outgoing.len() + message.len() > 2 * limit {
+            return net.traffic.messages_dropped += 1;
+        }
+        peer.outgoing.push(shared.unwrap_or(message), net.now.awake);
+        self.shipping.insert(to);
+        while self.queued_long() > 3 * limit {
+            let queues = self.peers.values_mut().map(|peer| &mut peer.outgoing);
+            let longest = queues.max_by_key(|one| one.len()).expect("queued bytes have a peer");
+            net.traffic.messages_dropped += longest.keep(longest.queue.len() - 1);
+        }
+    }
+
+    /// The memory that long messages hold. One that goes to several peers counts once.
+    fn queued_long(&self) -> usize {
+        let peers = self.shipping.iter().filter_map(|id| self.peers.get(id));
+        let messages = peers.flat_map(|peer| &peer.outgoing.queue);
+        messages.map(|one| (one.as_ptr(), one.len())).collect::<BTreeMap<_, _>>().values().sum()
+    }
+
+    /// Hands pieces to connections, as far as each peer's window allows.
+    pub(super) fn ship(&mut self, net: &mut Net) {
+        let waits =
+            |id: &NodeId| self.peers.get(id).is_some_and(|one| !one.outgoing.queue.is_empty());
+        self.shipping.retain(waits);
+        for id in self.shipping.clone() {
+            let peer = self.peer(id);
+            let Some(&main) = peer.links.first() else {
+                self.to_dial.insert(id);
+                continue;
+            };
+            if peer.sides.is_empty() && peer.outgoing.unstarted() > Some(WORTH_SIDES) {
+                let sides = (0..SIDES).map_while(|_| self.call(id, true, net)?.ok()).collect();
+                self.peer(id).sides = sides;
+            }
+            let peer = self.peers.get_mut(&id).expect("it was there above");
+            let is_open = |slot: &usize| matches!(self.links[*slot].state, State::Open { .. });
+            let sides: Vec<usize> = peer.sides.iter().copied().filter(is_open).collect();
+            while let Some((mark, piece)) = self.peer(id).outgoing.next(sides.len()) {
+                let side = mark.index().and_then(|index| sides.get(index % sides.len().max(1)));
+                let slot = side.copied().unwrap_or(main);
+                self.links[slot].push(Frame::Piece(mark, piece));
+                self.list(slot);
+            }
+        }
+    }
+
+    /// Takes what one connection has brought in a turn.
+    pub(super) fn take_frames(
+        &mut self,
+        slot: usize,
+        from: NodeId,
+        frames: Vec<Frame>,
+        net: &mut Net,
+    ) -> Result<(), Broken> {
+        let (now, round, limit) = (net.now.awake, net.options.round, net.options.limits.message);
+        let peer = self.peers.get_mut(&from).expect("open links are admitted");
+        let before = peer.incoming.mark();
+        for frame in frames {
+            let underway = |leaving| Input::Underway { peer: from, leaving };
+            net.inputs.extend(match frame {
+                Frame::Short(bytes) => {
+                    peer.heard_on(slot);
+                    Some(Input::Peer { from, bytes })
+                }
+                Frame::Got(mark) => peer.outgoing.got(mark, now, round).then(|| underway(true)),
+                Frame::Piece(mark, piece) => {
+                    self.held -= peer.incoming.held();
+                    let taken = peer.incoming.take((mark, piece), limit, now, round);
+                    self.held += peer.incoming.held();
+                    match taken {
+                        Taken::Nothing => None,
+                        Taken::Moved(due) => due.then(|| underway(false)),
+                        Taken::Whole(bytes) => Some(Input::Peer { from, bytes }),
+                        Taken::Invalid => return Err(Broken::Rule),
+                    }
+                }
+            });
+        }
+        if let Some(mark) = peer.incoming.mark().filter(|mark| Some(*mark) != before) {
+            let main = peer.links.first().copied().unwrap_or(slot);
+            self.links[main].push(Frame::Got(mark));
+            // The machine may now compute for a second, and the sender's next message waits on this.
+            self.links[main].flush(net);
+            self.list(main);
+        }
+        Ok(())
+    }
+
+    /// A connection that may have carried pieces has gone.
+    pub(super) fn start_over(&mut self, id: NodeId, net: &mut Net) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        net.traffic.messages_dropped += u64::from(peer.outgoing.start_over());
+        // They most likely went the same way, and each would cost a try to find that out.
+        for slot in std::mem::take(&mut peer.sides) {
+            self.remove(slot);
+        }
+    }
+
+    /// Cuts off whichever peer has sent the most of a message that isn't whole.
+    pub(super) fn shed(&mut self, net: &mut Net) {
+        let read = |slot: usize| self.links[slot].reader.held();
+        let held =
+            |peer: &super::Admitted| peer.incoming.held() + peer.slots().map(read).sum::<usize>();
+        let Some((&id, _)) = self.peers.iter().max_by_key(|(_, peer)| held(peer)) else { return };
+        self.held -= self.peer(id).incoming.held();
+        self.peer(id).incoming.abandon();
+        while let Some(slot) = { self.peers[&id].slots().next() } {
+            self.close(slot, &Broken::Other("too many long messages were arriving at once"), net);
+        }
+    }
+
+    /// Gives up long messages that have stopped moving, and closes idle side connections.
+    pub(super) fn sweep_long(&mut self, net: &mut Net) {
+        let (now, patience, mut idle) = (net.now.awake, net.options.patience(), Vec::new());
+        for peer in self.peers.values_mut() {
+            if now - peer.incoming.pace.moved > 2 * patience {
+                self.held -= peer.incoming.held();
+                peer.incoming.abandon();
+            }
+            let still = now - peer.outgoing.pace.moved;
+            let stuck = still > patience && !peer.outgoing.queue.is_empty();
+            if stuck || still > patience.max(net.options.round * IDLE_ROUNDS) {
+                net.traffic.messages_dropped += peer.outgoing.keep(0);
+                idle.append(&mut peer.sides);
+            }
+        }
+        idle.into_iter().for_each(|slot| drop(self.remove(slot)));
+    }
+}
