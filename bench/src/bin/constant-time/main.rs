@@ -2,7 +2,8 @@
 //! same instructions for every secret, and it takes the same time for a fixed secret as for random
 //! ones. A control that leaks on purpose must fail both, or the checks themselves are broken.
 //!
-//! Exits 0 if all is well. It needs Linux on x86-64.
+//! Exits 0 if all is well. It needs Linux on x86-64, and checks the fastest code that the processor
+//! can run: `--features no-ifma` checks the AVX2 code on one that has AVX-512.
 
 mod steps;
 mod timing;
@@ -17,8 +18,8 @@ use rand::{Rng as _, SeedableRng};
 type Prepare<'a> = &'a dyn Fn([u8; 32]) -> Box<dyn Fn()>;
 
 fn main() -> ExitCode {
-    if !is_x86_feature_detected!("avx512ifma") {
-        eprintln!("This processor has no AVX-512 IFMA, so the batched code never runs on it.");
+    if !is_x86_feature_detected!("avx2") {
+        eprintln!("This processor has no AVX2, so the batched code never runs on it.");
         return ExitCode::from(2);
     }
     let rng = &mut Rng::from_os_rng();

@@ -4,8 +4,9 @@
 //! decide what that means. Any other failure of the library stops the process, because a relay
 //! that took it for a bad packet would sign a false receipt.
 
-#[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
-mod ifma;
+mod batch;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use rand::Rng as _;
 
+use self::batch::Engine;
 use crate::{Rng, Secret};
 
 /// An X25519 secret key. Clones share one copy, which is wiped when the last is dropped.
@@ -70,9 +72,8 @@ impl MixSecret {
 
     /// The shared secret with each peer.
     pub fn agree_all(&self, peers: &[MixKey]) -> Vec<Secret> {
-        #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
-        if let Some(ifma) = ifma::Ifma::for_batch(peers.len()) {
-            return ifma.agree_all(&self.0.scalar, peers);
+        if let Some(engine) = Engine::for_batch(peers.len()) {
+            return engine.agree_all(&self.0.scalar, peers);
         }
         peers.iter().map(|peer| self.agree(peer)).collect()
     }
@@ -87,9 +88,8 @@ impl Offer {
 
     /// An offer for each ephemeral secret and recipient.
     pub fn all(pairs: &[(&Secret, MixKey)]) -> Vec<Self> {
-        #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
-        if let Some(ifma) = ifma::Ifma::for_batch(pairs.len()) {
-            return ifma.offer_all(pairs);
+        if let Some(engine) = Engine::for_batch(pairs.len()) {
+            return engine.offer_all(pairs);
         }
         pairs.iter().map(|(ephemeral, recipient)| Self::new(ephemeral, recipient)).collect()
     }

@@ -1,4 +1,4 @@
-//! Arithmetic modulo p = 2^255 - 19 on eight numbers at once.
+//! Arithmetic modulo p = 2^255 - 19 on eight numbers at once, with AVX-512 IFMA.
 //!
 //! A number is five limbs in radix 2^51, and each vector holds one limb of all eight. IFMA reads
 //! only the low 52 bits of a factor, so two types keep the bounds:
@@ -16,28 +16,46 @@ use std::arch::x86_64::{
     _mm512_madd52hi_epu64 as add_high, _mm512_madd52lo_epu64 as add_low, _mm512_mask_blend_epi64,
     _mm512_mullo_epi64, _mm512_permutexvar_epi64, _mm512_set1_epi64 as splat, _mm512_setr_epi64,
     _mm512_srli_epi64 as shift_right, _mm512_srlv_epi64, _mm512_sub_epi64 as sub,
+    _mm512_test_epi64_mask,
 };
 
 use zeroize::Zeroize;
 
-pub const LANES: usize = 8;
+use super::Engine;
+
+macro_rules! vectorised {
+    ($($function:item)*) => { $(#[target_feature(enable = "avx512ifma,avx512dq")] $function)* };
+}
+
+#[path = "curve/mod.rs"]
+#[expect(clippy::duplicate_mod, reason = "it is compiled over each field")]
+mod curve;
+
+use curve::LANES;
+
+pub fn engine() -> Option<Engine> {
+    let engine = Engine { fewest: 2, agree_all: curve::agree_all, offer_all: curve::offer_all };
+    let found = is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
+    found.then_some(engine)
+}
+
 const MASK: i64 = (1 << 51) - 1;
 
 #[derive(Clone, Copy, Zeroize)]
-pub struct Tight([__m512i; 5]);
+struct Tight([__m512i; 5]);
 
 #[derive(Clone, Copy)]
-pub struct Loose([__m512i; 5]);
+struct Loose([__m512i; 5]);
 
 impl Tight {
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn small(number: u32) -> Self {
+    fn small(number: u16) -> Self {
         Self([splat(number.into()), splat(0), splat(0), splat(0), splat(0)])
     }
 
     /// Reads little-endian numbers without their top bit. Each limb is below 2^51.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn load(lanes: [&[u8; 32]; LANES]) -> Self {
+    fn load(lanes: [&[u8; 32]; LANES]) -> Self {
         Self(std::array::from_fn(|limb| {
             let start = (51 * limb / 8).min(24);
             let [a, b, c, d, e, f, g, h] = lanes.map(|bytes| {
@@ -50,7 +68,7 @@ impl Tight {
 
     /// Writes the residues below p.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn store(&self) -> [[u8; 32]; LANES] {
+    fn store(&self) -> [[u8; 32]; LANES] {
         let limbs = self.canonical().0.map(|limb| {
             [half::<0>(limb), half::<1>(limb)]
                 .map(|v| [extract::<0>(v), extract::<1>(v), extract::<2>(v), extract::<3>(v)])
@@ -65,7 +83,7 @@ impl Tight {
     /// IFMA splits a product at bit 52, so the high half counts twice in the next column.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul(&self, other: &Self) -> Loose {
+    fn mul(&self, other: &Self) -> Loose {
         let (a, b, mut columns) = (&self.0, &other.0, [splat(0); 10]);
         for i in 0..5 {
             for j in 0..5 {
@@ -84,7 +102,7 @@ impl Tight {
     /// The columns of [`Self::mul`], from the terms that count four times, twice and once.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn square(&self) -> Loose {
+    fn square(&self) -> Loose {
         const PAIRS: [(usize, usize); 10] =
             [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
         let (a, mut columns) = (&self.0, [splat(0); 10]);
@@ -108,7 +126,7 @@ impl Tight {
     /// `self * factor + term`. The columns stay below 4 * 2^52.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn mul_small_add(&self, factor: u32, term: &Self) -> Loose {
+    fn mul_small_add(&self, factor: u32, term: &Self) -> Loose {
         let (factor, mut columns) = (splat(factor.into()), [splat(0); 10]);
         for i in 0..5 {
             let high = add_high(splat(0), self.0[i], factor);
@@ -118,59 +136,20 @@ impl Tight {
         fold(&columns)
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn times(&self, other: &Self) -> Self {
-        self.mul(other).carry()
-    }
-
-    pub fn loose(&self) -> Loose {
+    fn loose(&self) -> Loose {
         Loose(self.0)
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn twice(mut self) -> Loose {
+    fn twice(mut self) -> Loose {
         double(&mut self.0);
         self.loose()
     }
 
-    /// The power (p - 5) / 8 = 2^252 - 3, from which come inverses and square roots.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn power_p58(&self) -> Self {
-        self.power_of_ones(250).squared(2).times(self)
-    }
-
-    /// The power p - 2: the inverse, or zero for zero.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn inverse(&self) -> Self {
-        self.power_p58().squared(3).times(&self.power_of_ones(2))
-    }
-
-    /// The power 2^count - 1.
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn power_of_ones(&self, count: u32) -> Self {
-        match count {
-            1 => *self,
-            _ if count % 2 == 1 => self.power_of_ones(count - 1).squared(1).times(self),
-            _ => {
-                let half = self.power_of_ones(count / 2);
-                half.squared(count / 2).times(&half)
-            }
-        }
-    }
-
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn squared(mut self, times: u32) -> Self {
-        for _ in 0..times {
-            self = self.square().carry();
-        }
-        self
-    }
-
     /// The lanes that are zero modulo p.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn zeros(&self) -> __mmask8 {
+    fn zeros(&self) -> __mmask8 {
         let [a, b, c, d, e] = self.canonical().0;
         _mm512_cmpeq_epi64_mask(add(add(add(a, b), add(c, d)), e), splat(0))
     }
@@ -178,7 +157,7 @@ impl Tight {
     /// `other` in the lanes of `mask`, and `self` in the rest.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn or_where(mut self, mask: __mmask8, other: &Self) -> Self {
+    fn or_where(mut self, mask: __mmask8, other: &Self) -> Self {
         for i in 0..5 {
             self.0[i] = _mm512_mask_blend_epi64(mask, self.0[i], other.0[i]);
         }
@@ -189,18 +168,26 @@ impl Tight {
     /// shuffle between registers, so the cache learns nothing.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn pick(mut self, index: __m512i) -> Self {
+    fn pick(mut self, index: __m512i) -> Self {
         for i in 0..5 {
             self.0[i] = _mm512_permutexvar_epi64(index, self.0[i]);
         }
         self
     }
 
-    /// For a loaded number, its bits from `position` to the end of that limb.
+    /// For a loaded number, its bits from `position` to the end of that limb. No octal digit
+    /// straddles two limbs.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn bits_from(&self, position: usize) -> __m512i {
+    fn bits_from(&self, position: usize) -> __m512i {
         _mm512_srlv_epi64(self.0[position / 51], splat((position % 51) as i64))
+    }
+
+    /// For a loaded number, the lanes in which a bit is set.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn bit(&self, position: usize) -> __mmask8 {
+        _mm512_test_epi64_mask(self.bits_from(position), splat(1))
     }
 
     /// After a carry the number is below 2p, and it reaches p exactly if adding 19 reaches 2^255.
@@ -224,7 +211,7 @@ impl Tight {
 impl Loose {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn plus(mut self, other: &Self) -> Tight {
+    fn plus(mut self, other: &Self) -> Tight {
         for i in 0..5 {
             self.0[i] = add(self.0[i], other.0[i]);
         }
@@ -234,7 +221,7 @@ impl Loose {
     /// Adds 2^10 * p first. Its limbs exceed any loose limb, and the sums stay below 2^62.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn minus(mut self, other: &Self) -> Tight {
+    fn minus(mut self, other: &Self) -> Tight {
         for i in 0..5 {
             let p = if i == 0 { MASK - 18 } else { MASK };
             self.0[i] = sub(add(self.0[i], splat(p << 10)), other.0[i]);
@@ -245,7 +232,7 @@ impl Loose {
     /// Carries all limbs at once. Any 64-bit limbs end below 2^51 + 19 * 2^13.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn carry(&self) -> Tight {
+    fn carry(&self) -> Tight {
         let mut limbs = self.0;
         for (i, limb) in limbs.iter_mut().enumerate() {
             let (kept, carry) = (and(*limb, splat(MASK)), shift_right::<51>(self.0[(i + 4) % 5]));
@@ -283,8 +270,8 @@ mod tests {
     #[test]
     #[expect(unsafe_code, reason = "calls code for processor features that were found")]
     fn limbs_at_their_bounds_give_what_reduced_limbs_give() {
-        if super::super::Ifma::for_batch(LANES).is_some() {
-            // SAFETY: an `Ifma` exists only where the features do.
+        if engine().is_some() {
+            // SAFETY: an engine exists only where its features do.
             unsafe { compare_at_the_bounds() }
         }
     }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use super::field::LANES;
+use super::LANES;
 use super::table::Table;
 use crate::MixKey;
 
@@ -25,20 +25,21 @@ thread_local! {
     static KEPT: RefCell<VecDeque<(MixKey, Rc<Table>)>> = const { RefCell::new(VecDeque::new()) };
 }
 
-/// The table for this many offers to a recipient, unless ladders are cheaper or it has none.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn table(recipient: &MixKey, offers: usize) -> Option<Rc<Table>> {
-    if offers < WORTH_USING {
-        return None;
+vectorised!(
+    /// The table for this many offers to a recipient, unless ladders are cheaper or it has none.
+    pub fn table(recipient: &MixKey, offers: usize) -> Option<Rc<Table>> {
+        if offers < WORTH_USING {
+            return None;
+        }
+        KEPT.with_borrow_mut(|kept| {
+            let table = match kept.iter().position(|(key, _)| key == recipient) {
+                Some(place) => kept.remove(place)?.1,
+                None if offers >= WORTH_MAKING => Rc::new(Table::new(&recipient.0)?),
+                None => return None,
+            };
+            kept.truncate(MOST - 1);
+            kept.push_front((*recipient, table.clone()));
+            Some(table)
+        })
     }
-    KEPT.with_borrow_mut(|kept| {
-        let table = match kept.iter().position(|(key, _)| key == recipient) {
-            Some(place) => kept.remove(place)?.1,
-            None if offers >= WORTH_MAKING => Rc::new(Table::new(&recipient.0)?),
-            None => return None,
-        };
-        kept.truncate(MOST - 1);
-        kept.push_front((*recipient, table.clone()));
-        Some(table)
-    })
-}
+);

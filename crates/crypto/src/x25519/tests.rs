@@ -1,9 +1,11 @@
 //! Single and batched exchanges against `x25519-dalek`, on every kind of point that a sender
-//! can choose.
+//! can choose, and on every instruction set that this processor has.
 
-use lanternwire_crypto::{MixKey, MixSecret, Offer, Rng, Secret};
 use rand::{Rng as _, SeedableRng};
 use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
+
+use super::Engine;
+use crate::{MixKey, MixSecret, Offer, Rng, Secret};
 
 /// Small numbers, numbers on both sides of p, the points of order 8, and runs of ones that fill
 /// limbs; each with the unused top bit clear and set.
@@ -32,13 +34,26 @@ fn odd_points() -> Vec<MixKey> {
 
 fn check(secret: [u8; 32], peers: &[MixKey]) {
     let ours = MixSecret::from_bytes(secret);
-    let batched = ours.agree_all(peers);
-    assert_eq!(batched.len(), peers.len());
-    for (peer, batched) in peers.iter().zip(batched) {
-        let expected = x25519(secret, peer.0);
-        assert_eq!(batched.0, expected, "batched, with {peer}");
-        assert_eq!(ours.agree(peer).0, expected, "single, with {peer}");
-        assert_eq!(peer.has_low_order(), expected == [0; 32], "the order of {peer}");
+    let expected: Vec<_> = peers.iter().map(|peer| Secret(x25519(secret, peer.0))).collect();
+    assert!(ours.agree_all(peers) == expected);
+    for (index, engine) in Engine::all().enumerate() {
+        assert!(engine.agree_all(&Secret(secret), peers) == expected, "engine {index}");
+    }
+    for (peer, Secret(expected)) in peers.iter().zip(&expected) {
+        assert_eq!(ours.agree(peer).0, *expected, "single, with {peer}");
+        assert_eq!(peer.has_low_order(), *expected == [0; 32], "the order of {peer}");
+    }
+}
+
+fn check_offers(pairs: &[(&Secret, MixKey)]) {
+    let batched = Engine::all().map(|engine| engine.offer_all(pairs));
+    let ways: Vec<_> = batched.chain([Offer::all(pairs)]).collect();
+    assert!(ways.iter().all(|offers| offers.len() == pairs.len()));
+    for (index, (secret, recipient)) in pairs.iter().enumerate() {
+        let expected = [X25519_BASEPOINT_BYTES, recipient.0].map(|point| x25519(secret.0, point));
+        for Offer { public, shared } in ways.iter().map(|offers| &offers[index]) {
+            assert_eq!([public.0, shared.0], expected, "with {recipient}");
+        }
     }
 }
 
@@ -72,12 +87,7 @@ fn offers_match_for_shared_distinct_and_odd_recipients() {
         let secret = |i: usize| Secret(u8::try_from(i).map_or_else(|_| rng.random(), |i| [i; 32]));
         let secrets: Vec<Secret> = (0..recipients.len()).map(secret).collect();
         let pairs: Vec<(&Secret, MixKey)> = secrets.iter().zip(recipients).collect();
-        let offers = Offer::all(&pairs);
-        assert_eq!(offers.len(), pairs.len());
-        for ((secret, recipient), offer) in pairs.iter().zip(offers) {
-            assert_eq!(offer.public.0, x25519(secret.0, X25519_BASEPOINT_BYTES));
-            assert_eq!(offer.shared.0, x25519(secret.0, recipient.0), "with {recipient}");
-        }
+        check_offers(&pairs);
     }
 }
 
@@ -91,8 +101,6 @@ fn offers_match_when_recipients_come_back_in_later_calls() {
         let recipients = [draw(), draw(), draw()].concat();
         let secrets: Vec<Secret> = recipients.iter().map(|_| Secret(rng.random())).collect();
         let pairs: Vec<(&Secret, MixKey)> = secrets.iter().zip(recipients).collect();
-        for ((secret, recipient), offer) in pairs.iter().zip(Offer::all(&pairs)) {
-            assert_eq!(offer.shared.0, x25519(secret.0, recipient.0), "with {recipient}");
-        }
+        check_offers(&pairs);
     }
 }
