@@ -20,6 +20,7 @@ mod intake;
 mod keys;
 mod knock;
 mod ledger;
+mod lookup;
 mod loops;
 mod mix;
 mod node;
@@ -177,7 +178,7 @@ impl<M: Mixer> Relay<M> {
             Message::Produce(batch, owed) => produce::serve(posts, from, &batch, owed, cx),
             Message::WantTrail(batch) => self.queries.ask(posts, from, batch, true, cx),
             Message::WantStatements(batch) => self.queries.ask(posts, from, batch, false, cx),
-            Message::Trail(trail) => drop(self.queries.take_copy(from, *trail, cx)),
+            Message::Trail(trail) => drop(self.queries.lookup.take_copy(from, *trail, cx)),
             // A liar closes every cascade that it sits in, whichever epoch it lied in.
             Message::Evidence(Evidence::Proof(proof)) => {
                 let liar = accused(&proof).0;

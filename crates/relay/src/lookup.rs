@@ -1,0 +1,160 @@
+//! Finding a batch's trail, statements or verdict: in memory, on disk, or with a neighbour.
+//!
+//! Each lookup reports its cost in bytes, so that no short question can make the relay read
+//! megabytes for nothing.
+
+use std::collections::BTreeMap;
+
+use lanternwire_evidence::{Chain, check_verdict};
+use lanternwire_machine::NodeId;
+use lanternwire_protocol::wire::{Decline, Message};
+use lanternwire_protocol::{BatchId, Epoch, Hop, Round, Trail, Verdict, codec};
+
+use crate::flight::Flight;
+use crate::ledger::Record;
+use crate::node::Cx;
+use crate::post::Post;
+
+/// What a visit to the disk is charged, in bytes, besides those that it yields.
+const DISK_COST: usize = 32 << 10;
+/// Lists that are read and not sent are charged at this fraction of their size.
+const READ_DISCOUNT: usize = 4;
+/// Lost trails that are being fetched from neighbours at once, and the rounds between two tries.
+const MAX_FETCHING: usize = 32;
+const FETCH_ROUNDS: u64 = 4;
+/// The batches whose statements are kept until the round ends, once they have been read.
+const MAX_READ: usize = 64;
+
+pub type Posts = BTreeMap<Epoch, Post>;
+
+#[derive(Default)]
+pub struct Lookup {
+    fetching: BTreeMap<BatchId, Round>,
+    read: BTreeMap<BatchId, (Round, Trail)>,
+}
+
+impl Lookup {
+    /// Takes a neighbour's copy of a trail that a disk fault has lost.
+    pub fn take_copy(&mut self, from: NodeId, copy: Trail, cx: &mut Cx) -> Option<()> {
+        let batch = *self.fetching.get_key_value(&copy.batch)?.0;
+        let place = cx.node.place(&batch).filter(|place| place.has(from))?;
+        let mut chain = Chain::check(&place.roster, copy).ok()?;
+        let receipt = chain.receipt(place.hop)?.clone();
+        if let Some(held) = stored(&batch, cx).and_then(|one| Chain::check(&place.roster, one).ok())
+        {
+            chain.merge(held).ok()?;
+        }
+        let saved = cx.node.trails.save(&batch, [&codec::encode(chain.trail())[..]], cx.io.disk);
+        cx.node.stored(saved);
+        let page = cx.page(&batch);
+        if page.receipt.is_none() {
+            cx.note(Record::Receipt(receipt));
+        }
+        if let Some(returned) = chain.returned(place.hop).filter(|_| page.returned.is_none()) {
+            cx.note(Record::Return(returned.clone()));
+        }
+        Some(())
+    }
+
+    /// A batch's trail without its lists. Adds what reading it took to `cost`.
+    pub fn statements(
+        &mut self,
+        posts: &Posts,
+        batch: &BatchId,
+        cost: &mut usize,
+        cx: &mut Cx,
+    ) -> Result<Trail, Decline> {
+        if let Some(flight) = flight(posts, batch) {
+            return Ok(without_lists(flight.chain.trail()));
+        }
+        self.read.retain(|_, (round, _)| *round == cx.round);
+        if let Some((_, held)) = self.read.get(batch) {
+            return Ok(held.clone());
+        }
+        let whole = self.trail_or_fetch(posts, batch, cx).ok_or(self.missing(batch, cx))?;
+        *cost += borsh::object_length(&whole).unwrap_or(0) / READ_DISCOUNT;
+        let bare = without_lists(&whole);
+        if self.read.len() < MAX_READ {
+            self.read.insert(*batch, (cx.round, bare.clone()));
+        }
+        Ok(bare)
+    }
+
+    pub fn verdict(
+        &mut self,
+        posts: &Posts,
+        batch: &BatchId,
+        cost: &mut usize,
+        cx: &mut Cx,
+    ) -> Result<Verdict, Decline> {
+        if let Some(flight) = flight(posts, batch) {
+            let coming = if flight.is_waiting() { Decline::Pending } else { Decline::Unknown };
+            return flight.verdict().ok_or(coming);
+        }
+        let page = cx.page(batch);
+        if let (Some(receipt), Some(returned)) = (&page.receipt, &page.returned)
+            && receipt.body.hop == Hop::ENTRY
+        {
+            return Ok(Verdict::Returned(Box::new((receipt.clone(), returned.clone()))));
+        }
+        let own = page.receipt.iter().filter(|one| one.body.hop == Hop::ENTRY).cloned().collect();
+        let receipts = self.statements(posts, batch, cost, cx).map_or(own, |trail| trail.receipts);
+        let follower = &cx.node.follower;
+        let roster = follower.roster_of(batch).ok_or(Decline::Unknown)?;
+        let stalled =
+            |(_, stall)| Verdict::Stalled { receipts: receipts.clone(), stall: Box::new(stall) };
+        let holds = |verdict: &Verdict| check_verdict(follower.network(), roster, verdict).is_ok();
+        page.stalls().map(stalled).find(holds).ok_or(self.missing(batch, cx))
+    }
+
+    /// A batch's trail. If a restart may have lost it, the neighbours are asked for theirs.
+    pub fn trail_or_fetch(&mut self, posts: &Posts, batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
+        let held = trail(posts, batch, cx);
+        self.fetching.retain(|_, asked| cx.round <= *asked + FETCH_ROUNDS);
+        if held.is_none()
+            && cx.node.began_before_start(batch.round)
+            && cx.round <= batch.round + cx.params().list_rounds
+            && self.fetching.len() < MAX_FETCHING
+            && !self.fetching.contains_key(batch)
+            && let Some(place) = cx.node.place(batch)
+        {
+            self.fetching.insert(*batch, cx.round);
+            for neighbour in place.previous().into_iter().chain(place.next()) {
+                cx.send(neighbour, &Message::WantTrail(*batch));
+            }
+        }
+        held
+    }
+
+    pub fn missing(&self, batch: &BatchId, cx: &Cx) -> Decline {
+        let asked = self.fetching.get(batch).is_some_and(|asked| cx.round <= *asked + 1);
+        if asked { Decline::Pending } else { Decline::Unknown }
+    }
+}
+
+pub fn flight<'a>(posts: &'a Posts, batch: &BatchId) -> Option<&'a Flight> {
+    posts.get(&batch.epoch)?.flights.get(&batch.round).filter(|one| one.chain.batch() == batch)
+}
+
+pub fn trail(posts: &Posts, batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
+    flight(posts, batch).map(|one| one.chain.trail().clone()).or_else(|| stored(batch, cx))
+}
+
+fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
+    let trail: Trail = codec::decode(&cx.node.trails.load(batch, cx.io.disk)?).ok()?;
+    (trail.batch == *batch).then_some(trail)
+}
+
+/// The charge for the visits to the disk that a question about this batch needs.
+pub fn visits(posts: &Posts, batch: &BatchId, cx: &Cx) -> usize {
+    let volume = if cx.node.ledger.is_at_hand(batch) { 0 } else { 8 * DISK_COST };
+    if flight(posts, batch).is_some() { 0 } else { DISK_COST + volume }
+}
+
+pub fn without_lists(trail: &Trail) -> Trail {
+    let mut bare =
+        Trail { batch: trail.batch, receipts: trail.receipts.clone(), ..Trail::default() };
+    bare.back.deliveries.clone_from(&trail.back.deliveries);
+    bare.back.returns.clone_from(&trail.back.returns);
+    bare
+}

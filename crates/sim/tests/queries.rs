@@ -1,0 +1,55 @@
+//! A relay's public port under more questions than it may answer.
+
+#[allow(dead_code)]
+#[path = "witness/network.rs"]
+mod network;
+
+use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_trial::Node;
+
+use network::{Net, ROUND};
+
+/// More trails than a relay's allowance covers in several rounds.
+const FLOOD: u64 = 4000;
+
+/// An entry, with a flood of requests for an old batch's trail waiting at it.
+fn flooded(net: &mut Net) -> (Node, Request) {
+    let (entry, batch) = (net.sim.cast().node(net.id(0)).unwrap(), net.batch());
+    net.run(10);
+    net.sim.world.with(net.sim.node(entry), |relay, io| {
+        for number in 0..FLOOD {
+            let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(number));
+            let bytes = codec::encode(&Request::Trail(batch));
+            relay.handle(Input::Request { request, origin, crowded: false, bytes }, io);
+        }
+    });
+    (entry, Request::Statements(batch))
+}
+
+#[test]
+fn a_flood_of_trails_holds_up_no_directory_and_no_statements() {
+    let mut net = Net::start("");
+    let (entry, statements) = flooded(&mut net);
+    assert!(matches!(net.ask(entry, &Request::Directory(None)), Response::Directory(_)));
+    assert!(matches!(net.ask(entry, &statements), Response::Trail(one) if one.receipts.len() == 5));
+}
+
+#[test]
+fn nothing_is_spent_on_a_caller_that_has_waited_over_a_round() {
+    let mut net = Net::start("");
+    let (entry, _) = flooded(&mut net);
+    net.sim.world.pause(net.sim.node(entry), 2 * ROUND);
+    net.sim.world.run_for(3 * ROUND / 2);
+    let responses = net.sim.world.with(net.sim.node(entry), |relay, io| {
+        relay.poll(io);
+        let response = |action| match action {
+            Action::Respond { bytes, .. } => codec::decode(&bytes).ok(),
+            _ => None,
+        };
+        Vec::from_iter(io.actions.drain(..).filter_map(response))
+    });
+    let is_busy = |one: &&Response| matches!(one, Response::Declined(Decline::Busy, _));
+    assert_eq!(responses.unwrap().iter().filter(is_busy).count() as u64, FLOOD);
+}
