@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lanternwire_evidence::{Blame, Chain, Outcome, check_verdict, trace};
 use lanternwire_machine::{CallId, Duration, Io, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Receipt, Roster, Signed, Stall, Trail, Verdict};
 
 use rand::Rng as _;
@@ -22,6 +22,10 @@ const ASKS: usize = 30;
 
 /// The rounds over which a failed batch's phones spread their calls to witnesses.
 const SHOWN_WITHIN: u64 = 4;
+
+/// While servers are too busy for a trail, they are asked again this often. The pause before that
+/// is one to two rounds, and doubles each time.
+const BUSY_PASSES: u32 = 5;
 
 /// The verdicts remembered. Past this, those of the oldest epoch go first.
 const MAX_VERDICTS: usize = 1024;
@@ -51,6 +55,9 @@ struct Trace {
     packets: Vec<Arc<Sent>>,
     roster: Option<Roster>,
     step: Option<Need>,
+    /// Whether a server was too busy for the trail in this pass, and the passes made for that.
+    was_busy: bool,
+    passes: u32,
 }
 
 impl Inquiries {
@@ -168,6 +175,9 @@ impl Inquiries {
                 }
             }
             (Need::Trail, Some(Response::Trail(trail))) => self.search(batch, *trail, events, io),
+            (Need::Trail, Some(Response::Declined(Decline::Busy, _))) => {
+                self.traces.entry(batch).and_modify(|trace| trace.was_busy = true);
+            }
             (Need::LastResort, Some(Response::Verdict(verdict))) => {
                 let roster = self.traces.get(&batch).and_then(|trace| trace.roster.clone());
                 if let Some(verdict) = roster.and_then(|r| self.offer(batch, verdict, &r, view, io))
@@ -206,7 +216,7 @@ impl Inquiries {
         events: &mut Vec<Event>,
         io: &mut Io,
     ) {
-        let Some(Trace { packets, step, roster }) = self.traces.remove(&batch) else { return };
+        let Some(Trace { packets, step, roster, .. }) = self.traces.remove(&batch) else { return };
         step.into_iter().for_each(|need| self.errands.finish((batch, need), io));
         let traced =
             |sent| Event::Traced { sent, verdict: verdict.cloned(), roster: roster.clone() };
@@ -229,6 +239,18 @@ impl Inquiries {
         self.errands.start((batch, need), &request, servers, 4 * view.patience());
     }
 
+    /// No server has given a trail that settles the trace.
+    fn end_pass(&mut self, batch: BatchId, view: &View, io: &mut Io) {
+        let Some(trace) = self.traces.get_mut(&batch) else { return };
+        if !std::mem::take(&mut trace.was_busy) || trace.passes >= BUSY_PASSES {
+            return self.step(batch, Need::LastResort, view, io);
+        }
+        let pause = view.params().rounds(1 << trace.passes).mul_f32(io.rng.random_range(1.0..2.0));
+        trace.passes += 1;
+        self.step(batch, Need::Trail, view, io);
+        self.errands.delay((batch, Need::Trail), io.now.steady + pause);
+    }
+
     /// Makes the calls that are due, and says when the next is.
     pub fn poll(&mut self, view: &View, events: &mut Vec<Event>, io: &mut Io) -> Option<Steady> {
         let mut fresh = Vec::new();
@@ -245,7 +267,7 @@ impl Inquiries {
                     self.decided.push((batch, None));
                 }
                 Need::Show => {}
-                Need::Trail => self.step(batch, Need::LastResort, view, io),
+                Need::Trail => self.end_pass(batch, view, io),
                 Need::Directory | Need::LastResort => self.end_trace(batch, None, events, io),
             }
         }

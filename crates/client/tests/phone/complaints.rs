@@ -78,6 +78,19 @@ fn an_unharmed_phone_never_complains_and_its_trace_shows_delivery() {
 }
 
 #[test]
+fn a_trace_outwaits_servers_that_are_all_too_busy_for_it() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    rig.run(10);
+    let mut refusals = 2 * (rig.relays.len() + rig.witnesses.len());
+    rig.lie(move |_, request| {
+        refusals = refusals.checked_sub(matches!(request, Request::Trail(_)).then_some(1)?)?;
+        Some(Response::Declined(Decline::Busy, Status::default()))
+    });
+    assert!(matches!(trace_last(&mut rig, phone, |_| true), Outcome::Delivered { .. }));
+}
+
+#[test]
 fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
     let mut complained = 0;
     for cheat in 0..5 {
