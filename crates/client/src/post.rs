@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, Rng};
+use lanternwire_machine::{Bytes, Disk, Rng};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Hop, Roster, Round};
+use lanternwire_protocol::{Hop, Network, Roster, Round};
+use lanternwire_store::Error;
 use rand::seq::IndexedRandom;
 
 use crate::PhoneId;
@@ -23,6 +24,21 @@ pub struct Post {
 }
 
 impl Post {
+    /// With the complaints that the first phone last saved.
+    pub fn open(network: &Network, disk: &mut dyn Disk) -> Result<Self, Error> {
+        let held = Some(Complaints::open(network, disk)?).filter(|held| !held.is_empty());
+        let complaints = held.into_iter().map(|held| (PhoneId(0), held)).collect();
+        Ok(Self { mail: BTreeMap::new(), complaints })
+    }
+
+    pub fn save_complaints(&self, disk: &mut dyn Disk) -> Result<(), Error> {
+        self.complaints.get(&PhoneId(0)).unwrap_or(&Complaints::default()).save(disk)
+    }
+
+    pub fn drop_complaints(&mut self) {
+        self.complaints.clear();
+    }
+
     pub fn is_busy(&self, phone: PhoneId) -> bool {
         self.mail.get(&phone).is_some_and(Mail::is_busy)
             || self.complaints.get(&phone).is_some_and(|held| !held.is_empty())
@@ -77,7 +93,7 @@ impl Post {
         hop: Hop,
         rng: &mut Rng,
     ) {
-        self.complaints.entry(phone).or_default().file(sent, answer, hop, roster, rng);
+        self.complaints.entry(phone).or_default().file(&sent, &answer, hop, roster, rng);
     }
 
     fn with_complaints<T>(

@@ -4,13 +4,17 @@
 //! and no single witness can end one: its word is checked, or must be repeated by enough others to
 //! include an honest one. A witness can link a complaint's packets, so it gets few of them.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+mod stored;
 
-use lanternwire_machine::{Bytes, Rng};
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::Rng;
 use lanternwire_message::{Answer, Filing, Fragment, Progress};
-use lanternwire_protocol::packet::{Sent, answer_digest};
-use lanternwire_protocol::{ByRelay, Complaint, Finding, Hop, MailboxId, Roster, Round, Signed};
+use lanternwire_protocol::packet::{Sent, answer_digest, packet_digest};
+use lanternwire_protocol::{
+    ByRelay, Complaint, Digest, Finding, Hop, MailboxId, Roster, Round, Signed,
+};
 use rand::seq::SliceRandom;
 
 use crate::Event;
@@ -38,12 +42,12 @@ pub struct Complaints {
     resting: Vec<(Round, Case)>,
 }
 
-struct Case {
-    sent: Arc<Sent>,
-    /// The answer as it reached the phone, or nothing.
-    answer: Bytes,
-    roster: Roster,
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Case<R = Roster> {
+    roster: R,
     complaint: Complaint,
+    /// The same complaint about each hop before, from the entry on.
+    earlier: Vec<Complaint>,
     filing: Filing,
     /// The witness in hand is the last.
     witnesses: Vec<MailboxId>,
@@ -53,7 +57,7 @@ struct Case {
 }
 
 /// What the witness in hand has used up.
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Patience {
     idle: u8,
     waits: usize,
@@ -71,16 +75,12 @@ impl Complaints {
         self.queue.is_empty() && self.resting.is_empty()
     }
 
-    pub fn file(
-        &mut self,
-        sent: Arc<Sent>,
-        answer: Bytes,
-        hop: Hop,
-        roster: Roster,
-        rng: &mut Rng,
-    ) {
+    /// `answer` is as it reached the phone, or empty.
+    pub fn file(&mut self, sent: &Sent, answer: &[u8], hop: Hop, roster: Roster, rng: &mut Rng) {
         if self.queue.len() + self.resting.len() < MAX_HELD {
-            self.queue.push_back(Case::new(sent, answer, hop, roster, rng));
+            let earlier = Hop::all().take(hop.index()).map(|hop| sent.complaint(hop, answer));
+            let complaint = sent.complaint(hop, answer);
+            self.queue.push_back(Case::new(complaint, earlier.collect(), roster, rng));
         }
     }
 
@@ -90,7 +90,7 @@ impl Complaints {
         self.queue.extend(due.map(|(_, case)| case).filter(|case| case.both_still_serve(newest)));
         while !self.out {
             let case = self.queue.front_mut()?;
-            let forgotten = cx.round > case.sent.batch.round + case.roster.params.list_rounds;
+            let forgotten = cx.round > case.complaint.batch.round + case.roster.params.list_rounds;
             match case.witnesses.last().filter(|_| !forgotten) {
                 Some(_) if case.patience.pause > 0 => {
                     case.patience.pause -= 1;
@@ -144,13 +144,13 @@ impl Complaints {
 
     fn found(&mut self, finding: Finding, cx: &mut Context) {
         let Some(mut case) = self.queue.pop_front() else { return };
-        let earlier = case.complaint.hop.previous().filter(|_| case.lies_earlier(&finding));
+        let earlier = case.lies_earlier(&finding).then(|| case.earlier.pop()).flatten();
         let convicted = finding == Finding::Convicted;
         case.closings += usize::from(convicted || finding == Finding::NoFault);
         case.next_witness();
         case.report(Some(finding), cx);
-        if let Some(hop) = earlier {
-            self.queue.push_front(Case::new(case.sent, case.answer, hop, case.roster, cx.rng));
+        if let Some(complaint) = earlier {
+            self.queue.push_front(Case::new(complaint, case.earlier, case.roster, cx.rng));
         } else if case.closings < cx.view.network.some_honest() {
             // Only once: a second liar could make it wait until the relays' lists are gone.
             if convicted && case.closings == 1 {
@@ -163,13 +163,12 @@ impl Complaints {
 }
 
 impl Case {
-    fn new(sent: Arc<Sent>, answer: Bytes, hop: Hop, roster: Roster, rng: &mut Rng) -> Self {
-        let complaint = sent.complaint(hop, &answer);
+    fn new(complaint: Complaint, earlier: Vec<Complaint>, roster: Roster, rng: &mut Rng) -> Self {
         let mut witnesses: Vec<_> = roster.mailbox_ids().take(roster.seats.len()).collect();
         witnesses.shuffle(rng);
         let filing = Filing::new(&complaint);
         let patience = Patience::default();
-        Self { sent, answer, roster, complaint, filing, witnesses, patience, closings: 0 }
+        Self { roster, complaint, earlier, filing, witnesses, patience, closings: 0 }
     }
 
     fn next_witness(&mut self) {
@@ -179,12 +178,12 @@ impl Case {
     }
 
     fn report(&self, finding: Option<Finding>, cx: &mut Context) {
-        cx.events.push(Event::Complained { phone: cx.phone, batch: self.sent.batch, finding });
+        cx.events.push(Event::Complained { phone: cx.phone, batch: self.complaint.batch, finding });
     }
 
     /// Whether a later directory gives the lie to a witness that spoke of a conviction.
     fn both_still_serve(&self, later: &Roster) -> bool {
-        let relays = self.roster.cascade(&self.sent.batch);
+        let relays = self.roster.cascade(&self.complaint.batch);
         let mut examined = relays.into_iter().flatten().skip(self.complaint.hop.index()).take(2);
         examined.all(|relay| later.place_of(relay.id).is_some())
     }
@@ -192,7 +191,7 @@ impl Case {
     /// Whether the hop's own signature shows that the harm was done before it. Walking back gives
     /// away another layer's secret, so a witness's word is not enough.
     fn lies_earlier(&self, finding: &Finding) -> bool {
-        let digest = self.sent.digest(self.complaint.hop.index());
+        let digest = self.digest();
         match finding {
             Finding::NeverArrived { receipt, absence } => {
                 self.is_by_hop(receipt) && absence.proves(&receipt.body.input, &digest)
@@ -211,8 +210,13 @@ impl Case {
         }
     }
 
+    /// The packet's digest on the link into the hop.
+    fn digest(&self) -> Digest {
+        packet_digest(self.complaint.hop.index(), &self.complaint.packet)
+    }
+
     fn is_by_hop<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
-        statement.body.place() == (&self.sent.batch, self.complaint.hop)
+        statement.body.place() == (&self.complaint.batch, self.complaint.hop)
             && self.roster.check(statement).is_ok()
     }
 }

@@ -3,11 +3,9 @@
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{HybridSecret, MixSecret};
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_machine::{Io, Now};
+use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_protocol::packet::{Route, build};
-use lanternwire_protocol::{
-    Certified, Digest, Directory, Endpoint, Epoch, Params, Receipt, RelayEntry,
-};
+use lanternwire_protocol::{Certified, Directory, Endpoint, Epoch, Params, Receipt, RelayEntry};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
@@ -16,6 +14,7 @@ use crate::PhoneId;
 use crate::view::View;
 
 const HOP: usize = 3;
+const SECRET: &[u8] = b"what the packet held";
 
 /// A phone with one complaint, about hop [`HOP`], on a network of nine witnesses.
 struct Harmed {
@@ -43,9 +42,9 @@ impl Harmed {
         let key = HybridSecret::from_seed([1; 32]).public().clone();
         let (batch, mailbox) = (roster.batch(0, Round(1)), MailboxId(9));
         let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
-        let sent = Arc::new(build(&params, &route, &[], &mut rng));
+        let sent = build(&params, &route, SECRET, &mut rng);
         let mut complaints = Complaints::default();
-        complaints.file(sent, Bytes::new(), Hop::new(HOP).unwrap(), roster, &mut rng);
+        complaints.file(&sent, &[], Hop::new(HOP).unwrap(), roster, &mut rng);
         let (disk, actions) = (&mut MemoryDisk::new(), &mut Vec::new());
         let mut io = Io { now: Now::default(), disk, rng: &mut rng, actions };
         let view = View::open(coalition.network.clone(), 0, &mut io).unwrap();
@@ -64,11 +63,20 @@ impl Harmed {
         self.complaints.found(finding, &mut cx);
     }
 
+    /// Returns what the disk held.
+    fn restart(&mut self) -> Vec<u8> {
+        let disk = &mut MemoryDisk::new();
+        self.complaints.save(disk).unwrap();
+        self.complaints = Complaints::open(&self.coalition.network, disk).unwrap();
+        let len = disk.size("complaints").unwrap().unwrap();
+        disk.read("complaints", 0, len as usize).unwrap()
+    }
+
     /// "The packet is not in this input", under a receipt for hop [`HOP`] by the relay at `signer`.
     fn never_arrived(&self, signer: usize, input: Vec<Digest>) -> Finding {
-        let Case { sent, roster, complaint, .. } = self.case();
+        let Case { roster, complaint, .. } = self.case();
         let receipt = Receipt {
-            batch: sent.batch,
+            batch: complaint.batch,
             hop: complaint.hop,
             boot: Default::default(),
             mix_key: roster.cascades[0][HOP].mix_key,
@@ -77,7 +85,7 @@ impl Harmed {
             output: Tree::new(Vec::new()).commitment(),
         };
         let receipt = Box::new(Signed::new(receipt, &self.coalition.relays[signer]));
-        let absence = Tree::new(vec![Digest::default()]).absence(&sent.digest(HOP)).unwrap();
+        let absence = Tree::new(vec![Digest::default()]).absence(&self.case().digest()).unwrap();
         Finding::NeverArrived { receipt, absence }
     }
 }
@@ -86,7 +94,7 @@ impl Harmed {
 fn only_the_hops_own_signature_walks_a_complaint_back() {
     let mut phone = Harmed::new();
     phone.hear(phone.never_arrived(HOP + 1, vec![Digest::default()]));
-    phone.hear(phone.never_arrived(HOP, vec![phone.case().sent.digest(HOP)]));
+    phone.hear(phone.never_arrived(HOP, vec![phone.case().digest()]));
     assert_eq!((phone.case().complaint.hop.index(), phone.case().witnesses.len()), (HOP, 7));
     phone.hear(phone.never_arrived(HOP, vec![Digest::default()]));
     assert_eq!((phone.case().complaint.hop.index(), phone.case().witnesses.len()), (HOP - 1, 9));
@@ -119,4 +127,25 @@ fn a_second_liar_cannot_make_a_complaint_wait_for_another_directory() {
     phone.hear(Finding::NoFault);
     phone.hear(Finding::Convicted);
     assert_eq!(phone.complaints.active(), 1);
+}
+
+#[test]
+fn a_restart_forgets_no_finding_and_the_disk_never_holds_the_payload() {
+    let mut phone = Harmed::new();
+    assert!(!phone.restart().windows(SECRET.len()).any(|bytes| bytes == SECRET));
+    phone.hear(phone.never_arrived(HOP, vec![Digest::default()]));
+    phone.hear(Finding::Convicted);
+    phone.restart();
+    let (_, case) = &phone.complaints.resting[0];
+    assert_eq!((case.complaint.hop.index(), case.witnesses.len(), case.closings), (HOP - 1, 8, 1));
+}
+
+#[test]
+fn only_a_restart_with_a_piece_in_flight_uses_up_a_witness() {
+    let mut phone = Harmed::new();
+    phone.restart();
+    assert_eq!(phone.case().witnesses.len(), 9);
+    phone.complaints.out = true;
+    phone.restart();
+    assert_eq!((phone.case().witnesses.len(), phone.complaints.out), (8, false));
 }

@@ -63,6 +63,8 @@ pub struct Phones {
     searches: Searches,
     outages: Outages,
     post: Post,
+    /// A slot has begun, or a try or a search has ended, since the complaints were saved.
+    unsaved: bool,
     awake: Box<dyn FnMut(Slot, bool) -> bool + Send>,
     events: Vec<Event>,
     round: Round,
@@ -102,8 +104,9 @@ macro_rules! context {
 mod slots;
 
 impl Phones {
-    /// The disk holds each phone's cohort, and the newest directory and keys. It holds nothing
-    /// that depends on a message: the host stores [`Phones::mail`].
+    /// The disk holds each phone's cohort, the newest directory and keys, and the complaints of a
+    /// phone that is alone. It holds nothing that depends on a message: the host stores
+    /// [`Phones::mail`].
     pub fn open(config: Config, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
         Self::open_drawing(config, Cohort::draw, io)
     }
@@ -124,6 +127,8 @@ impl Phones {
         let view = View::open(config.network.clone(), VIEW_CALLS, io)?;
         Ok(Self {
             events: view.rosters().cloned().map(Event::Directory).collect(),
+            post: Post::open(&config.network, io.disk)?,
+            unsaved: false,
             config,
             view,
             calendar: Calendar::new(cohorts),
@@ -132,7 +137,6 @@ impl Phones {
             inquiries: Inquiries::new(INQUIRY_CALLS),
             searches: Searches::new(SEARCH_CALLS),
             outages: Outages::default(),
-            post: Post::default(),
             awake: Box::new(|_, _| true),
             round: Round(0),
             totals: Totals::default(),
@@ -192,6 +196,12 @@ impl Phones {
     pub fn forget(&mut self, phone: PhoneId) {
         self.post.mail.remove(&phone);
         self.flights.disown(phone);
+    }
+
+    /// Erases every complaint, on the disk too.
+    pub fn drop_complaints(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        self.post.drop_complaints();
+        self.post.save_complaints(io.disk)
     }
 
     /// Starts a conversation under a random key. This does the newsroom's work, which may take
@@ -265,6 +275,7 @@ impl Phones {
     fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         if call.0 >= SEARCH_CALLS {
             let omitted = self.searches.reply(call, response, &self.view, io);
+            self.unsaved = true;
             for Omitted { phone, packet, hop } in omitted.into_iter().flatten() {
                 self.post.complain(phone, packet, Bytes::new(), hop, io.rng);
             }
@@ -276,6 +287,16 @@ impl Phones {
             self.tries.reply(call, response, &mut self.view, &mut self.inquiries, io);
         }
         self.take_reports(io);
+        self.save_complaints(io);
+    }
+
+    /// The file is written whether or not it has changed, so that no delay shows a damaged packet.
+    /// A crowd of phones is a test's load, which has no use for it.
+    fn save_complaints(&mut self, io: &mut Io) {
+        if std::mem::take(&mut self.unsaved) && self.config.phones == 1 {
+            // On a full disk the complaints go on from memory.
+            let _ = self.post.save_complaints(io.disk);
+        }
     }
 }
 
@@ -307,6 +328,7 @@ impl Machine for Phones {
             for (slot, flight) in self.flights.poll(&mut self.view, &clock, &mut self.tries, io) {
                 self.close(slot, flight, io.rng);
             }
+            self.save_complaints(io);
             wakes.extend([self.calendar.wake(&clock), self.flights.wake(), self.tries.wake()]);
         }
         let longest = self.view.params().round() / 2;

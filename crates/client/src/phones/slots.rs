@@ -31,6 +31,7 @@ impl Phones {
             }
             let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };
             self.totals.offered += 1;
+            self.unsaved = true;
             self.events.push(Event::Offered(slot));
             if let Purpose::Fragment { thread, number, .. } = cargo.purpose {
                 let message = MessageId { phone: slot.phone, thread, number };
@@ -64,6 +65,7 @@ impl Phones {
                 Report::Setback(id, why) => self.flights.setback(id, why, &clock, io.now.steady),
                 Report::Over(id, sent, roster, outcome) => {
                     self.totals.tries += 1;
+                    self.unsaved = true;
                     if let Some(ending) = self.conclude(id, (sent.clone(), roster), outcome, io) {
                         self.events.push(Event::Ended { id, sent, ending, at: self.round });
                     }
@@ -142,6 +144,7 @@ impl Phones {
 
     pub(super) fn close(&mut self, slot: Slot, mut flight: Flight, rng: &mut Rng) {
         self.post.settle(&mut flight, None, context!(self, slot.phone, rng));
+        self.unsaved = true;
         if !flight.confirmed {
             self.events.push(Event::Unconfirmed(slot));
         }

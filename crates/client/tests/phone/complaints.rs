@@ -68,6 +68,21 @@ fn one_harmed_loop_is_traced_to_its_relay_at_any_position() {
 }
 
 #[test]
+fn a_complaint_convicts_though_the_phone_loses_power_after_every_slot() {
+    let mut rig = harmed_once(0, Behaviour::AckThenDrop);
+    let phone = rig.phones(1);
+    rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
+    let is_heard = (0..30).any(|_| {
+        rig.world.crash(phone);
+        rig.world.start(phone).unwrap();
+        let ended = |event: &Event| matches!(event, Event::Ended { .. });
+        rig.until(20, "a slot ends", |rig| rig.phone(phone).count(ended) > 0);
+        convicted(rig.phone(phone))
+    });
+    assert!(is_heard);
+}
+
+#[test]
 fn an_unharmed_phone_never_complains_and_its_trace_shows_delivery() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);

@@ -135,7 +135,8 @@ impl Handset {
         self.unlocked = None;
         self.phones.forget(ME);
         self.vault = Vault::blank(io.rng);
-        self.save(io)
+        let dropped = self.phones.drop_complaints(io).map_err(SourceError::system);
+        self.save(io).and(dropped)
     }
 
     pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), SourceError> {
