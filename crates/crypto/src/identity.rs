@@ -1,5 +1,6 @@
 //! Ed25519 identities. A node's name is its public key.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
@@ -8,6 +9,17 @@ use rand::Rng as _;
 use zeroize::Zeroizing;
 
 use crate::{Digest, Rng};
+
+/// How many good signatures each thread remembers, in 129 bytes each.
+const REMEMBERED: usize = 1024;
+
+type Good = (NodeId, Digest, Signature);
+
+thread_local! {
+    /// One statement reaches a node in many messages, and the simulator's nodes share a thread.
+    /// Each signature has one place here, and replaces whatever was in it.
+    static GOOD: RefCell<Vec<Option<Good>>> = RefCell::new(vec![None; REMEMBERED]);
+}
 
 /// A signing key. Clones share one copy, which is wiped when the last is dropped.
 #[derive(Clone)]
@@ -55,6 +67,36 @@ impl std::fmt::Debug for Identity {
 impl NodeId {
     /// Whether this node made `signature` over `digest`.
     pub fn signed(&self, digest: &Digest, signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(&digest.0, &signature.0).is_ok()
+        let claim = Some((*self, *digest, *signature));
+        let place = usize::from(u16::from_le_bytes([signature.0[0], signature.0[1]])) % REMEMBERED;
+        if GOOD.with_borrow(|good| good[place] == claim) {
+            return true;
+        }
+        let key = UnparsedPublicKey::new(&ED25519, &self.0);
+        let is_good = key.verify(&digest.0, &signature.0).is_ok();
+        if is_good {
+            GOOD.with_borrow_mut(|good| good[place] = claim);
+        }
+        is_good
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_remembered_signature_vouches_for_no_other_signer_digest_or_bytes() {
+        let [signer, other] = [1, 2].map(|seed| Identity::from_seed([seed; 32]));
+        let (digest, id) = (Digest([3; 32]), signer.id());
+        let signature = signer.sign(&digest);
+        let mut changed = signature;
+        changed.0[40] ^= 1;
+        for _ in 0..2 {
+            assert!(id.signed(&digest, &signature));
+            assert!(!other.id().signed(&digest, &signature));
+            assert!(!id.signed(&Digest([4; 32]), &signature));
+            assert!(!id.signed(&digest, &changed));
+        }
     }
 }
