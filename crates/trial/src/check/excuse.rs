@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lanternwire_protocol::Params;
+use lanternwire_protocol::{Params, Round};
 
 use super::Run;
 use crate::{BatchKey, FaultKind, Node, Role};
@@ -53,9 +53,31 @@ impl Run<'_> {
 
     /// Whether a node was hostile, or had an outage at some time in a span.
     pub(super) fn is_fair_game(&self, node: Node, span: &Range<u64>) -> bool {
+        !self.cast.plan.is_honest(node) || self.was_out(node, span)
+    }
+
+    fn was_out(&self, node: Node, span: &Range<u64>) -> bool {
         let overlaps = |outage: &Range<u64>| outage.start < span.end && span.start < outage.end;
-        !self.cast.plan.is_honest(node)
-            || self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
+        self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
+    }
+
+    /// Whether no batch under load could have come back. Each had a relay out before the end of the
+    /// round after its own, and each cascade had one that lost its disk. Hostile relays are no excuse.
+    pub(super) fn lost_disks_left_no_cascade(&self) -> bool {
+        let (cast, plan) = (self.cast, &self.cast.plan);
+        let lost_disk = |node: Node| plan.faults_of(node).any(|fault| fault.kind.loses_disk());
+        let is_shut = |round: Round| {
+            let span = cast.start_of(round)..cast.start_of(round + 2);
+            let mut cascades =
+                self.running(round).into_iter().flat_map(|one| &one.certified.directory.cascades);
+            cascades.all(|cascade| {
+                let mut nodes = cascade.iter().filter_map(|relay| cast.node(relay.id));
+                nodes.clone().any(lost_disk) && nodes.any(|node| self.was_out(node, &span))
+            })
+        };
+        let first = cast.round_at(self.zero_ms);
+        plan.nodes_of(Role::Relay).any(lost_disk)
+            && (first.0..self.last_round().0).map(Round).all(is_shut)
     }
 
     /// The time in which a batch may be on its way.

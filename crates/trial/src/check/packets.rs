@@ -65,7 +65,10 @@ impl Run<'_> {
         let offered = under_load().map(|slots| slots.offered).sum();
         let mut waits = Histogram::default();
         under_load().for_each(|slots| waits.merge(&slots.waits));
-        if waits.count() == 0 {
+        let answered_later = series.iter().any(|sample| sample.confirmed > 0);
+        if waits.count() == 0 && answered_later && self.lost_disks_left_no_cascade() {
+            findings.notes.push("lost disks left no cascade until the load was over".to_owned());
+        } else if waits.count() == 0 {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
