@@ -62,9 +62,12 @@ the commit that found it, since any change to a machine moves the run.
 - Seeds 3956, 4848 and 20228 (`7ff1734`): the second hop dribbled a batch past its tenth round, the entry was killed
   while still waiting, and its refusal named only itself. A relay now saves the trail of a batch that it is still
   waiting for in the last round. If it finds that after a start, it files the notice for the missing return.
-- Seed 6177 (`7ff1734`) still fails with "nothing arrived". Six of 15 relays lose their disks every 9.5 rounds, so every
-  cascade of all three loaded epochs lacks a mix key before it starts. No packet is lost without a verdict, and every
-  tip arrives afterwards. `docs/promises.md` states the limit.
+- Seeds 6177, 30403 and 30461 (`a58b647`): "no packet was answered". About a third of the relays lose their disks every
+  2.5 to 9.5 rounds, so each cascade lacks a mix key or a running relay for the whole load. No packet is lost without a
+  verdict, and every tip arrives afterwards. The checker asked for too much: delivery may be delayed, and no cascade
+  could have carried anything. It now excuses a load without answers only if every cascade had a relay out in every
+  round of it, each had one that lost its disk, and packets were answered later
+  (`when_lost_disks_leave_no_cascade_every_tip_arrives_once_they_stop`).
 - Seeds 1644, 1764, 4787, 6064, 7284 and 7879: a dropper was never expelled, because each batch in which it dropped
   also stalled. Witnesses examined a lost loop only if its batch came back, and phones took the stall for the whole
   story. A witness now examines every lost loop, and phones search a stalled batch's trail. In a large batch only a
@@ -76,7 +79,11 @@ the commit that found it, since any change to a machine moves the run.
 - Seeds 1308 and 5815: of two neighbouring garblers, only one was expelled. The checker asked for too much. A proof
   needs the garbled bytes, and only the two ever held them. It now excuses that case alone.
 - Seed 5249: an entry that withheld was suspended but "lost no link". It had cheated only before the second hop's
-  wait for a first batch was up, so nobody could file a notice. The checker now demands just the suspension there.
+  wait for a first batch was up, so nobody could file a notice. We excused it in the checker, which was wrong.
+- Seed 549 (`a58b647`): the same, one round outside that excuse. We first blamed the three of four witnesses that were
+  paused or silent. The cause was that only the entry told the second hop which batches to expect, so it could keep its
+  first ones for nothing. Witnesses now show that hop the entry's receipt, and it then waits for the batch whatever the
+  entry says. The excuse is gone (`an_entry_that_withholds_only_an_epochs_first_batch_loses_its_link`).
 - Seeds 5856 and 6809 ("never answered"), and 933, 1081, 2225, 2569, 2787, 3074, 4425 and 5356 ("the exit gave up"), at
   `7ff1734`: the nodes that they name were down at the end of the run. The power cut that the simulator armed on a node
   that was already down fell after its next start, and nothing started it again. `10af4f5` fixed that.

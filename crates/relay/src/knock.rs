@@ -63,7 +63,9 @@ impl Post {
         let (previous, next) = (self.place.previous(), self.place.next());
         let round = signal.batch().round;
         let fresh = round + 1 >= cx.round && round <= self.place.roster.starts.max(cx.round + 1);
+        let owed = self.expected.as_ref().is_some_and(Expected::is_proven);
         match signal {
+            Signal::Rest(_) | Signal::Knock(_) if owed => {}
             Signal::Rest(_) if previous == Some(from) => self.expected = None,
             Signal::Knock(batch) if previous == Some(from) && fresh => {
                 self.expected = self.expected.take().map(|_| Expected::after_knock(round));

@@ -6,8 +6,11 @@
 use lanternwire_evidence::{BadTrail, batch_of, check_evidence, check_verdict};
 use lanternwire_machine::{Duration, NodeId};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Drain, Evidence, HOPS, Hop, Notice, Owed, Reason, Round, Signed};
+use lanternwire_protocol::{
+    Drain, Evidence, HOPS, Hop, Notice, Owed, Reason, Receipt, Round, Signed,
+};
 
+use crate::forward::is_current;
 use crate::gate::Cause;
 use crate::ledger::Record;
 use crate::node::Cx;
@@ -20,13 +23,23 @@ pub struct Expected {
     round: Round,
     /// Whether the entry has begun to send, so that this very round is owed.
     running: bool,
+    /// Whether the entry's receipt for it has been shown. No signal then ends the wait.
+    proven: bool,
     watch: Watch,
 }
 
 impl Expected {
     /// An entry whose knock goes unanswered sends a probe when its grace is up.
     pub fn after_knock(round: Round) -> Self {
-        Self { round: round + GRACE_ROUNDS + 2, running: false, watch: Watch::default() }
+        Self { running: false, ..Self::of(round + GRACE_ROUNDS + 2) }
+    }
+
+    fn of(round: Round) -> Self {
+        Self { round, running: true, proven: false, watch: Watch::default() }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.proven
     }
 }
 
@@ -41,7 +54,27 @@ impl Post {
         }
         let round =
             self.flights.last_key_value().map_or(round, |(newest, _)| round.max(*newest)) + 1;
-        self.expected = (!last).then(|| Expected { round, running: true, watch: Watch::default() });
+        self.expected = (!last).then(|| Expected::of(round));
+    }
+
+    /// Waits for a batch that the entry has signed for and this, the second hop, has never seen.
+    /// The entry's signals alone would let it keep any batch: its first, or one before a `Rest`.
+    fn expect_signed(&mut self, receipt: &Signed<Receipt>, cx: &mut Cx) {
+        let Receipt { batch, hop, .. } = receipt.body;
+        let round = batch.round;
+        let comes_first =
+            |one: &Expected| one.running && (one.round < round || one.round == round && one.proven);
+        let is_news = hop == Hop::ENTRY
+            && self.place.hop.previous() == Some(hop)
+            && is_current(round, cx)
+            && !cx.node.began_before_start(round)
+            && self.gate.would_close(Cause::Cut, round)
+            && !self.expected.as_ref().is_some_and(comes_first);
+        if is_news && cx.page(&batch).receipt.is_none() && self.place.roster.check(receipt).is_ok()
+        {
+            let held = self.expected.take().filter(|one| one.running && one.round == round);
+            self.expected = Some(Expected { proven: true, ..held.unwrap_or(Expected::of(round)) });
+        }
     }
 
     pub fn mind_expected(&mut self, cx: &mut Cx) -> Duration {
@@ -232,7 +265,12 @@ impl Post {
 
     /// Sets a receipt or a return that came alone against the ones that are held.
     fn compare(&mut self, evidence: &Evidence, cx: &mut Cx) {
-        let Some(flight) = self.flights.get(&batch_of(evidence).round) else { return };
+        let Some(flight) = self.flights.get(&batch_of(evidence).round) else {
+            if let Evidence::Receipt(receipt) = evidence {
+                self.expect_signed(receipt, cx);
+            }
+            return;
+        };
         let compared = match evidence {
             Evidence::Receipt(one) => flight.chain.compare_receipt(one),
             Evidence::Return(one) => flight.chain.compare_return(one),

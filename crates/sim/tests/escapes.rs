@@ -1,9 +1,9 @@
-//! Cheats that a stall or another cheat could hide, and the two that the checker excuses.
+//! Cheats that a stall or another cheat could hide, and the one that the checker excuses.
 
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_sim::{Simulation, draw};
-use lanternwire_trial::{Record, Run, millis};
+use lanternwire_trial::{Document, Record, Run, Scenario, millis};
 use lanternwire_world::{Fate, Node, Passing, Via};
 
 /// Whether a dropper is expelled although no batch of its cascade ever comes back. Relays send no
@@ -62,9 +62,9 @@ fn a_stall_hides_a_drop_that_nobody_looks_for() {
     assert!(!is_expelled(0, is_search));
 }
 
-/// The cheats that escaped in a seed's true record, and in a doctored one.
-fn escapes(seed: u64, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
-    let mut simulation = Simulation::new(draw(seed)).unwrap();
+/// The cheats that escaped in a scenario's true record, and in a doctored one.
+fn escapes(scenario: Scenario, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
+    let mut simulation = Simulation::new(scenario).unwrap();
     while simulation.step() {}
     let stage = &simulation.stage;
     let (mut record, zero_ms) = (stage.recorder.take(), millis(stage.cue.zero().unwrap()));
@@ -78,14 +78,28 @@ fn a_garbler_is_excused_only_for_batches_that_the_hop_before_garbled_too() {
     let unequal = |record: &mut Record| {
         record.cheats.values_mut().zip(0..).for_each(|(cheat, more)| cheat.offences += more);
     };
-    assert_eq!(escapes(1308, unequal), [0, 1]);
+    assert_eq!(escapes(draw(1308), unequal), [0, 1]);
 }
 
 #[test]
-fn an_entry_that_withholds_only_its_first_batches_must_still_be_suspended() {
-    let pardon = |record: &mut Record| {
-        record.documents.values_mut().for_each(|document| document.suspended.clear());
+fn an_entry_that_withholds_its_first_batches_must_lose_a_link_and_be_suspended() {
+    let scenario = r#"
+name = "withheld"
+seed = 1
+duration_s = 8
+network = { relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }
+traffic = { phones = 24, rate = 3, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }
+adversary = [{ role = "relay", behaviour = "withhold", count = 1, from_s = 0 }]
+"#;
+    let usual = Scenario::parse(scenario).unwrap();
+    let at_entry = |scenario: &Scenario| {
+        let cheats = Simulation::new(scenario.clone()).unwrap().finish().sanctions.cheats;
+        cheats.iter().any(|cheat| cheat.hop == Some(1))
     };
-    let [true_record, doctored] = escapes(5249, pardon);
-    assert!(true_record == 0 && doctored > 0);
+    let scenario = (1..50).map(|seed| Scenario { seed, ..usual.clone() }).find(at_entry).unwrap();
+    let pardons: [fn(&mut Document); 2] = [|one| one.suspended.clear(), |one| one.cuts.clear()];
+    for pardon in pardons {
+        let doctor = |record: &mut Record| record.documents.values_mut().for_each(pardon);
+        assert_eq!(escapes(scenario.clone(), doctor), [0, 1]);
+    }
 }

@@ -1,5 +1,8 @@
 //! Silence and lateness cost links, and only the links of the relay that caused them.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use lanternwire_adversary::relay::Behaviour::*;
 use lanternwire_adversary::relay::Plan;
 use lanternwire_machine::{Duration, Input, Machine};
@@ -47,6 +50,44 @@ fn withholding_a_batch_costs_the_link_and_a_suspension() {
         assert_eq!((document.record.expelled().count(), rig.tally.unconfirmed), (0, 0));
         rig.assert_blame_stops_at(&[hop]);
     });
+}
+
+#[test]
+fn an_entry_that_withholds_only_an_epochs_first_batch_loses_its_link() {
+    let mut rig = Rig::new(1);
+    let next = rig.next_document();
+    let (starts, [entry, second, ..]) = (next.directory().starts, &next.directory().cascades[0]);
+    let plan = Plan { rounds: starts..starts + 1, ..Plan::new(Withhold) };
+    rig.world.with(rig.relays[&entry.id], |relay, _| relay.set_plan(plan));
+    let record = &rig.next_document().record;
+    assert_eq!(record.suspended().collect::<Vec<_>>(), [entry.id]);
+    let cuts: Vec<_> = record.cuts.iter().map(|cut| cut.ends).collect();
+    assert_eq!(cuts, [[entry.id.min(second.id), entry.id.max(second.id)]]);
+}
+
+#[test]
+fn an_honest_entrys_receipts_shown_to_the_second_hop_cut_nothing() {
+    let mut rig = Rig::new(1);
+    let (receipts, entry) = (Rc::new(RefCell::new(Vec::new())), rig.id(0));
+    let seen = receipts.clone();
+    rig.meddle(move |_, message| {
+        if let Message::Batch(batch) = message
+            && batch.receipts.len() == 1
+            && batch.receipts[0].signer == entry
+        {
+            seen.borrow_mut().push(batch.receipts[0].clone());
+        }
+        Fate::Pass
+    });
+    let from = rig.roster.seats[0].body.witness;
+    for _ in 0..25 {
+        rig.run(1);
+        for receipt in receipts.borrow().clone() {
+            let bytes = codec::encode(&Message::Evidence(Evidence::Receipt(Box::new(receipt))));
+            rig.world.with(rig.at(1), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+        }
+    }
+    assert!(receipts.borrow().len() >= 20 && rig.tap().notices.is_empty());
 }
 
 #[test]

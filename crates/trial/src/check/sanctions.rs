@@ -12,8 +12,6 @@ use crate::{BatchKey, Behaviour, Cheat, Document, Node, Role};
 
 /// A document holds evidence from no further back than this.
 const EVIDENCE_EPOCHS: u64 = 4;
-/// The least that a second hop waits for a new cascade's first batch before it files a notice.
-const FIRST_BATCH_ROUNDS: u64 = 9;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanctions {
@@ -191,8 +189,6 @@ impl Run<'_> {
         let is_entry = place.is_some_and(|(_, hop)| hop == 0);
         match behaviour {
             GarbleAnswer if self.is_garbled_over(place, cheat) => None,
-            // The second hop can't name an entry before it is owed a first batch.
-            Withhold if is_entry && suspended && self.is_before_first_batch(cheat) => None,
             AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource
             | DropThenNotice => (cheat.harmed > 0).then_some("was not expelled"),
             Equivocate => (cheat.offences > 0).then_some("was not expelled"),
@@ -220,15 +216,6 @@ impl Run<'_> {
             )
         };
         place.and_then(covers) == Some(true)
-    }
-
-    /// Whether a cheat began with its cascade, and had to stop before the second hop's wait for
-    /// a first batch could end.
-    fn is_before_first_batch(&self, cheat: &Cheat) -> bool {
-        let starts = |first| Some(self.running(first)?.certified.directory.starts);
-        cheat.first.is_some_and(|first| {
-            starts(first) == Some(first) && self.last_round() <= first + FIRST_BATCH_ROUNDS
-        })
     }
 
     /// Suspension takes several witnesses, and stops at a third of the live relays.

@@ -263,6 +263,15 @@ impl Case {
         {
             io.send(self.relay(hop), self.demand(Owed::Return));
         }
+        // The second hop can't miss a batch that it doesn't know of.
+        if self.position == Position::Outward(Hop::ENTRY)
+            && self.verdict.is_none()
+            && self.age % REPLY == 1
+            && let Some((second, receipt)) = Hop::ENTRY.next().zip(self.dossier.receipt(Hop::ENTRY))
+        {
+            let shown = Message::Evidence(Evidence::Receipt(Box::new(receipt.clone())));
+            io.send(self.relay(second), codec::encode(&shown));
+        }
         if self.age == REPLY - 1 {
             self.show_receipt(outlook, io);
         }
