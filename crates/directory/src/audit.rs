@@ -77,6 +77,7 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
         (ours.seed == theirs.seed, "the seed differs"),
         (ours.cascades == theirs.cascades, "the cascades differ"),
         (ours.starts == theirs.starts, "the starting round differs"),
+        (built.record.term == given.record.term, "the draw or the repairs differ"),
         (ours.seats == theirs.seats, "the authorities' seats differ"),
         (ours.newsrooms == theirs.newsrooms, "the newsrooms differ"),
         (ours.params == theirs.params, "the parameters differ"),

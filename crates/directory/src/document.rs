@@ -8,7 +8,7 @@ use lanternwire_protocol::{
     Standing, codec,
 };
 
-use crate::Basis;
+use crate::{Basis, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Document {
@@ -28,6 +28,7 @@ pub struct Record {
     pub cuts: Vec<Cut>,
     /// The newsroom admissions that have been applied, so that none is applied twice.
     pub admitted: Vec<Digest>,
+    pub term: Term,
     /// The reports that the authorities agreed on.
     pub basis: Basis,
     pub beacon: SeedSignature,
@@ -87,6 +88,7 @@ impl Document {
             expulsions: Vec::new(),
             cuts: Vec::new(),
             admitted: Vec::new(),
+            term: Term::default(),
             basis: Basis::default(),
             beacon: SeedSignature([0; 96]),
         };
@@ -117,6 +119,19 @@ impl Document {
 }
 
 impl Record {
+    /// What the next record takes over from this one.
+    pub(crate) fn following(last: &Self) -> Self {
+        Self {
+            members: last.members.clone(),
+            expulsions: Vec::new(),
+            cuts: last.cuts.clone(),
+            admitted: last.admitted.clone(),
+            term: last.term.clone(),
+            basis: Basis::default(),
+            beacon: last.beacon,
+        }
+    }
+
     pub fn digest(&self) -> Digest {
         Digest::of("lanternwire/1/record", &[&codec::bare(self)])
     }
@@ -154,8 +169,8 @@ impl Membership {
 }
 
 impl Cut {
-    /// A cut stands in the documents of this many epochs after its own. Standing cuts would
-    /// otherwise let hostile relays steer their placement.
+    /// A cut stands for this many draws. Standing cuts would otherwise
+    /// let hostile relays steer their placement.
     pub const LAPSE: u64 = 24;
 
     pub(crate) fn ends(a: NodeId, b: NodeId) -> [NodeId; 2] {

@@ -18,15 +18,17 @@ mod ledger;
 mod liaison;
 mod pool;
 pub mod talk;
+mod term;
 
 pub use agreement::proposer;
 pub use archive::Archive;
 pub use audit::{Fault, audit};
 pub use authority::{Authority, Config, OpenError};
 pub use basis::{BadBasis, Basis, Bits, Checked, Report};
-pub use build::{Candidate, build, place};
+pub use build::{Candidate, Repair, build, place};
 pub use change::{BadChange, MAX_NAME, is_name};
 pub use document::{BadDocument, Cut, Document, Expulsion, Membership, Record};
 pub use item::Item;
 pub use ledger::Ledger;
 pub use liaison::Liaison;
+pub use term::Term;

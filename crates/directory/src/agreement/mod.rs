@@ -49,6 +49,8 @@ pub(crate) struct Agreement {
     on_disk: bool,
     /// Since when it has held a quorum of fresh reports.
     quorum_since: Option<Awake>,
+    /// Whether it has ever seen a quorum of reports, one by one or as a basis.
+    pub had_quorum: bool,
 }
 
 type Stored = (Ballot, Option<Basis>);
@@ -66,6 +68,7 @@ impl Agreement {
             unsynced: Vec::new(),
             on_disk: false,
             quorum_since: None,
+            had_quorum: false,
         }
     }
 

@@ -76,7 +76,8 @@ impl Recovery {
         }
     }
 
-    /// `may_have_voted` says that this process started after the next epoch's reports were due.
+    /// `may_have_voted` says that this process started after reports for the next epoch, which may
+    /// be a repair, could first be made.
     pub fn advance(
         &mut self,
         ledger: &Ledger,

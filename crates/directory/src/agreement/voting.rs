@@ -39,6 +39,7 @@ impl Agreement {
     pub fn vote(&mut self, scene: &Scene, stage: Stage) -> (Option<Proposal>, Duration) {
         let fresh = self.fresh_reports(scene).len() >= scene.ledger.network().quorum();
         self.quorum_since = fresh.then(|| self.quorum_since.unwrap_or(scene.now));
+        self.had_quorum |= fresh || !self.bases.is_empty();
         match stage {
             _ if self.decision().is_some() => {}
             Stage::Asking => {}

@@ -20,7 +20,7 @@ use crate::agreement::{Agreement, Recovery};
 use crate::clerk::{Clerk, tick};
 use crate::talk::{Hello, Talk};
 use crate::{Document, Ledger};
-use reporting::{Reporting, report_round};
+use reporting::Reporting;
 
 /// Epochs whose agreement times are kept for the status.
 const TIMES_KEPT: usize = 256;
@@ -181,7 +181,8 @@ impl Authority {
                 self.agreement_ms.pop_first();
             }
             let cascades = document.directory().cascades.len();
-            tracing::info!(%epoch, cascades, ms, starts = %document.directory().starts, "agreed");
+            let repair = document.record.term.is_repair(epoch);
+            tracing::info!(%epoch, cascades, repair, ms, starts = %document.directory().starts, "agreed");
         }
         self.agreement = Agreement::new(self.ledger());
         self.reporting.next_epoch();
@@ -232,9 +233,9 @@ impl Machine for Authority {
         let flush = self.clerk.flush(io);
         self.clerk.catch_up(io);
         self.greet(io);
-        let report = self.clerk.params().rounds(report_round(self.ledger()).0);
-        let report = report.checked_sub(self.time(io.now)).filter(|left| !left.is_zero());
-        turn.min(flush).min(self.next_tick - io.now.steady).min(report.unwrap_or(Duration::MAX))
+        // Reports are made as a round begins, which leaves that round for agreement.
+        let next_round = self.clerk.params().rounds(self.round(io.now).0 + 1) - self.time(io.now);
+        turn.min(flush).min(self.next_tick - io.now.steady).min(next_round)
     }
 
     fn status(&self) -> serde_json::Value {

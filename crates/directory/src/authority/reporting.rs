@@ -3,14 +3,19 @@
 //! It reports only while it is in touch with a quorum, so that evidence has been shared first, and
 //! only while its witness sees enough relays for a cascade. Authorities that are cut off from the
 //! relays therefore leave the old epoch running, and don't replace it with an empty one.
+//!
+//! It reports before the next draw is due only for a repair. That takes a quorum of reports like
+//! any epoch, so the liars can neither bring one about nor hold one back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use lanternwire_crypto::MixKey;
 use lanternwire_machine::{Now, Steady};
-use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Round, Signed};
 
-use crate::build::due;
+use crate::build::{due, notice_rounds, wants_repair};
 use crate::clerk::{Clerk, tick};
 use crate::item::Slot;
 use crate::{Bits, Item, Ledger};
@@ -20,6 +25,10 @@ const SETTLE_ROUNDS: u64 = 3;
 
 /// Rounds after which a report is made afresh, for as long as agreement takes.
 const REFRESH_ROUNDS: u64 = 2;
+
+/// Rounds running in which a repair must seem worth it. Relays that fail together are missed over
+/// the course of a round, and the first report must leave them all out.
+const DAMAGE_ROUNDS: u8 = 2;
 
 /// The first epoch waits this long after each founding relay for the next, up to a limit.
 const FOUNDER_GAP: Duration = Duration::from_secs(5);
@@ -36,6 +45,11 @@ pub struct Reporting {
     enough_since: Option<Steady>,
     /// The round of its last report, and how many proofs and changes that held.
     made: Option<(Round, usize)>,
+    /// The first key that each relay offered in this epoch. One that offers another has lost its disk.
+    offered: BTreeMap<NodeId, MixKey>,
+    keyless: BTreeSet<NodeId>,
+    /// The round in which it last looked for damage, and how many times running it has found some.
+    damage: (Round, u8),
     pub holdup: Option<Holdup>,
 }
 
@@ -49,10 +63,22 @@ pub enum Holdup {
     NotDue,
 }
 
-/// The round in which reports for the next epoch are first made.
+/// The round in which reports for the next draw are first made.
 pub fn report_round(ledger: &Ledger) -> Round {
     let last = ledger.roster();
     (due(last) - last.params.lead_rounds).max(last.starts)
+}
+
+/// The rounds in which reports would lead to a repair.
+fn repair_report_rounds(ledger: &Ledger) -> RangeInclusive<Round> {
+    let (starts, notice) = (ledger.repair_rounds(), notice_rounds(&ledger.roster().params));
+    if starts.is_empty() { starts } else { *starts.start() - notice..=*starts.end() - notice }
+}
+
+/// No honest authority reports before this round.
+pub fn earliest_report_round(ledger: &Ledger) -> Round {
+    let repair = repair_report_rounds(ledger);
+    if repair.is_empty() { report_round(ledger) } else { *repair.start() }
 }
 
 impl Reporting {
@@ -71,27 +97,60 @@ impl Reporting {
         }
     }
 
+    /// Once a round. A repair is tried only from the round before one is allowed.
+    pub fn look_for_damage(&mut self, clerk: &Clerk, round: Round) {
+        if std::mem::replace(&mut self.damage.0, round) == round {
+            return;
+        }
+        let items = self.report(clerk);
+        for item in &items {
+            if let Item::Descriptor(Signed { signer, body, .. }) = item
+                && *self.offered.entry(*signer).or_insert(body.mix_key) != body.mix_key
+            {
+                self.keyless.insert(*signer);
+            }
+        }
+        let allowed = repair_report_rounds(&clerk.ledger);
+        let found = (allowed.contains(&round) || allowed.contains(&(round + 1)))
+            && wants_repair(&clerk.ledger, &items, &self.keyless);
+        self.damage.1 = if found { self.damage.1.saturating_add(1) } else { 0 };
+    }
+
+    fn report(&self, clerk: &Clerk) -> Vec<Item> {
+        clerk.pool.report(|relay| self.live.contains(&relay))
+    }
+
     pub fn live(&self) -> usize {
         self.live.len()
     }
 
-    /// The items to report now, if it is time for a report.
-    pub fn items(&mut self, clerk: &Clerk, seat: u8, round: Round, now: Now) -> Option<Vec<Item>> {
-        self.holdup = self.check(clerk, seat, round, now).err();
+    /// The items to report now, if it is time for a report. Once a quorum has reported, `joined`
+    /// keeps it reporting: an agreement that stopped half way could be ended later with stale reports.
+    pub fn items(
+        &mut self,
+        clerk: &Clerk,
+        seat: u8,
+        round: Round,
+        joined: bool,
+        now: Now,
+    ) -> Option<Vec<Item>> {
+        let is_time = round >= report_round(&clerk.ledger)
+            || round >= earliest_report_round(&clerk.ledger)
+                && (joined || self.damage.1 >= DAMAGE_ROUNDS);
+        self.holdup = self.check(clerk, seat, is_time, now).err();
         let stale = |(made, lasting): (Round, usize)| {
             round >= made + REFRESH_ROUNDS
                 || round < made
                 || lasting != clerk.pool.lasting().count()
         };
-        (self.holdup.is_none() && self.made.is_none_or(stale))
-            .then(|| clerk.pool.report(|relay| self.live.contains(&relay)))
+        (self.holdup.is_none() && self.made.is_none_or(stale)).then(|| self.report(clerk))
     }
 
     pub fn made(&mut self, clerk: &Clerk, round: Round) {
         self.made = Some((round, clerk.pool.lasting().count()));
     }
 
-    fn check(&mut self, clerk: &Clerk, seat: u8, round: Round, now: Now) -> Result<(), Holdup> {
+    fn check(&mut self, clerk: &Clerk, seat: u8, is_time: bool, now: Now) -> Result<(), Holdup> {
         let ledger = &clerk.ledger;
         let witness = ledger.roster().seats[usize::from(seat)].body.witness;
         let watched = clerk.contact(witness, now).is_some();
@@ -108,7 +167,7 @@ impl Reporting {
         let shared = shared.ok_or(Holdup::NoQuorum)?;
         let settled =
             settled.ok_or(if watched { Holdup::TooFewRelays } else { Holdup::NoWitness })?;
-        if round < report_round(ledger) {
+        if !is_time {
             return Err(Holdup::NotDue);
         }
         let params = clerk.params();

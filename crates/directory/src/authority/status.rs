@@ -16,7 +16,7 @@ pub fn of(authority: &Authority) -> Value {
     let in_touch: Vec<_> = clerk.in_touch(*now).collect();
     let voters = agreement.tally.voters(agreement.view(), None);
     let round = authority.round(*now);
-    let agreeing = round >= report_round(ledger);
+    let agreeing = round >= report_round(ledger) || agreement.had_quorum;
     let without = |has: &dyn Fn(u8) -> bool| -> Vec<&String> {
         let seats = (0..).zip(&ledger.roster().seats);
         seats.filter(|(at, _)| !has(*at)).map(|(_, seat)| &seat.body.name).collect()

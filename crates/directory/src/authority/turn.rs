@@ -9,7 +9,7 @@ use lanternwire_machine::Io;
 use lanternwire_protocol::{Digest, Round};
 
 use super::Authority;
-use super::reporting::report_round;
+use super::reporting::earliest_report_round;
 use crate::agreement::{Scene, Stage};
 use crate::talk::{Ballot, Talk};
 use crate::{Basis, Report};
@@ -55,13 +55,17 @@ impl Authority {
         let ledger = &self.clerk.ledger;
         let started = self.time(io.now).saturating_sub(io.now.steady - self.started);
         // A round early, in case the network's time has moved.
-        let may_have_voted = started >= self.clerk.params().rounds((report_round(ledger) - 1).0);
+        let may_have_voted =
+            started >= self.clerk.params().rounds((earliest_report_round(ledger) - 1).0);
         self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }
 
     fn report(&mut self, round: Round, io: &mut Io) {
-        let seat = self.keys.seat();
-        let Some(items) = self.reporting.items(&self.clerk, seat, round, io.now) else { return };
+        let (seat, joined) = (self.keys.seat(), self.agreement.had_quorum);
+        self.reporting.look_for_damage(&self.clerk, round);
+        let Some(items) = self.reporting.items(&self.clerk, seat, round, joined, io.now) else {
+            return;
+        };
         if self.recovery.stage == Stage::Asking || self.agreement.decision().is_some() {
             return;
         }

@@ -10,9 +10,9 @@ use lanternwire_evidence::judge;
 use lanternwire_protocol::{Descriptor, Epoch, Evidence, HOPS, NodeId, Standing};
 
 use crate::item::Slot;
-use crate::{Cut, Expulsion, Item, Ledger, Membership, Record};
+use crate::{Cut, Expulsion, Item, Ledger, Membership, Record, Term};
 
-/// The longest suspension, and the time in which one strike is forgiven, in epochs.
+/// The longest suspension, and the time in which one strike is forgiven, in terms.
 const LONGEST: u64 = 24;
 
 /// Enough to reach the longest suspension.
@@ -26,13 +26,15 @@ pub(super) fn apply(
 ) {
     let epoch = ledger.next_epoch();
     expel(ledger, items, record);
-    record.members.iter_mut().for_each(|member| age(member, epoch));
+    record.members.iter_mut().for_each(|member| age(member, epoch, &record.term));
+    // A repair is the rest of the term in which the relay offended, which is no part of its sentence.
+    let from = epoch + u64::from(record.term.is_repair(epoch));
     for (relay, offence) in offences(ledger, items) {
         let at = record.index_of(relay).expect("only members have slots");
-        suspend(&mut record.members[at], offence, epoch);
+        suspend(&mut record.members[at], offence, from);
     }
     cap(&mut record.members, live);
-    record.cuts = cuts(&record.cuts, items, epoch);
+    record.cuts = cuts(&record.cuts, items, epoch, &record.term);
 }
 
 fn expel(ledger: &Ledger, items: &[(Slot, &Item)], record: &mut Record) {
@@ -48,11 +50,18 @@ fn expel(ledger: &Ledger, items: &[(Slot, &Item)], record: &mut Record) {
     }
 }
 
-fn age(member: &mut Membership, epoch: Epoch) {
+fn age(member: &mut Membership, epoch: Epoch, term: &Term) {
+    if term.is_repair(epoch) {
+        if let Standing::Suspended { until } = &mut member.standing {
+            *until = *until + 1;
+        }
+        return;
+    }
     if matches!(member.standing, Standing::Suspended { until } if until <= epoch) {
         member.standing = Standing::Good;
     }
-    if member.standing == Standing::Good && (epoch.0 - member.judged.0).is_multiple_of(LONGEST) {
+    if member.standing == Standing::Good && term.draws(member.judged, epoch).is_multiple_of(LONGEST)
+    {
         member.strikes = member.strikes.saturating_sub(1);
     }
 }
@@ -78,9 +87,9 @@ fn offences(ledger: &Ledger, items: &[(Slot, &Item)]) -> BTreeMap<NodeId, Epoch>
     offences.into_iter().collect()
 }
 
-fn suspend(member: &mut Membership, offence: Epoch, epoch: Epoch) {
+fn suspend(member: &mut Membership, offence: Epoch, from: Epoch) {
     if !member.is_expelled() {
-        member.standing = Standing::Suspended { until: epoch + LONGEST.min(1 << member.strikes) };
+        member.standing = Standing::Suspended { until: from + LONGEST.min(1 << member.strikes) };
         member.strikes = MAX_STRIKES.min(member.strikes + 1);
         member.judged = offence;
     }
@@ -97,7 +106,7 @@ fn cap(members: &mut [Membership], live: &BTreeMap<NodeId, &Descriptor>) {
     suspended.into_iter().skip(most).for_each(|one| one.standing = Standing::Good);
 }
 
-fn cuts(standing: &[Cut], items: &[(Slot, &Item)], now: Epoch) -> Vec<Cut> {
+fn cuts(standing: &[Cut], items: &[(Slot, &Item)], now: Epoch, term: &Term) -> Vec<Cut> {
     let mut cuts: BTreeMap<_, _> = standing.iter().map(|cut| (cut.ends, cut.epoch)).collect();
     for (slot, _) in items {
         if let Slot::Cut { ends, epoch } = *slot {
@@ -105,6 +114,6 @@ fn cuts(standing: &[Cut], items: &[(Slot, &Item)], now: Epoch) -> Vec<Cut> {
             *latest = epoch.max(*latest);
         }
     }
-    let standing = cuts.into_iter().filter(|(_, epoch)| now <= *epoch + Cut::LAPSE);
+    let standing = cuts.into_iter().filter(|(_, epoch)| term.draws(*epoch, now) <= Cut::LAPSE);
     standing.map(|(ends, epoch)| Cut { ends, epoch }).collect()
 }

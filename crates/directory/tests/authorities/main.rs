@@ -6,5 +6,6 @@ mod audit;
 mod changes;
 mod placement;
 mod recovery;
+mod repairs;
 mod rig;
 mod sanctions;

@@ -39,6 +39,7 @@ pub struct Relays {
 /// A witness's liaison, which hears from each relay once a round.
 pub struct Watcher {
     pub liaison: Liaison,
+    pub deaf_to: BTreeSet<NodeId>,
     relays: Rc<RefCell<Relays>>,
     next_round: Steady,
 }
@@ -96,7 +97,8 @@ impl Rig {
         self.witnesses.push(self.world.add(Place::server(id), move |io| {
             let liaison = Liaison::open(&network, id, io)?;
             io.actions.push(Action::Admit(liaison.peers()));
-            let watcher = Watcher { liaison, relays: relays.clone(), next_round: io.now.steady };
+            let (deaf_to, next_round) = (BTreeSet::new(), io.now.steady);
+            let watcher = Watcher { liaison, deaf_to, relays: relays.clone(), next_round };
             Ok::<_, lanternwire_store::Error>(watcher)
         }));
     }
@@ -204,6 +206,14 @@ impl Rig {
 }
 
 impl Relays {
+    /// Has a relay offer another key, as it would after losing its disk.
+    pub fn wipe(&mut self, relay: NodeId) {
+        for offer in self.offers.values_mut().filter(|offer| offer.signer == relay) {
+            let descriptor = Descriptor { mix_key: MixKey([1; 32]), ..offer.body.clone() };
+            *offer = Signed::new(descriptor, &self.keys[&relay]);
+        }
+    }
+
     fn offer(&mut self, network: Digest, epoch: Epoch, relay: NodeId) -> Signed<Descriptor> {
         let offer = self.offers.entry((epoch, relay)).or_insert_with(|| {
             let peers = Address { host: relay.short(), port: 1 };
@@ -231,8 +241,8 @@ impl Machine for Watcher {
             let mut relays = self.relays.borrow_mut();
             let ledger = self.liaison.ledger();
             let (network, epoch) = (ledger.network().id(), ledger.next_epoch());
-            let up: Vec<_> =
-                relays.keys.keys().filter(|id| !relays.down.contains(id)).copied().collect();
+            let is_up = |id: &&NodeId| !relays.down.contains(id) && !self.deaf_to.contains(id);
+            let up: Vec<_> = relays.keys.keys().filter(is_up).copied().collect();
             for relay in up {
                 self.liaison.heard(relay, Some(relays.offer(network, epoch, relay)), io);
             }

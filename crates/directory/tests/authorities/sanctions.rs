@@ -13,7 +13,7 @@ fn started(seed: u64, relays: usize) -> Rig {
 }
 
 /// The first `witnesses` report the relay at `hop` as silent.
-fn report_silence(rig: &mut Rig, hop: usize, witnesses: usize) -> NodeId {
+pub fn report_silence(rig: &mut Rig, hop: usize, witnesses: usize) -> NodeId {
     let (batch, hop, relay) = rig.place(hop);
     report_at(rig, batch, hop, witnesses);
     relay.id()

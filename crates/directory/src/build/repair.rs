@@ -1,0 +1,94 @@
+//! Fills the places that relays have left, between two draws.
+//!
+//! Invariant: every cascade that comes out is a drawn one, with each of its relays that can still
+//! serve in its drawn position. An honest relay therefore leaves a cascade only by failing, and
+//! nothing that hostile relays do or give up brings five of them together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS, NodeId};
+
+use super::Candidate;
+use crate::Cut;
+
+/// A cascade that has lost more than this is taken apart: most of it is still as drawn.
+const MOST_GAPS: usize = 2;
+
+/// What a repair works from.
+pub struct Repair<'a> {
+    relays: BTreeMap<NodeId, &'a Candidate>,
+    cuts: BTreeSet<[NodeId; 2]>,
+    /// Both ends of each link that was cut in this term, if both can still serve. One of them may
+    /// close any cascade that it is moved to.
+    doubted: BTreeSet<NodeId>,
+}
+
+type Row<'a> = [Option<&'a Candidate>; HOPS];
+
+impl<'a> Repair<'a> {
+    /// `first` is the epoch of the draw.
+    pub fn new(candidates: &'a [Candidate], cuts: &[Cut], first: Epoch) -> Self {
+        let relays: BTreeMap<_, _> = candidates.iter().map(|one| (one.entry.id, one)).collect();
+        let unexplained =
+            |cut: &&Cut| cut.epoch >= first && cut.ends.iter().all(|end| relays.contains_key(end));
+        let doubted = cuts.iter().filter(unexplained).flat_map(|cut| cut.ends).collect();
+        Self { relays, cuts: cuts.iter().map(|cut| cut.ends).collect(), doubted }
+    }
+
+    /// Keeps as many of the drawn cascades as the spares and the rest can fill, the soundest first.
+    pub fn place(&self, drawn: &[[NodeId; HOPS]], seed: &Digest) -> Vec<Cascade> {
+        let lot = |id: &NodeId| Digest::of("lanternwire/1/draw", &[&seed.0, &id.0]);
+        let row = |ids: &[NodeId; HOPS]| ids.map(|id| self.relays.get(&id).copied());
+        let mut order: Vec<_> = drawn.iter().filter(|ids| gaps(&row(ids)) <= MOST_GAPS).collect();
+        order.sort_by_cached_key(|ids| (self.doubts(&ids[..]), gaps(&row(ids)), lot(&ids[0])));
+
+        let mut free: BTreeSet<_> =
+            self.relays.keys().filter(|id| !self.doubted.contains(id)).collect();
+        let (mut kept, mut wanted) = (Vec::new(), 0);
+        for ids in order {
+            wanted += gaps(&row(ids));
+            if wanted + ids.iter().filter(|id| free.contains(id)).count() > free.len() {
+                break;
+            }
+            free.retain(|id| !ids.contains(id));
+            kept.push(row(ids));
+        }
+        let mut free: Vec<_> = free.into_iter().map(|id| self.relays[id]).collect();
+        free.sort_by_cached_key(|one| lot(&one.entry.id));
+        kept.into_iter().filter_map(|row| self.fill(row, &mut free)).collect()
+    }
+
+    /// Whether a cascade has a relay that can no longer serve.
+    pub fn lacks(&self, cascade: &[NodeId]) -> bool {
+        cascade.iter().any(|id| !self.relays.contains_key(id))
+    }
+
+    /// Whether a cascade has an end of a link that was cut while both its ends could serve.
+    pub fn doubts(&self, cascade: &[NodeId]) -> bool {
+        cascade.iter().any(|id| self.doubted.contains(id))
+    }
+
+    /// Takes nothing from `free` unless every gap can be filled.
+    fn fill(&self, mut row: Row<'a>, free: &mut Vec<&'a Candidate>) -> Option<Cascade> {
+        for at in 0..HOPS {
+            if row[at].is_none() {
+                row[at] = Some(free.iter().find(|one| self.fits(&row, at, one))?);
+            }
+        }
+        let cascade = row.map(|one| one.expect("every gap was filled").entry.clone());
+        free.retain(|one| cascade.iter().all(|placed| placed.id != one.entry.id));
+        Some(cascade)
+    }
+
+    fn fits(&self, row: &Row, at: usize, new: &Candidate) -> bool {
+        let mut others = row.iter().enumerate().filter_map(|(hop, one)| Some((hop, (*one)?)));
+        others.all(|(hop, one)| {
+            let is_cut = || self.cuts.contains(&Cut::ends(one.entry.id, new.entry.id));
+            one.operator != new.operator && !(hop.abs_diff(at) == 1 && is_cut())
+        })
+    }
+}
+
+fn gaps(row: &Row) -> usize {
+    row.iter().filter(|one| one.is_none()).count()
+}

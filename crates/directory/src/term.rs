@@ -1,0 +1,68 @@
+//! A term: the time from one draw of the cascades to the next. Repairs split it into several
+//! epochs and never move its end. See "Repairs" in `docs/spec/documents.md`.
+//!
+//! Sanctions and cuts are counted in terms, so no number of repairs shortens one.
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
+
+use crate::Ledger;
+
+/// The shortest epoch, which is also the shortest that a genesis may set.
+const LEAST_ROUNDS: u64 = 10;
+
+/// Each such share of a term allows one more repair. Every phone fetches every directory, and
+/// servers hold 16 of them for the two terms in which a batch can be traced.
+const MOST_REPAIRS: u64 = 6;
+
+/// Terms in which the longest suspension ends and every strike is forgiven.
+const REMEMBERED: u64 = 6 * 24;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Term {
+    /// The cascades as they were drawn. Every repair starts from these.
+    pub drawn: Vec<[NodeId; HOPS]>,
+    /// The epochs that were repairs, in rising order, for as long as a sanction can need them.
+    pub repairs: Vec<Epoch>,
+}
+
+impl Term {
+    pub fn is_repair(&self, epoch: Epoch) -> bool {
+        self.repairs.binary_search(&epoch).is_ok()
+    }
+
+    /// The epoch that began `epoch`'s term.
+    pub fn first(&self, epoch: Epoch) -> Epoch {
+        let earlier = self.repairs.iter().rev().skip_while(|repair| **repair > epoch);
+        earlier.fold(epoch, |first, repair| if *repair == first { first - 1 } else { first })
+    }
+
+    /// The draws after one epoch, up to and including another.
+    pub fn draws(&self, after: Epoch, upto: Epoch) -> u64 {
+        let repairs = |by: Epoch| self.repairs.partition_point(|repair| *repair <= by) as u64;
+        (upto.0 - repairs(upto)).saturating_sub(after.0 - repairs(after))
+    }
+
+    pub(crate) fn add_repair(&mut self, epoch: Epoch) {
+        let old = self.repairs.partition_point(|repair| self.draws(*repair, epoch) > REMEMBERED);
+        self.repairs.drain(..old);
+        self.repairs.push(epoch);
+    }
+}
+
+impl Ledger {
+    /// The rounds in which a repair of the newest epoch may start. There may be none.
+    pub fn repair_rounds(&self) -> RangeInclusive<Round> {
+        let (last, usual) = (self.roster(), &self.network().params);
+        if last.cascades.is_empty() {
+            return Round(1)..=Round(0);
+        }
+        let made = last.epoch.0 - self.record().term.first(last.epoch).0;
+        let allowed =
+            last.due() - usual.epoch_rounds + made * usual.epoch_rounds.div_ceil(MOST_REPAIRS);
+        let rest = LEAST_ROUNDS.max(2 * usual.lead_rounds);
+        allowed.max(last.starts + LEAST_ROUNDS)..=last.due() - rest
+    }
+}

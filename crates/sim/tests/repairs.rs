@@ -1,0 +1,59 @@
+//! Cascades that lose a relay come back within rounds, and traffic crosses over without loss.
+
+use lanternwire_sim::Simulation;
+use lanternwire_trial::Report;
+
+/// Eight cascades, an epoch that outlasts the load, and trouble from round 10.
+fn run(trouble: &str) -> Report {
+    let report = Simulation::of(&format!(
+        r#"
+name = "repair"
+seed = 1
+duration_s = 16
+network = {{ relays = 40, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 70 }}
+traffic = {{ phones = 96, rate = 160, tip_share = 0.2, reply_share = 0.3, tip_bytes = [30, 200] }}
+params = {{ relay_loops = 1, witness_loops = 1 }}
+{trouble}
+"#
+    ))
+    .finish();
+    assert!(report.passed(), "{:#?}", report.broken);
+    if report.sanctions.harmed == 0 {
+        assert_eq!(report.packets.confirmed_share, 1.0);
+    }
+    report
+}
+
+/// The fewest cascades that were open in a round, and the most at the end of the load.
+fn open(report: &Report) -> (usize, usize) {
+    let between = |from: f64, to: f64| {
+        let rounds = report.series.iter().filter(move |one| (from..to).contains(&one.at_s));
+        rounds.map(|one| one.open_cascades)
+    };
+    (between(3.0, 8.0).min().unwrap(), between(14.0, 16.0).max().unwrap())
+}
+
+#[test]
+fn killing_five_relays_costs_one_cascade() {
+    let (least, last) =
+        open(&run(r#"fault = [{ at_s = 3, kind = "kill", role = "relay", count = 5 }]"#));
+    assert!(least <= 5);
+    assert_eq!(last, 7);
+}
+
+#[test]
+fn five_liars_are_expelled_before_the_epoch_is_due_and_cost_one_cascade() {
+    let report = run(
+        r#"adversary = [{ role = "relay", behaviour = "ack_then_drop", count = 5, from_s = 3 }]"#,
+    );
+    assert!(report.sanctions.expelled.iter().all(|one| one.at_s < 14.0));
+    assert_eq!(open(&report).1, 7);
+}
+
+#[test]
+fn cascades_whose_relays_lost_their_disks_all_come_back() {
+    let report = run(r#"fault = [{ at_s = 3, kind = "wipe_disk", role = "relay", count = 4 }]"#);
+    let (least, last) = open(&report);
+    assert!(least <= 6);
+    assert_eq!(last, 8);
+}
