@@ -21,6 +21,7 @@ use std::arch::x86_64::{
     _mm256_slli_epi64, _mm256_sllv_epi32, _mm256_srli_epi64, _mm256_srlv_epi32, _mm256_srlv_epi64,
     _mm256_sub_epi32 as sub,
 };
+use std::hint::black_box;
 
 use zeroize::Zeroize;
 
@@ -239,7 +240,15 @@ vectorised!(
     #[inline]
     fn by_halves(a: &Tight, b: &Tight, columns: impl Fn(&Limbs, &Limbs) -> Limbs) -> Loose {
         let odd = |Tight(limbs): &Tight| each_limb!(i => _mm256_srli_epi64::<32>(limbs[i]));
-        let (even, odd) = (carried(columns(&a.0, &b.0)), carried(columns(&odd(a), &odd(b))));
+        let (odd_a, odd_b, mut halves) = (odd(a), odd(b), [[splat(0); 10]; 2]);
+        // Vectors that must lie in the frame get it aligned. Otherwise the compiler spills to a
+        // frame that isn't, and a spill across two pages makes a ladder half as slow again.
+        for (half, (a, b)) in
+            halves.iter_mut().zip(black_box(&[(&a.0, &b.0), (&odd_a, &odd_b)][..]))
+        {
+            *half = carried(columns(a, b));
+        }
+        let [even, odd] = halves;
         Loose(each_limb!(i => or(even[i], _mm256_slli_epi64::<32>(odd[i]))))
     }
 
