@@ -243,7 +243,7 @@ RESPONSE = choice(
     Status=STATUS,
     Directory=CERTIFIED,
     Keys=BUNDLE,
-    Taken=None,
+    Taken=record(wait_ms=U32),
     Accepted=record(receipt=RECEIPT, path=PATH),
     Answered=record(returned=RETURN, path=PATH, answer=blob, status=STATUS),
     Verdict=VERDICT,

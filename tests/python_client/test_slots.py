@@ -29,7 +29,7 @@ async def silent(response):
 
 
 async def crowded(response):
-    return wire.Taken()
+    return wire.Taken(wait_ms=100)
 
 
 async def false_receipt(response):

@@ -17,6 +17,7 @@ from .statements import Acceptance, belonging, check_return
 from .verdicts import ReceiptExhibit
 
 PATIENCE_ROUNDS, FIRST_TRIES, LATER_TRIES = 10, 16, 6
+RECALL_ROUNDS, COLLECTS = 5, 6
 
 
 def cascade_order(directory: Directory, lane: int, round: int) -> list[int]:
@@ -50,14 +51,17 @@ class Try:
         self.batch = self.directory.batch(cascade, round)
         self.acceptance: Acceptance | None = None
         self.declined: wire.Why | None = None
+        self.patient_until = round + 1.75
 
     async def run(self, mailbox: int, key: bytes, payload: bytes) -> Carried | None:
         with suppress(*wire.FAILURES):
             self.sent = build(self.directory.layers(self.batch), mailbox, key, payload)
             self.digest = packet_digest(0, self.sent.packet)
             last = await self._ask(wire.submit_request(self.batch, self.sent.packet))
-            while self._is_waiting(last):
-                await asyncio.sleep(self.network.round_seconds)
+            for _ in range(COLLECTS):
+                if not isinstance(last, wire.Taken | Acceptance):
+                    break
+                await asyncio.sleep(self._plan_visit(last) * self.network.round_seconds)
                 last = await self._ask(wire.collect_request(self.batch, self.digest))
             if isinstance(last, wire.Answered):
                 return self._check_answer(last)
@@ -69,9 +73,21 @@ class Try:
                 await self._wait_unless_founded(last)
         return None
 
-    def _is_waiting(self, last: object) -> bool:
-        pending = isinstance(last, wire.Declined) and last.why == wire.Why.PENDING
-        return pending or isinstance(last, wire.Taken | Acceptance)
+    def _plan_visit(self, last: wire.Taken | Acceptance) -> float:
+        """The rounds until the phone collects."""
+        if isinstance(last, Acceptance):
+            return random.uniform(0.125, 0.75)
+        now, latest = self.network.now(), self.batch.round + RECALL_ROUNDS
+        wait = min(last.wait_ms / self.directory.params.round_ms, max(latest - now, 1))
+        self.patient_until = max(self.patient_until, min(now + wait, latest) + 0.75)
+        return wait
+
+    def _accept(self, acceptance: Acceptance) -> None:
+        acceptance.check(self.directory, self.batch, self.digest)
+        self.acceptance, params = acceptance, self.directory.params
+        thousands = min(acceptance.receipt.body.input.count, params.max_batch) // 1000
+        answered_by = self.batch.round + 2.75 + 150 * thousands / params.round_ms
+        self.patient_until = max(self.patient_until, answered_by)
 
     async def _ask(self, request: bytes) -> object:
         """The last response, or the acceptance if the connection breaks after one."""
@@ -81,8 +97,7 @@ class Try:
                 async for response in responses:
                     if not isinstance(response, Acceptance):
                         return response
-                    response.check(self.directory, self.batch, self.digest)
-                    self.acceptance = response
+                    self._accept(response)
         return self.acceptance
 
     def _check_answer(self, answered: wire.Answered) -> Carried | None:
@@ -152,9 +167,10 @@ class Slots:
                 attempt = Try(network, certified, order[number % len(order)], round)
                 rounds.append(round)
                 tasks.append(asyncio.create_task(attempt.run(mailbox, key.body.key, payload)))
-                carried = await self._watch(tasks, round + 1.75, tasks[-1])
-                if not carried and attempt.acceptance:
-                    carried = await self._watch(tasks, round + 2.75, tasks[-1])
+                carried, until = None, 0.0
+                while not carried and until < attempt.patient_until:
+                    until = attempt.patient_until
+                    carried = await self._watch(tasks, until, tasks[-1])
                 stale = attempt.declined in (wire.Why.WRONG_EPOCH, wire.Why.WRONG_ROUND)
                 number += not (stale and len(tasks) == 1)
                 if attempt.declined == wire.Why.WRONG_ROUND:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
-from .codec import U64, VERSION, Invalid, decode_file, encode, require
+from .codec import U32, U64, VERSION, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Endpoint
 from .merkle import Path
 from .packet import BatchId
@@ -47,7 +47,7 @@ class Status:
 
 @dataclass(frozen=True)
 class Taken:
-    pass
+    wait_ms: U32
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ const ANSWERED_BY: u32 = 275;
 
 /// What each thousand packets of its batch add to the wait for an answer. A large batch takes
 /// that long over five hops, and trying again meanwhile would make the next one larger still.
-const PER_THOUSAND: Duration = Duration::from_millis(150);
+pub const PER_THOUSAND: Duration = Duration::from_millis(150);
 
 /// The tries that a packet may make in its first round of trying, and in each later one. Past
 /// that the network is mostly closed, and more would only add to its load.
@@ -108,8 +108,14 @@ impl Flights {
     pub fn accepted(&mut self, id: TryId, (round, packets): (Round, u32), clock: &Clock) {
         let Some(flight) = self.open.get_mut(&id.slot) else { return };
         flight.first_accepted |= id.number == 0;
-        if flight.made == id.number + 1 {
-            self.retry_at(id.slot, clock.at(round, ANSWERED_BY) + PER_THOUSAND * (packets / 1000));
+        self.postpone(id, clock.at(round, ANSWERED_BY) + PER_THOUSAND * (packets / 1000));
+    }
+
+    /// Makes no further try before `until`, unless this one has a setback.
+    pub fn postpone(&mut self, id: TryId, until: Steady) {
+        let waits = |flight: &Flight| flight.made == id.number + 1 && flight.not_before < until;
+        if self.open.get(&id.slot).is_some_and(waits) {
+            self.retry_at(id.slot, until);
         }
     }
 

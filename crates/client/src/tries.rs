@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use lanternwire_machine::{Address, Bytes, CallId, Io, Steady};
+use lanternwire_machine::{Address, Bytes, CallId, Duration, Io, Steady};
 use lanternwire_protocol::packet::{Sent, answer_digest};
 use lanternwire_protocol::wire::{Answered, Decline, Request, Response, Status};
 use lanternwire_protocol::{
@@ -17,12 +17,20 @@ use rand::Rng as _;
 
 use crate::TryId;
 use crate::clock::Clock;
+use crate::flight::PER_THOUSAND;
 use crate::inquiry::Inquiries;
 use crate::timers::Timers;
 use crate::view::View;
 
 /// Rounds from the start of a try's own until the phone stops waiting on the entry alone.
 const ENTRY_ROUNDS: u64 = 4;
+
+/// Rounds from the start of a try's own by which the phone collects, whatever the entry says. No
+/// later visit puts off the next try or the inquiry.
+const RECALL_ROUNDS: u64 = 5;
+
+/// Rounds that the entry has to hand over an answer, once a witness says that the batch is back.
+const LAST_CALL_ROUNDS: u64 = 2;
 
 /// Connections that a try may make to collect its answer.
 const COLLECTS: u8 = 6;
@@ -32,6 +40,8 @@ const CHECKED_ROUNDS: u64 = 2 * ENTRY_ROUNDS;
 
 pub enum Report {
     Accepted(TryId, Arc<Sent>, Box<Acceptance>),
+    /// The phone is to collect, so the packet shouldn't be tried again before this.
+    Promised(TryId, Steady),
     /// The packet should be tried again. The try itself may still be open.
     Setback(TryId, Setback),
     Over(TryId, Arc<Sent>, Roster, Outcome),
@@ -57,7 +67,7 @@ pub enum Outcome {
 
 pub struct Tries {
     next_call: u64,
-    /// By their latest call. Never iterated.
+    /// A try keeps one call id for all its connections. Never iterated.
     open: HashMap<CallId, Try>,
     timers: Timers<(CallId, Timer)>,
     /// Tries whose answer is overdue, until their batch's verdict comes.
@@ -70,6 +80,7 @@ pub struct Tries {
 enum Timer {
     Collect,
     Overdue,
+    LastCall,
 }
 
 struct Try {
@@ -78,10 +89,26 @@ struct Try {
     roster: Roster,
     /// The entry's receipt and the packet's place in its input.
     accepted: Option<(Arc<Receipted>, u32)>,
-    /// The entry has said that the answer will be there to collect.
-    promised: bool,
+    next: Next,
     collects: u8,
-    overdue: bool,
+    /// It has no connection, and plans none.
+    parted: bool,
+    /// When to turn to the witnesses. `None` once the phone has.
+    overdue_at: Option<Steady>,
+    /// A witness's word that the batch came back, which is a complaint unless the answer comes.
+    returned: Option<Arc<Verdict>>,
+}
+
+/// What the phone does when the try's connection ends without an answer.
+#[derive(Clone, Copy)]
+enum Next {
+    GiveUp,
+    /// The entry has signed for the packet, so the connection must have broken.
+    Reconnect,
+    /// The entry has said when to come back.
+    Collect(Steady),
+    /// A visit for an accepted packet has brought nothing. It tries both again and elsewhere.
+    Persist,
 }
 
 struct Receipted {
@@ -98,6 +125,10 @@ struct Checked {
 impl Try {
     fn entry(&self) -> Address {
         self.roster.cascades[usize::from(self.sent.batch.cascade)][0].endpoint.public()
+    }
+
+    fn put_off(&mut self, until: Steady) {
+        self.overdue_at = self.overdue_at.map(|at| at.max(until));
     }
 
     fn is_by_entry<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
@@ -127,23 +158,22 @@ impl Tries {
     ) {
         let BatchId { epoch, round, .. } = sent.batch;
         let request = Request::Submit { epoch, round, packet: sent.take_packet().into() };
+        let overdue_at = clock.at(round + ENTRY_ROUNDS, 0);
         let one = Try {
             id,
             sent: Arc::new(sent),
             roster: roster.clone(),
             accepted: None,
-            promised: false,
+            next: Next::GiveUp,
             collects: 0,
-            overdue: false,
+            parted: false,
+            overdue_at: Some(overdue_at),
+            returned: None,
         };
-        self.call(one, &request, clock, io);
-    }
-
-    fn call(&mut self, one: Try, request: &Request, clock: &Clock, io: &mut Io) {
         let call = CallId(self.next_call);
         self.next_call += 1;
-        io.call(call, one.entry(), codec::encode(request));
-        self.timers.set(clock.at(one.sent.batch.round + ENTRY_ROUNDS, 0), (call, Timer::Overdue));
+        io.call(call, one.entry(), codec::encode(&request));
+        self.timers.set(overdue_at, (call, Timer::Overdue));
         self.open.insert(call, one);
     }
 
@@ -158,9 +188,9 @@ impl Tries {
     ) {
         let (Some(one), Some(clock)) = (self.open.get_mut(&call), view.clock) else { return };
         match response {
-            None => self.ended(call, &clock, io),
-            Some(Response::Taken) => one.promised = true,
-            Some(Response::Accepted(acceptance)) => self.accept(call, acceptance),
+            None => self.ended(call, io),
+            Some(Response::Taken { wait_ms }) => self.taken(call, wait_ms, &clock, io),
+            Some(Response::Accepted(acceptance)) => self.accept(call, acceptance, &clock, io),
             Some(Response::Answered(answered)) => {
                 view.hear(&answered.status, || Some(one.entry()), io);
                 self.answer(call, *answered, io);
@@ -169,7 +199,7 @@ impl Tries {
                 let batch = one.sent.batch;
                 match inquiries.offer_of_entry(batch, verdict, &one.roster, view, io) {
                     Some(verdict) => self.judged(call, Some(verdict), io),
-                    None => one.promised = false,
+                    None => one.next = Next::GiveUp,
                 }
             }
             Some(Response::Declined(decline, status)) => {
@@ -180,7 +210,18 @@ impl Tries {
         }
     }
 
-    fn accept(&mut self, call: CallId, acceptance: Box<Acceptance>) {
+    fn taken(&mut self, call: CallId, wait_ms: u32, clock: &Clock, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&call) else { return };
+        let (now, round) = (io.now.steady, one.roster.params.round());
+        let latest = clock.at(one.sent.batch.round + RECALL_ROUNDS, 0);
+        let wait = Duration::from_millis(wait_ms.into()).min((latest - now).max(round));
+        one.next = Next::Collect(now + wait);
+        let visit = latest.min(now + wait);
+        one.put_off(visit + round);
+        self.reports.push_back(Report::Promised(one.id, visit + round * 3 / 4));
+    }
+
+    fn accept(&mut self, call: CallId, acceptance: Box<Acceptance>, clock: &Clock, io: &mut Io) {
         let Some(one) = self.open.get_mut(&call) else { return };
         let Acceptance { receipt, path } = &*acceptance;
         if one.accepted.is_some() || !path.proves(&receipt.body.input, &[one.sent.digest(0)]) {
@@ -196,14 +237,17 @@ impl Tries {
             *checked = Some(Arc::new(Receipted { receipt: receipt.clone(), digest }));
         }
         one.accepted = checked.clone().map(|receipted| (receipted, path.first));
-        one.promised = true;
+        one.next = Next::Reconnect;
+        let packets = receipt.body.input.count.min(one.roster.params.max_batch);
+        let extra = PER_THOUSAND * (packets / 1000) + soon(one.roster.params.round(), io);
+        one.put_off(clock.at(batch.round + ENTRY_ROUNDS, 0) + extra);
         self.reports.push_back(Report::Accepted(one.id, one.sent.clone(), acceptance));
     }
 
     fn answer(&mut self, call: CallId, answered: Answered, io: &mut Io) {
         let Answered { returned, path, answer, .. } = answered;
         let Some(one) = self.open.get_mut(&call) else { return };
-        one.promised = false;
+        one.next = Next::GiveUp;
         let Some((receipted, place)) = &one.accepted else { return };
         let placed = returned.body.receipt == receipted.digest
             && path.first == *place
@@ -227,7 +271,7 @@ impl Tries {
     ) {
         let Some(one) = self.open.get_mut(&call) else { return };
         if one.collects > 0 || one.accepted.is_some() {
-            one.promised = matches!(decline, Decline::Pending | Decline::Busy);
+            one.next = Next::GiveUp;
             return;
         }
         let batch = one.sent.batch;
@@ -245,15 +289,42 @@ impl Tries {
     }
 
     /// The connection is over, and no answer came on it.
-    fn ended(&mut self, call: CallId, clock: &Clock, io: &mut Io) {
-        let Some(one) = self.open.get_mut(&call).filter(|one| !one.overdue) else { return };
-        if std::mem::take(&mut one.promised) && one.collects < COLLECTS {
-            let closed = clock.at(one.sent.batch.round + 1, io.rng.random_range(20..40));
-            let pause = one.roster.params.round() / 8 * (1 + u32::from(one.collects));
-            self.timers.set(closed.max(io.now.steady + pause), (call, Timer::Collect));
+    fn ended(&mut self, call: CallId, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&call) else { return };
+        let (now, round) = (io.now.steady, one.roster.params.round());
+        let visit = match std::mem::replace(&mut one.next, Next::GiveUp) {
+            Next::Collect(at) => Some(at),
+            Next::Reconnect => Some(now + soon(round, io)),
+            Next::Persist => {
+                self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
+                Some(now + soon(round, io))
+            }
+            Next::GiveUp => None,
+        };
+        if let Some(at) = visit.filter(|_| one.collects < COLLECTS) {
+            self.timers.set(at, (call, Timer::Collect));
+        } else if let Some(verdict) = one.returned.take() {
+            self.judged(call, Some(verdict), io);
         } else {
+            one.parted = true;
+            one.overdue_at = one.overdue_at.and(Some(now));
             self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
-            self.timers.set(io.now.steady, (call, Timer::Overdue));
+            self.timers.set(now, (call, Timer::Overdue));
+        }
+    }
+
+    /// Takes a witness's verdict. `Returned` often overtakes the answer of a busy entry, and a
+    /// whole batch's complaints would swamp the witnesses, so the entry gets a last call.
+    fn witnessed(&mut self, call: CallId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
+        let is_back = matches!(verdict.as_deref(), Some(Verdict::Returned(_)));
+        let Some(one) = self.open.get_mut(&call).filter(|_| is_back) else {
+            return self.judged(call, verdict, io);
+        };
+        let (now, params) = (io.now.steady, one.roster.params);
+        one.returned = verdict;
+        self.timers.set(now + params.rounds(LAST_CALL_ROUNDS), (call, Timer::LastCall));
+        if one.parted {
+            self.timers.set(now + soon(params.round(), io), (call, Timer::Collect));
         }
     }
 
@@ -268,7 +339,7 @@ impl Tries {
     /// Ends every try that waits for this batch's verdict.
     pub fn verdict(&mut self, batch: &BatchId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
         for call in self.overdue.remove(batch).unwrap_or_default() {
-            self.judged(call, verdict.clone(), io);
+            self.witnessed(call, verdict.clone(), io);
         }
     }
 
@@ -282,7 +353,11 @@ impl Tries {
     pub fn poll(&mut self, view: &View, clock: &Clock, inquiries: &mut Inquiries, io: &mut Io) {
         while let Some((call, timer)) = self.timers.pop(io.now.steady) {
             match timer {
-                Timer::Collect => self.collect(call, clock, io),
+                Timer::Collect => self.collect(call, io),
+                Timer::LastCall => {
+                    let verdict = self.open.get_mut(&call).and_then(|one| one.returned.take());
+                    self.judged(call, verdict, io);
+                }
                 Timer::Overdue => self.inquire(call, view, inquiries, io),
             }
         }
@@ -294,25 +369,32 @@ impl Tries {
         }
     }
 
-    fn collect(&mut self, call: CallId, clock: &Clock, io: &mut Io) {
-        if self.open.get(&call).is_some_and(|one| !one.overdue)
-            && let Some(mut one) = self.open.remove(&call)
-        {
-            let BatchId { epoch, round, .. } = one.sent.batch;
-            one.collects += 1;
-            let request = Request::Collect { epoch, round, packet: one.sent.digest(0) };
-            self.call(one, &request, clock, io);
-        }
+    fn collect(&mut self, call: CallId, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&call) else { return };
+        let BatchId { epoch, round, .. } = one.sent.batch;
+        one.collects += 1;
+        one.next = if one.accepted.is_some() { Next::Persist } else { Next::GiveUp };
+        let request = Request::Collect { epoch, round, packet: one.sent.digest(0) };
+        io.call(call, one.entry(), codec::encode(&request));
     }
 
     /// Asks what became of the whole batch. The call stays open, since the answer may yet come.
     fn inquire(&mut self, call: CallId, view: &View, inquiries: &mut Inquiries, io: &mut Io) {
-        let Some(one) = self.open.get_mut(&call).filter(|one| !one.overdue) else { return };
-        one.overdue = true;
+        let Some(one) = self.open.get_mut(&call) else { return };
+        match one.overdue_at {
+            None => return,
+            Some(at) if at > io.now.steady => return self.timers.set(at, (call, Timer::Overdue)),
+            Some(_) => one.overdue_at = None,
+        }
         let Some((receipted, _)) = &one.accepted else { return self.judged(call, None, io) };
         match inquiries.ask(&receipted.receipt, &one.roster, view, io) {
-            Some(verdict) => self.judged(call, Some(verdict), io),
+            Some(verdict) => self.witnessed(call, Some(verdict), io),
             None => self.overdue.entry(one.sent.batch).or_default().push(call),
         }
     }
+}
+
+/// A random wait, so that the phones of one batch don't all come back at once.
+fn soon(round: Duration, io: &mut Io) -> Duration {
+    round.mul_f32(io.rng.random_range(0.125..0.75))
 }

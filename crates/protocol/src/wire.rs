@@ -117,8 +117,10 @@ pub enum Response {
     Status(Status),
     Directory(Box<Certified>),
     Keys(Bundle),
-    /// The entry has the packet but can't hold the connection. Collect after the round.
-    Taken,
+    /// The entry has the packet but can't hold the connection. Collect after this long.
+    Taken {
+        wait_ms: u32,
+    },
     Accepted(Box<Acceptance>),
     Answered(Box<Answered>),
     Verdict(Verdict),

@@ -20,6 +20,7 @@ use crate::intake::{Declined, Held, Intake, MAX_WAITERS};
 use crate::knock::Knocker;
 use crate::node::Cx;
 use crate::post::Post;
+use crate::recall::Recall;
 use crate::throttle::Throttle;
 
 /// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
@@ -40,6 +41,7 @@ pub struct Entry {
     intakes: BTreeMap<Round, Intake>,
     pub knocker: Knocker,
     pub throttle: Throttle,
+    recall: Recall,
     /// The round from which a new cascade that hasn't answered a knock is probed.
     probe_from: Option<Round>,
     /// Witnesses count a cascade as open again when they see a batch return.
@@ -65,8 +67,8 @@ enum Ending {
 
 impl Entry {
     pub fn new(next: Round, probe_from: Option<Round>) -> Self {
-        let (intakes, knocker, throttle) = Default::default();
-        Self { next, intakes, knocker, throttle, probe_from, tell_witnesses: false }
+        let (intakes, knocker, throttle, recall) = Default::default();
+        Self { next, intakes, knocker, throttle, recall, probe_from, tell_witnesses: false }
     }
 
     /// The round after the last one that has packets, or has been closed.
@@ -93,12 +95,8 @@ impl Post {
         let intake = self.entry.intakes.entry(round);
         let intake = intake.or_insert_with(|| Intake::new(layer, secret.clone(), limit));
         let mut declined = Declined::new();
-        let digest = intake.take(packet, caller.origin, &mut declined);
-        match digest.and_then(|digest| intake.waiters(&digest)) {
-            Some(waiters) if waiters.len() < MAX_WAITERS && !caller.crowded => {
-                waiters.push(caller.request);
-            }
-            Some(_) => reply(caller.request, codec::encode(&Response::Taken), true, cx),
+        match intake.take(packet, caller.origin, &mut declined) {
+            Some(digest) => self.collect(caller, round, digest, cx),
             None => declined.push((caller.request, Decline::Busy)),
         }
         turn_down(declined, cx);
@@ -110,17 +108,33 @@ impl Post {
                 Some(waiters) if waiters.len() < MAX_WAITERS && !caller.crowded => {
                     waiters.push(caller.request);
                 }
-                Some(_) => cx.decline(caller.request, Decline::Pending),
+                Some(_) => {
+                    intake.recalled = intake.recalled.wrapping_add(1);
+                    let place = intake.recalled;
+                    self.recall(caller.request, round, place, cx);
+                }
                 None => cx.decline(caller.request, Decline::Unknown),
             };
         }
         let audience = self.flights.get_mut(&round).and_then(|flight| flight.audience.as_mut());
         let found =
             audience.and_then(|one| Some((one.inputs.leaves().binary_search(&packet).ok()?, one)));
-        match found {
-            Some((at, audience)) => audience.join(at, caller.request, caller.crowded, cx),
-            None => cx.decline(caller.request, Decline::Unknown),
+        let Some((at, audience)) = found else {
+            return cx.decline(caller.request, Decline::Unknown);
+        };
+        if !audience.join(at, caller.request, caller.crowded, cx) {
+            self.recall(caller.request, round, at as u32, cx);
         }
+    }
+
+    /// Ends a request that can't be held, and says when to come back.
+    fn recall(&self, request: RequestId, round: Round, place: u32, cx: &mut Cx) {
+        let oldest = self.flights.iter().find(|(_, one)| one.is_waiting()).map(|(round, _)| *round);
+        let now = cx.node.follower.clock().time(cx.io.now);
+        let wait = self.entry.recall.wait((round, place), oldest, &self.place.roster.params, now);
+        let wait_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX);
+        cx.node.totals.recalled += 1;
+        reply(request, codec::encode(&Response::Taken { wait_ms }), true, cx);
     }
 
     pub fn mind_entry(&mut self, cx: &mut Cx) -> Duration {
@@ -180,7 +194,10 @@ impl Post {
                 self.entry.knocker.sending = !probe;
                 let audience = self.flights.get_mut(&round).and_then(|one| one.audience.as_mut());
                 let audience = audience.expect("an accepted batch has its audience");
-                waiting.into_iter().for_each(|(at, request)| audience.join(at, request, false, cx));
+                for (at, request) in waiting {
+                    let joined = audience.join(at, request, false, cx);
+                    assert!(joined, "an audience holds as many for a packet as an intake");
+                }
             }
             Err(reason) => {
                 waiting.into_iter().for_each(|(_, request)| cx.decline(request, Decline::Closed));
@@ -241,6 +258,8 @@ impl Post {
 
     pub fn entry_returned(&mut self, returned: Signed<Return>, cx: &mut Cx) {
         let round = returned.body.batch.round;
+        let now = cx.node.follower.clock().time(cx.io.now);
+        self.entry.recall.returned(round, &self.place.roster.params, now);
         if self.gate.opened.is_none() && self.gate.closure.is_none() {
             self.open_gate(cx.round, cx);
         }
@@ -252,21 +271,21 @@ impl Post {
 }
 
 impl Audience {
-    /// Gives a phone its acceptance, and its answer now or when that comes.
-    fn join(&mut self, at: usize, request: RequestId, crowded: bool, cx: &mut Cx) {
+    /// Gives a phone its acceptance, and its answer now or when that comes. False if there is
+    /// no answer yet and no room to wait for it.
+    fn join(&mut self, at: usize, request: RequestId, crowded: bool, cx: &mut Cx) -> bool {
         let acceptance =
             Acceptance { receipt: self.receipt.clone(), path: self.inputs.path(at..at + 1) };
         reply(request, codec::encode(&Response::Accepted(Box::new(acceptance))), false, cx);
         match &self.ending {
             Some(ending) => reply(request, ending.response(at, cx), true, cx),
-            None if crowded || usize::from(self.held[at]) >= MAX_WAITERS => {
-                cx.decline(request, Decline::Pending);
-            }
+            None if crowded || usize::from(self.held[at]) >= MAX_WAITERS => return false,
             None => {
                 self.held[at] += 1;
                 self.waiting.push((at, request));
             }
         }
+        true
     }
 
     pub fn answer(&mut self, returned: &Signed<Return>, tree: Tree, answers: Bytes, cx: &mut Cx) {

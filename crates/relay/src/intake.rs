@@ -30,6 +30,8 @@ pub struct Intake {
     by_origin: HashMap<Origin, Vec<usize>>,
     /// The origins that hold more than one packet, by how many.
     heavy: BTreeSet<(usize, Origin)>,
+    /// How many phones have been told to come back.
+    pub recalled: u32,
 }
 
 pub struct Held {
@@ -55,6 +57,7 @@ impl Intake {
             by_digest: HashMap::new(),
             by_origin: HashMap::new(),
             heavy: BTreeSet::new(),
+            recalled: 0,
         }
     }
 

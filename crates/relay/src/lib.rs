@@ -27,6 +27,7 @@ mod node;
 mod post;
 mod produce;
 mod queries;
+mod recall;
 #[cfg(test)]
 mod samples;
 mod stall;

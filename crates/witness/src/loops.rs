@@ -151,7 +151,7 @@ impl Loops {
     pub fn reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Sign> {
         let one = self.flying.get_mut(&call)?;
         let answered = match codec::decode(bytes) {
-            Ok(Response::Taken) => return None,
+            Ok(Response::Taken { .. }) => return None,
             Ok(Response::Accepted(new)) if one.is_accepted_by(&new) => {
                 one.acceptance = Some(*new);
                 return None;

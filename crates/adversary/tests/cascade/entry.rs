@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_crypto::HybridSecret;
 use lanternwire_evidence::{check_acceptance, check_answered};
-use lanternwire_machine::{Action, Bytes, Input, Io, Machine, Origin, RequestId};
+use lanternwire_machine::{Action, Bytes, Duration, Input, Io, Machine, Origin, RequestId};
 use lanternwire_protocol::packet::{Route, build, packet_digest};
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{Epoch, MailboxId, Params, Round, codec};
@@ -118,14 +118,18 @@ fn a_flood_from_one_address_crowds_out_only_itself() {
 }
 
 #[test]
-fn a_crowded_entry_takes_a_packet_and_its_phone_collects_the_answer() {
+fn a_crowded_entry_takes_a_packet_and_has_the_answer_when_it_said() {
     let mut counter = Counter::new(100);
     let (epoch, round) = (counter.rig.roster.epoch, counter.rig.round());
     let (bytes, other) = (counter.packet(round), counter.packet(round));
     let packet = packet_digest(0, &bytes);
     let submitted = counter.ask(1, true, &Request::Submit { epoch, round, packet: bytes });
-    assert_eq!(counter.responses[&submitted], [Response::Taken]);
-    counter.rig.run(1);
+    let [Response::Taken { wait_ms }] = counter.responses[&submitted][..] else {
+        panic!("{:?}", counter.responses[&submitted]);
+    };
+    let early = counter.ask(1, true, &Request::Collect { epoch, round, packet });
+    assert!(matches!(counter.responses[&early][..], [Response::Taken { .. }]));
+    counter.rig.world.run_for(Duration::from_millis(wait_ms.into()));
     let collected = counter.ask(1, true, &Request::Collect { epoch, round, packet });
     let [Response::Accepted(acceptance), Response::Answered(one)] =
         &counter.responses[&collected][..]

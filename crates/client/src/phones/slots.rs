@@ -62,6 +62,7 @@ impl Phones {
                         mail.accepted(flight.cargo.purpose, context!(self, phone, io.rng));
                     }
                 }
+                Report::Promised(id, until) => self.flights.postpone(id, until),
                 Report::Setback(id, why) => self.flights.setback(id, why, &clock, io.now.steady),
                 Report::Over(id, sent, roster, outcome) => {
                     self.totals.tries += 1;

@@ -1,7 +1,7 @@
 //! A network whose phones and desk are in the test's hands, and whose servers can be made to lie
 //! to the public.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
@@ -38,6 +38,8 @@ pub struct Rig {
     pub desks: Vec<Handle<Desk>>,
     /// Each tip that a desk has shown as new, across its restarts.
     pub shown: Rc<RefCell<Vec<Shown>>>,
+    /// Whether servers are told that their connections are running out.
+    pub crowded: Rc<Cell<bool>>,
     lie: Lie,
 }
 
@@ -50,7 +52,7 @@ pub struct Phone {
 
 pub struct Desk(pub Inbox, Rc<RefCell<Vec<Shown>>>);
 
-struct Server(Box<dyn Machine>, NodeId, Lie);
+struct Server(Box<dyn Machine>, NodeId, Lie, Rc<Cell<bool>>);
 
 /// Short rounds, and no loops but the phones', so that any packet harmed is a phone's.
 pub fn params() -> Params {
@@ -82,6 +84,7 @@ impl Rig {
             replicas: Vec::new(),
             desks: Vec::new(),
             shown: Rc::default(),
+            crowded: Rc::default(),
             lie: Rc::new(RefCell::new(Box::new(|_, _| None))),
         };
         for (n, identity) in coalition.relays.iter().enumerate() {
@@ -101,9 +104,10 @@ impl Rig {
         open: impl Fn(Network, Identity, &mut Io) -> Box<dyn Machine> + 'static,
     ) -> Node {
         let (network, identity) = (self.coalition.network.clone(), identity.clone());
-        let (id, lie) = (identity.id(), self.lie.clone());
+        let (id, lie, crowded) = (identity.id(), self.lie.clone(), self.crowded.clone());
         let open = move |io: &mut Io| {
-            Ok::<_, String>(Server(open(network.clone(), identity.clone(), io), id, lie.clone()))
+            let machine = open(network.clone(), identity.clone(), io);
+            Ok::<_, String>(Server(machine, id, lie.clone(), crowded.clone()))
         };
         self.world.add(Place { id: Some(id), public }, open).0
     }
@@ -297,7 +301,10 @@ impl Machine for Desk {
 }
 
 impl Machine for Server {
-    fn handle(&mut self, input: Input, io: &mut Io) {
+    fn handle(&mut self, mut input: Input, io: &mut Io) {
+        if let Input::Request { crowded, .. } = &mut input {
+            *crowded = self.3.get();
+        }
         if let Input::Request { request, bytes, .. } = &input
             && let Ok(asked) = codec::decode(bytes)
             && let Some(lie) = self.2.borrow_mut()(self.1, &asked)

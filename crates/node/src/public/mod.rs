@@ -3,6 +3,9 @@
 //! A phone's connection costs five system calls: accept, read, two writes and close. It is
 //! accepted together with others after a short wait, by when its request has usually arrived, so
 //! the poller never hears of it. Every turn's work is bounded, so links are never kept waiting.
+//!
+//! A turn finishes more connections than it accepts, and a request that is answered at once is
+//! closed in the next turn. So a rush waits in the kernel's queue, and takes no descriptors.
 
 mod client;
 mod share;
@@ -23,8 +26,11 @@ use self::share::{Holder, Load, shedding_order};
 use crate::Error;
 use crate::net::{Net, Source, listen, would_block};
 
-/// Connections accepted, and connections served, in one turn.
-const TURN_CLIENTS: usize = 256;
+/// Connections accepted in one turn.
+const TURN_ARRIVALS: usize = 256;
+
+/// Open connections of each kind served in one turn.
+const TURN_CLIENTS: usize = 2 * TURN_ARRIVALS;
 
 /// A turn stops reading once it has taken this many requests.
 const TURN_REQUESTS: usize = 1024;
@@ -40,6 +46,8 @@ pub struct Public {
     load: Load,
     limit: Load,
     serial: u64,
+    /// The serial number at the start of the last turn.
+    earlier: u64,
 }
 
 impl Public {
@@ -57,6 +65,7 @@ impl Public {
             load: Load::default(),
             limit: Load { connections, requests: limits.open_requests, bytes: limits.public_bytes },
             serial: 0,
+            earlier: 0,
         })
     }
 
@@ -113,17 +122,22 @@ impl Public {
             client.outbox.push(tag, bytes);
         }
         self.load += client.load();
+        let is_prompt = request.0 >> SLOT_BITS > self.earlier && !client.is_shared();
+        if is_prompt && !std::mem::replace(&mut client.listed, true) {
+            self.ready[0].push_front(slot);
+        }
         self.list(slot);
     }
 
     /// Over the bandwidth cap nothing is accepted or read, so nothing more comes to be owed.
     pub fn turn(&mut self, net: &mut Net) {
+        let [single, shared] = self.ready.each_ref().map(VecDeque::len);
+        self.earlier = self.serial;
+        self.serve_ready(0, single, net);
         if net.may_send() && self.accept_at.is_some_and(|at| at <= net.now.steady) {
             self.accept(net);
         }
-        for (kind, count) in self.ready.each_ref().map(VecDeque::len).into_iter().enumerate() {
-            self.serve_ready(kind, count, net);
-        }
+        self.serve_ready(1, shared, net);
         if self.load.share_of(&self.limit) > Load::FULL {
             self.shed(net);
         }
@@ -143,13 +157,13 @@ impl Public {
     }
 
     fn accept(&mut self, net: &mut Net) {
-        for count in 0..TURN_CLIENTS {
+        for count in 0..TURN_ARRIVALS {
             let error = match self.listener.accept() {
                 Ok((stream, caller)) => {
                     let client = Client::new(stream, net.origin(caller), net.now.awake);
                     self.load += client.load();
                     let slot = self.clients.insert(client);
-                    self.list(slot);
+                    self.serve(slot, net);
                     continue;
                 }
                 Err(error) => error,

@@ -90,8 +90,12 @@ impl Samples {
         ];
         let stall = Stall::Notice(Signed::new(Notice { batch, hop, missing: Owed::Return }, relay));
         let stalled = Verdict::Stalled { receipts: trail.receipts.clone(), stall: Box::new(stall) };
-        let responses =
-            [Response::Taken, Response::Done, Response::Verdict(stalled), Response::Trail(trail)];
+        let responses = [
+            Response::Taken { wait_ms: 2500 },
+            Response::Done,
+            Response::Verdict(stalled),
+            Response::Trail(trail),
+        ];
         let Ok(Talk::Report(basis)) = codec::decode(&self.named["authority Report"]) else {
             panic!()
         };
