@@ -61,7 +61,8 @@ pub enum Input {
     Peer { from: NodeId, bytes: Bytes },
     /// A long message to `peer` (if `leaving`) or from it has moved. This comes about eight times
     /// a round while one does, and to the sender once more when the peer has all of it.
-    Underway { peer: NodeId, leaving: bool },
+    /// `head` is the message's first kilobyte.
+    Underway { peer: NodeId, leaving: bool, head: Bytes },
     /// A request from the public. `crowded` says that connections are running out, so the
     /// machine should finish the request now and not hold it.
     Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },

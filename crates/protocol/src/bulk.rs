@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, Digest, Receipt, Signed};
+use crate::{Answers, Batch, BatchId, Digest, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
 const BATCH: u8 = 6;
@@ -23,6 +23,14 @@ pub const PIECE: usize = 256 << 10;
 pub fn is_long(bytes: &[u8]) -> bool {
     bytes.len() > PIECE
         && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
+}
+
+/// The batch that the first bytes of an encoded batch or slice claim to belong to.
+pub fn batch_of(head: &[u8]) -> Option<BatchId> {
+    let ([VERSION, BATCH, _, _, _, _, receipt @ ..] | [VERSION, SLICE, receipt @ ..]) = head else {
+        return None;
+    };
+    Some(Signed::<Receipt>::deserialize(&mut &*receipt).ok()?.body.batch)
 }
 
 /// A batch without its packets.

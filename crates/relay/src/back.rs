@@ -37,6 +37,10 @@ impl Post {
             let sent = flight.sent;
             self.entry.throttle.heard(round, &self.place.roster.params, cx.io.now.awake);
             (flight.watch, flight.overdue) = (Watch::default(), false);
+            // The next hop could lose the packets in a restart, until it has passed them on.
+            if flight.chain.receipts().len() > self.place.hop.index() + 2 {
+                flight.onward = None;
+            }
             if let Some(previous) = self.place.previous() {
                 let news = Message::Progress(flight.chain.progress_from(first));
                 self.place.carry(previous, codec::encode(&news), cx);

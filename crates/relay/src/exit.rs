@@ -2,6 +2,7 @@
 //!
 //! It tries another replica every quarter of a round and gives up after a round. It waits only a
 //! quarter for a mailbox that failed last time, so one that is down delays the others little.
+//! Those waits start once the slices have gone, and are longer for a large slice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,10 +13,11 @@ use lanternwire_machine::{Bytes, Duration, NodeId};
 use lanternwire_protocol::packet::{answer_digest, answer_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Delivery, Digest, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, bulk,
+    BatchId, Delivery, Digest, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, bulk,
 };
 
 use crate::back::Gathered;
+use crate::cargo::Cargo;
 use crate::node::{Cx, Place};
 use crate::post::Post;
 use crate::timers::{self, Due};
@@ -32,7 +34,7 @@ pub struct Mailboxes {
 pub struct Parcel {
     pub mailbox: MailboxId,
     /// The encoded slice.
-    pub message: Bytes,
+    pub message: Cargo,
     run: Range<usize>,
     /// The replica that was asked last.
     replica: usize,
@@ -59,8 +61,9 @@ impl Mailboxes {
                 true => chain.batch().round.0 as usize,
                 false => self.preferred.get(&mailbox).copied().unwrap_or(place.cascade.into()),
             };
-            let parcel = Parcel { mailbox, message, run, replica, delivered: None };
-            parcel.send(place, cx);
+            let parcel =
+                Parcel { mailbox, message: Cargo::Memory(message), run, replica, delivered: None };
+            parcel.send(place, chain.batch(), cx);
             parcel
         };
         slices(output.leaves()).map(parcel).collect()
@@ -68,10 +71,12 @@ impl Mailboxes {
 }
 
 impl Parcel {
-    fn send(&self, place: &Place, cx: &mut Cx) {
+    fn send(&self, place: &Place, batch: &BatchId, cx: &mut Cx) {
         let replicas = place.roster.replicas(self.mailbox);
-        if let Some(replica) = replicas.get(self.replica % replicas.len().max(1)) {
-            place.carry(replica.id, self.message.clone(), cx);
+        if let Some(replica) = replicas.get(self.replica % replicas.len().max(1))
+            && let Some(bytes) = self.message.fetch(batch, cx)
+        {
+            place.carry(replica.id, bytes, cx);
         }
     }
 }
@@ -122,19 +127,21 @@ impl Post {
         let Some(flight) = self.flights.get_mut(&round) else { return Duration::MAX };
         let params = self.place.roster.params;
         let mut missing = flight.parcels.iter().filter(|parcel| parcel.delivered.is_none());
+        // A mailbox's work grows with its slice, and a second copy would only add to it.
+        let largest = missing.clone().map(|one| one.message.in_memory().len()).max();
+        let work = timers::transit(&params, largest.unwrap_or(0)) / 3;
+        let gap = timers::nudge(&params) + work;
         let patience = match missing.clone().next() {
             None => Duration::ZERO,
-            Some(_) if missing.all(|one| self.mailboxes.down.contains(&one.mailbox)) => {
-                timers::nudge(&params)
-            }
-            Some(_) => timers::patience(&params, 0),
+            Some(_) if missing.all(|one| self.mailboxes.down.contains(&one.mailbox)) => gap,
+            Some(_) => timers::patience(&params, 0) + work,
         };
-        match flight.watch.read(cx.io.now.awake, timers::nudge(&params), patience) {
+        match flight.watch.read(cx.io.now.awake, gap, patience) {
             Due::Wait(wait) => return wait,
             Due::Nudge => {
                 for parcel in flight.parcels.iter_mut().filter(|one| one.delivered.is_none()) {
                     parcel.replica += 1;
-                    parcel.send(&self.place, cx);
+                    parcel.send(&self.place, flight.chain.batch(), cx);
                 }
             }
             Due::Expired => self.gather(round, cx),

@@ -1,4 +1,4 @@
-//! Bulky data, one file a batch: an entry's packets, and every hop's trail.
+//! Bulky data, one file a batch: an entry's packets, every hop's trail, and stalled cargo.
 //!
 //! The files have no checksum, because a signed receipt commits to all that they hold.
 
@@ -35,7 +35,7 @@ impl BatchFiles {
         let name = format!("{}.new", self.kind);
         disk.remove(&name)?;
         let (mut offset, mut buffer) = (0, Vec::new());
-        for part in parts {
+        for part in parts.into_iter().flat_map(|part| part.chunks(WRITE_BYTES)) {
             if buffer.len() >= WRITE_BYTES {
                 disk.write(&name, offset, &buffer)?;
                 offset += buffer.len() as u64;
@@ -58,6 +58,16 @@ impl BatchFiles {
         let name = self.name(*self.held.get(&key(batch))?);
         let len = disk.size(&name).ok()??;
         disk.read(&name, 0, len.try_into().ok()?).ok()
+    }
+
+    pub fn load_part(
+        &self,
+        batch: &BatchId,
+        offset: u64,
+        len: usize,
+        disk: &mut dyn Disk,
+    ) -> Option<Vec<u8>> {
+        disk.read(&self.name(key(batch)), offset, len).ok()
     }
 
     /// A file that can't be removed now is left to [`BatchFiles::expire`].

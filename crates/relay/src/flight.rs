@@ -6,6 +6,7 @@ use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::{HOPS, Owed, Round, Verdict, codec};
 
+use crate::cargo::Cargo;
 use crate::entry::Audience;
 use crate::exit::Parcel;
 use crate::loops::Loops;
@@ -23,8 +24,8 @@ pub struct Flight {
     /// was rebuilt after a restart never has it.
     pub wiring: Option<Wiring>,
     pub loops: Loops,
-    /// The encoded batch for the next relay, until it has returned.
-    pub onward: Option<Bytes>,
+    /// The encoded batch for the next relay, until the one after has signed for it or it returns.
+    pub onward: Option<Cargo>,
     /// At the exit, the slices that no mailbox has signed for, or all of them until it returns.
     pub parcels: Vec<Parcel>,
     /// The encoded answers for the previous relay.
@@ -33,6 +34,8 @@ pub struct Flight {
     pub audience: Option<Audience>,
     /// The wait for whatever comes next from downstream.
     pub watch: Watch,
+    /// How long it may take to cross a link, behind the batches that were sent before it.
+    pub transit: Duration,
     /// The wait once the batch's time is up, which no news starts again.
     pub overtime: Watch,
     /// Whether its receipts so far are being saved because it has waited into its last round.
@@ -58,6 +61,7 @@ impl Flight {
             answers: None,
             audience: None,
             watch: Watch::default(),
+            transit: Duration::ZERO,
             overtime: Watch::default(),
             overdue: false,
             sent,

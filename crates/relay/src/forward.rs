@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::{BadTrail, Chain, List};
-use lanternwire_machine::{Bytes, NodeId};
+use lanternwire_machine::{Bytes, Duration, NodeId};
 use lanternwire_protocol::packet::{Layer, Peeled, packet_len, peel_all};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Signed, bulk, codec,
 };
 
+use crate::cargo::Cargo;
 use crate::flight::{Flight, is_overdue};
 use crate::gate::Cause;
 use crate::ledger::Record;
@@ -18,7 +19,7 @@ use crate::loops::Loops;
 use crate::mix::{Load, Mixed};
 use crate::node::Cx;
 use crate::post::Post;
-use crate::timers::HOLD_ROUNDS;
+use crate::timers::{self, HOLD_ROUNDS};
 
 /// A peeled batch, and what came with it.
 pub struct Arrival {
@@ -107,6 +108,16 @@ impl Post {
         self.flights.values().filter(|flight| flight.is_waiting()).count()
     }
 
+    /// Every hop counts the entry's packets, and has no more batches out than the hop before it.
+    /// So no hop allows a batch more time than those upstream do.
+    fn transit(&self, new: &Chain) -> Duration {
+        let ahead = self.flights.values().filter(|one| one.is_waiting()).map(|one| &one.chain);
+        let packets: usize =
+            ahead.chain([new]).filter_map(|one| one.packets(0)).map(<[_]>::len).sum();
+        let params = &self.place.roster.params;
+        timers::transit(params, packets * packet_len(params, 0))
+    }
+
     fn is_in_time(&self, round: Round, cx: &Cx) -> bool {
         cx.round <= self.place.roster.params.last_round(round, self.place.hop.index())
     }
@@ -149,13 +160,16 @@ impl Post {
 
         let mut flight =
             Flight::new(chain, new.then_some(wiring), loops, cx.node.totals.at(hop).batches);
+        flight.transit = self.transit(&flight.chain);
         if let Some(previous) = place.previous() {
             let progress = Message::Progress(flight.chain.progress_from(hop));
             place.carry(previous, codec::encode(&progress), cx);
         }
         if let Some(next) = place.next() {
             let onward = Message::Batch(flight.chain.batch_from(hop, Bytes::new(), probe));
-            place.carry(next, flight.onward.insert(bulk::encode(&onward, &packets)).clone(), cx);
+            let onward = bulk::encode(&onward, &packets);
+            place.carry(next, onward.clone(), cx);
+            flight.onward = Some(Cargo::Memory(onward));
         } else {
             flight.parcels = self.mailboxes.post(place, &flight.chain, &tree, &packets, cx);
         }

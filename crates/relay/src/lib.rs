@@ -10,6 +10,7 @@
 //! - It blames a neighbour only by its own awake clock, and never because someone asked it to.
 
 mod back;
+mod cargo;
 mod entry;
 mod exit;
 mod files;
@@ -306,7 +307,13 @@ impl<M: Mixer> Machine for Relay<M> {
                     Cx::new(&mut self.node, &mut self.mixer, io).decline(request, Decline::Invalid)
                 }
             },
-            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => {}
+            Input::Underway { peer, leaving, head } => {
+                let Some(batch) = bulk::batch_of(&head) else { return };
+                if let Some(post) = self.posts.get_mut(&batch.epoch) {
+                    post.take_underway(peer, leaving, batch.round, io.now.awake);
+                }
+            }
+            Input::Reply { .. } | Input::Ended { .. } => {}
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Node {
     pub trails: BatchFiles,
     /// An entry's accepted packets, until their batch returns.
     pub packets: BatchFiles,
+    /// Batches and slices that are stuck, and too large to wait in memory.
+    pub cargo: BatchFiles,
     pub totals: Totals,
     pub draining: bool,
     pub disk_failed: bool,
@@ -57,6 +59,7 @@ impl Node {
             ledger: Ledger::open(&network.params, &files, io.disk)?,
             trails: BatchFiles::open("trail", &files),
             packets: BatchFiles::open("packets", &files),
+            cargo: BatchFiles::open("cargo", &files),
             follower: Follower::open(network, identity.id(), io),
             boot: BootId(io.rng.random()),
             totals: Totals::default(),
@@ -90,6 +93,7 @@ impl Node {
         if self.follower.clock().is_locked() || !self.began_before_start(round - params.list_rounds)
         {
             let expired = (self.packets.expire(round - HOLD_ROUNDS, disk))
+                .and(self.cargo.expire(round - HOLD_ROUNDS, disk))
                 .and(self.trails.expire(round - params.list_rounds, disk))
                 .and(self.ledger.expire(round - params.keep_rounds, disk));
             self.stored(expired);

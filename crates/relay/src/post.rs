@@ -152,6 +152,7 @@ impl Post {
         }
         let newest = self.flights.last_key_value().map_or(cx.round, |(round, _)| *round);
         self.flights.retain(|_, flight| flight.is_held(cx.round, newest));
+        self.mind_cargo(cx);
         if self.place.hop == Hop::ENTRY {
             wait = wait.min(self.mind_entry(cx));
         }

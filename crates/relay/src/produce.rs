@@ -10,6 +10,7 @@ use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Owed, Reason, Round, Trail, codec};
 
+use crate::cargo::Cargo;
 use crate::forward::is_current;
 use crate::knock::Signal;
 use crate::node::{Cx, Place};
@@ -130,12 +131,16 @@ impl Post {
         let chain = &flight.chain;
         let receipt = |hop| chain.receipt(hop).map(|one| Evidence::Receipt(Box::new(one.clone())));
         let (goods, word) = match owed {
-            Owed::Batch => (flight.onward.clone(), hop.next().and_then(receipt)),
+            // A witness has no use for a batch that has crossed the link.
+            Owed::Batch => match hop.next().and_then(receipt) {
+                Some(word) if cx.is_witness(to) => (None, Some(word)),
+                word => (flight.onward.clone(), word),
+            },
             Owed::Receipt => (None, receipt(hop)),
             Owed::Return => {
                 let returned =
                     chain.returned(hop).map(|one| Evidence::Return(Box::new(one.clone())));
-                (flight.answers.clone(), returned)
+                (flight.answers.clone().map(Cargo::Memory), returned)
             }
             Owed::Slice(mailbox) => {
                 let parcel = flight.parcels.iter().find(|parcel| parcel.mailbox == mailbox);
@@ -144,7 +149,11 @@ impl Post {
             }
         };
         match (goods, word) {
-            (Some(bytes), _) if flight.may_resend(to, owed, 0, cx) => place.carry(to, bytes, cx),
+            (Some(cargo), _) if flight.may_resend(to, owed, 0, cx) => {
+                if let Some(bytes) = cargo.fetch(&place.batch(round), cx) {
+                    place.carry(to, bytes, cx);
+                }
+            }
             (_, Some(word)) if cx.is_witness(to) => cx.show(to, word),
             _ => {}
         }

@@ -4,7 +4,8 @@
 //! that batch and comes from this hop or a later one.
 
 use lanternwire_evidence::{BadTrail, batch_of, check_evidence, check_verdict};
-use lanternwire_machine::{Duration, NodeId};
+use lanternwire_machine::{Awake, Duration, NodeId};
+use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     Drain, Evidence, HOPS, Hop, Notice, Owed, Reason, Receipt, Round, Signed,
@@ -102,6 +103,26 @@ impl Post {
         Duration::ZERO
     }
 
+    /// A wait for a batch to cross a link doesn't run while that batch, or one ahead of it, moves.
+    pub fn take_underway(&mut self, peer: NodeId, leaving: bool, round: Round, now: Awake) {
+        let (params, hop) = (&self.place.roster.params, self.place.hop);
+        if !leaving {
+            let largest = params.max_packets(0) * packet_len(params, 0);
+            let expected = self.expected.as_mut().filter(|_| self.place.previous() == Some(peer));
+            expected
+                .into_iter()
+                .for_each(|one| one.watch.defer(now, timers::transit(params, largest)));
+        } else if self.place.next().is_none_or(|next| next == peer)
+            && let Some(sent) = self.flights.get(&round).map(|moving| moving.sent)
+        {
+            for flight in self.flights.values_mut() {
+                if flight.sent >= sent && flight.chain.receipts().len() == hop.index() + 1 {
+                    flight.watch.defer(now, flight.transit);
+                }
+            }
+        }
+    }
+
     pub fn mind_flight(&mut self, round: Round, cx: &mut Cx) -> Duration {
         let Some(flight) = self.flights.get_mut(&round) else { return Duration::MAX };
         flight.mind_overdue(cx);
@@ -114,9 +135,11 @@ impl Post {
         let distance = flight.chain.receipts().len() - 1 - self.place.hop.index();
         let (owed, gap) = match distance {
             0 => (Owed::Receipt, timers::nudge(&params)),
-            _ => (Owed::Return, timers::nudge(&params) * 3),
+            _ => (Owed::Return, timers::nudge(&params) * 3 + flight.transit),
         };
-        let mut due = flight.watch.read(cx.io.now.awake, gap, timers::patience(&params, distance));
+        let patience =
+            timers::patience(&params, distance) + timers::unseen(flight.transit, distance);
+        let mut due = flight.watch.read(cx.io.now.awake, gap, patience);
         if cx.round > params.last_round(round, HOPS) {
             let most = timers::patience(&params, Hop::EXIT.index() - self.place.hop.index());
             due = due.min(flight.overtime.read(cx.io.now.awake, most, most));

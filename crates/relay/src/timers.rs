@@ -1,7 +1,7 @@
 //! Every timer of a relay. `docs/timers.md` has the same table, with the reasons.
 
 use lanternwire_machine::{Awake, Duration};
-use lanternwire_protocol::Params;
+use lanternwire_protocol::{Params, bulk};
 
 /// A batch that hasn't returned is held, packets and all, until this many rounds after its own.
 pub const HOLD_ROUNDS: u64 = 16;
@@ -24,10 +24,27 @@ pub fn nudge(params: &Params) -> Duration {
     params.round() / 4
 }
 
+/// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
+/// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
+const SLOWEST_LINK: u64 = 6000;
+const TRANSIT_ROUNDS: u64 = 3;
+
+/// The longest that this many bytes may take to cross a link, beyond the usual patience.
+pub fn transit(params: &Params, bytes: usize) -> Duration {
+    let ms = bytes.saturating_sub(bulk::PIECE) as u64 / SLOWEST_LINK;
+    Duration::from_millis(ms).min(params.rounds(TRANSIT_ROUNDS))
+}
+
 /// How long a hop waits when the newest receipt that it holds is `distance` hops beyond its own.
 /// The hop nearest to a stall has the least patience, so its notice stops every other timer.
 pub fn patience(params: &Params, distance: usize) -> Duration {
     params.rounds(1 + distance as u64)
+}
+
+/// What a hop adds to its patience for links that it can't see: the batch's `transit` over one,
+/// and a third of that for its answers over each.
+pub fn unseen(transit: Duration, distance: usize) -> Duration {
+    if distance == 0 { Duration::ZERO } else { transit + transit * distance as u32 / 3 }
 }
 
 /// Times a wait that may end in blame, on the clock that leaves out this node's own pauses.
@@ -37,6 +54,7 @@ pub struct Watch {
     /// leave after, so a watch starts at the next call and charges nobody for that work.
     started: Option<Awake>,
     nudges: u32,
+    deferred: Duration,
 }
 
 /// What a [`Watch`] asks for, the most urgent first.
@@ -49,6 +67,16 @@ pub enum Due {
 }
 
 impl Watch {
+    /// Starts the wait again because bytes are moving, but by no more than `most` in all.
+    pub fn defer(&mut self, now: Awake, most: Duration) {
+        let Some(started) = &mut self.started else { return };
+        let by = (now - *started).min(most.saturating_sub(self.deferred));
+        (*started, self.deferred) = (*started + by, self.deferred + by);
+        if *started == now {
+            self.nudges = 0;
+        }
+    }
+
     pub fn read(&mut self, now: Awake, gap: Duration, patience: Duration) -> Due {
         let waited = now - *self.started.get_or_insert(now);
         let next = gap * (self.nudges + 1);

@@ -4,6 +4,7 @@
 mod entry;
 mod epochs;
 mod faults;
+mod heavy;
 mod lies;
 mod rig;
 mod silence;

@@ -108,17 +108,18 @@ impl Outgoing {
         })
     }
 
-    /// Takes an acknowledgement. Returns whether the machine is due to hear.
-    pub fn got(&mut self, mark: Mark, now: Awake, round: Duration) -> bool {
+    /// Takes an acknowledgement. Returns the message's head if the machine is due to hear.
+    pub fn got(&mut self, mark: Mark, now: Awake, round: Duration) -> Option<Bytes> {
         if mark.number != self.number || mark.at <= self.got || mark.at > self.sent {
-            return false;
+            return None;
         }
         self.got = mark.at;
+        let head = head(self.queue.front()?);
         let whole = self.queue.pop_front_if(|message| message.len() == mark.at).is_some();
         if whole {
             self.begin(0);
         }
-        self.pace.step(now, round) || whole
+        (self.pace.step(now, round) || whole).then_some(head)
     }
 
     /// Pieces may have been lost. Returns whether the first message is given up.
@@ -159,8 +160,8 @@ pub struct Incoming {
 pub enum Taken {
     /// It was stale, or must wait for an earlier one.
     Nothing,
-    /// With whether the machine is due to hear.
-    Moved(bool),
+    /// With the message's head, if the machine is due to hear.
+    Moved(Option<Bytes>),
     Whole(Bytes),
     /// No sender that keeps the rules sends such a piece.
     Invalid,
@@ -212,11 +213,15 @@ impl Incoming {
         if std::mem::replace(&mut mark.at, body.len()) == body.len() {
             return Taken::Nothing;
         }
-        match self.body.take_if(|body| body.len() == len) {
-            Some(body) => Taken::Whole(body.into()),
-            None => Taken::Moved(self.pace.step(now, round)),
+        if body.len() < len {
+            return Taken::Moved(self.pace.step(now, round).then(|| head(body)));
         }
+        Taken::Whole(self.body.take().unwrap_or_default().into())
     }
+}
+
+fn head(message: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&message[..message.len().min(1024)])
 }
 
 #[cfg(test)]
@@ -248,7 +253,10 @@ mod tests {
             let pieces = pieces(&mut out);
             assert_eq!(pieces.len(), count);
             pieces.into_iter().rev().for_each(|piece| last = Some(take(&mut incoming, piece)));
-            assert!(out.got(Mark::decode(&incoming.mark().unwrap().encode()).unwrap(), NOW, ROUND));
+            assert!(
+                out.got(Mark::decode(&incoming.mark().unwrap().encode()).unwrap(), NOW, ROUND)
+                    .is_some()
+            );
         }
         assert!(last == Some(Taken::Whole(message)));
         assert_eq!((out.len(), incoming.held()), (0, 0));
@@ -260,7 +268,7 @@ mod tests {
         let first = pieces(&mut out);
         assert!(!out.start_over());
         let second = pieces(&mut out);
-        assert_eq!(take(&mut incoming, second[0].clone()), Taken::Moved(true));
+        assert_eq!(take(&mut incoming, second[0].clone()), Taken::Moved(Some(head(&message))));
         assert_eq!(take(&mut incoming, first[1].clone()), Taken::Nothing);
         assert!(take(&mut incoming, second[1].clone()) == Taken::Whole(message));
         assert!(!out.start_over() && pieces(&mut out).len() == 2 && out.start_over());

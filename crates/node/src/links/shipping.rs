@@ -91,20 +91,20 @@ impl Links {
         let peer = self.peers.get_mut(&from).expect("open links are admitted");
         let before = peer.incoming.mark();
         for frame in frames {
-            let underway = |leaving| Input::Underway { peer: from, leaving };
+            let underway = |leaving| move |head| Input::Underway { peer: from, leaving, head };
             net.inputs.extend(match frame {
                 Frame::Short(bytes) => {
                     peer.heard_on(slot);
                     Some(Input::Peer { from, bytes })
                 }
-                Frame::Got(mark) => peer.outgoing.got(mark, now, round).then(|| underway(true)),
+                Frame::Got(mark) => peer.outgoing.got(mark, now, round).map(underway(true)),
                 Frame::Piece(mark, piece) => {
                     self.held -= peer.incoming.held();
                     let taken = peer.incoming.take((mark, piece), limit, now, round);
                     self.held += peer.incoming.held();
                     match taken {
                         Taken::Nothing => None,
-                        Taken::Moved(due) => due.then(|| underway(false)),
+                        Taken::Moved(head) => head.map(underway(false)),
                         Taken::Whole(bytes) => Some(Input::Peer { from, bytes }),
                         Taken::Invalid => return Err(Broken::Rule),
                     }

@@ -38,8 +38,8 @@ fn a_batch_that_is_still_on_its_way_is_not_sent_again() {
 fn both_ends_hear_that_a_long_message_is_moving() {
     let (one, two) = pair(server(1), server(2));
     one.send(2, long(5 << 20));
-    assert!(matches!(one.next(), Input::Underway { peer, leaving: true } if peer == id(2)));
-    assert!(matches!(two.next(), Input::Underway { peer, leaving: false } if peer == id(1)));
+    assert!(matches!(one.next(), Input::Underway { peer, leaving: true, .. } if peer == id(2)));
+    assert!(matches!(two.next(), Input::Underway { peer, leaving: false, .. } if peer == id(1)));
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Batches of many megabytes, on links that need more than a round for one.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lanternwire_adversary::relay::Behaviour::DropNoAck;
+use lanternwire_machine::{Bytes, Duration, Input, Machine};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Hop, Owed, Params, Round};
+use lanternwire_world::Fate;
+
+use crate::rig::{ROUND, Rig, params};
+
+/// One cascade, whose batches are 11 MB each.
+fn heavy() -> Rig {
+    Rig::with(1, Params { room_in: 4000, ..params() }, 5, 4000)
+}
+
+/// Makes each of the next `batches` take `time` from the second hop to the third, and tells the
+/// sender meanwhile, as a driver does. Returns the round of the first.
+fn crawl(rig: &mut Rig, batches: u64, time: Duration, rounds: u32) -> Round {
+    let moving = Rc::new(RefCell::new(BTreeMap::new()));
+    let (first, sender, receiver, seen) = (rig.round(), rig.at(1), rig.at(2), moving.clone());
+    rig.meddle(move |passing, message| match message {
+        Message::Batch(batch) if (passing.from, passing.to) == (sender.into(), receiver.into()) => {
+            let round = batch.receipts[0].body.batch.round;
+            if !(first..first + batches).contains(&round) {
+                return Fate::Pass;
+            }
+            let head = Bytes::copy_from_slice(&passing.bytes[..1024]);
+            let arrives = seen.borrow_mut().entry(round).or_insert((passing.at + time, head)).0;
+            Fate::Delay(arrives.saturating_sub(passing.at))
+        }
+        _ => Fate::Pass,
+    });
+    for _ in 0..8 * rounds {
+        rig.run_for(ROUND / 8);
+        let (peer, now) = (rig.id(2), rig.world.elapsed());
+        let moving = moving.borrow().values().find(|(arrives, _)| *arrives >= now).cloned();
+        if let Some((_, head)) = moving {
+            let input = Input::Underway { peer, leaving: true, head };
+            rig.world.with(sender, |relay, io| relay.handle(input, io));
+        }
+    }
+    first
+}
+
+/// How long after it began to send that batch the second hop filed its notice.
+fn waited(rig: &Rig, round: Round) -> Duration {
+    let (tap, batch) = (rig.tap(), rig.roster.batch(0, round));
+    tap.notices[&(batch, Hop::new(1).unwrap(), Owed::Receipt)] - tap.forwarded[&(batch, 1)]
+}
+
+#[test]
+fn a_batch_that_is_still_crossing_cuts_no_link() {
+    let mut rig = heavy();
+    let round = crawl(&mut rig, 1, ROUND * 5 / 4, 4);
+    assert!(rig.tap().returns.contains_key(&(rig.id(1), rig.roster.batch(0, round))));
+    rig.assert_spotless();
+}
+
+#[test]
+fn ignoring_a_large_batch_costs_the_link_a_round_after_its_last_byte_while_the_next_moves() {
+    let mut rig = heavy();
+    rig.corrupt_one(2, DropNoAck);
+    let round = crawl(&mut rig, 2, ROUND / 4, 4);
+    let waited = waited(&rig, round);
+    assert!(waited > ROUND && waited <= ROUND * 5 / 4, "{waited:?}");
+    rig.assert_blame_stops_at(&[2]);
+}
+
+#[test]
+fn reading_slowly_gains_little_time_and_the_batch_waits_on_the_disk_for_witnesses() {
+    let mut rig = heavy();
+    let round = crawl(&mut rig, 1, ROUND * 20, 8);
+    assert!(waited(&rig, round) < 2 * ROUND);
+    let files = rig.world.with(rig.at(1), |_, io| io.disk.list().unwrap()).unwrap();
+    assert!(files.iter().any(|name| name.starts_with(&format!("cargo-{round}-"))), "{files:?}");
+    assert!(rig.tap().returns.contains_key(&(rig.id(2), rig.roster.batch(0, round))));
+    rig.assert_blame_stops_at(&[2]);
+}

@@ -1,0 +1,74 @@
+//! The packets that a flight holds in case someone asks for them again.
+//!
+//! Stalled batches and failed slices are held for up to 16 rounds. Past [`MEMORY_BYTES`] they wait
+//! on the disk, so that a relay's memory doesn't grow with its neighbours' troubles.
+
+use lanternwire_machine::Bytes;
+use lanternwire_protocol::BatchId;
+
+use crate::flight::Flight;
+use crate::node::Cx;
+use crate::post::Post;
+
+/// The most that a post keeps in memory for batches that it has stopped waiting for.
+const MEMORY_BYTES: usize = 8 << 20;
+
+/// An encoded batch or slice.
+#[derive(Clone)]
+pub enum Cargo {
+    Memory(Bytes),
+    /// Its offset and length in the batch's file.
+    Stowed(u64, usize),
+}
+
+impl Cargo {
+    pub fn fetch(&self, batch: &BatchId, cx: &mut Cx) -> Option<Bytes> {
+        match self {
+            Self::Memory(bytes) => Some(bytes.clone()),
+            Self::Stowed(offset, len) => {
+                cx.node.cargo.load_part(batch, *offset, *len, cx.io.disk).map(Bytes::from)
+            }
+        }
+    }
+
+    pub fn in_memory(&self) -> &[u8] {
+        match self {
+            Self::Memory(bytes) => bytes,
+            Self::Stowed(..) => &[],
+        }
+    }
+}
+
+impl Flight {
+    fn cargo(&self) -> impl Iterator<Item = &[u8]> {
+        self.onward.iter().chain(self.parcels.iter().map(|one| &one.message)).map(Cargo::in_memory)
+    }
+
+    pub fn cargo_len(&self) -> usize {
+        self.cargo().map(<[u8]>::len).sum()
+    }
+
+    fn stow(&mut self, cx: &mut Cx) -> Option<()> {
+        let saved = cx.node.cargo.save(self.chain.batch(), self.cargo(), cx.io.disk);
+        cx.node.stored(saved)?;
+        let mut offset = 0;
+        for cargo in
+            self.onward.iter_mut().chain(self.parcels.iter_mut().map(|one| &mut one.message))
+        {
+            let len = cargo.in_memory().len();
+            *cargo = Cargo::Stowed(offset, len);
+            offset += len as u64;
+        }
+        Some(())
+    }
+}
+
+impl Post {
+    /// Writes at most one file a call, since each is synced.
+    pub fn mind_cargo(&mut self, cx: &mut Cx) {
+        let idle = |flight: &Flight| if flight.is_waiting() { 0 } else { flight.cargo_len() };
+        if !cx.node.disk_failed && self.flights.values().map(idle).sum::<usize>() > MEMORY_BYTES {
+            self.flights.values_mut().max_by_key(|one| idle(one)).and_then(|one| one.stow(cx));
+        }
+    }
+}
