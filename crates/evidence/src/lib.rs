@@ -10,7 +10,7 @@ mod verdict;
 mod way_back;
 
 pub use chain::{BadTrail, Chain};
-pub use examine::{Examined, examine, trace};
+pub use examine::{Examined, Trees, examine, examine_with, trace};
 pub use fact::{Blame, Fact, batch_of, check_evidence, voids};
 pub use judge::{BadClaim, Conviction, Lie, MAX_PROOF_BYTES, accused, judge};
 pub use list::{List, slices};

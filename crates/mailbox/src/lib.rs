@@ -7,6 +7,7 @@
 //! - A slice with a few tips costs the same writes, syncs and messages as one with none.
 //! - After any start, no slice is answered until a peer has been caught up with.
 
+pub mod backlog;
 mod catch_up;
 mod commit;
 pub mod dated;
@@ -19,19 +20,20 @@ mod slices;
 mod tags;
 pub mod talk;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
+use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer};
 use lanternwire_message::{Era, period};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
     Bundle, Digest, Identity, MailboxId, Network, NewsroomCard, Params, Roster, Round, Signed,
-    Slice, codec,
+    codec,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
 
+use backlog::Backlog;
 use catch_up::CatchUp;
 use commit::Commits;
 use dated::DatedKeys;
@@ -73,7 +75,7 @@ struct Replica {
     commits: Commits,
     peers: Vec<CatchUp>,
     caught_up: bool,
-    slices: VecDeque<(NodeId, Box<Slice>, Steady)>,
+    backlog: Backlog,
     write: Write,
     /// Marks that a failing disk refused. Their desk may not live to send them again.
     unwritten_marks: BTreeMap<Key, Record>,
@@ -145,7 +147,9 @@ impl Machine for Mailbox {
                     codec::decode(&bytes).ok().and_then(|one| self.follower.handle(from, one, io));
                 let (Some(replica), Some(message)) = (&mut self.replica, message) else { return };
                 match message {
-                    Message::Slice(slice) => replica.queue(from, slice, &self.follower, io),
+                    Message::Slice(slice) => {
+                        replica.backlog.offer(from, slice, &self.follower, io.now.awake)
+                    }
                     Message::Produce(batch, _) if self.follower.newest().is_witness(from) => {
                         replica.produce(from, batch, io);
                     }
@@ -187,7 +191,9 @@ impl Machine for Mailbox {
             "key_periods": replica.keys.periods().len(),
             "packets": packets,
             "slices": slices,
-            "refused_slices": refused_slices,
+            "refused_slices": refused_slices + replica.backlog.refused,
+            "lapsed_slices": replica.backlog.lapsed,
+            "slices_waiting": replica.backlog.waiting(),
             "open_commits": replica.commits.len(),
         })
     }
@@ -221,7 +227,7 @@ impl Replica {
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),
             caught_up: false,
-            slices: VecDeque::new(),
+            backlog: Backlog::new(roster.params),
             write: Write::default(),
             unwritten_marks: BTreeMap::new(),
             next_checkpoint: round + CHECKPOINT_ROUNDS,
@@ -283,13 +289,13 @@ impl Replica {
         {
             self.intake.forget(&slice);
         }
-        self.open_slices(follower, io);
+        let more = self.open_slices(follower, io);
         let writing = !self.write.waiting.is_empty();
         if !writing || self.shelf.ring_is_full() {
             self.keep_house(follower, io);
         }
         // Returning before the write lets the copies leave, so the peers sync while this one does.
-        if writing { Duration::ZERO } else { wait }
+        if writing || more { Duration::ZERO } else { wait }
     }
 
     /// One write and one sync for everything that came since the last.

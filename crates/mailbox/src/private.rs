@@ -32,6 +32,7 @@ impl Replica {
                 self.stage(records, private.len(), Waiter::Put { from, id })
             }
             (Some(Talk::Synced(id)), Some(_)) => self.commits.synced(id, from, io),
+            (Some(Talk::Opened(batches)), Some(_)) => self.backlog.claim(batches),
             (Some(Talk::List { id, after, keys }), _) => {
                 if peer.is_some() && keys != Some(self.keys_digest) {
                     let keys = Talk::Keys { dated: self.keys.all(), card: self.card.clone() };

@@ -4,54 +4,21 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
 use lanternwire_message::{Answer, Era, Payload, Poll, period};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Hop, Params, Slice};
+use lanternwire_protocol::{BatchId, Params};
 use rand::Rng as _;
 
+use crate::backlog::Waiting;
 use crate::commit::Owed;
-use crate::intake::BadSlice;
 use crate::record::{Body, Record};
 use crate::shelf::Shelf;
 use crate::talk::Talk;
 use crate::{Replica, Waiter};
 
-/// The slices that one sender may have waiting. More are ignored.
-const MAX_QUEUED: usize = 64;
-
-/// The bytes of slices that may wait for epochs that are held, and again for those that are not.
-const MAX_QUEUED_BYTES: usize = 256 << 20;
-
-/// A run's path has at most two digests for each of a tree's 32 levels.
-const MAX_PATH_BYTES: usize = 8 + 2 * 32 * 32;
-
 /// The records that a replica holds, at about 150 bytes of memory each. Past this, fragments are
 /// answered `Nothing` and stay on their phones.
 const MAX_RECORDS: usize = 8_000_000;
 
-/// How long a slice waits for a directory, a key or the catch-up.
-const HOLD_ROUNDS: u64 = 2;
-
 impl Replica {
-    /// Any admitted server can name an epoch that is not held, and nothing can be checked until it
-    /// is. So those slices wait under a bound of their own.
-    pub(crate) fn queue(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, io: &Io) {
-        let roster_of = |slice: &Slice| follower.roster(slice.receipt.body.batch.epoch);
-        let roster = roster_of(&slice);
-        let entitled = roster.is_none_or(|roster| {
-            let exit = roster.relay(&slice.receipt.body.batch, Hop::EXIT);
-            exit.is_ok_and(|exit| exit.id == from) || follower.newest().is_witness(from)
-        });
-        let theirs = self.slices.iter().filter(|(sender, ..)| *sender == from).count();
-        let alike =
-            self.slices.iter().filter(|(_, one, _)| roster_of(one).is_some() == roster.is_some());
-        let bytes: usize = alike.map(|(_, slice, _)| slice.packets.len()).sum();
-        let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
-        if entitled && short && theirs < MAX_QUEUED && bytes < MAX_QUEUED_BYTES {
-            self.slices.push_back((from, slice, io.now.steady));
-        } else {
-            self.totals.refused_slices += 1;
-        }
-    }
-
     /// Answers a witness that asks what became of a batch's slice.
     pub(crate) fn produce(&mut self, to: NodeId, batch: BatchId, io: &mut Io) {
         for (slice, delivery) in self.intake.deliveries(batch) {
@@ -59,12 +26,22 @@ impl Replica {
         }
     }
 
-    /// Opens every slice that can be, and starts one commit for them all.
-    pub(crate) fn open_slices(&mut self, follower: &Follower, io: &mut Io) {
+    /// Opens a turn's worth of slices, and starts one commit for them all. The rest wait, as do
+    /// those that lack a directory, a key or the catch-up. Returns whether more can be opened.
+    pub(crate) fn open_slices(&mut self, follower: &Follower, io: &mut Io) -> bool {
         let (params, era) = (self.params, Era::of(&self.params, self.totals.round));
         let (mut records, mut owed, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
-        let able = self.may_answer() && !self.slices.is_empty() && !self.commits.is_full();
-        for (to, slice, since) in std::mem::take(&mut self.slices) {
+        self.backlog.keep_time(self.totals.round, io.now.awake);
+        let able = self.may_answer() && self.backlog.waiting() > 0 && !self.commits.is_full();
+        let (mut opened, most) = (0, self.backlog.packets_a_turn());
+        while able && opened < most {
+            let openable = |batch: &BatchId| {
+                follower.roster(batch.epoch).is_some()
+                    && self.keys.secrets(batch.round).next().is_some()
+            };
+            let Some(next) = self.backlog.next(io.now.awake, openable) else { break };
+            opened += next.cost(&params);
+            let Waiting { from: to, slice, .. } = next;
             let period = period(slice.receipt.body.batch.round);
             let answer = |payload, io: &mut Io| match payload {
                 Payload::Tip(fragment) => {
@@ -83,8 +60,8 @@ impl Replica {
                     Answer::Nothing
                 }
             };
-            match able.then(|| self.intake.take((to, &slice), follower, &self.keys, io, answer)) {
-                Some(Ok(taken)) => {
+            match self.intake.take((to, &slice), follower, &self.keys, io, answer) {
+                Ok(taken) => {
                     let list = if taken.packets == 0 { &mut repeats } else { &mut owed };
                     list.push(Owed { to, slice: taken.id, delivery: taken.message });
                     self.totals.packets += taken.packets as u64;
@@ -92,21 +69,20 @@ impl Replica {
                         follower.tell_witnesses(&Message::Evidence(evidence), io);
                     }
                 }
-                None | Some(Err(BadSlice::UnknownEpoch | BadSlice::NoKey))
-                    if io.now.steady - since < params.rounds(HOLD_ROUNDS) =>
-                {
-                    self.slices.push_back((to, slice, since));
-                }
-                _ => self.totals.refused_slices += 1,
+                Err(_) => self.totals.refused_slices += 1,
             }
         }
         if !owed.is_empty() {
             self.commit(records, owed, io);
         }
         repeats.into_iter().for_each(|again| self.commits.repeat(again, io));
+        opened >= most
     }
 
     fn commit(&mut self, records: Vec<Record>, owed: Vec<Owed>, io: &mut Io) {
+        let batches = owed.iter().map(|one| (one.slice.0.cascade, one.slice.0.round));
+        let opened = Talk::Opened(batches.collect()).encode(&self.params, 0);
+        self.peers.iter().for_each(|one| io.send(one.peer, opened.clone()));
         let id = io.rng.random();
         let put = Talk::Put { id, records };
         let bytes = put.encode(&self.params, owed.len());

@@ -52,6 +52,8 @@ pub enum Talk {
         dated: Vec<DatedKey>,
         card: Option<Signed<NewsroomCard>>,
     },
+    /// One replica to its peers: "I have opened these cascades' slices of these rounds."
+    Opened(Vec<(u16, Round)>),
 }
 
 /// A place in one replica's order of storing. The run is drawn at each start, so a cursor into
@@ -91,7 +93,7 @@ impl Talk {
     /// A whole link message, padded to at least `rooms` units.
     pub fn encode(&self, params: &Params, rooms: usize) -> Bytes {
         let mut bytes = codec::bare(self);
-        if !matches!(self, Self::Synced(_) | Self::List { .. }) {
+        if !matches!(self, Self::Synced(_) | Self::List { .. } | Self::Opened(_)) {
             bytes.resize(padded(params, bytes.len(), rooms), 0);
         }
         codec::encode(&Message::Private(bytes.into()))

@@ -112,6 +112,10 @@ impl Queries {
             self.answer_peer(posts, from, &batch, false, cx);
         } else if !self.peers.holds(&from, &(batch, lists)) {
             self.peers.push(from, (batch, lists));
+            // Its trail may wait behind large ones for longer than a witness's patience lasts.
+            if !lists && cx.node.ledger.is_at_hand(&batch) {
+                show_own(from, &batch, cx);
+            }
         }
     }
 
@@ -163,8 +167,10 @@ impl Queries {
         cx: &mut Cx,
     ) -> usize {
         let mut cost = visits(posts, batch, cx);
-        let page = cx.page(batch);
-        page.evidence().for_each(|evidence| cx.show(to, evidence));
+        match flight(posts, batch) {
+            Some(_) => cx.page(batch).evidence().for_each(|evidence| cx.show(to, evidence)),
+            None => show_own(to, batch, cx),
+        }
         let trail = match flight(posts, batch) {
             Some(flight) if !lists => Some(without_lists(flight.chain.trail())),
             _ if cx.is_witness(to) => self.lookup.trail_or_fetch(posts, batch, cx),
@@ -172,9 +178,6 @@ impl Queries {
         };
         if flight(posts, batch).is_none() {
             cost += trail.as_ref().and_then(|one| borsh::object_length(one).ok()).unwrap_or(0);
-            let receipt = page.receipt.map(Box::new).map(Evidence::Receipt);
-            let returned = page.returned.map(Box::new).map(Evidence::Return);
-            receipt.into_iter().chain(returned).for_each(|own| cx.show(to, own));
         }
         let trail = trail.unwrap_or(Trail { batch: *batch, ..Trail::default() });
         let trail = if lists { trail } else { without_lists(&trail) };
@@ -217,4 +220,13 @@ fn answer_public(
         Err(why) => cx.decline(id, why),
     }
     cost
+}
+
+/// Shows what the ledger holds of a batch, which needs no trail.
+fn show_own(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+    let page = cx.page(batch);
+    page.evidence().for_each(|evidence| cx.show(to, evidence));
+    let receipt = page.receipt.map(Box::new).map(Evidence::Receipt);
+    let returned = page.returned.map(Box::new).map(Evidence::Return);
+    receipt.into_iter().chain(returned).for_each(|own| cx.show(to, own));
 }

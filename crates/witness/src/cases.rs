@@ -4,11 +4,11 @@
 //! refused. Older batches share a budget for each cascade, in which a signed statement never
 //! competes with a bare question.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_evidence::batch_of;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Bytes, Duration, Io, Now};
+use lanternwire_machine::{Awake, Bytes, Duration, Io, Now};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Evidence, Hop, NodeId, Round, Verdict};
 
@@ -23,6 +23,8 @@ const BUDGET: u8 = 4;
 /// Cases for old batches wait while a relay has had this many questions in a round. A relay reads
 /// only so many from each server, and must never miss one that could get it reported.
 const QUESTIONS: u32 = 128;
+/// Cases that get their tick in one poll.
+const TICKS_A_POLL: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Grounds {
@@ -35,6 +37,8 @@ pub enum Grounds {
 #[derive(Default)]
 pub struct Cases {
     open: BTreeMap<BatchId, Case>,
+    /// Each open case, by the time of its next tick.
+    due: BTreeSet<(Awake, BatchId)>,
     spent: BTreeMap<(u16, Grounds), u8>,
     asked: BTreeMap<NodeId, u32>,
     pub opened: u64,
@@ -64,7 +68,8 @@ impl Cases {
                 let spent = self.spent.entry((batch.cascade, grounds)).or_default();
                 *spent = Some(*spent + 1).filter(|spent| *spent <= BUDGET)?;
             }
-            self.open.insert(batch, Case::new(batch, roster.clone(), now.awake));
+            self.open.insert(batch, Case::new(batch, roster.clone()));
+            self.due.insert((now.awake, batch));
             self.opened += 1;
         }
         self.open.get_mut(&batch)
@@ -90,6 +95,26 @@ impl Cases {
         Some(case)
     }
 
+    /// The time until a case is due.
+    pub fn wait(&self, now: Awake) -> Duration {
+        self.due.first().map_or(Duration::MAX, |(due, _)| *due - now)
+    }
+
+    /// Gives the batch whose case has waited longest for its tick, and sets its next.
+    fn next_due(&mut self, now: Awake) -> Option<BatchId> {
+        while self.wait(now).is_zero() {
+            let (_, batch) = self.due.pop_first()?;
+            match self.open.get(&batch).filter(|case| !case.is_over()) {
+                Some(case) => {
+                    self.due.insert((now + case.tick_length(), batch));
+                    return Some(batch);
+                }
+                None => drop(self.open.remove(&batch)),
+            }
+        }
+        None
+    }
+
     pub fn len(&self) -> usize {
         self.open.len()
     }
@@ -101,20 +126,21 @@ pub fn is_future(batch: &BatchId, round: Round) -> bool {
 }
 
 impl Witness {
-    /// Gives each case that is due its tick. Returns the time until the next one is.
+    /// Gives cases that are due their ticks. Returns the time until the next one is.
     pub(crate) fn pursue(&mut self, io: &mut Io) -> Duration {
-        let due = self.cases.open.iter().filter(|(_, case)| case.next_tick <= io.now.awake);
-        for batch in due.map(|(batch, _)| *batch).collect::<Vec<_>>() {
+        let behind = self.is_behind(io);
+        for _ in 0..TICKS_A_POLL {
+            let Some(batch) = self.cases.next_due(io.now.awake) else { break };
             let Some(case) = self.cases.take_turn(&batch, self.round) else { continue };
             case.came_back = self.verdicts.has_returned(&batch);
-            for news in case.tick(&self.station.outlook(io.now), io) {
+            let mut outlook = self.station.outlook(io.now);
+            outlook.behind = behind;
+            for news in case.tick(&outlook, &mut self.freight, io) {
                 self.pass_on(news, io);
             }
             self.conclude(&batch, io);
         }
-        self.cases.open.retain(|_, case| !case.is_over());
-        let next = self.cases.open.values().map(|case| case.next_tick).min();
-        next.map_or(Duration::MAX, |next| next - io.now.awake)
+        self.cases.wait(io.now.awake)
     }
 
     fn pass_on(&mut self, news: News, io: &mut Io) {

@@ -23,6 +23,7 @@ impl Witness {
         let Some(last) = batch.receipts.last() else { return };
         let (id, debt) = (last.body.batch, (last.body.hop, Owed::Batch));
         let Some(case) = self.cases.get(&id).filter(|case| case.awaits(from, debt)) else { return };
+        self.freight.arrived(from, encoded.len());
         let checked = Chain::take_batch(&case.roster, batch);
         let Some(to) = debt.0.next().filter(|_| checked.is_ok()) else { return self.strike(from) };
         io.send(case.relay(to), encoded);
@@ -32,11 +33,18 @@ impl Witness {
     }
 
     /// Answers can be checked only against the batch's lists, so they wait for its trail.
-    pub(crate) fn carry_answers(&mut self, from: NodeId, answers: Answers, io: &mut Io) {
+    pub(crate) fn carry_answers(
+        &mut self,
+        from: NodeId,
+        answers: Answers,
+        bytes: usize,
+        io: &mut Io,
+    ) {
         let Some(last) = answers.back.returns.last() else { return };
         let (batch, debt) = (last.body.batch, (last.body.hop, Owed::Return));
         if let Some(case) = self.cases.get(&batch).filter(|case| case.awaits(from, debt)) {
             case.finish_errand(debt);
+            self.freight.arrived(from, bytes);
             self.want_trail(batch, Job::Answers(answers), io);
         }
     }
@@ -62,6 +70,7 @@ impl Witness {
         let Some(case) = self.cases.get(&batch).filter(|case| case.awaits(from, debt)) else {
             return;
         };
+        self.freight.arrived(from, encoded.len());
         case.add(&Evidence::Receipt(Box::new(slice.receipt.clone()))).ok();
         let list = List::of_packets(HOPS, &slice.packets, packet_len(&case.roster.params, HOPS));
         let sound = list.is_some_and(|list| {

@@ -119,6 +119,11 @@ impl Dossier {
         self.receipts[hop.index()].as_ref()
     }
 
+    /// The batch's size, by the entry's receipt.
+    pub fn packets(&self) -> Option<u32> {
+        self.receipt(Hop::ENTRY).map(|one| one.body.output.count)
+    }
+
     /// The receipts from the entry on, as far as each one's input is the output before it.
     fn chain(&self) -> Vec<&Signed<Receipt>> {
         let mut chain: Vec<&Signed<Receipt>> = Vec::new();

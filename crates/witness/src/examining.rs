@@ -1,6 +1,6 @@
 //! From a complaint, or a loop that went wrong, to a proof or a finding.
 
-use lanternwire_evidence::{Chain, Examined, examine};
+use lanternwire_evidence::{Examined, examine_with};
 use lanternwire_machine::{Bytes, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
 use lanternwire_protocol::wire::Decline;
@@ -9,20 +9,25 @@ use lanternwire_protocol::{
 };
 
 use crate::Witness;
+use crate::fetch::Fetch;
 use crate::hearing::statements;
 use crate::loops::Sign;
-use crate::trails::{Job, Limits};
+use crate::trails::{Job, Limits, Means};
+use crate::verdicts::entry_receipt;
 
 /// Jobs done in one poll, so that pings and evidence never wait behind many.
 const JOBS_A_POLL: usize = 16;
 /// How soon jobs that wait for a trail or a budget are looked at again.
 const RETRY: Duration = Duration::from_millis(20);
 
-/// Asking for a trail costs a visitor far less than a complaint does, so the two share no budget.
-const EVIDENCE: usize = 0;
-const READERS: usize = 1;
-pub const LIMITS: [Limits; 2] = [
-    Limits { jobs: 16_384, bytes_a_second: 32 << 20, kept_bytes: 64 << 20 },
+/// In order of priority. A request for a trail costs a visitor far less than a complaint does, and
+/// the witness's own loops cost an enemy nothing, so the three share no budget.
+const OWN: usize = 0;
+const COMPLAINTS: usize = 1;
+const READERS: usize = 2;
+pub const LIMITS: [Limits; 3] = [
+    Limits { jobs: 4096, bytes_a_second: 16 << 20, kept_bytes: 16 << 20 },
+    Limits { jobs: 16_384, bytes_a_second: 32 << 20, kept_bytes: 128 << 20 },
     Limits { jobs: 512, bytes_a_second: 8 << 20, kept_bytes: 16 << 20 },
 ];
 
@@ -47,8 +52,13 @@ pub fn screen(complaint: &Complaint, roster: Option<&Roster>, round: Round) -> O
 impl Witness {
     pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {
         match sign {
-            Sign::Returned(pair) => {
+            Sign::Returned(pair, digest) => {
                 let batch = pair.0.body.batch;
+                // Under load a loop is often overdue, and then needs no tracing after all.
+                let other = |sent: &Sent| sent.digest(0) != digest;
+                self.trails[OWN]
+                    .retain(&batch, |job| !matches!(job, Job::Loop(sent, _) if !other(sent)));
+                self.cases.get(&batch).into_iter().for_each(|case| case.lost_loops.retain(other));
                 let outlook = self.station.outlook(io.now);
                 let mut failed = pair.1.body.failed.iter();
                 if failed.any(|mailbox| outlook.can_carry_to(*mailbox)) {
@@ -71,7 +81,11 @@ impl Witness {
     }
 
     pub(crate) fn want_trail(&mut self, batch: BatchId, job: Job, io: &mut Io) {
-        let purpose = if let Job::Reader(_) = job { READERS } else { EVIDENCE };
+        let purpose = match job {
+            Job::Loop(..) | Job::Answers(_) => OWN,
+            Job::Complaint(..) => COMPLAINTS,
+            Job::Reader(_) => READERS,
+        };
         let Some(dropped) = self.trails[purpose].push(batch, job) else { return };
         self.totals.shed += 1;
         match dropped {
@@ -83,11 +97,21 @@ impl Witness {
 
     /// Does jobs whose trails have come, and fetches more. Returns the time until it can go on.
     pub(crate) fn examine(&mut self, io: &mut Io) -> Duration {
-        let mut wait = Duration::MAX;
-        for purpose in [EVIDENCE, READERS] {
+        let (mut wait, thrift) = (Duration::MAX, self.thrift(io));
+        for purpose in [OWN, COMPLAINTS, READERS] {
+            for conflict in self.trails[purpose].check(io.now.steady) {
+                self.weigh(conflict, io);
+            }
             let _ = (0..JOBS_A_POLL).try_for_each(|_| self.do_job(purpose, io));
+            let Self { station, freight, cases, verdicts, .. } = self;
+            let packets = |batch: &BatchId, io: &mut Io| {
+                let open = cases.get(batch).and_then(|case| case.dossier.packets());
+                open.or_else(|| {
+                    Some(entry_receipt(&verdicts.get(batch, io.disk)?)?.body.output.count)
+                })
+            };
             let trails = &mut self.trails[purpose];
-            trails.advance(&self.station.follower, io);
+            trails.advance(Means { follower: &station.follower, freight, thrift }, packets, io);
             if trails.has_ready(io.now.awake) {
                 wait = Duration::ZERO;
             } else if trails.waiting() > 0 {
@@ -111,7 +135,7 @@ impl Witness {
                 None => self.decline(request, Decline::Unknown, io),
             },
             Job::Complaint(name, complaint) => {
-                let examined = examine_all(&fetch.chains, &complaint);
+                let examined = examine_all(fetch, &complaint);
                 let finding = self.finding(examined, io);
                 self.docket.settle(name, &finding);
             }
@@ -120,7 +144,7 @@ impl Witness {
                 self.pass_answers(chains, answers, io);
             }
             Job::Loop(sent, answer) => {
-                let examined = trace_loop(&fetch.chains, &sent, &answer);
+                let examined = trace_loop(fetch, &sent, &answer);
                 let junk = sent.open(&answer) == Err(Damage { layer: HOPS });
                 if self.finding(examined, io) == Finding::NoFault && junk {
                     self.loops.shun(sent.mailbox);
@@ -145,13 +169,13 @@ impl Witness {
     }
 }
 
-fn examine_all(chains: &[Chain], complaint: &Complaint) -> Examined {
-    weightiest(chains.iter().map(|chain| examine(chain, complaint)))
+fn examine_all(fetch: &mut Fetch, complaint: &Complaint) -> Examined {
+    weightiest(fetch.chains.iter().map(|chain| examine_with(chain, complaint, &mut fetch.trees)))
 }
 
 /// The witness holds every secret of its own loop, so it looks at all five hops at once.
-fn trace_loop(chains: &[Chain], sent: &Sent, answer: &[u8]) -> Examined {
-    weightiest(Hop::all().map(|hop| examine_all(chains, &sent.complaint(hop, answer))))
+fn trace_loop(fetch: &mut Fetch, sent: &Sent, answer: &[u8]) -> Examined {
+    weightiest(Hop::all().map(|hop| examine_all(fetch, &sent.complaint(hop, answer))))
 }
 
 fn weightiest(all: impl Iterator<Item = Examined>) -> Examined {

@@ -6,59 +6,87 @@
 
 use std::collections::VecDeque;
 
-use lanternwire_evidence::{BadTrail, Chain};
-use lanternwire_machine::{Awake, Bytes, Io};
+use lanternwire_evidence::{BadTrail, Chain, Trees};
+use lanternwire_machine::{Awake, Bytes, Duration, Io};
 use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{BatchId, Digest, Evidence, HOPS, Hop, NodeId, Roster, Trail, codec};
 
+use crate::freight::Freight;
 use crate::trails::Job;
 
-/// The entry has this fraction of a round to itself, and all five have this many rounds.
+/// The entry has this fraction of a round to itself, and all five have this many rounds, besides
+/// the time that a large trail takes to cross.
 const HEAD_START: u32 = 4;
 const PATIENCE_ROUNDS: u64 = 2;
+/// A trail that is not whole serves later jobs for this many rounds, unless its batch may yet move.
+const PARTIAL_ROUNDS: u64 = 4;
 
 pub struct Fetch {
     pub batch: BatchId,
     roster: Roster,
     begun: Awake,
+    /// The size that the trail should have, and the longest that it takes to cross a link.
+    expected: (usize, Duration),
+    /// Whether its batch was past moving when it began.
+    pub settled: bool,
     asked: usize,
     answered: [bool; HOPS],
+    unchecked: VecDeque<Trail>,
+    /// The bytes that have been charged and have not come.
+    credit: usize,
     /// One chain, unless a relay signed two receipts.
     pub chains: Vec<Chain>,
+    pub trees: Trees,
     pub jobs: VecDeque<Job>,
     pub response: Option<Bytes>,
 }
 
 impl Fetch {
-    pub fn begin(batch: BatchId, roster: Roster, jobs: Vec<Job>, io: &mut Io) -> Self {
+    pub fn begin(
+        batch: BatchId,
+        roster: Roster,
+        jobs: Vec<Job>,
+        bytes: usize,
+        freight: &mut Freight,
+        io: &mut Io,
+    ) -> Self {
         let mut fetch = Self {
             batch,
             roster,
             begun: io.now.awake,
+            expected: (bytes, freight.crossing(bytes)),
+            settled: false,
+            unchecked: VecDeque::new(),
+            credit: bytes,
+            trees: Trees::default(),
             asked: 0,
             answered: [false; HOPS],
             chains: Vec::new(),
             jobs: jobs.into(),
             response: None,
         };
-        fetch.ask(1, io);
+        fetch.ask(1, freight, io);
         fetch
     }
 
     /// Asks the other four, if it is time to.
-    pub fn widen(&mut self, io: &mut Io) {
+    pub fn widen(&mut self, freight: &mut Freight, io: &mut Io) {
         if self.asked < HOPS
+            && self.unchecked.is_empty()
             && !self.is_whole()
             && (self.answered[0] || !self.is_young(io.now.awake))
         {
-            self.ask(HOPS, io);
+            self.ask(HOPS, freight, io);
         }
     }
 
-    fn ask(&mut self, upto: usize, io: &mut Io) {
+    fn ask(&mut self, upto: usize, freight: &mut Freight, io: &mut Io) {
         let question = codec::encode(&Message::WantTrail(self.batch));
         let relays = self.roster.cascade(&self.batch).into_iter().flatten();
-        relays.take(upto).skip(self.asked).for_each(|relay| io.send(relay.id, question.clone()));
+        for relay in relays.take(upto).skip(self.asked) {
+            freight.expect(relay.id, self.expected.0, io.now.awake);
+            io.send(relay.id, question.clone());
+        }
         self.asked = upto;
     }
 
@@ -69,13 +97,26 @@ impl Fetch {
         (place < self.asked && !self.answered[place] && !listless).then_some(place)
     }
 
-    /// Returns the bytes to charge, and any fork that the trail shows. Nothing is charged beyond
-    /// what checked, so that a liar can't spend the budget with junk.
-    pub fn take(&mut self, place: usize, trail: Trail) -> (usize, Option<Evidence>) {
+    pub fn take(&mut self, place: usize, trail: Trail) {
         self.answered[place] = true;
+        self.unchecked.push_back(trail);
+    }
+
+    /// Checks one trail that has come. Returns its size, the bytes to charge, and any fork that it
+    /// shows. Nothing is charged beyond what checked, so a liar can't spend the budget with junk.
+    pub fn check(&mut self) -> Option<(usize, usize, Option<Evidence>)> {
+        let trail = self.unchecked.pop_front()?;
         let size = bytes(&trail);
         let conflict = self.merge(trail);
-        (size.min(self.bytes()), conflict)
+        Some((
+            size,
+            size.min(self.bytes()).saturating_sub(std::mem::take(&mut self.credit)),
+            conflict,
+        ))
+    }
+
+    pub fn has_unchecked(&self) -> bool {
+        !self.unchecked.is_empty()
     }
 
     fn merge(&mut self, trail: Trail) -> Option<Evidence> {
@@ -108,18 +149,28 @@ impl Fetch {
     }
 
     pub fn is_young(&self, now: Awake) -> bool {
-        now - self.begun < self.roster.params.round() / HEAD_START
+        now - self.begun < self.roster.params.round() / HEAD_START + self.expected.1 / 2
     }
 
     /// Whether there is nothing more to wait for.
     pub fn is_ready(&self, now: Awake) -> bool {
-        self.is_whole()
-            || self.answered.iter().all(|answered| *answered)
-            || now - self.begun >= self.roster.params.rounds(PATIENCE_ROUNDS)
+        let over =
+            self.answered.iter().all(|answered| *answered) || now - self.begun >= self.patience();
+        self.is_whole() || over && self.unchecked.is_empty()
+    }
+
+    fn patience(&self) -> Duration {
+        self.roster.params.rounds(PATIENCE_ROUNDS) + 2 * self.expected.1
+    }
+
+    /// Whether asking again would bring nothing more.
+    pub fn is_worth_keeping(&self, now: Awake) -> bool {
+        let recent = now - self.begun < self.patience() + self.roster.params.rounds(PARTIAL_ROUNDS);
+        self.is_whole() || self.settled && recent && !self.chains.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
-        self.chains.iter().map(|chain| bytes(chain.trail())).sum()
+        self.chains.iter().map(|chain| bytes(chain.trail())).sum::<usize>() + self.trees.bytes()
     }
 
     /// The fullest trail as a public response, encoded once.

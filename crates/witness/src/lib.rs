@@ -9,10 +9,13 @@ mod cases;
 mod closures;
 mod courier;
 mod dossier;
+mod duties;
 mod examining;
 mod fetch;
+mod freight;
 mod hearing;
 mod loops;
+mod mailbox;
 mod peers;
 mod public;
 mod rate;
@@ -27,6 +30,7 @@ use lanternwire_directory::Liaison;
 use lanternwire_evidence::Conviction;
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, Input, Io, Machine, NodeId};
+use lanternwire_mailbox::backlog::Backlog;
 use lanternwire_mailbox::dated::DatedKeys;
 use lanternwire_mailbox::intake::Intake;
 use lanternwire_message::Docket;
@@ -35,6 +39,7 @@ use lanternwire_protocol::{Bundle, Epoch, Identity, MailboxId, Network, Round, S
 use cases::Cases;
 use closures::Closures;
 pub use closures::{Cause, Closing, Health};
+use freight::Freight;
 use hearing::Charges;
 use loops::Loops;
 use peers::Account;
@@ -59,13 +64,17 @@ pub struct Witness {
     /// The round as of the last call, and whether the clock could be trusted by then.
     round: Round,
     settled: bool,
+    /// The polls so far.
+    turn: u64,
     accounts: BTreeMap<NodeId, Account>,
     counters: Counters,
     keys: Option<DatedKeys>,
+    backlog: Backlog,
     intake: Intake,
     docket: Docket,
     loops: Loops,
-    trails: [Trails; 2],
+    trails: [Trails; 3],
+    freight: Freight,
     cases: Cases,
     verdicts: Verdicts,
     closures: Closures,
@@ -82,9 +91,12 @@ impl Witness {
         let mut witness = Self {
             round: follower.round(io.now),
             settled: false,
+            turn: 0,
             accounts: BTreeMap::new(),
             counters: Counters::new(),
             keys: None,
+            backlog: Backlog::new(network.params),
+            freight: Freight::new(network.params),
             intake: Intake::new(identity.clone()),
             docket: Docket::new(&network.params),
             loops: Loops::default(),
@@ -155,6 +167,8 @@ impl Witness {
         self.station.take_roll(round);
         self.accounts.clear();
         self.cases.renew_budgets();
+        self.freight.forget_still(io.now.awake);
+        self.totals.rounds_behind += u64::from(self.is_behind(io));
         if round.0.is_multiple_of(REVIEW_ROUNDS) {
             self.review_charges(io);
         }
@@ -181,7 +195,9 @@ impl Machine for Witness {
                 }
             }
             Input::Ended { call } => self.loops.ended(call),
-            Input::Underway { .. } => {}
+            Input::Underway { peer, leaving, .. } => {
+                self.freight.moved(peer, leaving, io.now.awake)
+            }
         }
     }
 
@@ -191,14 +207,9 @@ impl Machine for Witness {
             self.station.announce(io);
             self.review_charges(io);
         }
-        let (next_loop, signs) = self.loops.poll(&self.station.follower, &self.closures, io);
-        signs.into_iter().for_each(|sign| self.read_sign(sign, io));
-        // In this order, each step's messages leave in the call in which the last gave it work.
+        // The duties come first, so that what they find goes to the authority in the same call.
         let waits = [
-            next_loop,
-            self.serve(io),
-            self.examine(io),
-            self.pursue(io),
+            self.do_duties(io),
             self.station.liaison.poll(self.station.follower.clock().agreed(io.now), io),
             self.station.follower.poll(io),
         ];

@@ -11,8 +11,8 @@ use lanternwire_machine::{Bytes, CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Request, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, HOPS, Hop, MailboxId, Params, Receipt, Return, Roster, Round, Signed,
-    codec,
+    Acceptance, BatchId, Digest, HOPS, Hop, MailboxId, Params, Receipt, Return, Roster, Round,
+    Signed, codec,
 };
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
@@ -21,6 +21,8 @@ use crate::closures::{Cause, Closures};
 
 /// Loops leave at a random time in this part of the round, as phones' packets do.
 const WINDOW: std::ops::Range<f64> = 0.2..0.7;
+/// The cascades that are sent to in one poll.
+const CASCADES_A_POLL: usize = 8;
 /// A loop that has not come back this many rounds after its own is asked about.
 const OVERDUE_ROUNDS: u64 = 3;
 /// How long a mailbox that signed for a junk answer gets no loops. Each would cost a trail.
@@ -50,19 +52,22 @@ struct Loop {
 
 /// What a loop shows.
 pub enum Sign {
-    /// All five relays sealed its answer, so its batch went the whole way and back.
-    Returned(Box<(Signed<Receipt>, Signed<Return>)>),
+    /// All five relays sealed its answer, so its batch went the whole way and back. With the
+    /// loop's digest.
+    Returned(Box<(Signed<Receipt>, Signed<Return>)>, Digest),
     Damaged(Box<Sent>, Bytes),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
 }
 
 impl Loops {
-    /// Sends what is due. Returns the time until more is, and any overdue loops.
+    /// Sends what is due. Returns the time until more is, and any overdue loops. No cascade gets
+    /// more than `most`.
     pub fn poll(
         &mut self,
         follower: &Follower,
         closures: &Closures,
+        most: u16,
         io: &mut Io,
     ) -> (Duration, Vec<Sign>) {
         let (time, round) = (follower.clock().time(io.now), follower.round(io.now));
@@ -78,16 +83,17 @@ impl Loops {
             self.shunned.retain(|_, until| *until > round);
             signs = self.review(io);
         }
-        while let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) {
+        for _ in 0..CASCADES_A_POLL {
+            let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
             let count = match closures.closing(roster.epoch, cascade).map(|closing| closing.cause) {
                 None => roster.params.witness_loops,
                 Some(Cause::Proof) => 0,
                 // One is enough to see it reopen.
                 Some(_) => roster.params.witness_loops.min(1),
             };
-            self.send(follower, roster.batch(cascade, round), count, io);
+            self.send(follower, roster.batch(cascade, round), count.min(most), io);
         }
-        (self.plan.last().map_or(Duration::MAX, |(due, _)| *due - time), signs)
+        (self.plan.last().map_or(Duration::MAX, |(due, _)| due.saturating_sub(time)), signs)
     }
 
     fn send(&mut self, follower: &Follower, batch: BatchId, count: u16, io: &mut Io) {
@@ -177,7 +183,7 @@ impl Loops {
                 return Some(Sign::Damaged(Box::new(sent), answered.answer));
             }
         }
-        Some(Sign::Returned(Box::new((acceptance.receipt, answered.returned))))
+        Some(Sign::Returned(Box::new((acceptance.receipt, answered.returned)), sent.digest(0)))
     }
 
     pub fn ended(&mut self, call: CallId) {

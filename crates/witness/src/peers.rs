@@ -3,12 +3,9 @@
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Io, NodeId};
-use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
-use lanternwire_protocol::{Evidence, Slice, codec};
+use lanternwire_protocol::{Evidence, Slice, Trail, bulk, codec};
 
-use crate::examining::screen;
-use crate::trails::Job;
 use crate::{Health, Witness};
 
 /// Unasked-for messages that cost a signature check, in one round. A witness passes on what every
@@ -43,28 +40,41 @@ impl Witness {
             return;
         }
         // No strike for one that doesn't decode: it may come from a newer version.
-        let Ok(message) = codec::decode::<Message>(&bytes) else { return };
+        let Ok(message) = bulk::decode(&bytes) else { return };
         let Some(message) = self.station.follower.handle(from, message, io) else { return };
         match message {
             Message::Ping(ping) => self.answer_ping(from, *ping, io),
             Message::Private(private) => self.take_private(from, &private, io),
-            Message::Slice(slice) if self.is_own(&slice) => self.take_slice(from, &slice, io),
+            Message::Slice(slice) if self.is_own(&slice) => {
+                self.backlog.offer(from, slice, &self.station.follower, io.now.awake)
+            }
             Message::Slice(slice) => self.carry_slice(from, &slice, bytes, io),
             Message::Batch(batch) => self.carry_batch(from, &batch, bytes, io),
-            Message::Answers(answers) => self.carry_answers(from, answers, io),
+            Message::Answers(answers) => self.carry_answers(from, answers, bytes.len(), io),
             Message::Delivery(delivery, _) | Message::Evidence(Evidence::Delivery(delivery)) => {
                 self.take_delivery(from, delivery, io);
             }
             Message::Carried(batch, hop, owed) => self.note_carrier(from, &batch, (hop, owed)),
             Message::Evidence(evidence) => self.hear(from, evidence, io),
             Message::Drain(drain) => self.hear_drain(from, &drain, io),
-            Message::Trail(trail) => {
-                self.hear_trail(from, &trail);
-                let conflicts = self.trails.each_mut().map(|trails| trails.take(from, &trail, io));
-                conflicts.into_iter().flatten().for_each(|conflict| self.weigh(conflict, io));
-            }
+            Message::Trail(trail) => self.take_trail(from, *trail, bytes.len()),
             _ => {}
         }
+    }
+
+    /// Its statements count at once. Its lists are checked when their turn comes.
+    fn take_trail(&mut self, from: NodeId, trail: Trail, bytes: usize) {
+        self.hear_trail(from, &trail);
+        if !trail.lists.is_empty() {
+            self.freight.arrived(from, bytes);
+        }
+        let mut waiting =
+            self.trails.iter_mut().filter_map(|one| one.awaiting(from, &trail)).collect::<Vec<_>>();
+        let trails = std::iter::repeat_n(trail, waiting.len());
+        waiting
+            .iter_mut()
+            .zip(trails)
+            .for_each(|((fetch, place), trail)| fetch.take(*place, trail));
     }
 
     /// Charges a server for one costly message, and says whether to read it.
@@ -95,7 +105,7 @@ impl Witness {
             ..self.station.follower.pong(from, &ping, io.now)
         };
         io.send(from, codec::encode(&Message::Pong(pong)));
-        self.station.pinged.insert(from, self.round);
+        self.station.note_ping(from, ping.time, io.now);
         if self.allow(from, Spending::Pings) {
             self.station.liaison.heard(from, ping.descriptor, io);
         }
@@ -117,30 +127,5 @@ impl Witness {
 
     fn is_own(&self, slice: &Slice) -> bool {
         self.station.seat() == Some(slice.mailbox.0.into())
-    }
-
-    /// Nothing here needs to reach the disk first: a phone whose complaint is forgotten is told
-    /// so, and makes it to another witness.
-    fn take_slice(&mut self, from: NodeId, slice: &Slice, io: &mut Io) {
-        let Self { station, keys: Some(keys), intake, docket, round, totals, .. } = self else {
-            return;
-        };
-        let mut jobs = Vec::new();
-        let answer = |payload: Payload, _: &mut Io| -> Answer {
-            docket.answer(payload, |name, complaint| {
-                totals.complaints += 1;
-                let finding =
-                    screen(&complaint, station.follower.roster_of(&complaint.batch), *round);
-                if finding.is_none() {
-                    jobs.push((complaint.batch, Job::Complaint(name, Box::new(complaint))));
-                }
-                finding
-            })
-        };
-        if let Ok(taken) = intake.take((from, slice), &station.follower, keys, io, answer) {
-            totals.packets += taken.packets as u64;
-            io.send(from, taken.message);
-        }
-        jobs.into_iter().for_each(|(batch, job)| self.want_trail(batch, job, io));
     }
 }

@@ -14,6 +14,7 @@ use crate::cases::Grounds;
 use crate::dossier::receipt_conflict;
 use crate::rate::Rate;
 use crate::trails::Job;
+use crate::verdicts::entry_receipt;
 
 /// No request to a witness is longer.
 const MAX_REQUEST: usize = MAX_PROOF_BYTES + 16;
@@ -33,6 +34,9 @@ const CHANGE: usize = 4;
 const DOCUMENT: usize = 5;
 const SHOWING: usize = 6;
 const RATES: [u64; 7] = [10_000, 2000, 1000, 200, 20, 200, 1000];
+/// Those that give a failed batch its verdict, and the rest.
+pub const FOR_BATCHES: &[usize] = &[VERDICT, INQUIRY, SHOWING];
+pub const FOR_ANYONE: &[usize] = &[PROOF, TRAIL, CHANGE, DOCUMENT];
 /// With the rate for trails, this makes about 32 MiB a second.
 const TRAIL_BYTES: usize = 160 << 10;
 
@@ -110,14 +114,15 @@ impl Witness {
     }
 
     /// Serves what the rates allow. Returns the time until they allow more.
-    pub(crate) fn serve(&mut self, io: &mut Io) -> Duration {
+    pub(crate) fn serve(&mut self, kinds: &[usize], io: &mut Io) -> Duration {
         let now = io.now.steady;
-        for kind in 0..RATES.len() {
+        let cost = if kinds == FOR_BATCHES { 1 } else { self.thrift(io) };
+        for &kind in kinds {
             for _ in 0..SERVED_A_POLL {
                 let Counter { queue, rate } = &mut self.counters.0[kind];
                 let next = rate.wait(now).is_zero().then(|| queue.pop(|_| true));
                 let Some((_, (id, request))) = next.flatten() else { break };
-                rate.spend(1, now);
+                rate.spend(cost, now);
                 match self.respond(id, request, io) {
                     Ok(Some(response)) => io.finish(id, codec::encode(&response)),
                     Ok(None) => {}
@@ -125,7 +130,10 @@ impl Witness {
                 }
             }
         }
-        let busy = self.counters.0.iter().filter(|counter| !counter.queue.is_empty());
+        let busy = kinds
+            .iter()
+            .map(|kind| &self.counters.0[*kind])
+            .filter(|counter| !counter.queue.is_empty());
         busy.map(|counter| counter.rate.wait(now)).min().unwrap_or(Duration::MAX)
     }
 
@@ -184,11 +192,7 @@ impl Witness {
     fn inquire(&mut self, receipt: Box<Signed<Receipt>>, io: &mut Io) -> Result<Verdict, Decline> {
         let batch = receipt.body.batch;
         let stored = self.verdicts.get(&batch, io.disk);
-        let shown = match &stored {
-            Some(Verdict::Returned(pair)) => Some(&pair.0),
-            Some(Verdict::Stalled { receipts, .. }) => receipts.first(),
-            _ => None,
-        };
+        let shown = stored.as_ref().and_then(entry_receipt);
         if shown.is_some_and(|shown| shown.body == receipt.body) {
             return self.verdict(batch, Grounds::Signed, io);
         }

@@ -1,18 +1,18 @@
 //! The witness's place in the network: its clock, its directories, its authority, and who is
 //! running.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_directory::Liaison;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Io, Now, Peer};
+use lanternwire_machine::{Duration, Io, Now, Peer};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Digest, Epoch, HOPS, Identity, MailboxId, Network, NodeId, Params, Round, Standing,
-    Trail, codec,
+    BatchId, Epoch, Identity, MailboxId, Network, NodeId, Params, Round, Standing, Trail, codec,
 };
 
 use crate::case::PATIENCE_ROUNDS;
+use crate::freight::trail_bytes;
 
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
@@ -36,8 +36,13 @@ pub struct Station {
     pub follower: Follower,
     pub liaison: Liaison,
     pub identity: Identity,
-    /// The round of each server's last ping.
-    pub pinged: BTreeMap<NodeId, Round>,
+    /// The round in which each server sent the last ping that has been read. Short messages keep
+    /// their order, so every statement that it sent before then has been read too.
+    pinged: BTreeMap<NodeId, Round>,
+    /// Those whose pings were read over half a round late in this round.
+    late: BTreeSet<NodeId>,
+    /// Whether most of the running cascades' relays were among them in the last.
+    pub hears_late: bool,
     answered: Answers,
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
@@ -53,6 +58,8 @@ pub struct Outlook<'a> {
     /// Whether a quorum of authorities, and half of the relays, are within reach. If not, the fault
     /// may be on this witness's side.
     pub in_touch: bool,
+    /// Whether its own work has had to wait.
+    pub behind: bool,
     pinged: &'a BTreeMap<NodeId, Round>,
     answered: &'a Answers,
 }
@@ -65,6 +72,8 @@ impl Station {
             liaison,
             identity,
             pinged: BTreeMap::new(),
+            late: BTreeSet::new(),
+            hears_late: false,
             answered: BTreeMap::new(),
             hears_relays: false,
             announced,
@@ -77,11 +86,27 @@ impl Station {
         let placed = self.follower.running(round).cascades.as_flattened();
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
+        let late = std::mem::take(&mut self.late);
+        self.hears_late =
+            2 * placed.iter().filter(|relay| late.contains(&relay.id)).count() > placed.len();
+    }
+
+    /// `time` is the sender's, in microseconds since 1970. A relay that lies about it only seems
+    /// not to be running.
+    pub fn note_ping(&mut self, from: NodeId, time: Option<u64>, now: Now) {
+        let (network, read) = (self.follower.network(), self.follower.clock().time(now));
+        let told = |time| {
+            Duration::from_micros(time).saturating_sub(Duration::from_millis(network.start_ms))
+        };
+        let sent = time.map_or(read, told).min(read);
+        self.pinged.insert(from, Round(sent.as_millis() as u64 / network.params.round_ms));
+        let late = read - sent > network.params.round() / 2;
+        self.late.extend(late.then_some(from));
     }
 
     pub fn note_answer(&mut self, relay: NodeId, trail: &Trail, at: Round) {
         let packets = trail.receipts.last().map_or(0, |one| one.body.output.count);
-        let bytes = u64::from(packets) * (2 * (HOPS + 1) * size_of::<Digest>()) as u64;
+        let bytes = trail_bytes(packets) as u64;
         let answers = self.answered.entry(relay).or_default();
         answers.retain(|other| other.batch != trail.batch);
         if answers.len() == BACKLOG {
@@ -127,6 +152,7 @@ impl Station {
             seat: self.seat().unwrap_or(0),
             round,
             in_touch,
+            behind: false,
             pinged,
             answered,
         }

@@ -20,6 +20,7 @@ pub struct Totals {
     pub carried: u64,
     pub silences: u64,
     pub clearances: u64,
+    pub rounds_behind: u64,
     pub in_touch: bool,
     pub disk_failing: bool,
 }
@@ -40,6 +41,10 @@ impl Witness {
             "loops_intact": self.loops.intact,
             "loops_damaged": self.loops.damaged,
             "mailbox_packets": totals.packets,
+            "slices_waiting": self.backlog.waiting(),
+            "lapsed_slices": self.backlog.lapsed,
+            "refused_slices": self.backlog.refused,
+            "rounds_behind": totals.rounds_behind,
             "requests": totals.requests,
             "requests_waiting": self.counters.waiting(),
             "shed": totals.shed,

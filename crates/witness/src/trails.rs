@@ -1,26 +1,29 @@
 //! Sharing one fetch of a batch's trail among all who wait on it, within a budget of bytes.
 //!
-//! Cascades take turns in the budget, so a flood aimed at one harms no other. The witness's own
-//! loops, and answers that it carries, wait for no turn.
+//! Cascades take turns in the budget, so a flood aimed at one harms no other. Answers that the
+//! witness carries wait for no turn, since it fetches only so many of those.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Awake, Bytes, Io, RequestId};
+use lanternwire_machine::{Awake, Bytes, Io, RequestId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Answers, BatchId, Complaint, Evidence, NodeId, Trail};
+use lanternwire_protocol::{Answers, BatchId, Complaint, Evidence, NodeId, Params, Trail};
 
 use crate::fetch::Fetch;
+use crate::freight::{Freight, trail_bytes};
 use crate::rate::Rate;
 
 /// Fetches that may be waiting for their entries at once, each for a different cascade. One that
 /// has gone on to the other relays holds no place, or a dead entry could block the rest.
-const MAX_YOUNG: usize = 8;
-/// The most whole trails that are kept for later jobs.
+const MAX_YOUNG: usize = 16;
+/// The most trails that are kept for later jobs.
 const KEPT_TRAILS: usize = 256;
 /// What any trail is charged besides its lists: about the work of checking its signatures.
 const BASE_BYTES: usize = 64 << 10;
+/// The bytes that are checked in one poll, unless one trail has more.
+const BYTES_A_POLL: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -28,6 +31,14 @@ pub struct Limits {
     pub jobs: usize,
     pub bytes_a_second: u64,
     pub kept_bytes: usize,
+}
+
+/// What fetching draws on.
+pub struct Means<'a> {
+    pub follower: &'a Follower,
+    pub freight: &'a mut Freight,
+    /// Each byte is charged this many times.
+    pub thrift: usize,
 }
 
 /// Something that needs a trail.
@@ -60,7 +71,7 @@ struct Lane {
     batches: BTreeMap<BatchId, Vec<Job>>,
     arrivals: VecDeque<BatchId>,
     jobs: usize,
-    newest_first: bool,
+    oldest_first: bool,
 }
 
 impl Trails {
@@ -79,7 +90,7 @@ impl Trails {
         if let Some(fetch) = self.fetches.get_mut(&batch) {
             fetch.jobs.push_back(job);
         } else {
-            self.urgent.extend(matches!(job, Job::Loop(..) | Job::Answers(_)).then_some(batch));
+            self.urgent.extend(matches!(job, Job::Answers(_)).then_some(batch));
             self.lanes.entry(batch.cascade).or_default().push(batch, job);
         }
         if self.jobs <= self.limits.jobs {
@@ -94,43 +105,86 @@ impl Trails {
         }
     }
 
+    /// Withdraws some of a batch's jobs, unless its fetch has begun.
+    pub fn retain(&mut self, batch: &BatchId, keep: impl Fn(&Job) -> bool) {
+        let lane =
+            self.lanes.get_mut(&batch.cascade).filter(|lane| lane.batches.contains_key(batch));
+        let Some(lane) = lane else { return };
+        let (kept, withdrawn): (Vec<_>, Vec<_>) = lane.take(batch).into_iter().partition(keep);
+        self.jobs -= withdrawn.len();
+        kept.into_iter().for_each(|job| lane.push(*batch, job));
+    }
+
     pub fn waiting(&self) -> usize {
         self.jobs
     }
 
     /// Begins as many fetches as the budget allows, and widens those that have had no luck.
-    pub fn advance(&mut self, follower: &Follower, io: &mut Io) {
+    /// `packets` gives a batch's size, if that is known.
+    pub fn advance(
+        &mut self,
+        means: Means,
+        mut packets: impl FnMut(&BatchId, &mut Io) -> Option<u32>,
+        io: &mut Io,
+    ) {
+        let Means { follower, freight, thrift } = means;
         self.retire(io.now.awake);
-        self.fetches.values_mut().for_each(|fetch| fetch.widen(io));
-        while let Some(batch) = self.urgent.pop_first().or_else(|| self.next_in_turn(io)) {
+        self.fetches.values_mut().for_each(|fetch| fetch.widen(freight, io));
+        while let Some(batch) =
+            self.urgent.pop_first().or_else(|| self.next_in_turn(follower, freight, io))
+        {
             let jobs = self.lanes.entry(batch.cascade).or_default().take(&batch);
             // If its directory has since been dropped, nobody is asked and its time runs out.
             let roster = follower.roster_of(&batch).unwrap_or(follower.newest()).clone();
-            self.fetches.insert(batch, Fetch::begin(batch, roster, jobs, io));
-            self.bytes.spend(BASE_BYTES, io.now.steady);
+            let most = roster.params.max_packets(0) as u32;
+            let bytes = trail_bytes(packets(&batch, io).unwrap_or(0).min(most));
+            let mut fetch = Fetch::begin(batch, roster, jobs, bytes, freight, io);
+            fetch.settled = follower.round(io.now) > batch.round + 2 * Params::DELIVERY_ROUNDS;
+            self.fetches.insert(batch, fetch);
+            self.bytes.spend(thrift * (BASE_BYTES + bytes), io.now.steady);
             self.fetched += 1;
         }
     }
 
-    fn next_in_turn(&mut self, io: &Io) -> Option<BatchId> {
+    /// A cascade waits while one of its relays still owes this witness something large.
+    fn next_in_turn(&mut self, follower: &Follower, freight: &Freight, io: &Io) -> Option<BatchId> {
         let now = io.now.awake;
-        let young = self.fetches.values().filter(|one| one.is_young(now) && !one.is_ready(now));
-        let busy: Vec<u16> = young.map(|fetch| fetch.batch.cascade).collect();
-        if busy.len() >= MAX_YOUNG || !self.bytes.wait(io.now.steady).is_zero() {
+        if self.jobs == 0 || !self.bytes.wait(io.now.steady).is_zero() {
             return None;
         }
-        let mut in_turn = self.lanes.range(self.turn..).chain(self.lanes.range(..self.turn));
-        let cascade = *in_turn.find(|(cascade, lane)| lane.jobs > 0 && !busy.contains(cascade))?.0;
-        self.turn = cascade.wrapping_add(1);
-        self.lanes.get_mut(&cascade)?.next()
+        let young = self.fetches.values().filter(|one| one.is_young(now) && !one.is_ready(now));
+        let busy: Vec<u16> = young.map(|fetch| fetch.batch.cascade).collect();
+        let has_room = |batch: &BatchId| {
+            let relays = follower.roster(batch.epoch).and_then(|roster| roster.cascade(batch).ok());
+            relays.into_iter().flatten().all(|relay| freight.has_room(relay.id, now))
+        };
+        let in_turn = self.lanes.range(self.turn..).chain(self.lanes.range(..self.turn));
+        let free = in_turn.filter(|(cascade, _)| busy.len() < MAX_YOUNG && !busy.contains(cascade));
+        let batch = free.filter_map(|(_, lane)| lane.next()).find(has_room)?;
+        self.turn = batch.cascade.wrapping_add(1);
+        self.lanes.get_mut(&batch.cascade)?.oldest_first ^= true;
+        Some(batch)
     }
 
-    /// Takes a relay's trail, if it was asked for. Returns any fork that it shows.
-    pub fn take(&mut self, from: NodeId, trail: &Trail, io: &Io) -> Option<Evidence> {
+    /// The fetch that asked for this trail, and its sender's place.
+    pub fn awaiting(&mut self, from: NodeId, trail: &Trail) -> Option<(&mut Fetch, usize)> {
         let fetch = self.fetches.get_mut(&trail.batch)?;
-        let (bytes, conflict) = fetch.take(fetch.awaits(from, trail)?, trail.clone());
-        self.bytes.spend(bytes, io.now.steady);
-        conflict
+        fetch.awaits(from, trail).map(|place| (fetch, place))
+    }
+
+    /// Checks a turn's worth of the trails that have come. Returns any forks that they show.
+    pub fn check(&mut self, now: Steady) -> Vec<Evidence> {
+        let (mut checked, mut conflicts) = (0, Vec::new());
+        for fetch in self.fetches.values_mut() {
+            while checked < BYTES_A_POLL
+                && let Some((size, charge, conflict)) = fetch.check()
+            {
+                checked += BASE_BYTES + size;
+                self.bytes.spend(charge, now);
+                conflicts.extend(conflict);
+            }
+        }
+        conflicts
     }
 
     /// The next job whose trail has come, or has had its time.
@@ -144,12 +198,19 @@ impl Trails {
     }
 
     pub fn has_ready(&self, now: Awake) -> bool {
-        self.fetches.values().any(|fetch| !fetch.jobs.is_empty() && fetch.is_ready(now))
+        self.fetches
+            .values()
+            .any(|fetch| fetch.has_unchecked() || !fetch.jobs.is_empty() && fetch.is_ready(now))
     }
 
     fn retire(&mut self, now: Awake) {
-        let over = |_: &BatchId, fetch: &mut Fetch| fetch.jobs.is_empty() && fetch.is_ready(now);
-        for (_, mut fetch) in self.fetches.extract_if(.., over).filter(|(_, one)| one.is_whole()) {
+        self.kept.retain(|fetch| fetch.is_worth_keeping(now));
+        let over = |_: &BatchId, one: &mut Fetch| {
+            one.jobs.is_empty() && !one.has_unchecked() && one.is_ready(now)
+        };
+        for (_, mut fetch) in
+            self.fetches.extract_if(.., over).filter(|(_, one)| one.is_worth_keeping(now))
+        {
             fetch.response = None;
             self.kept.push_back(fetch);
             let mut held: usize = self.kept.iter().map(Fetch::bytes).sum();
@@ -172,9 +233,8 @@ impl Lane {
 
     /// The newest batch and the one that has waited longest, in turn. Real complaints are
     /// about recent batches, and none may wait for ever.
-    fn next(&mut self) -> Option<BatchId> {
-        self.newest_first = !self.newest_first;
-        let newest = self.batches.keys().next_back().filter(|_| self.newest_first);
+    fn next(&self) -> Option<BatchId> {
+        let newest = self.batches.keys().next_back().filter(|_| !self.oldest_first);
         newest.or(self.arrivals.front()).copied()
     }
 

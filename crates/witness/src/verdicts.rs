@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_machine::Disk;
-use lanternwire_protocol::{BatchId, Params, Round, Verdict};
+use lanternwire_protocol::{BatchId, Params, Receipt, Round, Signed, Verdict};
 use lanternwire_store::{Error, Journal, Position};
 
 const VERSION: u16 = 1;
@@ -69,6 +69,15 @@ impl Verdicts {
     }
 }
 
+/// The entry's receipt, if the verdict rests on just one.
+pub fn entry_receipt(verdict: &Verdict) -> Option<&Signed<Receipt>> {
+    match verdict {
+        Verdict::Returned(pair) => Some(&pair.0),
+        Verdict::Stalled { receipts, .. } => receipts.first(),
+        _ => None,
+    }
+}
+
 fn key(batch: &BatchId) -> Key {
     (*batch.directory.0.first_chunk().expect("a digest is longer"), batch.cascade, batch.round)
 }
@@ -114,7 +123,7 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
-    use lanternwire_protocol::{Hop, Identity, Notice, Owed, Signed, Stall};
+    use lanternwire_protocol::{Hop, Identity, Notice, Owed, Stall};
     use lanternwire_store::MemoryDisk;
 
     use super::*;

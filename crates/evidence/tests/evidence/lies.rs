@@ -1,7 +1,7 @@
 //! Each lie convicts its teller, and nothing convicts an honest relay.
 
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_evidence::{BadClaim, Examined, Lie, examine, judge};
+use lanternwire_evidence::{BadClaim, Examined, Lie, Trees, examine, examine_with, judge};
 use lanternwire_protocol::*;
 
 use crate::cascade::{CHEATS, Cheat, Worked, work};
@@ -46,6 +46,18 @@ fn a_complaint_past_the_loss_is_sent_back_a_link() {
         panic!("{examined:?}");
     };
     assert!(absence.proves(&receipt.body.input, &worked.sent[0].digest(2)));
+}
+
+#[test]
+fn complaints_about_one_link_share_one_tree_and_get_the_findings_that_they_would_alone() {
+    let (worked, other, mut trees) = (work(3, 5, None), work(3, 9, None), Trees::default());
+    for sent in &other.sent[5..] {
+        let complaint = sent.complaint(Hop::ENTRY, &[]);
+        let examined = examine_with(&worked.chain, &complaint, &mut trees);
+        assert!(matches!(examined, Examined::Reply(Finding::NeverArrived { .. })), "{examined:?}");
+        assert_eq!(format!("{examined:?}"), format!("{:?}", examine(&worked.chain, &complaint)));
+        assert_eq!(trees.bytes(), 2 * size_of_val(worked.chain.packets(0).unwrap()));
+    }
 }
 
 #[test]

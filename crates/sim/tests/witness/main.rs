@@ -4,5 +4,6 @@ mod carrying;
 mod complaints;
 mod lost_trail;
 mod network;
+mod overload;
 mod silence;
 mod verdicts;

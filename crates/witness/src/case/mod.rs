@@ -2,23 +2,27 @@
 //! `docs/isolation.md` gives the rules.
 //!
 //! Time is counted in ticks of the awake clock. Patience starts again whenever the batch moves, or
-//! this witness is out of touch.
+//! this witness is out of touch. It stands still while the witness is behind, or while a long
+//! message is arriving from either end of the link.
 
+mod errands;
 mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_evidence::BadClaim;
-use lanternwire_machine::{Awake, Bytes, Io};
+use lanternwire_machine::{Bytes, Duration, Io};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, HOPS, Hop, Network, NodeId, Owed, Params, Roster, Round, Signed,
-    Silence, Verdict, codec,
+    BatchId, Epoch, Evidence, HOPS, Hop, Network, NodeId, Owed, Roster, Round, Signed, Silence,
+    Verdict, codec,
 };
 
 use crate::dossier::{Debt, Dossier, Position};
+use crate::freight::Freight;
 use crate::station::Outlook;
+use errands::Errand;
 use silence::PATIENCE;
 pub use silence::PATIENCE_ROUNDS;
 
@@ -29,8 +33,6 @@ const TICKS_A_ROUND: u32 = 2;
 const ASKING: u32 = 24 * TICKS_A_ROUND;
 /// How long an ordinary answer may take.
 const REPLY: u32 = 2 * TICKS_A_ROUND;
-/// The last witness starts to carry this long after the first.
-const STAGGER: u32 = 4 * TICKS_A_ROUND;
 /// How long a case stays after its last question, to absorb repeats and late reports.
 const LINGER: u32 = 8 * TICKS_A_ROUND;
 /// A relay answers at once for a batch that last moved within this many rounds of its own.
@@ -51,7 +53,8 @@ pub struct Case {
     waited: u32,
     idle: u32,
     postponed: u32,
-    pub next_tick: Awake,
+    /// The ticks for which patience has stood still since the batch last moved.
+    stayed: u32,
     /// The relays that have answered since the batch last moved.
     heard: [bool; HOPS],
     errands: BTreeMap<Debt, Errand>,
@@ -63,18 +66,6 @@ pub struct Case {
     pub came_back: bool,
 }
 
-/// A batch, a set of answers or a slice, to be fetched from one end of a link for the other.
-#[derive(Default)]
-struct Errand {
-    age: u32,
-    /// Ticks since the first of an unbroken run of requests, and whether that came while an
-    /// honest relay still held the packets.
-    asked: Option<(u32, bool)>,
-    done: bool,
-    /// The other witnesses that say they have run it.
-    carriers: BTreeSet<NodeId>,
-}
-
 /// What a case wants the rest of the witness to do.
 pub enum News {
     /// For the authority and the other witnesses.
@@ -84,7 +75,7 @@ pub enum News {
 }
 
 impl Case {
-    pub fn new(batch: BatchId, roster: Roster, now: Awake) -> Self {
+    pub fn new(batch: BatchId, roster: Roster) -> Self {
         Self {
             dossier: Dossier::new(batch),
             roster,
@@ -96,7 +87,7 @@ impl Case {
             waited: 0,
             idle: 0,
             postponed: 0,
-            next_tick: now,
+            stayed: 0,
             heard: [false; HOPS],
             errands: BTreeMap::new(),
             cleared: BTreeSet::new(),
@@ -126,7 +117,7 @@ impl Case {
     }
 
     fn start_again(&mut self) {
-        (self.age, self.waited, self.heard) = (0, 0, [false; HOPS]);
+        (self.age, self.waited, self.stayed, self.heard) = (0, 0, 0, [false; HOPS]);
     }
 
     /// Draws the verdict again if the dossier has grown. Returns it if it is a new one.
@@ -160,34 +151,15 @@ impl Case {
 
     /// Skips a tick. Nobody is asked, so no patience is spent.
     pub fn postpone(&mut self) {
-        self.next_tick = self.next_tick + self.roster.params.round() / TICKS_A_ROUND;
         self.postponed += 1;
     }
 
-    /// Whether this witness has asked `from` for `debt`, and not yet had it.
-    pub fn awaits(&self, from: NodeId, debt: Debt) -> bool {
-        from == self.relay(debt.0)
-            && self.errands.get(&debt).is_some_and(|errand| errand.asked.is_some() && !errand.done)
-    }
-
-    pub fn finish_errand(&mut self, debt: Debt) {
-        if let Some(errand) = self.errands.get_mut(&debt) {
-            errand.done = true;
-        }
-    }
-
-    /// Once enough witnesses have carried something to include an honest one, the rest leave it.
-    /// Otherwise a deaf receiver could bury an honest sender under nine demands for each batch.
-    pub fn note_carrier(&mut self, debt: Debt, witness: NodeId, enough: usize) {
-        if let Some(errand) = self.errands.get_mut(&debt) {
-            errand.carriers.insert(witness);
-            errand.done |= errand.carriers.len() >= enough;
-        }
+    pub fn tick_length(&self) -> Duration {
+        self.roster.params.round() / TICKS_A_ROUND
     }
 
     /// Does half a round's work.
-    pub fn tick(&mut self, outlook: &Outlook, io: &mut Io) -> Vec<News> {
-        self.next_tick = io.now.awake + self.roster.params.round() / TICKS_A_ROUND;
+    pub fn tick(&mut self, outlook: &Outlook, freight: &mut Freight, io: &mut Io) -> Vec<News> {
         let mut news = Vec::new();
         if self.was_cut_short() && outlook.in_touch {
             self.start_again();
@@ -199,15 +171,17 @@ impl Case {
             }
             if !outlook.in_touch {
                 self.waited = 0;
-                self.errands.values_mut().for_each(|errand| errand.asked = None);
+                self.errands.values_mut().for_each(Errand::forget_request);
             }
-            if let Some(report) = self.report(outlook) {
+            let stay = self.must_stay(outlook, freight, io.now.awake);
+            if !stay && let Some(report) = self.report(outlook) {
                 self.show_receipt(outlook, io);
                 news.push(News::Silence(report));
             }
             self.ask(outlook, io);
-            self.run_errands(outlook, io);
-            (self.age, self.waited) = (self.age + 1, self.waited + 1);
+            self.run_errands(outlook, stay, freight, io);
+            self.age += 1;
+            *if stay { &mut self.stayed } else { &mut self.waited } += 1;
         } else if self.was_cut_short() {
             self.postponed += 1;
         } else {
@@ -225,13 +199,17 @@ impl Case {
         news
     }
 
+    fn has_run_out(&self) -> bool {
+        self.age >= ASKING + self.stayed
+    }
+
     /// Whether the questions ran out before this witness had been in touch for its whole patience.
     fn was_cut_short(&self) -> bool {
-        self.age >= ASKING && self.waited <= PATIENCE && self.verdict.is_none() && !self.reported
+        self.has_run_out() && self.waited <= PATIENCE && self.verdict.is_none() && !self.reported
     }
 
     fn is_asking(&self, outlook: &Outlook) -> bool {
-        if self.dossier.conflict().is_some() || self.age >= ASKING {
+        if self.dossier.conflict().is_some() || self.has_run_out() {
             return false;
         }
         let history = outlook.round > self.dossier.batch.round + u64::from(ASKING);
@@ -245,10 +223,6 @@ impl Case {
         }
     }
 
-    fn is_done(&self, debt: &Debt) -> bool {
-        self.errands.get(debt).is_some_and(|errand| errand.done)
-    }
-
     fn entry_is_accused(&self) -> bool {
         Hop::ENTRY.next().is_some_and(|second| self.dossier.has_notice((second, Owed::Batch)))
     }
@@ -256,7 +230,11 @@ impl Case {
     fn ask(&self, outlook: &Outlook, io: &mut Io) {
         let batch = self.dossier.batch;
         let question = codec::encode(&Message::WantStatements(batch));
-        Hop::all().for_each(|hop| io.send(self.relay(hop), question.clone()));
+        // A relay may have to read a whole trail to answer, and by now its answer seldom changes.
+        let resting =
+            self.verdict.is_some() && self.age > PATIENCE && !self.age.is_multiple_of(REPLY);
+        let asked = Hop::all().filter(|hop| !(resting && self.heard[hop.index()]));
+        asked.for_each(|hop| io.send(self.relay(hop), question.clone()));
         if let Position::Homeward(hop) = self.position
             && !self.dossier.excuses(hop)
             && self.age % REPLY == REPLY - 1
@@ -289,64 +267,5 @@ impl Case {
 
     fn demand(&self, owed: Owed) -> Bytes {
         codec::encode(&Message::Produce(self.dossier.batch, owed))
-    }
-
-    /// What is worth fetching now. Nothing is fetched for a receiver that gives no sign of life,
-    /// unless the sender has yet to account for the batch.
-    fn debts(&self, outlook: &Outlook) -> Vec<Debt> {
-        let heard = |hop: Option<Hop>| hop.is_some_and(|hop| self.heard[hop.index()]);
-        let stuck = |hop| self.dossier.excuses(hop) || self.age >= REPLY - 1;
-        let mut debts: Vec<Debt> = match self.position {
-            Position::Outward(hop) if self.dossier.has_refusal(hop) => Vec::new(),
-            Position::Outward(hop) if stuck(hop) => {
-                let wanted = heard(hop.next()) || !self.dossier.excuses(hop);
-                wanted.then_some((hop, Owed::Batch)).into_iter().collect()
-            }
-            Position::Homeward(hop) if stuck(hop) && heard(Some(hop)) => {
-                hop.next().map(|from| (from, Owed::Return)).into_iter().collect()
-            }
-            _ => Vec::new(),
-        };
-        if !self.dossier.has_refusal(Hop::EXIT) {
-            let slices = self.dossier.failed_slices(&self.roster);
-            let wanted = slices.filter(|mailbox| outlook.can_carry_to(*mailbox));
-            let wanted = wanted.map(|mailbox| (Hop::EXIT, Owed::Slice(mailbox)));
-            debts.extend(
-                wanted.filter(|debt| self.is_in_time(outlook) || self.errands.contains_key(debt)),
-            );
-        }
-        debts
-    }
-
-    /// Whether a relay that got no answer must still hold the batch's packets.
-    fn is_in_time(&self, outlook: &Outlook) -> bool {
-        outlook.round < self.dossier.batch.round + Params::DELIVERY_ROUNDS
-    }
-
-    fn run_errands(&mut self, outlook: &Outlook, io: &mut Io) {
-        let debts = self.debts(outlook);
-        self.errands.retain(|debt, errand| errand.done || debts.contains(debt));
-        let (turn, in_time) = (self.turn(outlook), self.is_in_time(outlook));
-        for debt @ (hop, owed) in debts {
-            let (relay, demand) = (self.relay(hop), self.demand(owed));
-            let errand = self.errands.entry(debt).or_default();
-            errand.age += 1;
-            if errand.done || errand.age <= turn {
-                continue;
-            }
-            let (ticks, _) = errand.asked.get_or_insert((0, in_time));
-            if *ticks % REPLY == 0 {
-                io.send(relay, demand);
-            }
-            *ticks += 1;
-        }
-    }
-
-    /// How long this witness leaves an errand to the others. The order turns with the batch.
-    fn turn(&self, outlook: &Outlook) -> u32 {
-        let BatchId { round, cascade, .. } = self.dossier.batch;
-        let seats = self.roster.seats.len() as u64;
-        let rank = (outlook.seat as u64 + round.0 % seats + u64::from(cascade)) % seats;
-        rank.min(rank * u64::from(STAGGER) / (seats - 1).max(1)) as u32
     }
 }

@@ -4,22 +4,39 @@
 //! reachable, honest relay. A relay is reported only for a batch that it signed for itself, or for
 //! answering nothing at all, and an honest relay can end either with a statement of its own.
 
+use lanternwire_machine::Awake;
 use lanternwire_protocol::{HOPS, Hop, Owed, Signed, Silence};
 
-use super::{Case, TICKS_A_ROUND};
+use super::errands::Errand;
+use super::{ASKING, Case, TICKS_A_ROUND};
 use crate::dossier::{Debt, Position};
+use crate::freight::Freight;
 use crate::station::Outlook;
 
 /// How long a relay is asked before it is reported.
 pub const PATIENCE_ROUNDS: u64 = 8;
 pub(super) const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
-/// An honest relay files a notice for a missing return by this many rounds after the batch's.
-const RETURN_ROUNDS: u64 = 16;
+/// An honest relay files a notice for a missing return by this many rounds after the batch's, and
+/// keeps a stalled batch's packets until then.
+pub(super) const RETURN_ROUNDS: u64 = 16;
 /// A relay that has lost its disk fetches the last 16 directories. Half of them leaves room for
 /// the epochs that pass while it is asked.
 const ANSWERABLE_EPOCHS: u64 = 8;
 
 impl Case {
+    /// Whether this tick must not count against anyone, because the fault may be the witness's own.
+    /// Others can bring that about, so it lasts only so long. A statement never waits behind
+    /// slices or long messages, and a witness that reads most pings rounds late is out of touch.
+    pub(super) fn must_stay(&self, outlook: &Outlook, freight: &Freight, now: Awake) -> bool {
+        let ends = match self.position {
+            Position::Outward(hop) | Position::Homeward(hop) => [Some(hop), hop.next()],
+            Position::Unseen | Position::Returned => [None; 2],
+        };
+        let blocked =
+            ends.into_iter().flatten().any(|hop| freight.is_arriving(self.relay(hop), now));
+        self.stayed < ASKING && (outlook.behind || blocked)
+    }
+
     /// Signs at most one report a tick, and none until the batch's time is up.
     pub(super) fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
         let batch = self.dossier.batch;
@@ -44,10 +61,7 @@ impl Case {
 
     /// Batches and slices that were asked for while their holder had to have them, and never came.
     fn unproduced(&self, outlook: &Outlook) -> Vec<Debt> {
-        let overdue = |debt: &Debt| {
-            let asked = self.errands.get(debt).filter(|one| !one.done).and_then(|one| one.asked);
-            asked.is_some_and(|(ticks, in_time)| in_time && ticks >= PATIENCE)
-        };
+        let overdue = |debt: &Debt| self.errands.get(debt).is_some_and(Errand::is_overdue);
         let reportable = |(_, owed): &Debt| match owed {
             Owed::Batch => !self.came_back,
             Owed::Slice(_) => true,
@@ -72,7 +86,9 @@ impl Case {
         match self.position {
             _ if self.waited < PATIENCE || self.came_back => None,
             Position::Outward(hop) if !self.dossier.excuses(hop) => {
-                has_had_its_say(hop).then_some((hop, Owed::Batch))
+                let debt = (hop, Owed::Batch);
+                let put = self.errands.get(&debt).is_some_and(Errand::was_put);
+                (put && has_had_its_say(hop)).then_some(debt)
             }
             Position::Outward(hop) if self.dossier.has_notice((hop, Owed::Receipt)) => {
                 hop.next().filter(|to| mute(*to)).map(|to| (to, Owed::Receipt))

@@ -1,0 +1,248 @@
+//! Slices that wait to be opened, at a newsroom's replica and a witness alike.
+//!
+//! An exit tries another replica after a quarter of a round and gives up after a round. Served in
+//! order of arrival, a mailbox that is behind would answer every slice too late, and each replica
+//! would open it. So the work that can still be in time comes first, and what nobody waits for any
+//! more is dropped unopened.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Awake, Duration, NodeId};
+use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round, Slice};
+
+/// The slices that one sender may have waiting. More are ignored.
+const MAX_EACH: usize = 64;
+/// The bytes of slices that may wait for epochs that are held, and again for those that are not.
+const MAX_BYTES: usize = 256 << 20;
+/// A run's path has at most two digests for each of a tree's 32 levels.
+const MAX_PATH_BYTES: usize = 8 + 2 * 32 * 32;
+/// The batches that peers may say they have opened, in a round.
+const MAX_CLAIMS: usize = 4096;
+/// Checking a slice's signature and signing for it cost as much as opening this many packets.
+const OVERHEAD: usize = 2;
+
+pub struct Backlog {
+    params: Params,
+    waiting: Vec<Waiting>,
+    round: Round,
+    /// The packets taken from each sender in this round.
+    taken: BTreeMap<NodeId, usize>,
+    /// The batches whose slices a peer has opened, in this round and the last.
+    claimed: [BTreeSet<(u16, Round)>; 2],
+    /// When a slice last waited for longer than its exit gives one replica.
+    last_late: Option<Awake>,
+    /// Slices that were ignored on arrival, and that waited too long.
+    pub refused: u64,
+    pub lapsed: u64,
+}
+
+pub struct Waiting {
+    pub from: NodeId,
+    pub slice: Box<Slice>,
+    since: Awake,
+    /// Whether its epoch's directory was held when it came.
+    known: bool,
+}
+
+impl Backlog {
+    pub fn new(params: Params) -> Self {
+        let (waiting, round, taken, claimed) = Default::default();
+        Self { params, waiting, round, taken, claimed, last_late: None, refused: 0, lapsed: 0 }
+    }
+
+    /// Any admitted server can name an epoch that is not held, and nothing can be checked until it
+    /// is. So those slices wait under a bound of their own.
+    pub fn offer(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, now: Awake) {
+        let roster = follower.roster(slice.receipt.body.batch.epoch);
+        let entitled = roster.is_none_or(|roster| {
+            let exit = roster.relay(&slice.receipt.body.batch, Hop::EXIT);
+            exit.is_ok_and(|exit| exit.id == from) || follower.newest().is_witness(from)
+        });
+        let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
+        let new = Waiting { from, slice, since: now, known: roster.is_some() };
+        let admitted = entitled && short && self.admit(new);
+        self.refused += u64::from(!admitted);
+    }
+
+    /// A repeat of a slice that is waiting adds nothing.
+    fn admit(&mut self, new: Waiting) -> bool {
+        let theirs = self.waiting.iter().filter(|one| one.from == new.from);
+        if theirs.clone().any(|old| old.slice.receipt == new.slice.receipt) {
+            return true;
+        }
+        let alike = self.waiting.iter().filter(|one| one.known == new.known);
+        let bytes: usize = alike.map(|one| one.slice.packets.len()).sum();
+        let room = theirs.count() < MAX_EACH && bytes < MAX_BYTES;
+        self.waiting.extend(room.then_some(new));
+        room
+    }
+
+    /// Notes the batches whose slices a peer has opened. Their copies are opened only when nothing
+    /// else waits, in case that peer's answer doesn't reach the exit.
+    pub fn claim(&mut self, batches: impl IntoIterator<Item = (u16, Round)>) {
+        let room = MAX_CLAIMS.saturating_sub(self.claimed[0].len());
+        self.claimed[0].extend(batches.into_iter().take(room));
+    }
+
+    /// Drops the slices whose senders have given up. Call it before each turn's [`Backlog::next`].
+    pub fn keep_time(&mut self, round: Round, now: Awake) {
+        if std::mem::replace(&mut self.round, round) != round {
+            self.taken.clear();
+            self.claimed = [BTreeSet::new(), std::mem::take(&mut self.claimed[0])];
+        }
+        if self.waiting.iter().any(|one| one.known && now - one.since > self.nudge()) {
+            self.last_late = Some(now);
+        }
+        let (before, round) = (self.waiting.len(), self.params.round());
+        // A witness asks for a slice again after two rounds.
+        self.waiting.retain(|one| now - one.since < round * (1 + u32::from(one.is_carried())));
+        self.lapsed += (before - self.waiting.len()) as u64;
+    }
+
+    /// The slice that is most worth opening, of those whose batches are `openable`. Senders that
+    /// have had the least go first, so that one exit can't keep the others out.
+    pub fn next(&mut self, now: Awake, openable: impl Fn(&BatchId) -> bool) -> Option<Waiting> {
+        let rank = |one: &Waiting| {
+            let BatchId { cascade, round, .. } = one.slice.receipt.body.batch;
+            let claimed = self.claimed.iter().any(|all| all.contains(&(cascade, round)));
+            let passed_on = now - one.since > self.nudge();
+            (claimed, one.is_carried(), passed_on, self.taken.get(&one.from), Reverse(one.since))
+        };
+        let all = self.waiting.iter().enumerate();
+        let able = all.filter(|(_, one)| openable(&one.slice.receipt.body.batch));
+        let next = self.waiting.remove(able.min_by_key(|(_, one)| rank(one))?.0);
+        *self.taken.entry(next.from).or_default() += next.cost(&self.params);
+        Some(next)
+    }
+
+    /// Whether a slice has waited over a quarter of a round, within the last round.
+    pub fn is_behind(&self, now: Awake) -> bool {
+        self.last_late.is_some_and(|at| now - at < self.params.round())
+    }
+
+    /// The packets to open in one poll, unless one slice has more. With 4 s rounds they take about
+    /// an eightieth of a round, and still share a replica's sync among many.
+    pub fn packets_a_turn(&self) -> usize {
+        (self.params.round_ms as usize / 4).max(128)
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    fn nudge(&self) -> Duration {
+        self.params.round() / 4
+    }
+}
+
+impl Waiting {
+    /// The work of opening it, in packets.
+    pub fn cost(&self, params: &Params) -> usize {
+        self.slice.packets.len() / packet_len(params, HOPS) + OVERHEAD
+    }
+
+    /// Whether a witness brought it, after its exit had given up.
+    fn is_carried(&self) -> bool {
+        self.from != self.slice.receipt.signer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::merkle::Tree;
+    use lanternwire_protocol::{Identity, MailboxId, Receipt, Signed};
+
+    use super::*;
+
+    fn at(ms: u64) -> Awake {
+        Awake(Duration::from_millis(ms))
+    }
+
+    /// A slice of round `round` from cascade `cascade`'s exit. Rounds last 4 s.
+    fn slice(cascade: u8, round: u64, ms: u64) -> Waiting {
+        let (exit, tree) = (Identity::from_seed([cascade; 32]), Tree::new(Vec::new()));
+        let receipt = Receipt {
+            batch: BatchId { cascade: cascade.into(), round: Round(round), ..BatchId::default() },
+            hop: Hop::EXIT,
+            boot: Default::default(),
+            mix_key: Default::default(),
+            mailboxes: 1,
+            input: tree.commitment(),
+            output: tree.commitment(),
+        };
+        let (receipt, path) = (Signed::new(receipt, &exit), tree.path(0..0));
+        let slice = Slice { receipt, mailbox: MailboxId(0), path, packets: Default::default() };
+        Waiting { from: exit.id(), slice: Box::new(slice), since: at(ms), known: true }
+    }
+
+    /// The cascades whose slices are opened, in order.
+    fn drain(backlog: &mut Backlog, ms: u64) -> Vec<u16> {
+        backlog.keep_time(Round(ms / 4000), at(ms));
+        let opened = std::iter::from_fn(|| backlog.next(at(ms), |_| true));
+        opened.map(|one| one.slice.receipt.body.batch.cascade).collect()
+    }
+
+    fn holding(slices: impl IntoIterator<Item = Waiting>) -> Backlog {
+        let mut backlog = Backlog::new(Params::default());
+        slices.into_iter().for_each(|one| assert!(backlog.admit(one)));
+        backlog
+    }
+
+    #[test]
+    fn a_slice_that_its_exit_has_given_up_on_is_never_opened_and_fresh_ones_come_first() {
+        let mut backlog = holding([slice(1, 0, 0), slice(2, 0, 2000), slice(3, 0, 3900)]);
+        assert_eq!((drain(&mut backlog, 4100), backlog.lapsed), (vec![3, 2], 1));
+        assert!(backlog.is_behind(at(4100)) && !backlog.is_behind(at(8100)));
+    }
+
+    #[test]
+    fn a_slice_that_is_sent_again_is_opened_once() {
+        let mut backlog = holding([slice(1, 0, 0), slice(1, 0, 3000), slice(1, 0, 3500)]);
+        assert_eq!(drain(&mut backlog, 3900), [1]);
+    }
+
+    #[test]
+    fn a_slice_that_a_peer_has_opened_or_a_witness_has_carried_waits_for_all_others() {
+        let carried = Waiting { from: NodeId([9; 32]), ..slice(2, 0, 3000) };
+        let mut backlog = holding([slice(1, 0, 3000), carried, slice(3, 0, 0)]);
+        backlog.claim([(1, Round(0))]);
+        assert_eq!(drain(&mut backlog, 3000), [3, 2, 1]);
+    }
+
+    #[test]
+    fn an_exit_that_sends_many_slices_delays_another_by_one() {
+        let flood = (0..MAX_EACH as u64).map(|round| slice(1, round, 500));
+        let mut backlog = holding(flood.chain([slice(2, 0, 0)]));
+        assert!(!backlog.admit(slice(1, 999, 500)));
+        assert_eq!(drain(&mut backlog, 500)[..3], [1, 2, 1]);
+    }
+
+    /// Three replicas that can each open one slice in 250 ms get 120% of that, from exits that try
+    /// the next replica every second. In order of arrival, none would be in time after a while.
+    #[test]
+    fn overloaded_replicas_spend_their_time_on_slices_that_are_still_wanted() {
+        let mut replicas = [(); 3].map(|()| holding([]));
+        let (mut open, mut in_time, mut opened) = (BTreeMap::new(), 0, 0);
+        for step in 0..400 {
+            let ms = step * 250;
+            open.extend((step * 18 / 5..(step + 1) * 18 / 5).map(|number| (number, ms)));
+            open.retain(|_, sent| ms - *sent < 4000);
+            for (number, sent) in open.iter().filter(|(_, sent)| (ms - *sent) % 1000 == 0) {
+                let replica = (number + (ms - sent) / 1000) % 3;
+                replicas[replica as usize].admit(slice((number % 60) as u8, *number, ms));
+            }
+            for index in 0..replicas.len() {
+                replicas[index].keep_time(Round(ms / 4000), at(ms));
+                let Some(one) = replicas[index].next(at(ms), |_| true) else { continue };
+                let batch = one.slice.receipt.body.batch;
+                replicas.iter_mut().for_each(|peer| peer.claim([(batch.cascade, batch.round)]));
+                opened += 1;
+                in_time += usize::from(open.remove(&batch.round.0).is_some());
+            }
+        }
+        assert!(opened > 1150 && in_time * 100 > opened * 95, "{in_time} of {opened}");
+    }
+}
