@@ -21,7 +21,6 @@ use std::arch::x86_64::{
     _mm256_slli_epi64, _mm256_sllv_epi32, _mm256_srli_epi64, _mm256_srlv_epi32, _mm256_srlv_epi64,
     _mm256_sub_epi32 as sub,
 };
-use std::hint::black_box;
 
 use zeroize::Zeroize;
 
@@ -37,7 +36,7 @@ mod curve;
 use curve::LANES;
 
 pub fn engine() -> Option<Engine> {
-    let engine = Engine { fewest: 5, agree_all: curve::agree_all, offer_all: curve::offer_all };
+    let engine = Engine { fewest: 6, agree_all: curve::agree_all, offer_all: curve::offer_all };
     is_x86_feature_detected!("avx2").then_some(engine)
 }
 
@@ -108,6 +107,7 @@ impl Tight {
     #[target_feature(enable = "avx2")]
     fn mul(&self, other: &Self) -> Loose {
         by_halves(self, other, |a, b| {
+            align_frame();
             let mut columns = [splat(0); 10];
             each_limb!(i => each_limb!(j => {
                 add_product(&mut columns, i + j, times(a[i], 1 << (i & j & 1)), b[j]);
@@ -121,6 +121,7 @@ impl Tight {
     #[target_feature(enable = "avx2")]
     fn square(&self) -> Loose {
         by_halves(self, self, |a, _| {
+            align_frame();
             let mut columns = [splat(0); 10];
             each_limb!(i => each_limb!(j => if i <= j {
                 let count = (1 + i32::from(i < j)) << (i & j & 1);
@@ -239,17 +240,18 @@ vectorised!(
     /// Finds the columns of the even lanes and of the odd ones, and carries them.
     #[inline]
     fn by_halves(a: &Tight, b: &Tight, columns: impl Fn(&Limbs, &Limbs) -> Limbs) -> Loose {
+        align_frame();
         let odd = |Tight(limbs): &Tight| each_limb!(i => _mm256_srli_epi64::<32>(limbs[i]));
-        let (odd_a, odd_b, mut halves) = (odd(a), odd(b), [[splat(0); 10]; 2]);
-        // Vectors that must lie in the frame get it aligned. Otherwise the compiler spills to a
-        // frame that isn't, and a spill across two pages makes a ladder half as slow again.
-        for (half, (a, b)) in
-            halves.iter_mut().zip(black_box(&[(&a.0, &b.0), (&odd_a, &odd_b)][..]))
-        {
-            *half = carried(columns(a, b));
-        }
-        let [even, odd] = halves;
+        let (even, odd) = (columns(&a.0, &b.0), columns(&odd(a), &odd(b)));
+        let (even, odd) = (carried(even), carried(odd));
         Loose(each_limb!(i => or(even[i], _mm256_slli_epi64::<32>(odd[i]))))
+    }
+
+    /// Puts a vector in the caller's frame, which gets the frame aligned. The compiler doesn't align
+    /// one for spills alone, and a spill across two pages makes a ladder half as slow again.
+    #[inline]
+    fn align_frame() {
+        std::hint::black_box(&splat(0));
     }
 
     /// Columns from the tenth on wrap round, as 2^255 = 19.
