@@ -13,7 +13,7 @@ const PACKETS_A_ROUND: f64 = 12.0;
 /// The scenario of one seed. The lab runs it too, once it is saved as TOML.
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut Rng::seed_from_u64(seed);
-    let network = Sizes {
+    let mut network = Sizes {
         relays: pick(rng, &[15, 17, 21]),
         authorities: pick(rng, &[4, 4, 4, 9]),
         newsrooms: pick(rng, &[1, 2]),
@@ -22,6 +22,11 @@ pub fn draw(seed: u64) -> Scenario {
     };
     let round_s = network.round_ms as f64 / 1000.0;
     let adversaries = adversaries(&network, round_s, rng);
+    let faults = faults(&network, &adversaries, round_s, rng);
+    // Long enough for several repairs.
+    if network.epoch_rounds == 30 && rng.random() {
+        network.epoch_rounds = 50;
+    }
     Scenario {
         name: format!("seed-{seed}"),
         seed,
@@ -37,7 +42,7 @@ pub fn draw(seed: u64) -> Scenario {
             share_connections: false,
         },
         spikes: Vec::new(),
-        faults: faults(&network, &adversaries, round_s, rng),
+        faults,
         params: toml::toml! { relay_loops = 1
         witness_loops = 1 },
         at_least: Default::default(),

@@ -2,7 +2,7 @@
 
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_sim::{Simulation, draw};
+use lanternwire_sim::Simulation;
 use lanternwire_trial::{Document, Record, Run, Scenario, millis};
 use lanternwire_world::{Fate, Node, Passing, Via};
 
@@ -62,6 +62,26 @@ fn a_stall_hides_a_drop_that_nobody_looks_for() {
     assert!(!is_expelled(0, is_search));
 }
 
+/// A scenario of two rounds, in which the cheats stand at hops that are `wanted`, counted from 1.
+fn placed(relays: u32, behaviour: &str, count: u32, wanted: fn(&[usize]) -> bool) -> Scenario {
+    let usual = Scenario::parse(&format!(
+        r#"
+name = "placed"
+seed = 1
+duration_s = 8
+network = {{ relays = {relays}, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }}
+traffic = {{ phones = 24, rate = 3, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }}
+adversary = [{{ role = "relay", behaviour = "{behaviour}", count = {count}, from_s = 0 }}]
+"#
+    ))
+    .unwrap();
+    let is_wanted = |scenario: &Scenario| {
+        let cheats = Simulation::new(scenario.clone()).unwrap().finish().sanctions.cheats;
+        wanted(&Vec::from_iter(cheats.iter().filter_map(|cheat| cheat.hop)))
+    };
+    (1..50).map(|seed| Scenario { seed, ..usual.clone() }).find(is_wanted).unwrap()
+}
+
 /// The cheats that escaped in a scenario's true record, and in a doctored one.
 fn escapes(scenario: Scenario, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
     let mut simulation = Simulation::new(scenario).unwrap();
@@ -78,25 +98,13 @@ fn a_garbler_is_excused_only_for_batches_that_the_hop_before_garbled_too() {
     let unequal = |record: &mut Record| {
         record.cheats.values_mut().zip(0..).for_each(|(cheat, more)| cheat.offences += more);
     };
-    assert_eq!(escapes(draw(1308), unequal), [0, 1]);
+    let neighbours = |hops: &[usize]| matches!(hops, [a, b] if a.abs_diff(*b) == 1);
+    assert_eq!(escapes(placed(5, "garble_answer", 2, neighbours), unequal), [0, 1]);
 }
 
 #[test]
 fn an_entry_that_withholds_its_first_batches_must_lose_a_link_and_be_suspended() {
-    let scenario = r#"
-name = "withheld"
-seed = 1
-duration_s = 8
-network = { relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }
-traffic = { phones = 24, rate = 3, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }
-adversary = [{ role = "relay", behaviour = "withhold", count = 1, from_s = 0 }]
-"#;
-    let usual = Scenario::parse(scenario).unwrap();
-    let at_entry = |scenario: &Scenario| {
-        let cheats = Simulation::new(scenario.clone()).unwrap().finish().sanctions.cheats;
-        cheats.iter().any(|cheat| cheat.hop == Some(1))
-    };
-    let scenario = (1..50).map(|seed| Scenario { seed, ..usual.clone() }).find(at_entry).unwrap();
+    let scenario = placed(10, "withhold", 1, |hops| hops == [1]);
     let pardons: [fn(&mut Document); 2] = [|one| one.suspended.clear(), |one| one.cuts.clear()];
     for pardon in pardons {
         let doctor = |record: &mut Record| record.documents.values_mut().for_each(pardon);
