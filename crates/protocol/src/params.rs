@@ -41,7 +41,7 @@ pub struct Params {
     pub max_in_flight: u8,
     /// The most loops that a hop adds to a batch.
     pub relay_loops: u16,
-    /// Loops that each witness sends into each cascade in each round.
+    /// The fewest loops that each witness sends into each cascade in each round.
     pub witness_loops: u16,
     /// The life of a mailbox key.
     pub key_rounds: u64,

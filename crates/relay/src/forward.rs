@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_evidence::{BadTrail, Chain, List};
+use lanternwire_evidence::{BadTrail, Chain, List, accused};
 use lanternwire_machine::{Bytes, Duration, NodeId};
 use lanternwire_protocol::packet::{Layer, Peeled, packet_len, peel_all};
 use lanternwire_protocol::wire::Message;
@@ -89,9 +89,12 @@ impl Post {
         // Each hop allows more than the one before, so that only the first honest hop after a
         // hostile one ever refuses.
         let most = usize::from(self.place.roster.params.max_in_flight) + 2 + link;
-        // A cascade goes on after a proof only if its entry is hostile too.
+        // A cascade goes on after a proof only if its entry is hostile too. An entry gets a round
+        // to hear of the proof, unless it is the liar.
         let defied = self.gate.closure.as_ref().is_some_and(|closure| {
-            closure.cause == Cause::Lie && round >= closure.from + link as u64
+            let Message::Evidence(Evidence::Proof(proof)) = &closure.ground else { return false };
+            let is_entry = accused(proof).0 == self.place.relays()[0].id;
+            round >= closure.from + link.saturating_sub(is_entry.into()) as u64
         });
         let reasons = [
             (self.secret.is_none(), Reason::NoMixKey),

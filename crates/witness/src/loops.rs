@@ -23,6 +23,8 @@ use crate::closures::{Cause, Closures};
 const WINDOW: std::ops::Range<f64> = 0.2..0.7;
 /// The cascades that are sent to in one poll.
 const CASCADES_A_POLL: usize = 8;
+/// In large batches, a witness sends this many times `witness_loops`.
+const GROWTH: u16 = 3;
 /// A loop that has not come back this many rounds after its own is asked about.
 const OVERDUE_ROUNDS: u64 = 3;
 /// How long a mailbox that signed for a junk answer gets no loops. Each would cost a trail.
@@ -35,6 +37,8 @@ pub struct Loops {
     plan: Vec<(Duration, u16)>,
     flying: BTreeMap<CallId, Loop>,
     calls: u64,
+    /// The largest batch that was seen to take a loop in this round, and in the last.
+    largest: [u32; 2],
     shunned: BTreeMap<MailboxId, Round>,
     pub sent: u64,
     pub intact: u64,
@@ -74,7 +78,7 @@ impl Loops {
         let roster = follower.running(round);
         let mut signs = Vec::new();
         if round != self.round && follower.clock().is_settled(io.now) {
-            self.round = round;
+            (self.round, self.largest) = (round, [0, self.largest[0]]);
             let (start, length) = (roster.params.rounds(round.0), roster.params.round());
             let times =
                 std::iter::repeat_with(|| start + length.mul_f64(io.rng.random_range(WINDOW)));
@@ -86,7 +90,7 @@ impl Loops {
         for _ in 0..CASCADES_A_POLL {
             let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
             let count = match closures.closing(roster.epoch, cascade).map(|closing| closing.cause) {
-                None => roster.params.witness_loops,
+                None => self.wanted(roster),
                 Some(Cause::Proof) => 0,
                 // One is enough to see it reopen.
                 Some(_) => roster.params.witness_loops.min(1),
@@ -94,6 +98,15 @@ impl Loops {
             self.send(follower, roster.batch(cascade, round), count.min(most), io);
         }
         (self.plan.last().map_or(Duration::MAX, |(due, _)| due.saturating_sub(time)), signs)
+    }
+
+    /// The witnesses' loops together make up half of a batch, within bounds. In a small batch few
+    /// are enough, since whatever is harmed there is likely to be a loop. One measure serves for
+    /// all cascades, so that no entry can lower its own share.
+    fn wanted(&self, roster: &Roster) -> u16 {
+        let share = self.largest[0].max(self.largest[1]) as usize / (2 * roster.seats.len());
+        let least = roster.params.witness_loops;
+        u16::try_from(share).unwrap_or(u16::MAX).clamp(least, GROWTH * least)
     }
 
     fn send(&mut self, follower: &Follower, batch: BatchId, count: u16, io: &mut Io) {
@@ -159,6 +172,7 @@ impl Loops {
         let answered = match codec::decode(bytes) {
             Ok(Response::Taken { .. }) => return None,
             Ok(Response::Accepted(new)) if one.is_accepted_by(&new) => {
+                self.largest[0] = self.largest[0].max(new.receipt.body.input.count);
                 one.acceptance = Some(*new);
                 return None;
             }
