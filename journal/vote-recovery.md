@@ -25,6 +25,22 @@ The way out was that most old disks do give themselves away. An authority syncs 
 in the documents that it fetches. One that finds its own report for an epoch that its disk knows nothing of has proof.
 It still takes five peers if it started before the reports were due, since it then has no votes to forget.
 
+## The case that is left
+
+A copy from the same epoch still allows a fork. [The specification](../docs/spec/documents.md#agreement) gives two
+runs that look alike to the restarted authority, so no rule closes it and keeps the first column above. These ways
+out were weighed on paper, and none was built:
+
+| Way out | Why not |
+| --- | --- |
+| Always six | It keeps "three down" only until one of the other six restarts. With four authorities, one down and one restart would stop every epoch and expulsion |
+| Its own witness remembers that it has voted | It helps only if the witness isn't restored with it, and an operator's backup will often hold both |
+| The relays remember | Every agreement would wait on a majority of 300 volunteers, through servers that authorities don't admit |
+
+[Repairs](repairs.md) changed the price of the chosen rule. Agreement may now begin at almost any time, so an authority that
+starts on a disk known to be old needs six peers for most of an epoch, and not only in its last rounds. With three
+others down it waits until one returns, and the old epoch goes on. The alternative was to let a wiped disk fork a repair.
+
 ## For what
 
 Asking once for the highest lock is not enough. A peer can answer "no lock", then receive the last prevote and

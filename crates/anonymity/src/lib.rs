@@ -49,6 +49,7 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         running::cohort::jobs,
         scale::intersection::jobs,
         scale::placement::jobs,
+        scale::repairs::jobs,
     ]
     .into_iter()
     .flat_map(|jobs| jobs(effort))

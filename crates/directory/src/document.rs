@@ -60,6 +60,8 @@ pub struct Cut {
     /// The lower id comes first.
     pub ends: [NodeId; 2],
     pub epoch: Epoch,
+    /// Whether a draw made the link, and not only a repair.
+    pub drawn: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -169,11 +171,17 @@ impl Membership {
 }
 
 impl Cut {
-    /// A cut stands for this many draws. Standing cuts would otherwise
+    /// A drawn link's cut stands for this many draws. Standing cuts would otherwise
     /// let hostile relays steer their placement.
     pub const LAPSE: u64 = 24;
 
-    pub(crate) fn ends(a: NodeId, b: NodeId) -> [NodeId; 2] {
+    /// The draws for which it stands. Repairs make new links, and hostile relays must not gather
+    /// more standing cuts by bringing repairs about.
+    pub fn lapse(&self) -> u64 {
+        if self.drawn { Self::LAPSE } else { 2 }
+    }
+
+    pub fn ends(a: NodeId, b: NodeId) -> [NodeId; 2] {
         [a.min(b), a.max(b)]
     }
 }

@@ -13,10 +13,6 @@ use crate::Ledger;
 /// The shortest epoch, which is also the shortest that a genesis may set.
 const LEAST_ROUNDS: u64 = 10;
 
-/// Each such share of a term allows one more repair. Every phone fetches every directory, and
-/// servers hold 16 of them for the two terms in which a batch can be traced.
-const MOST_REPAIRS: u64 = 6;
-
 /// Terms in which the longest suspension ends and every strike is forgiven.
 const REMEMBERED: u64 = 6 * 24;
 
@@ -29,6 +25,10 @@ pub struct Term {
 }
 
 impl Term {
+    /// Each such share of a term allows one more repair. Every phone fetches every directory, and
+    /// servers hold 16 of them for the two terms in which a batch can be traced.
+    pub const MOST_REPAIRS: u64 = 6;
+
     pub fn is_repair(&self, epoch: Epoch) -> bool {
         self.repairs.binary_search(&epoch).is_ok()
     }
@@ -60,8 +60,8 @@ impl Ledger {
             return Round(1)..=Round(0);
         }
         let made = last.epoch.0 - self.record().term.first(last.epoch).0;
-        let allowed =
-            last.due() - usual.epoch_rounds + made * usual.epoch_rounds.div_ceil(MOST_REPAIRS);
+        let allowed = last.due() - usual.epoch_rounds
+            + made * usual.epoch_rounds.div_ceil(Term::MOST_REPAIRS);
         let rest = LEAST_ROUNDS.max(2 * usual.lead_rounds);
         allowed.max(last.starts + LEAST_ROUNDS)..=last.due() - rest
     }

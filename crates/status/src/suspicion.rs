@@ -56,8 +56,10 @@ mod tests {
         let id = |number| NodeId([number; 32]);
         let names: Vec<String> = (0..30).map(|number| format!("operator {number}")).collect();
         let operators = (0..).map(id).zip(names.iter().map(String::as_str)).take(30).collect();
-        let cuts: Vec<Cut> =
-            cuts.iter().map(|(a, b)| Cut { ends: [id(*a), id(*b)], epoch: Epoch(1) }).collect();
+        let cuts: Vec<Cut> = cuts
+            .iter()
+            .map(|(a, b)| Cut { ends: [id(*a), id(*b)], epoch: Epoch(1), drawn: true })
+            .collect();
         let numbers = |group: Vec<(NodeId, usize)>| group.iter().map(|(id, _)| id.0[0]).collect();
         groups(&cuts, &operators).into_iter().map(numbers).collect()
     }

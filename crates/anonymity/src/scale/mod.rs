@@ -3,6 +3,7 @@
 
 pub mod intersection;
 pub mod placement;
+pub mod repairs;
 pub mod slices;
 
 use lanternwire_crypto::MixKey;

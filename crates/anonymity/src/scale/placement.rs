@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_directory::{Cut, place};
+use lanternwire_directory::{Cut, Term, place};
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Digest, Epoch, HOPS};
+use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS};
+use rand::seq::IteratorRandom;
 use rand::{Rng as _, SeedableRng};
 
+use super::repairs::{repair, without};
 use super::{HOSTILE, RELAYS, candidates, is_hostile};
 use crate::report::Score;
 use crate::{Bound, Effort, Job, Kind, Row, Unit, job};
@@ -18,7 +20,7 @@ const EPOCHS: usize = 1000;
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let steer = move || {
-        let cascades = run(effort.seed, EPOCHS, Some(Cut::LAPSE));
+        let cascades = run(effort.seed, EPOCHS, true, false);
         let share = f64::from(HOSTILE) / f64::from(RELAYS);
         let entries = Score::of(cascades.iter().map(|one| one[0]));
         let both = "cascades with a hostile entry and exit, against chance";
@@ -31,34 +33,56 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     };
     let control = move || {
         let (cascades, case) = (
-            run(effort.seed, effort.share(EPOCHS).max(300), None),
+            run(effort.seed, effort.share(EPOCHS).max(300), false, false),
             "wholly hostile cascades, if cuts never lapsed",
         );
         together(&cascades, &[0, 1, 2, 3, 4], Kind::Control, Bound::AtLeast(5.0), case)
     };
-    vec![job(steer), job(control)]
+    let repaired = move || {
+        let (cascades, case) = (
+            run(effort.seed, EPOCHS, true, true),
+            "wholly hostile, if they cut repairs' links too",
+        );
+        together(&cascades, &[0, 1, 2, 3, 4], Kind::Limit, Bound::AtMost(2.2), case)
+    };
+    vec![job(steer), job(repaired), job(control)]
 }
 
-/// Every cascade of every epoch, as which of its relays are hostile.
-fn run(seed: u64, epochs: usize, lapse: Option<u64>) -> Vec<[bool; HOPS]> {
+/// Every cascade of every draw, as which of its relays are hostile. With `repairs`, the enemy also
+/// brings about each repair that is allowed, and cuts the links that those make.
+fn run(seed: u64, epochs: usize, lapse: bool, repairs: bool) -> Vec<[bool; HOPS]> {
     let (rng, relays) = (&mut Rng::seed_from_u64(seed), candidates());
     let (mut standing, mut all) = (BTreeMap::new(), Vec::new());
     for epoch in (0..epochs as u64).map(Epoch) {
-        standing.retain(|_, cut: &mut Epoch| lapse.is_none_or(|lapse| epoch <= *cut + lapse));
-        let cuts: Vec<_> = standing.iter().map(|(&ends, &epoch)| Cut { ends, epoch }).collect();
-        for cascade in place(relays.clone(), &cuts, &Digest(rng.random())) {
-            all.push(cascade.each_ref().map(is_hostile));
-            for pair in cascade.windows(2).filter(|two| is_hostile(&two[0]) != is_hostile(&two[1]))
-            {
-                standing.insert([pair[0].id.min(pair[1].id), pair[0].id.max(pair[1].id)], epoch);
+        standing.retain(|_, cut: &mut Cut| !lapse || epoch <= cut.epoch + cut.lapse());
+        let cuts: Vec<_> = standing.values().copied().collect();
+        let drawn = place(relays.clone(), &cuts, &Digest(rng.random()));
+        all.extend(drawn.iter().map(|cascade| cascade.each_ref().map(is_hostile)));
+        let mut cut = |cascades: &[Cascade], drawn: bool| {
+            let pairs = cascades.iter().flat_map(|cascade| cascade.windows(2));
+            for pair in pairs.filter(|two| is_hostile(&two[0]) != is_hostile(&two[1])) {
+                let ends = Cut::ends(pair[0].id, pair[1].id);
+                standing.insert(ends, Cut { ends, epoch, drawn });
             }
+        };
+        for _ in (0..Term::MOST_REPAIRS).filter(|_| repairs) {
+            let hostile = drawn.iter().map(|one| one.iter().filter(|relay| is_hostile(relay)));
+            let away = hostile.filter_map(|one| Some(one.choose(rng)?.id)).collect();
+            cut(&repair(&drawn, &without(&relays, &away), rng), false);
         }
+        cut(&drawn, true);
     }
     all
 }
 
 /// How often all of these positions were hostile, as a multiple of a fair draw's rate.
-fn together(all: &[[bool; HOPS]], hops: &[usize], kind: Kind, bound: Bound, case: &str) -> Row {
+pub(super) fn together(
+    all: &[[bool; HOPS]],
+    hops: &[usize],
+    kind: Kind,
+    bound: Bound,
+    case: &str,
+) -> Row {
     let fair = (0..hops.len() as u16).map(|n| f64::from(HOSTILE - n) / f64::from(RELAYS - n));
     let score = Score::of(all.iter().map(|one| hops.iter().all(|hop| one[*hop])));
     let value = score.share / fair.product::<f64>();

@@ -1,8 +1,9 @@
 //! Fills the places that relays have left, between two draws.
 //!
 //! Invariant: every cascade that comes out is a drawn one, with each of its relays that can still
-//! serve in its drawn position. An honest relay therefore leaves a cascade only by failing, and
-//! nothing that hostile relays do or give up brings five of them together.
+//! serve, and with no cut link. An honest relay therefore leaves a cascade only by failing, and
+//! nothing that hostile relays do or give up brings five of them together. No cut moves a relay
+//! to either end of its cascade.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,16 @@ use crate::Cut;
 
 /// A cascade that has lost more than this is taken apart: most of it is still as drawn.
 const MOST_GAPS: usize = 2;
+
+/// The orders in which a cascade may run, the drawn one first.
+const ORDERS: [[usize; HOPS]; 6] = [
+    [0, 1, 2, 3, 4],
+    [0, 1, 3, 2, 4],
+    [0, 2, 1, 3, 4],
+    [0, 2, 3, 1, 4],
+    [0, 3, 1, 2, 4],
+    [0, 3, 2, 1, 4],
+];
 
 /// What a repair works from.
 pub struct Repair<'a> {
@@ -38,20 +49,20 @@ impl<'a> Repair<'a> {
     /// Keeps as many of the drawn cascades as the spares and the rest can fill, the soundest first.
     pub fn place(&self, drawn: &[[NodeId; HOPS]], seed: &Digest) -> Vec<Cascade> {
         let lot = |id: &NodeId| Digest::of("lanternwire/1/draw", &[&seed.0, &id.0]);
-        let row = |ids: &[NodeId; HOPS]| ids.map(|id| self.relays.get(&id).copied());
-        let mut order: Vec<_> = drawn.iter().filter(|ids| gaps(&row(ids)) <= MOST_GAPS).collect();
-        order.sort_by_cached_key(|ids| (self.doubts(&ids[..]), gaps(&row(ids)), lot(&ids[0])));
+        let mut order: Vec<_> =
+            drawn.iter().filter_map(|ids| Some((ids, self.row(ids)?))).collect();
+        order.sort_by_cached_key(|(ids, row)| (self.doubts(*ids), gaps(row), lot(&ids[0])));
 
         let mut free: BTreeSet<_> =
             self.relays.keys().filter(|id| !self.doubted.contains(id)).collect();
         let (mut kept, mut wanted) = (Vec::new(), 0);
-        for ids in order {
-            wanted += gaps(&row(ids));
+        for (ids, row) in order {
+            wanted += gaps(&row);
             if wanted + ids.iter().filter(|id| free.contains(id)).count() > free.len() {
                 break;
             }
             free.retain(|id| !ids.contains(id));
-            kept.push(row(ids));
+            kept.push(row);
         }
         let mut free: Vec<_> = free.into_iter().map(|id| self.relays[id]).collect();
         free.sort_by_cached_key(|one| lot(&one.entry.id));
@@ -66,6 +77,15 @@ impl<'a> Repair<'a> {
     /// Whether a cascade has an end of a link that was cut while both its ends could serve.
     pub fn doubts(&self, cascade: &[NodeId]) -> bool {
         cascade.iter().any(|id| self.doubted.contains(id))
+    }
+
+    /// What is left of a drawn cascade, in the first order with no cut link, if it is to be kept.
+    fn row(&self, ids: &[NodeId; HOPS]) -> Option<Row<'a>> {
+        let mut rows =
+            ORDERS.iter().map(|order| order.map(|at| self.relays.get(&ids[at]).copied()));
+        let is_cut =
+            |pair: &[Option<&Candidate>]| matches!(pair, [Some(a), Some(b)] if self.is_cut(a, b));
+        rows.find(|row: &Row| !row.windows(2).any(is_cut)).filter(|row| gaps(row) <= MOST_GAPS)
     }
 
     /// Takes nothing from `free` unless every gap can be filled.
@@ -83,9 +103,12 @@ impl<'a> Repair<'a> {
     fn fits(&self, row: &Row, at: usize, new: &Candidate) -> bool {
         let mut others = row.iter().enumerate().filter_map(|(hop, one)| Some((hop, (*one)?)));
         others.all(|(hop, one)| {
-            let is_cut = || self.cuts.contains(&Cut::ends(one.entry.id, new.entry.id));
-            one.operator != new.operator && !(hop.abs_diff(at) == 1 && is_cut())
+            one.operator != new.operator && !(hop.abs_diff(at) == 1 && self.is_cut(one, new))
         })
+    }
+
+    fn is_cut(&self, a: &Candidate, b: &Candidate) -> bool {
+        self.cuts.contains(&Cut::ends(a.entry.id, b.entry.id))
     }
 }
 

@@ -107,13 +107,15 @@ fn cap(members: &mut [Membership], live: &BTreeMap<NodeId, &Descriptor>) {
 }
 
 fn cuts(standing: &[Cut], items: &[(Slot, &Item)], now: Epoch, term: &Term) -> Vec<Cut> {
-    let mut cuts: BTreeMap<_, _> = standing.iter().map(|cut| (cut.ends, cut.epoch)).collect();
+    let links = term.drawn.iter().flat_map(|cascade| cascade.windows(2));
+    let links: BTreeSet<_> = links.map(|pair| Cut::ends(pair[0], pair[1])).collect();
+    let mut cuts: BTreeMap<_, _> = standing.iter().map(|cut| (cut.ends, *cut)).collect();
     for (slot, _) in items {
         if let Slot::Cut { ends, epoch } = *slot {
-            let latest = cuts.entry(ends).or_default();
-            *latest = epoch.max(*latest);
+            let cut = cuts.entry(ends).or_insert(Cut { ends, epoch, drawn: false });
+            cut.epoch = epoch.max(cut.epoch);
+            cut.drawn |= !term.is_repair(epoch) || links.contains(&ends);
         }
     }
-    let standing = cuts.into_iter().filter(|(_, epoch)| term.draws(*epoch, now) <= Cut::LAPSE);
-    standing.map(|(ends, epoch)| Cut { ends, epoch }).collect()
+    cuts.into_values().filter(|cut| term.draws(cut.epoch, now) <= cut.lapse()).collect()
 }

@@ -21,7 +21,7 @@ fn candidates(operators: impl IntoIterator<Item = usize>) -> Vec<Candidate> {
 }
 
 fn cut(a: usize, b: usize) -> Cut {
-    Cut { ends: [id(a).min(id(b)), id(a).max(id(b))], epoch: Epoch(1) }
+    Cut { ends: [id(a).min(id(b)), id(a).max(id(b))], epoch: Epoch(1), drawn: true }
 }
 
 fn positions(cascades: &[Cascade]) -> BTreeMap<NodeId, usize> {

@@ -120,6 +120,30 @@ fn a_repair_moves_nobody_out_of_a_cascade_that_it_keeps_and_spends_cut_ones_firs
 }
 
 #[test]
+fn a_repair_reorders_the_middle_to_avoid_a_cut_and_the_new_links_cuts_soon_lapse() {
+    let mut rig = started(4, 54, &[]);
+    let is_link = |document: &Document, [a, b]: [NodeId; 2]| {
+        let mut pairs = document.directory().cascades.iter().flat_map(|one| one.windows(2));
+        pairs.any(|pair| Cut::ends(pair[0].id, pair[1].id) == Cut::ends(a, b))
+    };
+    let (before, first) = (rig.latest(), cut(&mut rig, 9));
+    stop(&mut rig, 2);
+    let repaired = next(&mut rig);
+    let (cascade, _) = repaired.directory().place_of(first[0]).unwrap();
+    let ids = |one: &Cascade| one.each_ref().map(|relay| relay.id);
+    let [a, b, c, d, e] = ids(&before.directory().cascades[9]);
+    assert_eq!(ids(&repaired.directory().cascades[usize::from(cascade)]), [a, c, b, d, e]);
+
+    let (second, third) = (cut(&mut rig, cascade), cut(&mut rig, 0));
+    assert!(!is_link(&before, second) && is_link(&before, third));
+    for lengths in [3, 3, 2] {
+        let document = next(&mut rig);
+        assert_eq!(document.record.cuts.len(), lengths);
+        assert!(document.record.cuts.iter().all(|cut| !is_link(&document, cut.ends)));
+    }
+}
+
+#[test]
 fn relays_that_come_back_get_their_cascades_back() {
     let mut rig = started(4, 50, &[]);
     let drawn = rig.latest();

@@ -118,7 +118,7 @@ fn a_cut_keeps_its_ends_apart_for_24_epochs_and_then_lapses() {
     ends.sort();
     for _ in 0..Cut::LAPSE {
         let document = rig.next();
-        assert_eq!(document.record.cuts, [Cut { ends, epoch: Epoch(1) }]);
+        assert_eq!(document.record.cuts, [Cut { ends, epoch: Epoch(1), drawn: true }]);
         let [(a, a_hop), (b, b_hop)] = ends.map(|end| document.directory().place_of(end).unwrap());
         assert!(a != b || a_hop.index().abs_diff(b_hop.index()) > 1);
     }

@@ -88,7 +88,7 @@ fn a_stored_mailbox_still_lists_its_records_keys_and_card() {
         _ => None,
     });
     let listing = listing.unwrap();
-    assert_eq!((listing.rows.len(), listing.periods.len(), listing.card.is_some()), (10, 61, true));
+    assert_eq!((listing.rows.len(), listing.periods.len(), listing.card.is_some()), (11, 61, true));
 }
 
 #[test]
