@@ -102,7 +102,10 @@ impl HostileWitness {
                 Ok(Request::Proof(_)) => io.finish(*request, codec::encode(&Response::Done)),
                 _ => return false,
             },
-            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => return false,
+            Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Reply { .. }
+            | Input::Ended { .. } => return false,
         }
         true
     }

@@ -68,6 +68,17 @@ impl Chain {
     /// last receipt's, and the chain's last list is the digests of `batch.packets`.
     pub fn take_batch(roster: &Roster, batch: &Batch) -> Result<Self, BadTrail> {
         let link = batch.receipts.len();
+        let list = || List::of_packets(link, &batch.packets, packet_len(&roster.params, link));
+        Self::take_listed_batch(roster, batch, list)
+    }
+
+    /// The same, for a receiver that hashed the packets as they came.
+    pub fn take_listed_batch(
+        roster: &Roster,
+        batch: &Batch,
+        packets: impl FnOnce() -> Option<List>,
+    ) -> Result<Self, BadTrail> {
+        let link = batch.receipts.len();
         let first = batch.receipts.first().filter(|_| link < HOPS).ok_or(BadTrail::Misplaced)?;
         if batch.lists.len() != link {
             return Err(BadTrail::List(0));
@@ -75,7 +86,7 @@ impl Chain {
         let mut chain = Self::new(roster, first.body.batch)?;
         let len = packet_len(&roster.params, link);
         chain.check_sizes(batch.lists.iter().map(Vec::len).chain([batch.packets.len() / len]))?;
-        let packets = std::iter::once_with(|| List::of_packets(link, &batch.packets, len));
+        let packets = std::iter::once_with(packets);
         let mut lists = batch.lists.iter().map(|list| Some(List::new(list.clone()))).chain(packets);
         let mut input = lists.next().flatten();
         for (receipt, output) in batch.receipts.iter().zip(lists) {

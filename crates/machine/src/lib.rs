@@ -63,6 +63,9 @@ pub enum Input {
     /// a round while one does, and to the sender once more when the peer has all of it.
     /// `head` is the message's first kilobyte.
     Underway { peer: NodeId, leaving: bool, head: Bytes },
+    /// The bytes at `at` of a long message of `len`, in order. The whole follows as a `Peer` input
+    /// if it arrives, so a machine needs these only to start its work early.
+    Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
     /// A request from the public. `crowded` says that connections are running out, so the
     /// machine should finish the request now and not hold it.
     Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },

@@ -162,7 +162,10 @@ impl Machine for Mailbox {
             Input::Request { request, .. } => {
                 io.finish(request, self.follower.decline(Decline::Closed, io.now))
             }
-            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => {}
+            Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Reply { .. }
+            | Input::Ended { .. } => {}
         }
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, BatchId, Digest, Receipt, Signed};
+use crate::{Answers, Batch, BatchId, Digest, HOPS, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
 const BATCH: u8 = 6;
@@ -31,6 +31,12 @@ pub fn batch_of(head: &[u8]) -> Option<BatchId> {
         return None;
     };
     Some(Signed::<Receipt>::deserialize(&mut &*receipt).ok()?.body.batch)
+}
+
+/// The sender's own receipt, unchecked, from the first bytes of an encoded batch.
+pub fn last_receipt(head: &[u8]) -> Option<Receipt> {
+    let mut receipts = head.strip_prefix(&[VERSION, BATCH])?;
+    Some(codec::at_most::<HOPS, Signed<Receipt>, _>(&mut receipts).ok()?.pop()?.body)
 }
 
 /// A batch without its packets.
@@ -81,7 +87,7 @@ fn split<T: BorshDeserialize>(whole: &Bytes, mut rest: &[u8]) -> Option<(T, Byte
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{HOPS, WayBack};
+    use crate::WayBack;
 
     #[test]
     fn more_lists_than_links_are_refused() {

@@ -58,7 +58,8 @@ impl Post {
             (None, None) => {}
         }
         let neighbour = self.place.previous() == Some(from);
-        let chain = match Chain::take_batch(&self.place.roster, &batch) {
+        let (chain, peeled) = self.finish_early(round, &batch).unzip();
+        let chain = match chain.map_or_else(|| Chain::take_batch(&self.place.roster, &batch), Ok) {
             Ok(chain) => chain,
             // A refusal cuts the link to the previous hop, so only that hop can earn one with junk.
             Err(bad) if !neighbour => return self.report(Err(bad), cx),
@@ -71,8 +72,9 @@ impl Post {
             return self.refuse(round, reason.unwrap_or(Reason::NoMixKey), cx);
         };
         let len = packet_len(&self.place.roster.params, link);
-        let packets: Vec<&[u8]> = batch.packets.chunks(len).collect();
-        let (peeled, probe) = (peel_all(&self.layer(round), secret, &packets), batch.probe);
+        let peel =
+            || peel_all(&self.layer(round), secret, &Vec::from_iter(batch.packets.chunks(len)));
+        let (peeled, probe) = (peeled.unwrap_or_else(peel), batch.probe);
         drop(batch);
         if let Err(reason) = self.pass_on(Arrival { chain, input: None, peeled, probe }, cx) {
             self.refuse(round, reason, cx);
@@ -121,7 +123,7 @@ impl Post {
         timers::transit(params, packets * packet_len(params, 0))
     }
 
-    fn is_in_time(&self, round: Round, cx: &Cx) -> bool {
+    pub fn is_in_time(&self, round: Round, cx: &Cx) -> bool {
         cx.round <= self.place.roster.params.last_round(round, self.place.hop.index())
     }
 

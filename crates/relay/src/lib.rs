@@ -11,6 +11,7 @@
 
 mod back;
 mod cargo;
+mod early;
 mod entry;
 mod exit;
 mod files;
@@ -312,6 +313,12 @@ impl<M: Mixer> Machine for Relay<M> {
                 if let Some(post) = self.posts.get_mut(&batch.epoch) {
                     post.take_underway(peer, leaving, batch.round, io.now.awake);
                 }
+            }
+            Input::Piece { from, at, len, bytes } => {
+                let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+                self.posts
+                    .values_mut()
+                    .for_each(|post| post.take_piece(from, (at, len), &bytes, cx));
             }
             Input::Reply { .. } | Input::Ended { .. } => {}
         }

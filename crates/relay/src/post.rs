@@ -8,6 +8,7 @@ use lanternwire_protocol::packet::Layer;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Digest, Drain, HOPS, Hop, Params, Reason, Round, Signed, codec};
 
+use crate::early::Early;
 use crate::entry::Entry;
 use crate::exit::Mailboxes;
 use crate::flight::Flight;
@@ -25,6 +26,7 @@ pub struct Post {
     /// The first round that belongs to the next epoch, once that is known.
     pub ends: Option<Round>,
     pub entry: Entry,
+    pub early: Early,
     pub mailboxes: Mailboxes,
     /// The batch that the second hop is waiting for.
     pub expected: Option<Expected>,
@@ -45,6 +47,7 @@ impl Post {
         let mut post = Self {
             entry: Entry::new(first, fresh.then_some(first + GRACE_ROUNDS)),
             expected: (fresh && second).then(|| Expected::after_knock(first)),
+            early: Early::default(),
             gate: Gate::new(),
             flights: BTreeMap::new(),
             ends: None,
@@ -153,6 +156,7 @@ impl Post {
         let newest = self.flights.last_key_value().map_or(cx.round, |(round, _)| *round);
         self.flights.retain(|_, flight| flight.is_held(cx.round, newest));
         self.mind_cargo(cx);
+        self.mind_early(cx);
         if self.place.hop == Hop::ENTRY {
             wait = wait.min(self.mind_entry(cx));
         }

@@ -21,6 +21,7 @@ pub struct Totals {
     pub proofs: u64,
     pub failed_slices: u64,
     pub resends: u64,
+    pub peeled_early: u64,
     pub bad_messages: u64,
     pub ignored_messages: u64,
 }
@@ -84,6 +85,7 @@ impl<M: Mixer> Relay<M> {
             "proofs": totals.proofs,
             "failed_slices": totals.failed_slices,
             "resends": totals.resends,
+            "peeled_early": totals.peeled_early,
             "bad_messages": totals.bad_messages,
             "ignored_messages": totals.ignored_messages,
         });

@@ -110,9 +110,9 @@ fn shifted(reading: Duration, seconds: f64) -> Duration {
 impl<M: Machine> Machine for Afflicted<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         let arrives = match &input {
-            Input::Peer { from: peer, .. } | Input::Underway { peer, .. } => {
-                self.afflictions.reaches(Some(*peer), io.now)
-            }
+            Input::Peer { from: peer, .. }
+            | Input::Piece { from: peer, .. }
+            | Input::Underway { peer, .. } => self.afflictions.reaches(Some(*peer), io.now),
             Input::Request { .. } | Input::Reply { .. } => self.afflictions.reaches(None, io.now),
             Input::Ended { .. } => true,
         };

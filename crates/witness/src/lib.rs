@@ -198,6 +198,7 @@ impl Machine for Witness {
             Input::Underway { peer, leaving, .. } => {
                 self.freight.moved(peer, leaving, io.now.awake)
             }
+            Input::Piece { .. } => {}
         }
     }
 

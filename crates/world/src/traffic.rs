@@ -230,7 +230,7 @@ impl World {
         match input {
             Input::Peer { from, .. } if !process.admitted.contains_key(&from) => return false,
             Input::Peer { from, .. } => _ = process.dialled.insert((from, lives.0)),
-            Input::Request { .. } | Input::Underway { .. } => {}
+            Input::Request { .. } | Input::Underway { .. } | Input::Piece { .. } => {}
             Input::Reply { call, .. } | Input::Ended { call } => {
                 if self.traffic.calls.get(&(node, call)).copied() != request {
                     return false;

@@ -202,7 +202,10 @@ impl Machine for Mob {
                 }
             }
             Input::Ended { call } => drop(self.calls.remove(&call)),
-            Input::Peer { .. } | Input::Underway { .. } | Input::Request { .. } => {}
+            Input::Peer { .. }
+            | Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Request { .. } => {}
         }
     }
 

@@ -53,7 +53,10 @@ impl HostileRelay {
                 }
                 _ => true,
             },
-            Input::Underway { .. } | Input::Reply { .. } | Input::Ended { .. } => true,
+            Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Reply { .. }
+            | Input::Ended { .. } => true,
         }
     }
 

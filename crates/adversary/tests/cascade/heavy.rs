@@ -80,3 +80,34 @@ fn reading_slowly_gains_little_time_and_the_batch_waits_on_the_disk_for_witnesse
     assert!(rig.tap().returns.contains_key(&(rig.id(2), rig.roster.batch(0, round))));
     rig.assert_blame_stops_at(&[2]);
 }
+
+#[test]
+fn pieces_are_peeled_as_they_come_and_count_only_if_they_are_the_signed_batch() {
+    for (size, forged) in [(1000, false), (50_000, false), (50_000, true)] {
+        let mut rig = Rig::with(1, params(), 5, 100);
+        let held = Rc::new(RefCell::new(Vec::new()));
+        let (sender, seen) = (rig.at(1).into(), held.clone());
+        rig.meddle(move |passing, message| match message {
+            Message::Batch(_) if passing.from == sender => {
+                seen.borrow_mut().push(passing.bytes.to_vec());
+                Fate::Delay(ROUND / 8)
+            }
+            _ => Fate::Pass,
+        });
+        while held.borrow().is_empty() {
+            rig.run_for(ROUND / 16);
+        }
+        let (mut whole, from) = (held.borrow_mut().remove(0), rig.id(1));
+        let len = whole.len();
+        whole[len - 1] ^= u8::from(forged);
+        // The first piece must hold the receipts.
+        for at in [0].into_iter().chain((2000..len).step_by(size)) {
+            let end = len.min(if at == 0 { 2000 } else { at + size });
+            let input = Input::Piece { from, at, len, bytes: whole[at..end].to_vec().into() };
+            rig.world.with(rig.at(2), |relay, io| relay.handle(input, io));
+        }
+        assert!(rig.status(2)["peeled_early"].as_u64() > Some(20));
+        rig.run(3);
+        rig.assert_spotless();
+    }
+}

@@ -313,7 +313,10 @@ impl Machine for Phones {
                 );
             }
             Input::Ended { call } => self.reply(call, None, io),
-            Input::Peer { .. } | Input::Underway { .. } | Input::Request { .. } => {}
+            Input::Peer { .. }
+            | Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Request { .. } => {}
         }
     }
 

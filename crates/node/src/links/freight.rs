@@ -180,12 +180,14 @@ impl Incoming {
         (self.body, self.early) = Default::default();
     }
 
+    /// `passed` is shown each piece once all before it have come, with its offset and the whole length.
     pub fn take(
         &mut self,
         (place, piece): (Mark, Bytes),
         limit: usize,
         now: Awake,
         round: Duration,
+        mut passed: impl FnMut(usize, usize, Bytes),
     ) -> Taken {
         let Mark { number, len, at } = place;
         if len > limit || at >= len || at % PIECE != 0 || piece.len() != PIECE.min(len - at) {
@@ -209,6 +211,7 @@ impl Incoming {
         self.early.insert(at, piece);
         while let Some(piece) = self.early.remove(&body.len()) {
             body.extend_from_slice(&piece);
+            passed(body.len() - piece.len(), len, piece);
         }
         if std::mem::replace(&mut mark.at, body.len()) == body.len() {
             return Taken::Nothing;
@@ -242,7 +245,7 @@ mod tests {
     }
 
     fn take(incoming: &mut Incoming, piece: (Mark, Bytes)) -> Taken {
-        incoming.take(piece, 2 * WINDOW, NOW, ROUND)
+        incoming.take(piece, 2 * WINDOW, NOW, ROUND, |_, _, _| {})
     }
 
     #[test]

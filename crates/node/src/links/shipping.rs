@@ -92,7 +92,7 @@ impl Links {
         let before = peer.incoming.mark();
         for frame in frames {
             let underway = |leaving| move |head| Input::Underway { peer: from, leaving, head };
-            net.inputs.extend(match frame {
+            let input = match frame {
                 Frame::Short(bytes) => {
                     peer.heard_on(slot);
                     Some(Input::Peer { from, bytes })
@@ -100,7 +100,9 @@ impl Links {
                 Frame::Got(mark) => peer.outgoing.got(mark, now, round).map(underway(true)),
                 Frame::Piece(mark, piece) => {
                     self.held -= peer.incoming.held();
-                    let taken = peer.incoming.take((mark, piece), limit, now, round);
+                    let passed =
+                        |at, len, bytes| net.inputs.push(Input::Piece { from, at, len, bytes });
+                    let taken = peer.incoming.take((mark, piece), limit, now, round, passed);
                     self.held += peer.incoming.held();
                     match taken {
                         Taken::Nothing => None,
@@ -109,7 +111,8 @@ impl Links {
                         Taken::Invalid => return Err(Broken::Rule),
                     }
                 }
-            });
+            };
+            net.inputs.extend(input);
         }
         if let Some(mark) = peer.incoming.mark().filter(|mark| Some(*mark) != before) {
             let main = peer.links.first().copied().unwrap_or(slot);

@@ -35,11 +35,19 @@ fn a_batch_that_is_still_on_its_way_is_not_sent_again() {
 }
 
 #[test]
-fn both_ends_hear_that_a_long_message_is_moving() {
+fn both_ends_hear_that_a_long_message_is_moving_and_its_pieces_come_first() {
     let (one, two) = pair(server(1), server(2));
     one.send(2, long(5 << 20));
     assert!(matches!(one.next(), Input::Underway { peer, leaving: true, .. } if peer == id(2)));
-    assert!(matches!(two.next(), Input::Underway { peer, leaving: false, .. } if peer == id(1)));
+    let (mut pieces, mut moved) = (Vec::new(), false);
+    loop {
+        match two.next() {
+            Input::Underway { peer, leaving: false, .. } => moved = peer == id(1),
+            Input::Piece { at, bytes, .. } if at == pieces.len() => pieces.extend(&bytes[..]),
+            Input::Peer { bytes, .. } => return assert!(moved && bytes == pieces),
+            other => panic!("unexpected {other:?}"),
+        }
+    }
 }
 
 #[test]

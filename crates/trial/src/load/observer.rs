@@ -71,7 +71,10 @@ impl Machine for Observer {
         let (call, response) = match input {
             Input::Reply { call, bytes } => (call, codec::decode(&bytes).ok()),
             Input::Ended { call } => (call, None),
-            Input::Peer { .. } | Input::Underway { .. } | Input::Request { .. } => return,
+            Input::Peer { .. }
+            | Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Request { .. } => return,
         };
         let Some(index) = self.seats.iter().position(|seat| seat.call == Some(call)) else {
             return;
