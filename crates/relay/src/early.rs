@@ -3,14 +3,18 @@
 //! Nothing here is trusted. Each result is kept beside its packet's digest, and is used only if
 //! those digests turn out to be the list that the previous hop signed for.
 
+use lanternwire_crypto::MixSecret;
 use lanternwire_evidence::{Chain, List};
-use lanternwire_machine::NodeId;
-use lanternwire_protocol::packet::{Peeled, packet_digest, packet_len, peel_all};
+use lanternwire_machine::{Bytes, NodeId};
+use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, packet_len, peel_all};
 use lanternwire_protocol::{Batch, Digest, Receipt, Round, bulk};
 
 use crate::forward::is_current;
 use crate::node::Cx;
 use crate::post::Post;
+
+/// Packets are peeled in runs of this many, which share the fixed costs of the key exchange.
+const RUN: usize = 512;
 
 /// A post's one half-peeled batch.
 #[derive(Default)]
@@ -26,8 +30,25 @@ struct Work {
     start: usize,
     /// The part of a packet that the last piece ended with.
     carry: Vec<u8>,
+    unpeeled: Vec<Bytes>,
     digests: Vec<Digest>,
     peeled: Vec<Option<Peeled>>,
+}
+
+impl Work {
+    fn add(&mut self, packet: Bytes, layer: &Layer, secret: &MixSecret) {
+        self.digests.push(packet_digest(layer.hop.index(), &packet));
+        self.unpeeled.push(packet);
+        if self.unpeeled.len() == RUN {
+            self.peel(layer, secret);
+        }
+    }
+
+    fn peel(&mut self, layer: &Layer, secret: &MixSecret) {
+        let packets: Vec<&[u8]> = self.unpeeled.iter().map(|packet| &packet[..]).collect();
+        self.peeled.extend(peel_all(layer, secret, &packets));
+        self.unpeeled.clear();
+    }
 }
 
 impl Post {
@@ -36,14 +57,13 @@ impl Post {
         &mut self,
         from: NodeId,
         (at, len): (usize, usize),
-        piece: &[u8],
+        piece: &Bytes,
         cx: &mut Cx,
     ) {
         if self.place.previous() != Some(from) {
             return;
         }
-        let link = self.place.hop.index();
-        let size = packet_len(&self.place.roster.params, link);
+        let size = packet_len(&self.place.roster.params, self.place.hop.index());
         if at == 0 {
             self.early.work =
                 bulk::last_receipt(piece).and_then(|one| self.begin(&one, len, size, cx));
@@ -54,16 +74,16 @@ impl Post {
             return;
         }
         work.next += piece.len();
-        let piece = &piece[work.start.saturating_sub(at).min(piece.len())..];
-        let (end, rest) = piece.split_at((size - work.carry.len()).min(piece.len()));
+        let tail = &piece[work.start.saturating_sub(at).min(piece.len())..];
+        let (end, rest) = tail.split_at((size - work.carry.len()).min(tail.len()));
         work.carry.extend_from_slice(end);
         if work.carry.len() == size {
             let whole = rest.chunks_exact(size);
-            let carry = std::mem::replace(&mut work.carry, whole.remainder().to_vec());
-            let packets: Vec<&[u8]> = std::iter::once(&carry[..]).chain(whole).collect();
-            work.digests.extend(packets.iter().map(|packet| packet_digest(link, packet)));
-            work.peeled.extend(peel_all(&layer, secret, &packets));
-            cx.node.totals.peeled_early += packets.len() as u64;
+            let first = std::mem::replace(&mut work.carry, whole.remainder().to_vec()).into();
+            for packet in std::iter::once(first).chain(whole.map(|one| piece.slice_ref(one))) {
+                work.add(packet, &layer, secret);
+                cx.node.totals.peeled_early += 1;
+            }
         }
     }
 
@@ -78,7 +98,7 @@ impl Post {
         let start = wanted.then(|| len.checked_sub(count * size))??;
         self.early.round = Some(round);
         let (digests, peeled) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        Some(Work { next: 0, start, carry: Vec::new(), digests, peeled })
+        Some(Work { next: 0, start, carry: Vec::new(), unpeeled: Vec::new(), digests, peeled })
     }
 
     /// The checked chain and the peeled packets, if all of this very batch has been peeled.
@@ -87,7 +107,8 @@ impl Post {
         round: Round,
         batch: &Batch,
     ) -> Option<(Chain, Vec<Option<Peeled>>)> {
-        let work = self.early.work.take_if(|_| self.early.round == Some(round))?;
+        let mut work = self.early.work.take_if(|_| self.early.round == Some(round))?;
+        work.peel(&self.layer(round), self.secret.as_ref()?);
         let list = || Some(List::new(work.digests));
         Some((Chain::take_listed_batch(&self.place.roster, batch, list).ok()?, work.peeled))
     }

@@ -225,7 +225,16 @@ impl Post {
         let (digests, peeled) = held.into_iter().map(|one| (one.digest, one.peeled)).unzip();
         let chain = Chain::new(&self.place.roster, batch).map_err(|_| Reason::Invalid)?;
         let inputs = Tree::new(digests);
-        self.pass_on(Arrival { chain, input: Some(List::of_tree(&inputs)), peeled, probe }, cx)?;
+        self.pass_on(
+            Arrival {
+                chain,
+                input: Some(List::of_tree(&inputs)),
+                peeled,
+                probe,
+                spent: Bytes::new(),
+            },
+            cx,
+        )?;
         self.seat(round, inputs, cx);
         Ok(())
     }
@@ -239,7 +248,11 @@ impl Post {
         let packets: Vec<&[u8]> = stored.chunks(len).collect();
         let peeled = peel_all(&self.layer(round), self.secret.as_ref()?, &packets);
         let chain = Chain::new(&self.place.roster, batch).ok()?;
-        self.pass_on(Arrival { chain, input: Some(input), peeled, probe: true }, cx).ok()?;
+        self.pass_on(
+            Arrival { chain, input: Some(input), peeled, probe: true, spent: Bytes::new() },
+            cx,
+        )
+        .ok()?;
         self.seat(round, inputs, cx);
         Some(())
     }

@@ -29,6 +29,8 @@ pub struct Arrival {
     pub input: Option<List>,
     pub peeled: Vec<Option<Peeled>>,
     pub probe: bool,
+    /// The packets as they came. The output is a little shorter, and takes their memory.
+    pub spent: Bytes,
 }
 
 impl Post {
@@ -75,8 +77,11 @@ impl Post {
         let peel =
             || peel_all(&self.layer(round), secret, &Vec::from_iter(batch.packets.chunks(len)));
         let (peeled, probe) = (peeled.unwrap_or_else(peel), batch.probe);
-        drop(batch);
-        if let Err(reason) = self.pass_on(Arrival { chain, input: None, peeled, probe }, cx) {
+        drop((batch.receipts, batch.lists));
+        // An exit's slices each need memory of their own.
+        let spent = self.place.next().and(Some(batch.packets)).unwrap_or_default();
+        if let Err(reason) = self.pass_on(Arrival { chain, input: None, peeled, probe, spent }, cx)
+        {
             self.refuse(round, reason, cx);
         }
         // An entry that is still sending hasn't heard, or has chosen not to.
@@ -129,7 +134,7 @@ impl Post {
 
     /// Mixes a batch, makes its receipt durable, and sends both on.
     pub fn pass_on(&mut self, arrival: Arrival, cx: &mut Cx) -> Result<(), Reason> {
-        let Arrival { mut chain, input, peeled, probe } = arrival;
+        let Arrival { mut chain, input, peeled, probe, spent } = arrival;
         let (place, batch) = (&self.place, *chain.batch());
         let (hop, params) = (place.hop, &place.roster.params);
         let secret = self.secret.as_ref().ok_or(Reason::NoMixKey)?;
@@ -172,7 +177,7 @@ impl Post {
         }
         if let Some(next) = place.next() {
             let onward = Message::Batch(flight.chain.batch_from(hop, Bytes::new(), probe));
-            let onward = bulk::encode(&onward, &packets);
+            let onward = bulk::encode_over(spent, &onward, &packets);
             place.carry(next, onward.clone(), cx);
             flight.onward = Some(Cargo::Memory(onward));
         } else {
