@@ -1,8 +1,8 @@
 //! How many packets an entry takes in a round.
 //!
-//! A batch that needs more than a round to cross a link cuts that link, and its phones then swell
-//! the next cascade's batches in turn. So the entry times each hop's receipt, and declines what
-//! the slowest link could not carry in time.
+//! Batches that need more than a round each to cross a link queue there until one is too late. That
+//! cuts the link, and its phones then swell the next cascade's batches in turn. So the entry times
+//! each hop's receipt, and declines what the slowest link could not carry in time.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,8 @@ const TARGET_PERCENT: u128 = 60;
 /// A slow or hostile hop can bring the limit down to this fraction of the largest batch, and no
 /// further, so that it can't shrink the crowd that a phone hides in.
 const FLOOR: usize = 4;
-/// The batches that count. The newest may not have reached its slowest link yet.
+/// A batch counts until this many have been sent since the last news of it. Counting from its own
+/// start would miss a slow link near the exit.
 const RECENT: usize = 4;
 
 #[derive(Default)]
@@ -25,6 +26,7 @@ pub struct Throttle {
 struct Timing {
     packets: usize,
     last_news: Awake,
+    sent_since: usize,
     slowest: Duration,
     /// The packets that its slowest link so far could carry in time.
     fits: Option<usize>,
@@ -38,17 +40,18 @@ impl Throttle {
     }
 
     pub fn sent(&mut self, round: Round, packets: usize, now: Awake) {
-        let timing = Timing { packets, last_news: now, slowest: Duration::ZERO, fits: None };
+        self.timed.values_mut().for_each(|timing| timing.sent_since += 1);
+        self.timed.retain(|_, timing| timing.sent_since < RECENT);
+        let timing =
+            Timing { packets, last_news: now, sent_since: 0, slowest: Duration::ZERO, fits: None };
         self.timed.insert(round, timing);
-        if self.timed.len() > RECENT {
-            self.timed.pop_first();
-        }
     }
 
     /// Notes a later hop's receipt, or the notice that came in its place. A small batch shows only
     /// a link's delay, and not its capacity, so it sets no limit.
     pub fn heard(&mut self, round: Round, params: &Params, now: Awake) {
         let Some(timing) = self.timed.get_mut(&round) else { return };
+        timing.sent_since = 0;
         timing.slowest = timing.slowest.max(now - std::mem::replace(&mut timing.last_news, now));
         let allowed = params.round().as_micros() * TARGET_PERCENT / 100;
         let fits = timing.packets as u128 * allowed / timing.slowest.as_micros().max(1);
@@ -78,6 +81,19 @@ mod tests {
         assert_eq!(after(8000, [200, 1200, 300, 100]), 16_000);
         assert_eq!(after(8000, [200, 200, 200, 200]), 32_000);
         assert_eq!(after(8000, [200, 3900, 200, 200]), 8000);
+    }
+
+    #[test]
+    fn a_slow_last_link_counts_although_its_news_is_five_rounds_old() {
+        let (params, mut throttle) = (Params::default(), Throttle::default());
+        for round in 0..=5 {
+            let now = Awake(params.rounds(round));
+            throttle.sent(Round(round), 32_000, now);
+            if round != 4 {
+                throttle.heard(Round(0), &params, now);
+            }
+        }
+        assert_eq!(throttle.limit(&params), 9600);
     }
 
     #[test]
