@@ -41,12 +41,6 @@ impl Witness {
         self.backlog.is_behind(io.now.awake) || self.station.hears_late
     }
 
-    /// What the least pressing work is charged, as a multiple of its usual cost. A witness that is
-    /// behind is often short of a core that it shares, so idle time within it is no sign of room.
-    pub(crate) fn thrift(&self, io: &Io) -> usize {
-        if self.is_behind(io) { 4 } else { 1 }
-    }
-
     fn send_loops(&mut self, io: &mut Io) -> Duration {
         let most = if self.is_behind(io) { 1 } else { u16::MAX };
         let (wait, signs) = self.loops.poll(&self.station.follower, &self.closures, most, io);

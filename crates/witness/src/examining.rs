@@ -20,6 +20,9 @@ const JOBS_A_POLL: usize = 16;
 /// How soon jobs that wait for a trail or a budget are looked at again.
 const RETRY: Duration = Duration::from_millis(20);
 
+/// However strained, a witness fetches trails for evidence at this fraction of its usual rate.
+const EVIDENCE_THRIFT: usize = 4;
+
 /// In order of priority. A request for a trail costs a visitor far less than a complaint does, and
 /// the witness's own loops cost an enemy nothing, so the three share no budget.
 const OWN: usize = 0;
@@ -97,12 +100,14 @@ impl Witness {
 
     /// Does jobs whose trails have come, and fetches more. Returns the time until it can go on.
     pub(crate) fn examine(&mut self, io: &mut Io) -> Duration {
-        let (mut wait, thrift) = (Duration::MAX, self.thrift(io));
+        let mut wait = Duration::MAX;
         for purpose in [OWN, COMPLAINTS, READERS] {
             for conflict in self.trails[purpose].check(io.now.steady) {
                 self.weigh(conflict, io);
             }
             let _ = (0..JOBS_A_POLL).try_for_each(|_| self.do_job(purpose, io));
+            let most = if purpose == READERS { usize::MAX } else { EVIDENCE_THRIFT };
+            let thrift = self.strain.thrift().min(most);
             let Self { station, freight, cases, verdicts, .. } = self;
             let packets = |batch: &BatchId, io: &mut Io| {
                 let open = cases.get(batch).and_then(|case| case.dossier.packets());

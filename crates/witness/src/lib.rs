@@ -21,6 +21,7 @@ mod public;
 mod rate;
 mod station;
 mod status;
+mod strain;
 mod trails;
 mod verdicts;
 
@@ -46,6 +47,7 @@ use peers::Account;
 use public::Counters;
 use station::Station;
 use status::Totals;
+use strain::Strain;
 use trails::Trails;
 use verdicts::Verdicts;
 
@@ -66,6 +68,7 @@ pub struct Witness {
     settled: bool,
     /// The polls so far.
     turn: u64,
+    strain: Strain,
     accounts: BTreeMap<NodeId, Account>,
     counters: Counters,
     keys: Option<DatedKeys>,
@@ -92,6 +95,7 @@ impl Witness {
             round: follower.round(io.now),
             settled: false,
             turn: 0,
+            strain: Strain::new(),
             accounts: BTreeMap::new(),
             counters: Counters::new(),
             keys: None,
@@ -168,7 +172,9 @@ impl Witness {
         self.accounts.clear();
         self.cases.renew_budgets();
         self.freight.forget_still(io.now.awake);
-        self.totals.rounds_behind += u64::from(self.is_behind(io));
+        let behind = self.is_behind(io);
+        self.totals.rounds_behind += u64::from(behind);
+        self.strain.end_round(self.station.follower.network().params.round(), behind);
         if round.0.is_multiple_of(REVIEW_ROUNDS) {
             self.review_charges(io);
         }
@@ -215,7 +221,9 @@ impl Machine for Witness {
             self.station.follower.poll(io),
         ];
         self.charges.save(io.disk);
-        waits.into_iter().min().unwrap_or_default()
+        let wait = waits.into_iter().min().unwrap_or_default();
+        self.strain.polled(io.now.awake, wait);
+        wait
     }
 
     fn status(&self) -> serde_json::Value {

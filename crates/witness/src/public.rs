@@ -116,7 +116,7 @@ impl Witness {
     /// Serves what the rates allow. Returns the time until they allow more.
     pub(crate) fn serve(&mut self, kinds: &[usize], io: &mut Io) -> Duration {
         let now = io.now.steady;
-        let cost = if kinds == FOR_BATCHES { 1 } else { self.thrift(io) };
+        let cost = if kinds == FOR_BATCHES { 1 } else { self.strain.thrift() };
         for &kind in kinds {
             for _ in 0..SERVED_A_POLL {
                 let Counter { queue, rate } = &mut self.counters.0[kind];

@@ -44,6 +44,7 @@ impl Witness {
             "slices_waiting": self.backlog.waiting(),
             "lapsed_slices": self.backlog.lapsed,
             "refused_slices": self.backlog.refused,
+            "thrift": self.strain.thrift(),
             "rounds_behind": totals.rounds_behind,
             "requests": totals.requests,
             "requests_waiting": self.counters.waiting(),
