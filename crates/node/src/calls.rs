@@ -16,7 +16,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::names::Lookup;
-use crate::net::{Net, Source};
+use crate::net::{Net, Source, delay_acknowledgements};
 
 /// A call that would leave the process fewer descriptors than this, for its files, ends at once.
 const SPARE_DESCRIPTORS: u64 = 64;
@@ -196,28 +196,37 @@ impl Line {
 }
 
 fn connect(to: SocketAddr, net: &Net) -> io::Result<TcpStream> {
+    let socket = new_socket(Domain::for_address(to))?;
     let sources = net.options.spread_sources.min(1 << 23);
-    let stream = if sources > 0 && to.is_ipv4() && to.ip().is_loopback() {
+    if sources > 0 && to.is_ipv4() && to.ip().is_loopback() {
         let first = Ipv4Addr::new(127, 1, 0, 0).to_bits();
-        connect_from(Ipv4Addr::from_bits(first + rand::random_range(0..sources)), to)?
-    } else {
-        TcpStream::connect(to)?
-    };
-    if net.options.share_calls {
-        stream.set_nodelay(true)?;
+        let source = Ipv4Addr::from_bits(first + rand::random_range(0..sources));
+        // Leaves the choice of a port to `connect`, which can use one for many destinations.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::IpBindAddressNoPort,
+            &true,
+        )?;
+        socket.bind(&SocketAddr::from((source, 0)).into())?;
     }
-    Ok(stream)
-}
-
-fn connect_from(source: Ipv4Addr, to: SocketAddr) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    socket.set_nonblocking(true)?;
-    // Leaves the choice of a port to `connect`, which can use one for many destinations.
-    #[cfg(target_os = "linux")]
-    nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
-    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    if net.options.share_calls {
+        socket.set_tcp_nodelay(true)?;
+    }
+    delay_acknowledgements((&socket).into());
     match socket.connect(&to.into()) {
         Err(error) if error.raw_os_error() != Some(nix::libc::EINPROGRESS) => Err(error),
         _ => Ok(TcpStream::from_std(socket.into())),
     }
+}
+
+#[cfg(target_os = "linux")]
+fn new_socket(domain: Domain) -> io::Result<Socket> {
+    Socket::new(domain, Type::STREAM.nonblocking(), None)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn new_socket(domain: Domain) -> io::Result<Socket> {
+    let socket = Socket::new(domain, Type::STREAM, None)?;
+    socket.set_nonblocking(true).map(|()| socket)
 }

@@ -2,7 +2,8 @@
 //! and disks. `docs/spec/wire.md` describes what it puts on the wire.
 //!
 //! A node is one thread. Each turn serves server links first, then a bounded amount of public
-//! work, then the machine's timers. Other threads reach the machine through a [`Handle`].
+//! work, then the machine's timers. Other threads reach the machine through a [`Handle`]. In a
+//! rush, a second thread helps to close public connections.
 
 mod ask;
 mod calls;

@@ -92,13 +92,10 @@ impl Net {
         }
     }
 
-    /// Writes public frames until the socket is full or the cap is reached. With `closing`, the
-    /// kernel holds the last segment for the close, and sends one packet instead of two.
+    /// Writes public frames until the socket is full or the cap is reached.
     pub fn write(&mut self, stream: &TcpStream, out: &mut Outbox, closing: bool) -> io::Result<()> {
-        let flags = nix::libc::MSG_NOSIGNAL | if closing { MORE } else { 0 };
         while !out.is_empty() && self.may_send() {
-            match out.write(|slices| SockRef::from(stream).send_vectored_with_flags(slices, flags))
-            {
+            match write_once(stream, out, closing) {
                 Ok(len) => self.traffic.public_bytes_sent += len as u64,
                 Err(error) if would_block(&error) => break,
                 Err(error) => return Err(error),
@@ -106,6 +103,21 @@ impl Net {
         }
         Ok(())
     }
+}
+
+/// With `closing`, the kernel holds the last segment for the close, and sends one packet instead
+/// of two.
+pub fn write_once(stream: &TcpStream, out: &mut Outbox, closing: bool) -> io::Result<usize> {
+    let flags = nix::libc::MSG_NOSIGNAL | if closing { MORE } else { 0 };
+    out.write(|slices| SockRef::from(stream).send_vectored_with_flags(slices, flags))
+}
+
+/// Lets acknowledgements ride on the bytes that follow them, where the system allows that. A
+/// listener's connections inherit it. It saves a segment each for the handshake and the request.
+pub fn delay_acknowledgements(socket: SockRef) {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    socket.set_tcp_quickack(false).ok();
+    let _ = socket;
 }
 
 #[cfg(target_os = "linux")]

@@ -80,6 +80,11 @@ impl Client {
         !matches!(self.requests, Requests::Only(_))
     }
 
+    /// Whether it has its last response, and closes once that is written.
+    pub fn is_closing(&self) -> bool {
+        matches!(self.requests, Requests::Only(None))
+    }
+
     pub fn is_shared(&self) -> bool {
         matches!(self.requests, Requests::Shared(_))
     }
@@ -150,7 +155,7 @@ impl Client {
     }
 
     pub fn write(&mut self, net: &mut Net) -> Result<(), Over> {
-        let closing = matches!(self.requests, Requests::Only(None));
+        let closing = self.is_closing();
         let before = self.outbox.len();
         net.write(&self.stream, &mut self.outbox, closing).map_err(|_| Over)?;
         if self.outbox.len() < before {

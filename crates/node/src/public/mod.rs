@@ -8,6 +8,7 @@
 //! closed in the next turn. So a rush waits in the kernel's queue, and takes no descriptors.
 
 mod client;
+mod closer;
 mod share;
 
 use std::collections::VecDeque;
@@ -22,9 +23,10 @@ use mio::net::TcpListener;
 use slab::Slab;
 
 use self::client::{Client, Over, SLOT_BITS};
+use self::closer::Closer;
 use self::share::{Holder, Load, shedding_order};
 use crate::Error;
-use crate::net::{Net, Source, listen, would_block};
+use crate::net::{Net, Source, delay_acknowledgements, listen, would_block};
 
 /// Connections accepted in one turn.
 const TURN_ARRIVALS: usize = 256;
@@ -43,6 +45,9 @@ pub struct Public {
     /// Connections with work to do: those with one request, and shared ones. The first kind are
     /// served first, since one shared connection can bring more requests than all of them.
     ready: [VecDeque<usize>; 2],
+    closer: Closer,
+    /// Whether the last turn left connections waiting to be accepted.
+    behind: bool,
     load: Load,
     limit: Load,
     serial: u64,
@@ -53,12 +58,16 @@ pub struct Public {
 impl Public {
     pub fn new(address: SocketAddr, net: &Net) -> Result<Self, Error> {
         let limits = net.options.limits;
-        // The rest are for links, calls and files.
+        // The rest are for links, calls and files, and a quarter of them for the closer.
         let descriptors = usize::try_from(net.traffic.descriptor_limit).unwrap_or(usize::MAX);
         let spare = descriptors - (descriptors / 2).min(4000);
         let connections = limits.connections.min(spare).min(1 << (SLOT_BITS - 1));
+        let listener = listen(address)?;
+        delay_acknowledgements((&listener).into());
         Ok(Self {
-            listener: listen(address)?,
+            listener,
+            closer: Closer::new(connections.min(descriptors - spare) / 4),
+            behind: false,
             accept_at: Some(Steady::default()),
             clients: Slab::new(),
             ready: Default::default(),
@@ -74,11 +83,12 @@ impl Public {
     }
 
     pub fn open_count(&self) -> usize {
-        self.clients.len()
+        self.clients.len() + self.closer.open_count()
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.clients.iter().any(|(_, client)| !client.outbox.is_empty())
+        self.closer.open_count() > 0
+            || self.clients.iter().any(|(_, client)| !client.outbox.is_empty())
     }
 
     /// How long until it has work that no event will announce.
@@ -134,6 +144,7 @@ impl Public {
         let [single, shared] = self.ready.each_ref().map(VecDeque::len);
         self.earlier = self.serial;
         self.serve_ready(0, single, net);
+        self.closer.flush();
         if net.may_send() && self.accept_at.is_some_and(|at| at <= net.now.steady) {
             self.accept(net);
         }
@@ -150,13 +161,23 @@ impl Public {
                 break;
             }
             let slot = self.ready[kind].pop_front().expect("the loop is no longer than the list");
-            if self.clients.get_mut(slot).is_some_and(|one| std::mem::take(&mut one.listed)) {
+            let Some(client) = self.clients.get_mut(slot).filter(|one| one.listed) else {
+                continue;
+            };
+            client.listed = false;
+            let may_pass = self.behind && client.is_closing() && !client.watched;
+            if may_pass && self.closer.has_room(&client.outbox) {
+                let client = self.close(slot);
+                net.traffic.public_bytes_sent += client.outbox.len() as u64;
+                self.closer.take(client.stream, client.outbox);
+            } else {
                 self.serve(slot, net);
             }
         }
     }
 
     fn accept(&mut self, net: &mut Net) {
+        self.behind = true;
         for count in 0..TURN_ARRIVALS {
             let error = match self.listener.accept() {
                 Ok((stream, caller)) => {
@@ -168,6 +189,7 @@ impl Public {
                 }
                 Err(error) => error,
             };
+            self.behind = false;
             self.accept_at = Some(net.now.steady + net.options.gather());
             let token = Source::PublicPort.into();
             if !would_block(&error) {
@@ -204,12 +226,14 @@ impl Public {
         match served {
             Ok(true) => self.list(slot),
             Ok(false) => {}
-            Err(Over) => self.close(slot),
+            Err(Over) => drop(self.close(slot)),
         }
     }
 
-    fn close(&mut self, slot: usize) {
-        self.load -= self.clients.remove(slot).load();
+    fn close(&mut self, slot: usize) -> Client {
+        let client = self.clients.remove(slot);
+        self.load -= client.load();
+        client
     }
 
     /// Frees a sixteenth of the room at once, so that the ranking is seldom needed.
