@@ -18,6 +18,7 @@ from .verdicts import ReceiptExhibit
 
 PATIENCE_ROUNDS, FIRST_TRIES, LATER_TRIES = 10, 16, 6
 RECALL_ROUNDS, COLLECTS = 5, 6
+FIRST_BUSY, LATER_BUSY, LONGEST_REST = 4, 2, 3
 
 
 def cascade_order(directory: Directory, lane: int, round: int) -> list[int]:
@@ -155,7 +156,7 @@ class Slots:
     async def _try_in_turn(
         self, mailbox: int, payload: bytes, tasks: list[asyncio.Task[Carried | None]]
     ) -> Carried | None:
-        network, number = self.network, 0
+        network, number, busy, rests = self.network, 0, 0, 0
         rounds: list[int] = []
         while True:
             round = int(network.now())
@@ -175,6 +176,11 @@ class Slots:
                 number += not (stale and len(tasks) == 1)
                 if attempt.declined == wire.Why.WRONG_ROUND:
                     network.doubt_clock()
+                busy += attempt.declined == wire.Why.BUSY
+                if not carried and busy >= min(len(order), LATER_BUSY if rests else FIRST_BUSY):
+                    busy, rests = 0, rests + 1
+                    later = round + min(rests, LONGEST_REST) + random.uniform(0, 0.5)
+                    carried = await self._watch(tasks, later)
             else:
                 carried = await self._watch(tasks, round + 1.2)
                 network.doubt_clock()

@@ -33,6 +33,13 @@ pub const PER_THOUSAND: Duration = Duration::from_millis(150);
 const FIRST_TRIES: u16 = 16;
 const LATER_TRIES: u16 = 6;
 
+/// The full entries that a packet may meet before its first rest, and between later ones. A refusal
+/// costs an entry a third of what a packet does, so a full network must not be asked ever harder.
+const FIRST_BUSY: u16 = 4;
+const LATER_BUSY: u16 = 2;
+/// Each rest is a round longer than the last, up to this.
+const LONGEST_REST: u64 = 3;
+
 /// Packets built in one call, so that a host of many phones keeps reading its sockets.
 const BUILT_AT_ONCE: usize = 256;
 
@@ -58,6 +65,9 @@ pub struct Flight {
     step: usize,
     made: u16,
     unfinished: u16,
+    /// Full entries met since the last rest, and the rests so far.
+    busy: u16,
+    rests: u64,
     /// The last try's round, and how many more may be made in it.
     budget: (Round, u16),
     /// The next try is not made before this, whatever earlier timers say.
@@ -97,6 +107,8 @@ impl Flights {
             step: 0,
             made: 0,
             unfinished: 0,
+            busy: 0,
+            rests: 0,
             budget: (slot.round, 0),
             not_before: due,
         };
@@ -125,6 +137,10 @@ impl Flights {
         let Some(flight) = self.open.get_mut(&id.slot).filter(latest) else { return };
         let at = match setback {
             Setback::Elsewhere => now,
+            Setback::Busy => {
+                flight.busy += 1;
+                now
+            }
             // The cascade is not at fault, so the phone stays with its cohort. An entry that
             // says so again is passed by.
             Setback::Missed | Setback::NewEpoch if id.number > 0 => now,
@@ -214,6 +230,11 @@ impl Flights {
         let Some(roster) = view.running(round).filter(ready) else {
             return Err(early_in(round + 1, clock, io));
         };
+        let most = if flight.rests == 0 { FIRST_BUSY } else { LATER_BUSY };
+        if usize::from(flight.busy) >= roster.cascades.len().clamp(1, most.into()) {
+            (flight.busy, flight.rests) = (0, flight.rests + 1);
+            return Err(early_in(round + flight.rests.min(LONGEST_REST), clock, io));
+        }
         if flight.made == 0 || flight.budget.0 != round {
             let most = if flight.made <= 2 { FIRST_TRIES } else { LATER_TRIES };
             // One more than there are cascades allows for the try that learns of a new epoch.

@@ -10,8 +10,8 @@ use lanternwire_machine::{Address, Bytes, CallId, Duration, Io, Steady};
 use lanternwire_protocol::packet::{Sent, answer_digest};
 use lanternwire_protocol::wire::{Answered, Decline, Request, Response, Status};
 use lanternwire_protocol::{
-    Acceptance, BatchId, ByRelay, Digest, Hop, MailboxId, Receipt, Return, Roster, Round, Signed,
-    Verdict, codec,
+    Acceptance, BatchId, ByRelay, Digest, Hop, MailboxId, Params, Receipt, Return, Roster, Round,
+    Signed, Verdict, codec,
 };
 use rand::Rng as _;
 
@@ -50,6 +50,8 @@ pub enum Report {
 #[derive(Clone, Copy)]
 pub enum Setback {
     Elsewhere,
+    /// The entry had no room.
+    Busy,
     /// The round had closed.
     Missed,
     NewEpoch,
@@ -78,6 +80,7 @@ pub struct Tries {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
+    Closed,
     Collect,
     Overdue,
     LastCall,
@@ -127,6 +130,10 @@ impl Try {
         self.roster.cascades[usize::from(self.sent.batch.cascade)][0].endpoint.public()
     }
 
+    fn is_unheard(&self) -> bool {
+        self.accepted.is_none() && self.collects == 0
+    }
+
     fn put_off(&mut self, until: Steady) {
         self.overdue_at = self.overdue_at.map(|at| at.max(until));
     }
@@ -173,6 +180,7 @@ impl Tries {
         let call = CallId(self.next_call);
         self.next_call += 1;
         io.call(call, one.entry(), codec::encode(&request));
+        self.timers.set(clock.at(round + 1, 0), (call, Timer::Closed));
         self.timers.set(overdue_at, (call, Timer::Overdue));
         self.open.insert(call, one);
     }
@@ -282,6 +290,7 @@ impl Tries {
                 if missed { Setback::Missed } else { Setback::Elsewhere }
             }
             Decline::WrongEpoch if status.epoch > batch.epoch => Setback::NewEpoch,
+            Decline::Busy => Setback::Busy,
             _ => Setback::Elsewhere,
         };
         self.reports.push_back(Report::Setback(one.id, setback));
@@ -315,14 +324,24 @@ impl Tries {
 
     /// Takes a witness's verdict. `Returned` often overtakes the answer of a busy entry, and a
     /// whole batch's complaints would swamp the witnesses, so the entry gets a last call.
-    fn witnessed(&mut self, call: CallId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
+    fn witnessed(
+        &mut self,
+        call: CallId,
+        verdict: Option<Arc<Verdict>>,
+        clock: &Clock,
+        io: &mut Io,
+    ) {
         let is_back = matches!(verdict.as_deref(), Some(Verdict::Returned(_)));
         let Some(one) = self.open.get_mut(&call).filter(|_| is_back) else {
             return self.judged(call, verdict, io);
         };
         let (now, params) = (io.now.steady, one.roster.params);
         one.returned = verdict;
-        self.timers.set(now + params.rounds(LAST_CALL_ROUNDS), (call, Timer::LastCall));
+        // A visit to a full port can take rounds to connect.
+        let held = clock.at(one.sent.batch.round + Params::DELIVERY_ROUNDS, 0);
+        let until =
+            (now + params.rounds(LAST_CALL_ROUNDS)).max(if one.collects > 0 { held } else { now });
+        self.timers.set(until, (call, Timer::LastCall));
         if one.parted {
             self.timers.set(now + soon(params.round(), io), (call, Timer::Collect));
         }
@@ -337,9 +356,15 @@ impl Tries {
     }
 
     /// Ends every try that waits for this batch's verdict.
-    pub fn verdict(&mut self, batch: &BatchId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
+    pub fn verdict(
+        &mut self,
+        batch: &BatchId,
+        verdict: Option<Arc<Verdict>>,
+        clock: &Clock,
+        io: &mut Io,
+    ) {
         for call in self.overdue.remove(batch).unwrap_or_default() {
-            self.witnessed(call, verdict.clone(), io);
+            self.witnessed(call, verdict.clone(), clock, io);
         }
     }
 
@@ -353,12 +378,18 @@ impl Tries {
     pub fn poll(&mut self, view: &View, clock: &Clock, inquiries: &mut Inquiries, io: &mut Io) {
         while let Some((call, timer)) = self.timers.pop(io.now.steady) {
             match timer {
+                // A full port drops attempts to connect, and the system repeats them. Those that
+                // could only be refused would crowd out the ones that are in time.
+                Timer::Closed if self.open.get(&call).is_some_and(Try::is_unheard) => {
+                    io.withdraw(call);
+                }
+                Timer::Closed => {}
                 Timer::Collect => self.collect(call, io),
                 Timer::LastCall => {
                     let verdict = self.open.get_mut(&call).and_then(|one| one.returned.take());
                     self.judged(call, verdict, io);
                 }
-                Timer::Overdue => self.inquire(call, view, inquiries, io),
+                Timer::Overdue => self.inquire(call, (view, clock), inquiries, io),
             }
         }
         let round = clock.round(io.now.steady);
@@ -379,8 +410,19 @@ impl Tries {
     }
 
     /// Asks what became of the whole batch. The call stays open, since the answer may yet come.
-    fn inquire(&mut self, call: CallId, view: &View, inquiries: &mut Inquiries, io: &mut Io) {
+    fn inquire(
+        &mut self,
+        call: CallId,
+        (view, clock): (&View, &Clock),
+        inquiries: &mut Inquiries,
+        io: &mut Io,
+    ) {
         let Some(one) = self.open.get_mut(&call) else { return };
+        // The packet is probably in the batch, so a visit that is slow to connect is worth finishing.
+        let last = clock.at(one.sent.batch.round + Params::DELIVERY_ROUNDS, 0);
+        if one.accepted.is_none() && one.collects > 0 && !one.parted {
+            one.put_off(last.min(io.now.steady + one.roster.params.round()));
+        }
         match one.overdue_at {
             None => return,
             Some(at) if at > io.now.steady => return self.timers.set(at, (call, Timer::Overdue)),
@@ -388,7 +430,7 @@ impl Tries {
         }
         let Some((receipted, _)) = &one.accepted else { return self.judged(call, None, io) };
         match inquiries.ask(&receipted.receipt, &one.roster, view, io) {
-            Some(verdict) => self.witnessed(call, Some(verdict), io),
+            Some(verdict) => self.witnessed(call, Some(verdict), clock, io),
             None => self.overdue.entry(one.sent.batch).or_default().push(call),
         }
     }

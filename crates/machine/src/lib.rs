@@ -67,8 +67,9 @@ pub enum Input {
     /// if it arrives, so a machine needs these only to start its work early.
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
     /// A request from the public. `crowded` says that connections are running out, so the
-    /// machine should finish the request now and not hold it.
-    Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
+    /// machine should finish the request now and not hold it. `swamped` says that they are also
+    /// coming faster than they can be served, so it should invite no more.
+    Request { request: RequestId, origin: Origin, crowded: bool, swamped: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
     /// A call is over: its last response came, or it failed. Not sent after a hang-up.
@@ -90,6 +91,8 @@ pub enum Action {
     Call { call: CallId, to: Address, bytes: Bytes },
     /// Abandons a call.
     HangUp(CallId),
+    /// Abandons a call if its request has not left yet, because its connection is still being made.
+    Withdraw(CallId),
 }
 
 /// A server with a pinned identity. One without an address, such as a desk, only dials in.
@@ -133,5 +136,9 @@ impl Io<'_> {
 
     pub fn hang_up(&mut self, call: CallId) {
         self.actions.push(Action::HangUp(call));
+    }
+
+    pub fn withdraw(&mut self, call: CallId) {
+        self.actions.push(Action::Withdraw(call));
     }
 }

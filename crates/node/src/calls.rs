@@ -84,6 +84,13 @@ impl Calls {
         }
     }
 
+    pub fn withdraw(&mut self, call: CallId) {
+        if matches!(self.calls.get(&call), Some(&(slot, ONLY)) if !self.lines[slot].outbox.is_empty())
+        {
+            self.hang_up(call);
+        }
+    }
+
     pub fn event(&mut self, slot: usize, event: &Event) {
         if let Some(line) = self.lines.get_mut(slot) {
             line.hung_up |= event.is_read_closed() || event.is_error();

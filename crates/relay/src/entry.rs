@@ -12,7 +12,8 @@ use lanternwire_machine::{Bytes, Duration, Origin, RequestId};
 use lanternwire_protocol::packet::{packet_len, peel_all};
 use lanternwire_protocol::wire::{Answered, Decline, Message, Response};
 use lanternwire_protocol::{
-    Acceptance, Digest, Evidence, Hop, Reason, Receipt, Return, Round, Signed, Verdict, codec,
+    Acceptance, Digest, Evidence, Hop, Params, Reason, Receipt, Return, Round, Signed, Verdict,
+    codec,
 };
 
 use crate::forward::Arrival;
@@ -22,9 +23,13 @@ use crate::node::Cx;
 use crate::post::Post;
 use crate::recall::Recall;
 use crate::throttle::Throttle;
+use crate::timers::COLLECT_ROUNDS;
 
 /// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
 const CATCH_UP_ROUNDS: u64 = 2;
+
+/// While its port is swamped, a batch counts as full from this fraction of the largest.
+const SWAMPED_PART: usize = 16;
 
 /// A public request's sender.
 #[derive(Clone, Copy)]
@@ -32,6 +37,7 @@ pub struct Caller {
     pub request: RequestId,
     pub origin: Origin,
     pub crowded: bool,
+    pub swamped: bool,
 }
 
 /// The part of a post that only an entry uses.
@@ -56,6 +62,9 @@ pub struct Audience {
     waiting: Vec<(usize, RequestId)>,
     /// How many requests are open for each packet.
     held: Vec<u8>,
+    /// The packets whose phones have been given the ending, and how many have not.
+    served: Vec<bool>,
+    unserved: usize,
     ending: Option<Ending>,
 }
 
@@ -94,8 +103,10 @@ impl Post {
         let limit = self.entry.throttle.limit(&params);
         let intake = self.entry.intakes.entry(round);
         let intake = intake.or_insert_with(|| Intake::new(layer, secret.clone(), limit));
+        // Each packet taken now brings a second connection, which those already owed need more.
+        let most = if caller.swamped { params.max_packets(0) / SWAMPED_PART } else { usize::MAX };
         let mut declined = Declined::new();
-        match intake.take(packet, caller.origin, &mut declined) {
+        match intake.take(packet, caller.origin, most, &mut declined) {
             Some(digest) => self.collect(caller, round, digest, cx),
             None => declined.push((caller.request, Decline::Busy)),
         }
@@ -262,7 +273,8 @@ impl Post {
         let receipt = flight.chain.receipt(Hop::ENTRY).expect("the entry has signed").clone();
         let held = vec![0; inputs.leaves().len()];
         self.entry.throttle.sent(round, held.len(), cx.io.now.awake);
-        let audience = Audience { receipt, inputs, waiting: Vec::new(), held, ending: None };
+        let (served, unserved, waiting) = (vec![false; held.len()], held.len(), Vec::new());
+        let audience = Audience { receipt, inputs, waiting, held, served, unserved, ending: None };
         let audience = flight.audience.insert(audience);
         if let Some(verdict) = &flight.stalled {
             audience.fail(verdict, cx);
@@ -291,7 +303,7 @@ impl Audience {
             Acceptance { receipt: self.receipt.clone(), path: self.inputs.path(at..at + 1) };
         reply(request, codec::encode(&Response::Accepted(Box::new(acceptance))), false, cx);
         match &self.ending {
-            Some(ending) => reply(request, ending.response(at, cx), true, cx),
+            Some(_) => self.serve(at, request, cx),
             None if crowded || usize::from(self.held[at]) >= MAX_WAITERS => return false,
             None => {
                 self.held[at] += 1;
@@ -310,10 +322,23 @@ impl Audience {
     }
 
     fn end(&mut self, ending: Ending, cx: &mut Cx) {
-        for (at, request) in std::mem::take(&mut self.waiting) {
-            reply(request, ending.response(at, cx), true, cx);
-        }
         self.ending = Some(ending);
+        for (at, request) in std::mem::take(&mut self.waiting) {
+            self.serve(at, request, cx);
+        }
+    }
+
+    fn serve(&mut self, at: usize, request: RequestId, cx: &mut Cx) {
+        let Some(ending) = &self.ending else { return };
+        reply(request, ending.response(at, cx), true, cx);
+        self.unserved -= usize::from(!std::mem::replace(&mut self.served[at], true));
+    }
+
+    /// The last round in which the answers are held. Phones that have yet to collect may be
+    /// finding the port full.
+    pub fn held_until(&self, returned: Round) -> Round {
+        let awaited = if self.unserved > 0 { Params::DELIVERY_ROUNDS } else { 0 };
+        (returned + COLLECT_ROUNDS).max(self.receipt.body.batch.round + awaited)
     }
 }
 

@@ -12,7 +12,7 @@ use crate::exit::Parcel;
 use crate::loops::Loops;
 use crate::mix::Wiring;
 use crate::node::Cx;
-use crate::timers::{self, COLLECT_ROUNDS, HOLD_ROUNDS, RESEND_ROUNDS, Watch};
+use crate::timers::{self, HOLD_ROUNDS, RESEND_ROUNDS, Watch};
 
 /// How often one peer is sent the same packets again, and the same answers or lists. Packets are
 /// held only while a batch is stuck, and failing to show them can suspend.
@@ -84,7 +84,7 @@ impl Flight {
     /// `newest` is the round of the last batch that this hop took.
     pub fn is_held(&self, now: Round, newest: Round) -> bool {
         let until = match self.returned_in.filter(|_| self.parcels.is_empty()) {
-            Some(returned) if self.audience.is_some() => returned + COLLECT_ROUNDS,
+            Some(returned) if let Some(audience) = &self.audience => audience.held_until(returned),
             // Batches still come, so the previous hop could have asked again by now.
             Some(returned) if newest > returned => returned + 1,
             Some(returned) => returned + RESEND_ROUNDS,

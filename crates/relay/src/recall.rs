@@ -10,8 +10,8 @@ use lanternwire_protocol::{Params, Round};
 
 /// The batches whose journeys count.
 const RECENT: usize = 2;
-/// The longest journey that is planned for. With a round of spreading, a first visit then falls
-/// within the time that the quickest batch's answers are held.
+/// The longest journey that is planned for. With a round of spreading, that is as long as a phone
+/// will wait for its first visit.
 const LONGEST_ROUNDS: u64 = 3;
 /// The time between one phone's visit and the next one's, until they fill a round.
 const GAP: Duration = Duration::from_micros(125);

@@ -136,6 +136,8 @@ impl World {
                     self.end_call(request);
                 }
             }
+            // A simulated request leaves at once.
+            Action::Withdraw(_) => {}
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
                     self.traffic.requests.remove(&request);
@@ -169,7 +171,7 @@ impl World {
         };
         if let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) {
             let origin = Origin(caller.0 as u64);
-            let input = Input::Request { request, origin, crowded: false, bytes };
+            let input = Input::Request { request, origin, crowded: false, swamped: false, bytes };
             self.post(caller, server, extra, None, input);
         }
     }

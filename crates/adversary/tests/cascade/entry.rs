@@ -15,6 +15,7 @@ use crate::rig::{ROUND, Rig, params};
 struct Counter {
     rig: Rig,
     responses: BTreeMap<RequestId, Vec<Response>>,
+    swamped: bool,
 }
 
 impl Counter {
@@ -22,7 +23,7 @@ impl Counter {
         let mut rig = Rig::with(1, Params { max_batch, witness_loops: 0, ..params() }, 5, 1);
         rig.world.with(rig.phones, |phones, _| phones.set_awake(|_, _| false));
         rig.run_into_round(ROUND / 4);
-        Self { rig, responses: BTreeMap::new() }
+        Self { rig, responses: BTreeMap::new(), swamped: false }
     }
 
     fn packet(&mut self, round: Round) -> Bytes {
@@ -40,9 +41,10 @@ impl Counter {
     fn ask(&mut self, origin: u64, crowded: bool, request: &Request) -> RequestId {
         let id = RequestId(u64::MAX - self.responses.len() as u64);
         let (origin, bytes) = (Origin(origin), codec::encode(request));
+        let swamped = self.swamped;
         self.responses.insert(id, Vec::new());
         self.call(|relay, io| {
-            relay.handle(Input::Request { request: id, origin, crowded, bytes }, io)
+            relay.handle(Input::Request { request: id, origin, crowded, swamped, bytes }, io)
         });
         id
     }
@@ -143,6 +145,40 @@ fn a_crowded_entry_takes_a_packet_and_has_the_answer_when_it_said() {
     assert!(check_acceptance(roster, packet, acceptance).is_err());
     let stranger = counter.ask(1, false, &Request::Collect { epoch, round, packet });
     assert_eq!(counter.declined(stranger), Some(Decline::Unknown));
+}
+
+#[test]
+fn a_swamped_entry_stops_growing_its_batch_and_still_shares_it_fairly() {
+    let mut counter = Counter::new(160);
+    let round = counter.rig.round();
+    let send = |counter: &mut Counter, origin| {
+        let packet = counter.packet(round);
+        counter.submit(origin, round, packet)
+    };
+    counter.swamped = true;
+    let flood: Vec<_> = (0..30).map(|_| send(&mut counter, 0)).collect();
+    let during = send(&mut counter, 1);
+    counter.swamped = false;
+    let after = send(&mut counter, 0);
+    counter.close_round();
+    assert!(counter.is_accepted(during) && counter.is_accepted(after));
+    let busy = flood.iter().filter(|id| counter.declined(**id) == Some(Decline::Busy)).count();
+    assert_eq!((flood.iter().filter(|id| counter.is_accepted(**id)).count(), busy), (9, 21));
+}
+
+#[test]
+fn an_answer_that_nobody_has_collected_is_held_for_ten_rounds() {
+    let mut counter = Counter::new(100);
+    let (epoch, round) = (counter.rig.roster.epoch, counter.rig.round());
+    let bytes = counter.packet(round);
+    let collect = Request::Collect { epoch, round, packet: packet_digest(0, &bytes) };
+    counter.ask(1, true, &Request::Submit { epoch, round, packet: bytes });
+    counter.rig.run(10);
+    let late = counter.ask(1, true, &collect);
+    assert!(matches!(counter.responses[&late][..], [_, Response::Answered(_)]));
+    counter.rig.run(1);
+    let again = counter.ask(1, true, &collect);
+    assert_eq!(counter.declined(again), Some(Decline::Unknown));
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl Phones {
         let Some(clock) = self.view.clock else { return };
         self.round = clock.round(io.now.steady);
         for (batch, verdict) in std::mem::take(&mut self.inquiries.decided) {
-            self.tries.verdict(&batch, verdict, io);
+            self.tries.verdict(&batch, verdict, &clock, io);
         }
         while let Some(report) = self.tries.reports.pop_front() {
             match report {

@@ -160,7 +160,7 @@ fn a_complaint_never_rides_a_retry() {
     let mut last = Round(0);
     rig.lie(move |_, request| match request {
         Request::Submit { round, .. } if std::mem::replace(&mut last, *round) != *round => {
-            Some(Response::Declined(Decline::Busy, Status::default()))
+            Some(Response::Declined(Decline::Closed, Status::default()))
         }
         _ => None,
     });

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event};
 use lanternwire_machine::Duration;
-use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::wire::{Decline, Request, Response, Status};
 use lanternwire_protocol::{Params, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
@@ -119,6 +119,22 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint_unless_it_never_comes
     let (answered, calls) =
         run(Fate::Delay(verdict_at.unwrap() - answer_at.unwrap() + params.round()));
     assert!(answered && calls.verdict_at.is_some());
+}
+
+#[test]
+fn a_full_network_is_asked_less_often_than_a_closed_one_and_still_at_the_end() {
+    let submits = |why| {
+        let mut rig = Rig::new(params(), 30);
+        let mut first = None;
+        rig.lie(move |_, request| {
+            let Request::Submit { round, .. } = request else { return None };
+            let refuses = *round < *first.get_or_insert(*round) + 9;
+            refuses.then_some(Response::Declined(why, Status::default()))
+        });
+        one_slot(&mut rig, 1, || Fate::Pass).1.submits
+    };
+    assert_eq!(submits(Decline::Busy), 4 + 2 + 2 + 2 + 1);
+    assert!(submits(Decline::Closed) > 50);
 }
 
 fn first_try_is_answered(phone: &Phone) -> bool {

@@ -96,6 +96,37 @@ fn a_call_ends_when_its_server_stops_and_says_nothing_after_a_hang_up() {
 }
 
 #[test]
+fn a_call_can_be_withdrawn_only_until_its_request_has_left() {
+    let (server, caller) = (Probe::start(entry()), Probe::start(options()));
+    let to = address(server.node.listening.public);
+    let call = |n| Action::Call { call: CallId(n), to: to.clone(), bytes: "hold".into() };
+    let both = [call(1), Action::Withdraw(CallId(1)), call(2)];
+    caller.node.with(|_, io| io.actions.extend(both)).unwrap();
+    let Input::Request { request, .. } = server.next() else { panic!("a request was sent") };
+    caller.act(Action::Withdraw(CallId(2)));
+    server.act(Action::Respond { request, bytes: "late".into(), last: true });
+    assert!(matches!(caller.next(), Input::Reply { call: CallId(2), .. }));
+    assert_eq!(server.node.traffic().unwrap().requests, 1);
+}
+
+#[test]
+fn a_rush_of_more_phones_than_the_port_holds_is_served_without_shedding() {
+    let mut small = entry();
+    small.limits.connections = 300;
+    let server = Probe::start(small);
+    let resume = server.stall();
+    let mut phones: Vec<_> = (0..900).map(|_| connect(&server, 2)).collect();
+    phones.iter_mut().for_each(|phone| phone.write_all(&frame(0, b"ping")).unwrap());
+    drop(resume);
+    for phone in phones {
+        assert_eq!(rest(phone), [frame(0, b"first"), frame(1 << 31, b"ping")].concat());
+    }
+    server.until(|traffic| traffic.open_connections == 0);
+    let traffic = server.node.traffic().unwrap();
+    assert_eq!((traffic.connections_shed, traffic.public_bytes_sent), (0, 900 * 25));
+}
+
+#[test]
 fn an_oversize_request_is_cut_off_and_the_largest_is_served() {
     let server = Probe::start(entry());
     let largest = vec![1; options().limits.request];
