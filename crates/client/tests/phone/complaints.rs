@@ -26,6 +26,12 @@ fn convicted(phone: &Phone) -> bool {
     phone.count(|e| matches!(e, Event::Complained { finding: Some(Finding::Convicted), .. })) > 0
 }
 
+/// The witnesses that hold a proof. With one cascade, the phone may never hear of it.
+fn provers(rig: &Rig) -> usize {
+    let closings = |id| rig.world.status(rig.node(id))["closings"].to_string();
+    rig.witnesses.iter().filter(|witness| closings(**witness).contains("proof")).count()
+}
+
 fn trace_last(rig: &mut Rig, phone: Handle<Phone>, pick: fn(&Ending) -> bool) -> Outcome {
     let sent = rig.phone(phone).all(|event| match event {
         Event::Ended { sent, ending, .. } if pick(ending) => Some(sent.clone()),
@@ -48,13 +54,7 @@ fn one_harmed_loop_is_traced_to_its_relay_at_any_position() {
             let phone = rig.phones(1);
             let what = format!("{behaviour} at relay {cheat} is convicted");
             let id = rig.coalition.relays[cheat].id();
-            let proved = |rig: &Rig| {
-                rig.witnesses.iter().all(|witness| {
-                    let closings = rig.world.status(rig.node(*witness))["closings"].to_string();
-                    closings.contains("proof")
-                })
-            };
-            rig.until(40, &what, proved);
+            rig.until(40, &what, |rig| provers(rig) == rig.witnesses.len());
             let outcome =
                 trace_last(&mut rig, phone, |ending| matches!(ending, Ending::Damaged(_)));
             match outcome {
@@ -77,7 +77,7 @@ fn a_complaint_convicts_though_the_phone_loses_power_after_every_slot() {
         rig.world.start(phone).unwrap();
         let ended = |event: &Event| matches!(event, Event::Ended { .. });
         rig.until(20, "a slot ends", |rig| rig.phone(phone).count(ended) > 0);
-        convicted(rig.phone(phone))
+        provers(&rig) > 0
     });
     assert!(is_heard);
 }
@@ -167,7 +167,7 @@ fn a_complaint_never_rides_a_retry() {
     let before = rig.phone(phone).waits().len();
     rig.run(15);
     assert!(rig.phone(phone).waits().len() >= before + 14, "every retry got through");
-    assert!(!convicted(rig.phone(phone)));
+    assert_eq!(provers(&rig), 0);
     rig.lie(|_, _| None);
-    rig.until(15, "the complaint is heard", |rig| convicted(rig.phone(phone)));
+    rig.until(15, "the complaint is heard", |rig| provers(rig) == rig.witnesses.len());
 }
