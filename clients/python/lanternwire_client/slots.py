@@ -179,7 +179,7 @@ class Slots:
                 busy += attempt.declined == wire.Why.BUSY
                 if not carried and busy >= min(len(order), LATER_BUSY if rests else FIRST_BUSY):
                     busy, rests = 0, rests + 1
-                    later = round + min(rests, LONGEST_REST) + random.uniform(0, 0.5)
+                    later = round + min(rests, LONGEST_REST) + random.uniform(0, 0.85)
                     carried = await self._watch(tasks, later)
             else:
                 carried = await self._watch(tasks, round + 1.2)

@@ -132,11 +132,17 @@ impl Flights {
     }
 
     /// Tries again, unless a later try is already out.
-    pub fn setback(&mut self, id: TryId, setback: Setback, clock: &Clock, now: Steady) {
+    pub fn setback(&mut self, id: TryId, setback: Setback, clock: &Clock, io: &mut Io) {
+        let now = io.now.steady;
         let latest = |flight: &&mut Flight| flight.made == id.number + 1;
         let Some(flight) = self.open.get_mut(&id.slot).filter(latest) else { return };
         let at = match setback {
             Setback::Elsewhere => now,
+            // Every phone that a full port left out learns of it at the same moment.
+            Setback::Unreached => {
+                flight.busy += 1;
+                now.max(some_time_in(flight.budget.0 + 1, clock, io))
+            }
             Setback::Busy => {
                 flight.busy += 1;
                 now
@@ -233,7 +239,7 @@ impl Flights {
         let most = if flight.rests == 0 { FIRST_BUSY } else { LATER_BUSY };
         if usize::from(flight.busy) >= roster.cascades.len().clamp(1, most.into()) {
             (flight.busy, flight.rests) = (0, flight.rests + 1);
-            return Err(early_in(round + flight.rests.min(LONGEST_REST), clock, io));
+            return Err(some_time_in(round + flight.rests.min(LONGEST_REST), clock, io));
         }
         if flight.made == 0 || flight.budget.0 != round {
             let most = if flight.made <= 2 { FIRST_TRIES } else { LATER_TRIES };
@@ -290,6 +296,12 @@ impl Flights {
 /// A random moment early enough in `round` to try several cascades.
 fn early_in(round: Round, clock: &Clock, io: &mut Io) -> Steady {
     clock.at(round, io.rng.random_range(0..50))
+}
+
+/// A random moment in `round`, spread as widely as leaves time to make its batch.
+fn some_time_in(round: Round, clock: &Clock, io: &mut Io) -> Steady {
+    let start = clock.at(round, 0);
+    start + (clock.at(round, 85) - start).mul_f32(io.rng.random())
 }
 
 /// The first round whose batch a packet that leaves now can safely make. Entries take packets

@@ -52,6 +52,8 @@ pub enum Setback {
     Elsewhere,
     /// The entry had no room.
     Busy,
+    /// No connection was made in the try's round, perhaps because the entry's port was full.
+    Unreached,
     /// The round had closed.
     Missed,
     NewEpoch,
@@ -196,7 +198,7 @@ impl Tries {
     ) {
         let (Some(one), Some(clock)) = (self.open.get_mut(&call), view.clock) else { return };
         match response {
-            None => self.ended(call, io),
+            None => self.ended(call, &clock, io),
             Some(Response::Taken { wait_ms }) => self.taken(call, wait_ms, &clock, io),
             Some(Response::Accepted(acceptance)) => self.accept(call, acceptance, &clock, io),
             Some(Response::Answered(answered)) => {
@@ -298,7 +300,7 @@ impl Tries {
     }
 
     /// The connection is over, and no answer came on it.
-    fn ended(&mut self, call: CallId, io: &mut Io) {
+    fn ended(&mut self, call: CallId, clock: &Clock, io: &mut Io) {
         let Some(one) = self.open.get_mut(&call) else { return };
         let (now, round) = (io.now.steady, one.roster.params.round());
         let visit = match std::mem::replace(&mut one.next, Next::GiveUp) {
@@ -317,7 +319,9 @@ impl Tries {
         } else {
             one.parted = true;
             one.overdue_at = one.overdue_at.and(Some(now));
-            self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
+            let unreached = one.is_unheard() && clock.round(now) > one.sent.batch.round;
+            let setback = if unreached { Setback::Unreached } else { Setback::Elsewhere };
+            self.reports.push_back(Report::Setback(one.id, setback));
             self.timers.set(now, (call, Timer::Overdue));
         }
     }

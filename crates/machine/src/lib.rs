@@ -91,7 +91,7 @@ pub enum Action {
     Call { call: CallId, to: Address, bytes: Bytes },
     /// Abandons a call.
     HangUp(CallId),
-    /// Abandons a call if its request has not left yet, because its connection is still being made.
+    /// Ends a call if its request has not left yet, because its connection is still being made.
     Withdraw(CallId),
 }
 

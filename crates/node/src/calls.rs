@@ -84,10 +84,11 @@ impl Calls {
         }
     }
 
-    pub fn withdraw(&mut self, call: CallId) {
+    pub fn withdraw(&mut self, call: CallId, net: &mut Net) {
         if matches!(self.calls.get(&call), Some(&(slot, ONLY)) if !self.lines[slot].outbox.is_empty())
         {
             self.hang_up(call);
+            net.inputs.push(Input::Ended { call });
         }
     }
 

@@ -262,7 +262,7 @@ impl<M: Machine + 'static> Node<M> {
                 }
                 (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call),
-                (Action::Withdraw(call), _, _) => self.calls.withdraw(call),
+                (Action::Withdraw(call), _, _) => self.calls.withdraw(call, net),
                 (Action::Admit(_) | Action::Send { .. } | Action::Respond { .. }, _, _) => {}
             }
         }

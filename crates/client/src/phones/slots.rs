@@ -63,7 +63,7 @@ impl Phones {
                     }
                 }
                 Report::Promised(id, until) => self.flights.postpone(id, until),
-                Report::Setback(id, why) => self.flights.setback(id, why, &clock, io.now.steady),
+                Report::Setback(id, why) => self.flights.setback(id, why, &clock, io),
                 Report::Over(id, sent, roster, outcome) => {
                     self.totals.tries += 1;
                     self.unsaved = true;

@@ -105,6 +105,7 @@ fn a_call_can_be_withdrawn_only_until_its_request_has_left() {
     let Input::Request { request, .. } = server.next() else { panic!("a request was sent") };
     caller.act(Action::Withdraw(CallId(2)));
     server.act(Action::Respond { request, bytes: "late".into(), last: true });
+    assert!(matches!(caller.next(), Input::Ended { call: CallId(1) }));
     assert!(matches!(caller.next(), Input::Reply { call: CallId(2), .. }));
     assert_eq!(server.node.traffic().unwrap().requests, 1);
 }
