@@ -67,9 +67,8 @@ pub enum Input {
     /// if it arrives, so a machine needs these only to start its work early.
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
     /// A request from the public. `crowded` says that connections are running out, so the
-    /// machine should finish the request now and not hold it. `swamped` says that they are also
-    /// coming faster than they can be served, so it should invite no more.
-    Request { request: RequestId, origin: Origin, crowded: bool, swamped: bool, bytes: Bytes },
+    /// machine should finish the request now and not hold it.
+    Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
     /// A call is over: its last response came, or it failed. Not sent after a hang-up.

@@ -28,16 +28,12 @@ use crate::timers::COLLECT_ROUNDS;
 /// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
 const CATCH_UP_ROUNDS: u64 = 2;
 
-/// While its port is swamped, a batch counts as full from this fraction of the largest.
-const SWAMPED_PART: usize = 16;
-
 /// A public request's sender.
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub request: RequestId,
     pub origin: Origin,
     pub crowded: bool,
-    pub swamped: bool,
 }
 
 /// The part of a post that only an entry uses.
@@ -103,10 +99,8 @@ impl Post {
         let limit = self.entry.throttle.limit(&params);
         let intake = self.entry.intakes.entry(round);
         let intake = intake.or_insert_with(|| Intake::new(layer, secret.clone(), limit));
-        // Each packet taken now brings a second connection, which those already owed need more.
-        let most = if caller.swamped { params.max_packets(0) / SWAMPED_PART } else { usize::MAX };
         let mut declined = Declined::new();
-        match intake.take(packet, caller.origin, most, &mut declined) {
+        match intake.take(packet, caller.origin, &mut declined) {
             Some(digest) => self.collect(caller, round, digest, cx),
             None => declined.push((caller.request, Decline::Busy)),
         }

@@ -62,14 +62,7 @@ impl Intake {
     }
 
     /// Takes a packet, unless the batch is full and its origin has its share. Returns its digest.
-    /// For this packet, the batch is also full if it holds `most`.
-    pub fn take(
-        &mut self,
-        packet: Bytes,
-        origin: Origin,
-        most: usize,
-        out: &mut Declined,
-    ) -> Option<Digest> {
+    pub fn take(&mut self, packet: Bytes, origin: Origin, out: &mut Declined) -> Option<Digest> {
         if self.unpeeled.len() >= RUN {
             self.peel(out);
         }
@@ -77,7 +70,7 @@ impl Intake {
         if self.by_digest.contains_key(&digest) {
             return Some(digest);
         }
-        if self.by_digest.len() >= self.capacity.min(most) {
+        if self.by_digest.len() >= self.capacity {
             self.make_room(origin, out)?;
         }
         let slot = self.gaps.pop().unwrap_or_else(|| {

@@ -302,15 +302,12 @@ impl<M: Mixer> Machine for Relay<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
             Input::Peer { from, bytes } => self.take_bytes(from, bytes, io),
-            Input::Request { request, origin, crowded, swamped, bytes } => {
-                match codec::decode(&bytes) {
-                    Ok(body) => {
-                        self.take_request(Caller { request, origin, crowded, swamped }, body, io)
-                    }
-                    Err(_) => Cx::new(&mut self.node, &mut self.mixer, io)
-                        .decline(request, Decline::Invalid),
+            Input::Request { request, origin, crowded, bytes } => match codec::decode(&bytes) {
+                Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
+                Err(_) => {
+                    Cx::new(&mut self.node, &mut self.mixer, io).decline(request, Decline::Invalid)
                 }
-            }
+            },
             Input::Underway { peer, leaving, head } => {
                 let Some(batch) = bulk::batch_of(&head) else { return };
                 if let Some(post) = self.posts.get_mut(&batch.epoch) {

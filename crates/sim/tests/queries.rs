@@ -22,10 +22,7 @@ fn flooded(net: &mut Net) -> (Node, Request) {
         for number in 0..FLOOD {
             let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(number));
             let bytes = codec::encode(&Request::Trail(batch));
-            relay.handle(
-                Input::Request { request, origin, crowded: false, swamped: false, bytes },
-                io,
-            );
+            relay.handle(Input::Request { request, origin, crowded: false, bytes }, io);
         }
     });
     (entry, Request::Statements(batch))

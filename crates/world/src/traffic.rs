@@ -171,7 +171,7 @@ impl World {
         };
         if let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) {
             let origin = Origin(caller.0 as u64);
-            let input = Input::Request { request, origin, crowded: false, swamped: false, bytes };
+            let input = Input::Request { request, origin, crowded: false, bytes };
             self.post(caller, server, extra, None, input);
         }
     }

@@ -15,7 +15,6 @@ use crate::rig::{ROUND, Rig, params};
 struct Counter {
     rig: Rig,
     responses: BTreeMap<RequestId, Vec<Response>>,
-    swamped: bool,
 }
 
 impl Counter {
@@ -23,7 +22,7 @@ impl Counter {
         let mut rig = Rig::with(1, Params { max_batch, witness_loops: 0, ..params() }, 5, 1);
         rig.world.with(rig.phones, |phones, _| phones.set_awake(|_, _| false));
         rig.run_into_round(ROUND / 4);
-        Self { rig, responses: BTreeMap::new(), swamped: false }
+        Self { rig, responses: BTreeMap::new() }
     }
 
     fn packet(&mut self, round: Round) -> Bytes {
@@ -41,10 +40,9 @@ impl Counter {
     fn ask(&mut self, origin: u64, crowded: bool, request: &Request) -> RequestId {
         let id = RequestId(u64::MAX - self.responses.len() as u64);
         let (origin, bytes) = (Origin(origin), codec::encode(request));
-        let swamped = self.swamped;
         self.responses.insert(id, Vec::new());
         self.call(|relay, io| {
-            relay.handle(Input::Request { request: id, origin, crowded, swamped, bytes }, io)
+            relay.handle(Input::Request { request: id, origin, crowded, bytes }, io)
         });
         id
     }
@@ -145,25 +143,6 @@ fn a_crowded_entry_takes_a_packet_and_has_the_answer_when_it_said() {
     assert!(check_acceptance(roster, packet, acceptance).is_err());
     let stranger = counter.ask(1, false, &Request::Collect { epoch, round, packet });
     assert_eq!(counter.declined(stranger), Some(Decline::Unknown));
-}
-
-#[test]
-fn a_swamped_entry_stops_growing_its_batch_and_still_shares_it_fairly() {
-    let mut counter = Counter::new(160);
-    let round = counter.rig.round();
-    let send = |counter: &mut Counter, origin| {
-        let packet = counter.packet(round);
-        counter.submit(origin, round, packet)
-    };
-    counter.swamped = true;
-    let flood: Vec<_> = (0..30).map(|_| send(&mut counter, 0)).collect();
-    let during = send(&mut counter, 1);
-    counter.swamped = false;
-    let after = send(&mut counter, 0);
-    counter.close_round();
-    assert!(counter.is_accepted(during) && counter.is_accepted(after));
-    let busy = flood.iter().filter(|id| counter.declined(**id) == Some(Decline::Busy)).count();
-    assert_eq!((flood.iter().filter(|id| counter.is_accepted(**id)).count(), busy), (9, 21));
 }
 
 #[test]

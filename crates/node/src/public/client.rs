@@ -101,7 +101,7 @@ impl Client {
     pub fn read(
         &mut self,
         mut next_id: impl FnMut() -> RequestId,
-        (crowded, swamped): (bool, bool),
+        crowded: bool,
         net: &mut Net,
     ) -> Result<(), Over> {
         let backlog = std::mem::take(&mut self.backlog);
@@ -131,8 +131,7 @@ impl Client {
             }
             self.active = now;
             net.traffic.requests += 1;
-            let origin = self.origin;
-            net.inputs.push(Input::Request { request, origin, crowded, swamped, bytes });
+            net.inputs.push(Input::Request { request, origin: self.origin, crowded, bytes });
         }
         if !backlog.is_empty() {
             self.backlog = backlog.slice_ref(input);

@@ -46,8 +46,8 @@ pub struct Public {
     /// served first, since one shared connection can bring more requests than all of them.
     ready: [VecDeque<usize>; 2],
     closer: Closer,
-    /// Since when every turn has left connections waiting to be accepted.
-    behind: Option<Steady>,
+    /// Whether the last turn left connections waiting to be accepted.
+    behind: bool,
     load: Load,
     limit: Load,
     serial: u64,
@@ -67,7 +67,7 @@ impl Public {
         Ok(Self {
             listener,
             closer: Closer::new(connections.min(descriptors - spare) / 4),
-            behind: None,
+            behind: false,
             accept_at: Some(Steady::default()),
             clients: Slab::new(),
             ready: Default::default(),
@@ -165,7 +165,7 @@ impl Public {
                 continue;
             };
             client.listed = false;
-            let may_pass = self.behind.is_some() && client.is_closing() && !client.watched;
+            let may_pass = self.behind && client.is_closing() && !client.watched;
             if may_pass && self.closer.has_room(&client.outbox) {
                 let client = self.close(slot);
                 net.traffic.public_bytes_sent += client.outbox.len() as u64;
@@ -177,7 +177,7 @@ impl Public {
     }
 
     fn accept(&mut self, net: &mut Net) {
-        self.behind.get_or_insert(net.now.steady);
+        self.behind = true;
         for count in 0..TURN_ARRIVALS {
             let error = match self.listener.accept() {
                 Ok((stream, caller)) => {
@@ -189,7 +189,7 @@ impl Public {
                 }
                 Err(error) => error,
             };
-            self.behind = None;
+            self.behind = false;
             self.accept_at = Some(net.now.steady + net.options.gather());
             let token = Source::PublicPort.into();
             if !would_block(&error) {
@@ -205,8 +205,6 @@ impl Public {
 
     fn serve(&mut self, slot: usize, net: &mut Net) {
         let crowded = self.load.share_of(&self.limit) > Load::FULL * 3 / 4;
-        let lag = self.behind.map(|since| net.now.steady - since);
-        let swamped = crowded && lag.is_some_and(|lag| lag > net.options.round / 8);
         let client = &mut self.clients[slot];
         let next_id = || {
             self.serial += 1;
@@ -216,7 +214,7 @@ impl Public {
         let served = (|| {
             client.write(net)?;
             if client.has_more() {
-                client.read(next_id, (crowded, swamped), net)?;
+                client.read(next_id, crowded, net)?;
             }
             if !client.watched && (client.wants_requests() || !client.outbox.is_empty()) {
                 net.watch(&mut client.stream, Source::Client(slot)).map_err(|_| Over)?;
