@@ -94,3 +94,6 @@ the commit that found it, since any change to a machine moves the run.
   packet lost. Each waited behind the polls of 20 older conversations. A conversation's first fragment now goes first.
 - `colluders.toml`: "only 0.382 of messages arrived". The simulator asked for traffic from a network of five relays
   after one was rightly expelled. The check now applies only while five are left.
+- Seed 41244 (`bbcd4fb`): an entry that targeted senders "was not expelled". The fault was the adversary's: the only
+  sender that it had picked was a colluding witness, which hid the evidence of its own loops. Such a witness now sends
+  none, like a hostile relay (`a_dropper_is_charged_with_no_loop_of_a_witness_that_hides_evidence`).

@@ -212,6 +212,12 @@ impl HostileWitness {
     fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Witness, &mut Io) -> T) -> T {
         let before = io.actions.len();
         let done = work(&mut self.witness, io);
+        // One that will hide what its loops show sends none, so that all that its colluders harm
+        // is honest.
+        if self.plan.behaviour != Behaviour::Equivocate {
+            let said = io.actions.split_off(before).into_iter();
+            io.actions.extend(said.filter(|action| !matches!(action, Action::Call { .. })));
+        }
         match self.behaviour(io) {
             Some(Behaviour::Silent) => {
                 let said = io.actions.split_off(before).into_iter();

@@ -3,7 +3,7 @@
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::{Document, Record, Run, Scenario, millis};
+use lanternwire_trial::{Document, Record, Role, Run, Scenario, millis};
 use lanternwire_world::{Fate, Node, Passing, Via};
 
 /// Whether a dropper is expelled although no batch of its cascade ever comes back. Relays send no
@@ -60,6 +60,33 @@ fn a_phone_waits_while_a_witness_waits_for_relays_that_are_cut_off() {
 #[test]
 fn a_stall_hides_a_drop_that_nobody_looks_for() {
     assert!(!is_expelled(0, is_search));
+}
+
+#[test]
+fn a_dropper_is_charged_with_no_loop_of_a_witness_that_hides_evidence() {
+    let mut simulation = Simulation::of(
+        r#"
+name = "colluding"
+seed = 1
+duration_s = 16
+network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }
+traffic = { phones = 24, rate = 3, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }
+params = { relay_loops = 0 }
+adversary = [
+    { role = "relay", behaviour = "ack_then_drop", count = 1, from_s = 8 },
+    { role = "authority", behaviour = "censor", count = 1, from_s = 12 },
+]
+"#,
+    );
+    let mut hostile = simulation.cast().plan.hostile.keys();
+    let censor = *hostile.find(|node| node.role == Role::Witness).unwrap();
+    let censor = Node::from(simulation.node(censor));
+    simulation.watch(move |passing| {
+        let is_honest = matches!(passing.via, Via::Request(_)) && passing.from != censor;
+        let submits = matches!(codec::decode(passing.bytes), Ok(Request::Submit { .. }));
+        if is_honest && submits { Fate::Lose } else { Fate::Pass }
+    });
+    assert_eq!(simulation.finish().sanctions.harmed, 0);
 }
 
 /// A scenario of two rounds, in which the cheats stand at hops that are `wanted`, counted from 1.
