@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round, Slice};
+use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round, Slice, bulk};
 
 /// The slices that one sender may have waiting. More are ignored.
 const MAX_EACH: usize = 64;
@@ -96,9 +96,8 @@ impl Backlog {
         if self.waiting.iter().any(|one| one.known && now - one.since > self.nudge()) {
             self.last_late = Some(now);
         }
-        let (before, round) = (self.waiting.len(), self.params.round());
-        // A witness asks for a slice again after two rounds.
-        self.waiting.retain(|one| now - one.since < round * (1 + u32::from(one.is_carried())));
+        let before = self.waiting.len();
+        self.waiting.retain(|one| now - one.since < one.life(&self.params));
         self.lapsed += (before - self.waiting.len()) as u64;
     }
 
@@ -142,6 +141,13 @@ impl Waiting {
     /// The work of opening it, in packets.
     pub fn cost(&self, params: &Params) -> usize {
         self.slice.packets.len() / packet_len(params, HOPS) + OVERHEAD
+    }
+
+    /// How long its sender waits: an exit for a round, or a little longer for a large slice, and a
+    /// witness for two.
+    fn life(&self, params: &Params) -> Duration {
+        let work = bulk::transit(params, self.slice.packets.len()) / 3;
+        params.rounds(1 + u64::from(self.is_carried())) + work
     }
 
     /// Whether a witness brought it, after its exit had given up.

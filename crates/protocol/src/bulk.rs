@@ -1,12 +1,14 @@
 //! The same bytes as [`codec`], for the messages that end in megabytes of packets or answers,
 //! without copying that tail.
 
+use std::time::Duration;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, BatchId, Digest, HOPS, Receipt, Signed};
+use crate::{Answers, Batch, BatchId, Digest, HOPS, Params, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
 const BATCH: u8 = 6;
@@ -37,6 +39,17 @@ pub fn batch_of(head: &[u8]) -> Option<BatchId> {
 pub fn last_receipt(head: &[u8]) -> Option<Receipt> {
     let mut receipts = head.strip_prefix(&[VERSION, BATCH])?;
     Some(codec::at_most::<HOPS, Signed<Receipt>, _>(&mut receipts).ok()?.pop()?.body)
+}
+
+/// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
+/// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
+const SLOWEST_LINK: u64 = 6000;
+const TRANSIT_ROUNDS: u64 = 3;
+
+/// The longest that this many bytes may take to cross a link, beyond the usual patience.
+pub fn transit(params: &Params, bytes: usize) -> Duration {
+    let ms = bytes.saturating_sub(PIECE) as u64 / SLOWEST_LINK;
+    Duration::from_millis(ms).min(params.rounds(TRANSIT_ROUNDS))
 }
 
 /// A batch without its packets.

@@ -1,7 +1,8 @@
 //! Every timer of a relay. `docs/timers.md` has the same table, with the reasons.
 
 use lanternwire_machine::{Awake, Duration};
-use lanternwire_protocol::{Params, bulk};
+use lanternwire_protocol::Params;
+pub use lanternwire_protocol::bulk::transit;
 
 /// A batch that hasn't returned is held, packets and all, until this many rounds after its own.
 pub const HOLD_ROUNDS: u64 = 16;
@@ -22,17 +23,6 @@ pub const SOON: Duration = Duration::from_millis(1);
 /// The gap between reminders, and between one replica and the next.
 pub fn nudge(params: &Params) -> Duration {
     params.round() / 4
-}
-
-/// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
-/// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
-const SLOWEST_LINK: u64 = 6000;
-const TRANSIT_ROUNDS: u64 = 3;
-
-/// The longest that this many bytes may take to cross a link, beyond the usual patience.
-pub fn transit(params: &Params, bytes: usize) -> Duration {
-    let ms = bytes.saturating_sub(bulk::PIECE) as u64 / SLOWEST_LINK;
-    Duration::from_millis(ms).min(params.rounds(TRANSIT_ROUNDS))
 }
 
 /// How long a hop waits when the newest receipt that it holds is `distance` hops beyond its own.

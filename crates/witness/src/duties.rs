@@ -42,7 +42,11 @@ impl Witness {
     }
 
     fn send_loops(&mut self, io: &mut Io) -> Duration {
-        let most = if self.is_behind(io) { 1 } else { u16::MAX };
+        // Each loop costs five relays and a mailbox too, and a strained host may be theirs as well.
+        let usual = self.station.follower.network().params.witness_loops;
+        let thrifty =
+            (usual.saturating_mul(4) / self.strain.thrift() as u16).max(usual.div_ceil(2));
+        let most = if self.is_behind(io) { 1 } else { thrifty };
         let (wait, signs) = self.loops.poll(&self.station.follower, &self.closures, most, io);
         signs.into_iter().for_each(|sign| self.read_sign(sign, io));
         wait

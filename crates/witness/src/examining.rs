@@ -21,7 +21,7 @@ const JOBS_A_POLL: usize = 16;
 const RETRY: Duration = Duration::from_millis(20);
 
 /// However strained, a witness fetches trails for evidence at this fraction of its usual rate.
-const EVIDENCE_THRIFT: usize = 4;
+const EVIDENCE_THRIFT: usize = 8;
 
 /// In order of priority. A request for a trail costs a visitor far less than a complaint does, and
 /// the witness's own loops cost an enemy nothing, so the three share no budget.

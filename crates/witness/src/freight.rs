@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Awake, Duration, NodeId, Now};
 use lanternwire_protocol::packet::{answer_len, packet_len};
-use lanternwire_protocol::{Digest, HOPS, Owed, Params};
+use lanternwire_protocol::{Digest, HOPS, Owed, Params, bulk};
 
 use crate::rate::Rate;
 
@@ -118,6 +118,12 @@ pub fn goods_bytes(params: &Params, owed: Owed, packets: u32, mailboxes: u16) ->
         Owed::Receipt => 0,
     };
     each * params.max_packets(HOPS).min(packets as usize)
+}
+
+/// The rounds that relays add to their patience for a batch of so many packets.
+pub fn transit_rounds(params: &Params, packets: u32) -> u32 {
+    let transit = bulk::transit(params, goods_bytes(params, Owed::Batch, packets, 0));
+    transit.div_duration_f64(params.round()).round() as u32
 }
 
 /// The size of such a batch's lists, out and back.

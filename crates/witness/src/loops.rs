@@ -18,6 +18,7 @@ use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
 use crate::closures::{Cause, Closures};
+use crate::freight::transit_rounds;
 
 /// Loops leave at a random time in this part of the round, as phones' packets do.
 const WINDOW: std::ops::Range<f64> = 0.2..0.7;
@@ -25,7 +26,8 @@ const WINDOW: std::ops::Range<f64> = 0.2..0.7;
 const CASCADES_A_POLL: usize = 8;
 /// In large batches, a witness sends this many times `witness_loops`.
 const GROWTH: u16 = 3;
-/// A loop that has not come back this many rounds after its own is asked about.
+/// A loop that has not come back this many rounds after its own is asked about. A large batch gets
+/// longer, or every witness would fetch the trail of every one.
 const OVERDUE_ROUNDS: u64 = 3;
 /// How long a mailbox that signed for a junk answer gets no loops. Each would cost a trail.
 const SHUN_ROUNDS: u64 = 100;
@@ -145,7 +147,9 @@ impl Loops {
         let mut signs = Vec::new();
         for (call, mut one) in std::mem::take(&mut self.flying) {
             let BatchId { epoch, round, .. } = one.sent.batch;
-            if self.round >= round + OVERDUE_ROUNDS
+            let packets = one.acceptance.as_ref().map(|held| held.receipt.body.input.count);
+            let slack = transit_rounds(&one.roster.params, packets.unwrap_or(0));
+            if self.round >= round + (OVERDUE_ROUNDS + u64::from(slack))
                 && let Some(acceptance) = one.acceptance.as_ref().filter(|_| !one.overdue)
             {
                 signs.push(Sign::Missing(
@@ -154,7 +158,7 @@ impl Loops {
                 ));
                 one.overdue = true;
             }
-            let patience = if one.overdue { Params::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS };
+            let patience = if packets.is_some() { Params::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS };
             if self.round > round + patience {
                 io.hang_up(call);
             } else if std::mem::take(&mut one.parted) {

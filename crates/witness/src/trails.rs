@@ -19,9 +19,9 @@ use crate::rate::Rate;
 /// has gone on to the other relays holds no place, or a dead entry could block the rest.
 const MAX_YOUNG: usize = 16;
 /// The most trails that are kept for later jobs.
-const KEPT_TRAILS: usize = 256;
+const KEPT_TRAILS: usize = 1024;
 /// What any trail is charged besides its lists: about the work of checking its signatures.
-const BASE_BYTES: usize = 64 << 10;
+const BASE_BYTES: usize = 256 << 10;
 /// The bytes that are checked in one poll, unless one trail has more.
 const BYTES_A_POLL: usize = 1 << 20;
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lanternwire_machine::{Action, Bytes, Input, Machine, NodeId};
-use lanternwire_protocol::wire::{Message, Ping};
+use lanternwire_protocol::wire::{Message, Ping, Response};
 use lanternwire_protocol::{Evidence, Owed, codec};
 use lanternwire_trial::Role;
 use lanternwire_world::Fate;
@@ -123,6 +123,22 @@ fn a_witness_asks_a_relay_for_one_full_batch_at_a_time() {
         }
     }
     assert_eq!(most, 1);
+}
+
+#[test]
+fn loops_in_a_large_batch_may_take_longer_before_anyone_fetches_its_trail() {
+    for (room, traced) in [(1000, true), (4000, false)] {
+        let mut net = Net::start(&format!("[params]\nwitness_loops = 48\nroom_in = {room}"));
+        let witnesses = net.all(Role::Witness);
+        net.sim.watch(move |passing| match codec::decode(passing.bytes) {
+            Ok(Response::Answered(_)) if witnesses.contains(&passing.to) => {
+                Fate::Delay(5 * ROUND / 2)
+            }
+            _ => Fate::Pass,
+        });
+        net.run(6);
+        assert_eq!(net.total("trails_fetched") > 0, traced, "room {room}");
+    }
 }
 
 #[test]

@@ -27,6 +27,21 @@ fn a_relay_that_acknowledges_and_falls_silent_is_suspended_at_any_hop() {
     }
 }
 
+/// A receiver that reads earlier batches slowly can keep an honest hop 2 waiting for that long.
+#[test]
+fn a_holder_is_not_reported_before_its_last_timer_for_a_notice_has_run_out() {
+    let mut net = Net::start("");
+    let receiver = net.relay(2);
+    net.lose(move |_, to, message| match message {
+        Message::Batch(_) => to == receiver,
+        other => matches!(other, Message::Evidence(Evidence::Notice(_))),
+    });
+    net.run(13);
+    assert_eq!(net.total("silences"), 0);
+    net.run(4);
+    assert!(net.total("silences") >= 4);
+}
+
 #[test]
 fn a_relay_that_wakes_from_a_long_pause_clears_itself_at_any_hop() {
     for hop in 0..5 {

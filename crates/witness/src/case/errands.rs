@@ -11,7 +11,7 @@ use lanternwire_protocol::{BatchId, Hop, NodeId, Owed, Params};
 use super::silence::{PATIENCE, RETURN_ROUNDS};
 use super::{Case, REPLY, TICKS_A_ROUND};
 use crate::dossier::{Debt, Position};
-use crate::freight::{Freight, goods_bytes};
+use crate::freight::{Freight, goods_bytes, transit_rounds};
 use crate::station::Outlook;
 
 /// The last witness starts to carry this many ticks after the first.
@@ -78,7 +78,9 @@ impl Case {
     /// unless the sender has yet to account for the batch.
     pub(super) fn debts(&self, outlook: &Outlook) -> Vec<Debt> {
         let heard = |hop: Option<Hop>| hop.is_some_and(|hop| self.heard[hop.index()]);
-        let stuck = |hop| self.dossier.excuses(hop) || self.age >= REPLY - 1;
+        let slack = transit_rounds(&self.roster.params, self.dossier.packets().unwrap_or(0));
+        let stuck =
+            |hop| self.dossier.excuses(hop) || self.age >= REPLY - 1 + slack * TICKS_A_ROUND;
         let mut debts: Vec<Debt> = match self.position {
             Position::Outward(hop) if self.dossier.has_refusal(hop) => Vec::new(),
             Position::Outward(hop) if stuck(hop) => {

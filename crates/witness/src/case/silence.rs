@@ -83,12 +83,18 @@ impl Case {
                 || self.heard[hop.index()]
                 || !outlook.is_backlogged(self.relay(hop))
         };
+        // A receiver that reads slowly can keep an honest holder waiting until its last timer, and
+        // the notice that it then files would void no report.
+        let is_overdue = |hop: Hop| {
+            let last = self.roster.params.last_round(batch.round, HOPS);
+            outlook.round > last + (HOPS - hop.index() + 1) as u64
+        };
         match self.position {
             _ if self.waited < PATIENCE || self.came_back => None,
             Position::Outward(hop) if !self.dossier.excuses(hop) => {
                 let debt = (hop, Owed::Batch);
                 let put = self.errands.get(&debt).is_some_and(Errand::was_put);
-                (put && has_had_its_say(hop)).then_some(debt)
+                (put && is_overdue(hop) && has_had_its_say(hop)).then_some(debt)
             }
             Position::Outward(hop) if self.dossier.has_notice((hop, Owed::Receipt)) => {
                 hop.next().filter(|to| mute(*to)).map(|to| (to, Owed::Receipt))
