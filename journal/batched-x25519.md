@@ -55,7 +55,44 @@ at once would be the next gain, and would be a second primitive of our own, so w
 Load slows the peers more than us, so the best passes are the fairer guide: the first target is met,
 the second is on the line, and the third is just missed. For the third we ran
 `OPENSSL_ia32cap='~0x0:~0xd0230000' cargo run --release --features no-ifma`, which also keeps AWS-LC
-off AVX-512. An AVX2 ladder would probably close the gap, at the price of a second field arithmetic.
+off AVX-512. Every exchange was then the library's, which led to the next section.
+
+## Without AVX-512
+
+These times are from an idle AMD EPYC (Zen 3). There a hop was 1.86 to 1.92 times as fast as `nym-outfox`'s, and
+28 of its 37 µs were the library's exchange, as were 220 of the 249 µs that build a packet. All the rest of a
+hop is 9 µs, which left little to gain there. A library's tables could help senders only, so we didn't build
+that. We wrote a second field, for AVX2, and compile the same ladder, tables and inversion over it.
+
+It keeps eight lanes of 32 bits, and multiplies the even lanes and then the odd ones. So a table row is still
+one shuffle a limb, and nothing above the field knows which one it has. A function's instruction set can't be
+a type parameter, so the shared code is one module included twice.
+
+| Three runs each | Recipient's exchange | Sender's two | Hop | Times `nym-outfox` | Building | Building alone |
+| --- | --- | --- | --- | --- | --- | --- |
+| The library (235a9c0) | 28.3–29.2 | 36.6–37.5 | 37.1–37.6 | 1.87, 1.92, 1.86 | 249–256 | 255–259 |
+| AVX2 (8289590) | 20.0–22.7 | 13.7–13.8 | 29.3–41.5 | 1.68, 2.47, 2.28 | 114–128 | 266–310 |
+| With aligned frames (4368393) | 18.0–19.3 | 11.5–14.0 | 27.2–29.1 | 2.51, 2.56, 2.54 | 98–105 | 236–249 |
+
+We had estimated 12 µs for the exchange, from its arithmetic alone. Nearly a third of its instructions move
+vectors, because there are only sixteen registers.
+
+The first version was slower than the library in one process of three, and in all of that process's passes.
+The disassembly showed spills to frames that the compiler had not aligned, so the stack's random position
+decided whether one crossed a page. We then timed a batch of 64 at 128 depths of the stack.
+
+| Recipient's exchange, three runs | Median depth | Worst depth |
+| --- | --- | --- |
+| Frames not aligned (8289590) | 20.2–20.7 | 32.4–36.1 |
+| Aligned by a loop over the two halves (e1ff929) | 23.5 | 24.1 |
+| The same, with the product as a loop over rows | 25.7–25.8 | 26.1–26.2 |
+| Aligned by one vector that must lie in the frame | 18.4 | 18.7–18.8 |
+| That, with the product column by column | 20.1–20.2 | 20.6–21.6 |
+| That, with the carry inside each half | 18.6–18.9 | 19.4–23.0 |
+| That, with both halves carried at the end (4368393) | 17.9–18.1 | 18.4–20.5 |
+
+The rows without a commit were patches of a few lines. Eight lanes cost as much as five or six exchanges by the
+library, so smaller batches go to the library, and a phone that builds one packet gains almost nothing.
 
 ## Why we trust it
 
@@ -63,16 +100,19 @@ off AVX-512. An AVX2 ladder would probably close the gap, at the price of a seco
   bias halved on purpose, only that test failed. The comparisons with `x25519-dalek` on random,
   low-order and non-canonical points all passed.
 - One low-order point would zero every result that shares its inversion. Removing the mask fails two tests.
+- The comparisons run on every field that the processor has, and each field has its own test at the bounds.
 - No judge uses this code, and a relay retries every failure on the library.
 - `cargo run --release --bin constant-time` single-steps the compiled code for three secrets, and
   runs a t-test on 200,000 calls. A |t| above 4.5 is a leak.
 
-| Case | Instructions | Same path | Largest \|t\| |
-| --- | --- | --- | --- |
-| Recipient | 283,501 | yes | 1.4 |
-| Sender, ladder | 363,825 | yes | 2.2 |
-| Sender, table | 918,878 | yes | 1.8 |
-| A control that leaks | 286,506 | no | 258 |
+| Case | Same path | IFMA: instructions | Largest \|t\| | AVX2: instructions | Largest \|t\| |
+| --- | --- | --- | --- | --- | --- |
+| Recipient | yes | 285,951 | 1.1 | 1,992,550 | 1.6 |
+| Sender, ladder | yes | 369,848 | 1.4 | 2,563,135 | 1.2 |
+| Sender, table | yes | 500,708 | 3.0 | 3,553,656 | 2.0 |
+| A control that leaks | no | 288,725 | 39 | 1,995,592 | 90 |
+
+The AVX2 columns are from `--features no-ifma`, on the Zen 5.
 
 The first version of that check reported different paths for two of the three real cases. It traced
 one secret after another in one process, so each met a different heap. Each trace now starts from a

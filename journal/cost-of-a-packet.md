@@ -70,9 +70,11 @@ lengthen waits. Every promise held in all of these runs.
 
 ## What is left
 
-Without IFMA, key exchanges are about half of the total, and most of that is the load generator's. An AVX2
-field under the same tables would be the largest gain there, and a second primitive of our own. With IFMA,
-three fifths of an entry is the kernel's TCP, part of it the phone's half on loopback.
+Without IFMA, key exchanges were about half of the total, and most of that was the load generator's. With
+[an AVX2 field](batched-x25519.md) under the same tables (4368393), three runs of `steady` for 20 s on the Zen 3 cost
+104 to 131 at an entry, 42 to 57 at a middle and 276 to 306 at a phone. The host was still short of CPU, and the
+one p99 that we kept was 2.37. Settling was limited to 60 s, which left two replies unfetched in two of the runs.
+With IFMA, three fifths of an entry is the kernel's TCP, part of it the phone's half on loopback.
 
 `one-cascade` was not timed on an idle Zen 5 either. At a load of 55 it failed alike before and after the
 changes: hops missed their deadlines, the cascade closed again and again, and about half of the packets were
