@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Awake, Duration};
-use lanternwire_protocol::{Params, Round};
+use lanternwire_protocol::{HOPS, Params, Round};
 
 /// The part of a round, in percent, that a batch may take over its slowest link.
 const TARGET_PERCENT: u128 = 60;
@@ -21,12 +21,15 @@ const RECENT: usize = 4;
 #[derive(Default)]
 pub struct Throttle {
     timed: BTreeMap<Round, Timing>,
+    /// When each link last finished with a batch. Time in line behind that says nothing of its speed.
+    free: [Awake; HOPS],
 }
 
 struct Timing {
     packets: usize,
     last_news: Awake,
     sent_since: usize,
+    links: usize,
     slowest: Duration,
     /// The packets that its slowest link so far could carry in time.
     fits: Option<usize>,
@@ -42,8 +45,14 @@ impl Throttle {
     pub fn sent(&mut self, round: Round, packets: usize, now: Awake) {
         self.timed.values_mut().for_each(|timing| timing.sent_since += 1);
         self.timed.retain(|_, timing| timing.sent_since < RECENT);
-        let timing =
-            Timing { packets, last_news: now, sent_since: 0, slowest: Duration::ZERO, fits: None };
+        let timing = Timing {
+            packets,
+            last_news: now,
+            sent_since: 0,
+            links: 0,
+            slowest: Duration::ZERO,
+            fits: None,
+        };
         self.timed.insert(round, timing);
     }
 
@@ -52,7 +61,9 @@ impl Throttle {
     pub fn heard(&mut self, round: Round, params: &Params, now: Awake) {
         let Some(timing) = self.timed.get_mut(&round) else { return };
         timing.sent_since = 0;
-        timing.slowest = timing.slowest.max(now - std::mem::replace(&mut timing.last_news, now));
+        let free = std::mem::replace(&mut self.free[timing.links.min(HOPS - 1)], now);
+        let began = std::mem::replace(&mut timing.last_news, now).max(free);
+        (timing.slowest, timing.links) = (timing.slowest.max(now - began), timing.links + 1);
         let allowed = params.round().as_micros() * TARGET_PERCENT / 100;
         let fits = timing.packets as u128 * allowed / timing.slowest.as_micros().max(1);
         let telling = 2 * timing.packets >= params.max_packets(0) / FLOOR;
@@ -93,6 +104,17 @@ mod tests {
                 throttle.heard(Round(0), &params, now);
             }
         }
+        assert_eq!(throttle.limit(&params), 9600);
+    }
+
+    #[test]
+    fn a_batch_that_waited_behind_a_larger_one_shows_the_same_speed() {
+        let (params, mut throttle) = (Params::default(), Throttle::default());
+        let at = |seconds| Awake(Duration::from_secs(seconds));
+        throttle.sent(Round(1), 32_000, at(0));
+        throttle.sent(Round(2), 4000, at(4));
+        throttle.heard(Round(1), &params, at(8));
+        throttle.heard(Round(2), &params, at(9));
         assert_eq!(throttle.limit(&params), 9600);
     }
 
