@@ -126,6 +126,31 @@ fn nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
 }
 
 #[test]
+fn a_phone_that_slept_through_a_repair_loses_one_try() {
+    let mut rig = Rig::new(params(), 6);
+    let phone = rig.phones(1);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
+    rig.run(5);
+    let old = rig.roster(phone);
+    rig.world.kill(rig.node(old.cascades[0][2].id));
+    rig.run(25);
+    assert_eq!(rig.roster(phone).epoch, old.epoch);
+
+    let (stale, epoch) = (Rc::new(Cell::new(0)), old.epoch);
+    let count = stale.clone();
+    rig.lie(move |_, request| {
+        let is_stale = matches!(request, Request::Submit { epoch: used, .. } if *used == epoch);
+        count.set(count.get() + u32::from(is_stale));
+        None
+    });
+    let before = rig.phone(phone).waits().len();
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
+    rig.run(4);
+    assert_eq!((stale.get(), rig.roster(phone).epoch), (1, old.epoch + 1));
+    assert!(rig.phone(phone).waits()[before] < rig.params.rounds(2));
+}
+
+#[test]
 fn a_clock_that_every_server_sets_back_stops_nothing() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
