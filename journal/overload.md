@@ -39,12 +39,11 @@ and 120 mailboxes, so the next should give each witness its own.
   cause. A batch of 40,000 takes over two rounds to go through five hops and back, phones tried again after 1.75,
   and the next batch doubled. On a busy machine the change took that run from 7,600 confirmed a second and a cut
   link to 13,700 and none. It came too late for the siege.
+- **Repairs** (`fd2920d`). An early epoch fills the places of relays that have left; see [repairs.md](repairs.md).
 
 ## Not tried
 
 - Peeling while a batch arrives, and several TCP streams on a link. Either would shorten a hop.
-- An early epoch once half the cascades are closed. Most closed cascades hold four sound relays, so this would
-  bring back the most capacity. It would also give an enemy more draws of the placement.
 - Telling a phone which cascades are closed, to spare the tries. We rejected it: an entry could then steer phones.
 
 ## Left: an entry with more phones than connections

@@ -1,0 +1,80 @@
+# Bringing closed cascades back within an epoch
+
+## The problem
+
+In `siege.toml` most cascades close and stay closed until the next draw ([overload.md](overload.md)). With the default
+epoch that is up to an hour. Most of them hold four sound relays and one that is convicted, silent or dead.
+
+## The options
+
+An early epoch is the only way to place relays anew, so the question was what it should place.
+
+| Design | Wholly hostile cascades, against chance | If the enemy can also stop chosen honest relays |
+| --- | --- | --- |
+| No early epoch | 1 | |
+| A new draw, up to six times a term | 2.71 | Not measured |
+| **A repair, up to six times a term** | **1.02**, or 1.75 if a tenth of the honest relays fail after every draw | 5.58 |
+
+These are from `lanternwire-lab anonymity`, with a third of the relays hostile.
+
+The plan was a new draw, allowed once enough cascades hold a relay that the next document will leave out, so that the
+enemy would pay in relays for each one. That price is almost nothing. A relay that stops pinging is left out, and is
+back at the next document. The enemy takes eight away, draws until it holds a whole cascade, and then keeps that draw.
+So the redraw was never built into the authorities. It is kept as the experiment's control.
+
+A repair keeps the draw and fills its gaps from spares and from cascades that it takes apart. An honest relay leaves
+a running cascade only by failing, so the enemy has nothing to buy. This also let the threshold fall from the planned
+quarter or fifth to a tenth, and spared the authorities from having to prove the damage: a needless repair costs
+phones a download and no more. It takes a quorum of reports like any epoch, which settles what two liars can do.
+
+It has a price that the redraw doesn't. About two cascades in each draw have four hostile relays, and when the fifth
+fails its place goes by lot. An enemy that can flood chosen relays off the network does better under repairs than
+under redraws. We took that because the redraw's gain needs no attack at all and happens in every term.
+[The threat model](../docs/threat-model.md#placement) states both.
+
+## The siege
+
+`siege.toml` in the simulator with 5,000 phones, a 400th of its rates and 12 hostile clients. These are single runs of
+one build, with the repairs of `4b017a3` and only the threshold changed. Open cascades are counted over the spike's 120 rounds.
+
+| A repair must gain | Fewest open | Mean | Rounds under 30 | Accepted tries a packet | Tries that ended in a verdict | p99 wait, rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| No repairs | 9 | 34.1 | 25 | 1.074 | 10,935 | 3.09 |
+| A tenth | 20 | 38.9 | 5 | 1.047 | 6,574 | 2.80 |
+
+Open cascades in each round, from just before 30 relays are killed:
+
+```text
+no repairs  35 29 15 13 14 14 14 11 12 13 12 14 14 11 10 10 10 14 11 11 12  9  9 11 11 11 46
+a tenth     48 38 22 21 20 22 23 42 39 38 36 34 34 34 32 32 31 31 31 31 31 31 31 31 31 31 43
+```
+
+The repair starts six rounds after the kill: three or four to miss the relays, one to be sure, and two of notice. The
+siege's epoch is 50 rounds, so the run without repairs is rescued 25 rounds later. With 900 it would not be.
+
+The run with a tenth failed one check. A relay that garbled answers sat beside one that filed false notices, and was
+not expelled. Five relays with those two cheats fail in the same way with repairs turned off.
+
+With 40 of 100 relays cut off for 15 rounds, open cascades went 20, 4, 12, 20 with repairs and 20, 4, 20 without, and
+the p99 wait fell from 5.7 rounds to 3.9. The return to 20 came six rounds later with repairs.
+
+## What we got wrong
+
+- **A repair that starts from the last repair** would turn a minute's outage into an hour's loss, since the cascades
+  that it took apart could never return. Each starts from the draw, which the record now keeps.
+- **The first version gave cut links back** (`fd2920d`), in cascades that it had no need to take apart. Swapping a
+  relay out would let a false notice evict the one honest relay, so it reorders the middle three instead.
+- **Repairs make new links to cut.** With those cuts standing for 24 draws, steering by cuts rose from 1.58 times
+  chance to 2.59. They now stand for two draws, which gives 1.52.
+- **Recovery of votes relied on agreement having a fixed time.** See [vote-recovery.md](vote-recovery.md).
+
+## What stays closed
+
+Ten relays that file false notices and five that ignore batches keep about 13 cascades closed under any draw. Placing
+relays with many cuts together would confine them to three, and would hand the enemy whole cascades for the price of
+some notices. So a draw ignores who cuts. A repair does what is safe: it takes their cascades apart first, and moves
+neither end of such a cut into another.
+
+Those cascades also make the rest flap. While a third are closed, cut cascades reopen, lose a batch and close again,
+which shows as a jump of 5 to 10 open cascades for a round or two. The back-off spaces the jumps out, and each new
+epoch starts it afresh. We left that rule alone: it is what ends an outage when no quorum can agree on a repair.
