@@ -83,7 +83,7 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 549 (`a58b647`): the same, one round outside that excuse. We first blamed the three of four witnesses that were
   paused or silent. The cause was that only the entry told the second hop which batches to expect, so it could keep its
   first ones for nothing. Witnesses now show that hop the entry's receipt, and it then waits for the batch whatever the
-  entry says. The excuse is gone (`an_entry_that_withholds_only_an_epochs_first_batch_loses_its_link`).
+  entry says. The excuse is gone (`an_entry_that_keeps_a_batch_loses_its_link_though_it_says_to_expect_none`).
 - Seeds 5856 and 6809 ("never answered"), and 933, 1081, 2225, 2569, 2787, 3074, 4425 and 5356 ("the exit gave up"), at
   `7ff1734`: the nodes that they name were down at the end of the run. The power cut that the simulator armed on a node
   that was already down fell after its next start, and nothing started it again. `10af4f5` fixed that.

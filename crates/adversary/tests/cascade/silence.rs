@@ -10,6 +10,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Reason, Signed, codec,
 };
+use lanternwire_relay::Signal;
 use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -53,12 +54,19 @@ fn withholding_a_batch_costs_the_link_and_a_suspension() {
 }
 
 #[test]
-fn an_entry_that_withholds_only_an_epochs_first_batch_loses_its_link() {
+fn an_entry_that_keeps_a_batch_loses_its_link_though_it_says_to_expect_none() {
     let mut rig = Rig::new(1);
     let next = rig.next_document();
     let (starts, [entry, second, ..]) = (next.directory().starts, &next.directory().cascades[0]);
     let plan = Plan { rounds: starts..starts + 1, ..Plan::new(Withhold) };
     rig.world.with(rig.relays[&entry.id], |relay, _| relay.set_plan(plan));
+    let rest = Signal::Rest(next.verify(&rig.network).unwrap().batch(0, starts));
+    let rest = codec::encode(&Message::Private(codec::encode(&rest)));
+    while rig.round() < starts + 12 {
+        rig.run_for(ROUND / 4);
+        let input = Input::Peer { from: entry.id, bytes: rest.clone() };
+        rig.world.with(rig.relays[&second.id], |relay, io| relay.handle(input, io));
+    }
     let record = &rig.next_document().record;
     assert_eq!(record.suspended().collect::<Vec<_>>(), [entry.id]);
     let cuts: Vec<_> = record.cuts.iter().map(|cut| cut.ends).collect();
