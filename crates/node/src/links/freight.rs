@@ -153,6 +153,7 @@ pub struct Incoming {
     /// `None` once it is whole or abandoned.
     body: Option<Vec<u8>>,
     early: BTreeMap<usize, Bytes>,
+    began: Awake,
 }
 
 /// What a piece brought about.
@@ -174,6 +175,10 @@ impl Incoming {
 
     pub fn held(&self) -> usize {
         self.body.as_ref().map_or(0, Vec::len) + self.early.len() * PIECE
+    }
+
+    pub fn unfinished_since(&self) -> Option<Awake> {
+        self.body.as_ref().map(|_| self.began)
     }
 
     pub fn abandon(&mut self) {
@@ -200,6 +205,7 @@ impl Incoming {
                 // Pages that are never written cost nothing.
                 (self.body, self.early) = (Some(Vec::with_capacity(len)), BTreeMap::new());
                 (self.mark, self.pace.moved) = (Some(Mark { at: 0, ..place }), now);
+                self.began = now;
             }
         }
         let (Some(mark), Some(body)) = (&mut self.mark, &mut self.body) else {

@@ -39,6 +39,8 @@ pub struct Link {
     /// When it was made, and then when it opened.
     pub since: Awake,
     pub reader: Reader,
+    /// When the frame that the reader holds began to come.
+    frame_began: Awake,
     /// Whole messages that wait for their turn.
     inbox: VecDeque<Frame>,
     /// Where the next piece belongs.
@@ -114,6 +116,7 @@ impl Link {
             side: false,
             since: net.now.awake,
             reader: Reader::default(),
+            frame_began: net.now.awake,
             inbox: VecDeque::new(),
             place: None,
             in_doubt: VecDeque::new(),
@@ -143,6 +146,10 @@ impl Link {
         self.write_tls(net)?;
         self.side |= is_side(&self.tls);
         Ok(peer_of(&self.tls))
+    }
+
+    pub fn unfinished_since(&self) -> Option<Awake> {
+        (self.reader.held() > 0).then_some(self.frame_began)
     }
 
     pub fn push(&mut self, frame: Frame) {
@@ -185,7 +192,7 @@ impl Link {
 
     fn read(&mut self, net: &mut Net) -> Result<(), Broken> {
         let limit = net.options.limits.message;
-        self.take_plaintext(limit)?;
+        self.take_plaintext(limit, net.now.awake)?;
         let mut total = 0;
         while self.readable && total < TURN_BYTES && self.inbox.len() < TURN_MESSAGES {
             // rustls would read the socket four kilobytes at a time.
@@ -202,17 +209,21 @@ impl Link {
                     return Err(Broken::Other("it closed the link"));
                 }
                 self.tls.process_new_packets()?;
-                self.take_plaintext(limit)?;
+                self.take_plaintext(limit, net.now.awake)?;
             }
         }
         Ok(())
     }
 
-    fn take_plaintext(&mut self, limit: usize) -> Result<(), Broken> {
+    fn take_plaintext(&mut self, limit: usize, now: Awake) -> Result<(), Broken> {
         let mut plaintext = self.tls.reader();
         while let Ok(mut input @ [_, ..]) = plaintext.fill_buf() {
             let len = input.len();
+            if self.reader.held() == 0 {
+                self.frame_began = now;
+            }
             while let Some((tag, body)) = self.reader.next(&mut input, limit)? {
+                self.frame_began = now;
                 let mark = || Mark::decode(&body).ok_or(Broken::Rule);
                 match (tag, self.place.take()) {
                     (ONLY, None) if !self.side => self.inbox.push_back(Frame::Short(body)),

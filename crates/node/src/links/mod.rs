@@ -198,9 +198,7 @@ impl Links {
             }
         }
         self.ready.splice(..0, later);
-        if self.held > 2 * net.options.limits.message {
-            self.shed(net);
-        }
+        self.shed(net);
         self.ship(net);
     }
 

@@ -134,16 +134,20 @@ impl Links {
         }
     }
 
-    /// Cuts off whichever peer has sent the most of a message that isn't whole.
+    /// While too much is half received, cuts off the peer whose unfinished message is the oldest.
+    /// To go by size would let many peers park a little each, and so pick an honest batch.
     pub(super) fn shed(&mut self, net: &mut Net) {
-        let read = |slot: usize| self.links[slot].reader.held();
-        let held =
-            |peer: &super::Admitted| peer.incoming.held() + peer.slots().map(read).sum::<usize>();
-        let Some((&id, _)) = self.peers.iter().max_by_key(|(_, peer)| held(peer)) else { return };
-        self.held -= self.peer(id).incoming.held();
-        self.peer(id).incoming.abandon();
-        while let Some(slot) = { self.peers[&id].slots().next() } {
-            self.close(slot, &Broken::Other("too many long messages were arriving at once"), net);
+        while self.held > 2 * net.options.limits.message {
+            let ages = self.peers.iter().filter_map(|(id, peer)| {
+                let frames = peer.slots().filter_map(|slot| self.links[slot].unfinished_since());
+                Some((frames.chain(peer.incoming.unfinished_since()).min()?, *id))
+            });
+            let Some((_, id)) = ages.min() else { return };
+            self.held -= self.peer(id).incoming.held();
+            self.peer(id).incoming.abandon();
+            while let Some(slot) = { self.peers[&id].slots().next() } {
+                self.close(slot, &Broken::Other("too many messages were arriving at once"), net);
+            }
         }
     }
 
