@@ -13,7 +13,7 @@ use lanternwire_machine::Rng;
 use lanternwire_message::{Answer, Filing, Fragment, Progress};
 use lanternwire_protocol::packet::{Sent, answer_digest, packet_digest};
 use lanternwire_protocol::{
-    ByRelay, Complaint, Digest, Finding, Hop, MailboxId, Roster, Round, Signed,
+    ByRelay, Complaint, Digest, Finding, Hop, MailboxId, Params, Roster, Round, Signed,
 };
 use rand::seq::SliceRandom;
 
@@ -84,10 +84,18 @@ impl Complaints {
         }
     }
 
-    pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
-        let newest = cx.view.newest();
-        let due = self.resting.extract_if(.., |(by, _)| newest.starts >= *by);
+    /// Takes up again the resting cases that a directory shows were not won. Only a draw can end
+    /// one: a relay can sit out a repair, and be back with the next one a few rounds later.
+    fn review(&mut self, newest: &Roster, usual: &Params) {
+        let is_draw = newest.params.epoch_rounds == usual.epoch_rounds;
+        let due = self.resting.extract_if(.., |(by, case)| {
+            newest.starts >= *by && (is_draw || case.both_still_serve(newest))
+        });
         self.queue.extend(due.map(|(_, case)| case).filter(|case| case.both_still_serve(newest)));
+    }
+
+    pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+        self.review(cx.view.newest(), &cx.view.network.params);
         while !self.out {
             let case = self.queue.front_mut()?;
             let forgotten = cx.round > case.complaint.batch.round + case.roster.params.list_rounds;

@@ -24,6 +24,12 @@ struct Harmed {
     rng: Rng,
 }
 
+fn certify(directory: Directory, coalition: &Coalition) -> Roster {
+    let signatures = coalition.authorities.iter().map(|a| a.authority.sign(&directory.digest()));
+    let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
+    certified.verify(&coalition.network).unwrap()
+}
+
 impl Harmed {
     fn new() -> Self {
         let (mut rng, params) = (Rng::seed_from_u64(1), Params::default());
@@ -35,10 +41,7 @@ impl Harmed {
         });
         let founding = Directory::clone(&Roster::founding(&coalition.network));
         let directory = Directory { epoch: Epoch(1), cascades: vec![relays.clone()], ..founding };
-        let signatures =
-            coalition.authorities.iter().map(|a| a.authority.sign(&directory.digest()));
-        let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
-        let roster = certified.verify(&coalition.network).unwrap();
+        let roster = certify(directory, &coalition);
         let key = HybridSecret::from_seed([1; 32]).public().clone();
         let (batch, mailbox) = (roster.batch(0, Round(1)), MailboxId(9));
         let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
@@ -119,6 +122,22 @@ fn word_of_a_conviction_holds_only_if_a_relay_leaves_the_directory() {
     assert!(case.both_still_serve(&case.roster));
     assert!(!case.both_still_serve(&Roster::founding(&phone.coalition.network)));
     assert_eq!(phone.complaints.active(), 0);
+}
+
+#[test]
+fn a_relay_that_sits_out_a_repair_ends_no_complaint() {
+    for (is_back, active) in [(true, 1), (false, 0)] {
+        let mut phone = Harmed::new();
+        let (first, usual) = (Directory::clone(&phone.case().roster), Params::default());
+        phone.hear(Finding::Convicted);
+        for (starts, epoch_rounds, placed) in [(20, 880, false), (900, 900, is_back)] {
+            let cascades = if placed { first.cascades.clone() } else { Vec::new() };
+            let (starts, params) = (Round(starts), Params { epoch_rounds, ..usual });
+            let later = Directory { starts, params, cascades, ..first.clone() };
+            phone.complaints.review(&certify(later, &phone.coalition), &usual);
+        }
+        assert_eq!((phone.complaints.active(), phone.complaints.resting.len()), (active, 0));
+    }
 }
 
 #[test]
