@@ -80,7 +80,7 @@ class Try:
             return random.uniform(0.125, 0.75)
         now, latest = self.network.now(), self.batch.round + RECALL_ROUNDS
         wait = min(last.wait_ms / self.directory.params.round_ms, max(latest - now, 1))
-        self.patient_until = max(self.patient_until, min(now + wait, latest) + 0.75)
+        self.patient_until = max(self.patient_until, min(now + wait + 2, latest + 0.75))
         return wait
 
     def _accept(self, acceptance: Acceptance) -> None:

@@ -228,7 +228,9 @@ impl Tries {
         one.next = Next::Collect(now + wait);
         let visit = latest.min(now + wait);
         one.put_off(visit + round);
-        self.reports.push_back(Report::Promised(one.id, visit + round * 3 / 4));
+        // A visit to a full port is slow to connect, and a second packet would only slow it more.
+        let until = (visit + round * 2).min(latest + round * 3 / 4);
+        self.reports.push_back(Report::Promised(one.id, until));
     }
 
     fn accept(&mut self, call: CallId, acceptance: Box<Acceptance>, clock: &Clock, io: &mut Io) {

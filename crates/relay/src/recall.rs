@@ -42,7 +42,9 @@ impl Recall {
         let slowest = self.journeys.iter().copied().chain(so_far).max().unwrap_or(params.round());
         let due = end(round, params) + (slowest * 5 / 4).min(params.rounds(LONGEST_ROUNDS));
         let turn = (GAP * place).as_micros() % params.round().as_micros();
-        due.saturating_sub(now).max(params.round() / 4) + Duration::from_micros(turn as u64)
+        // A phone makes few visits, so they thin out as a batch gets later.
+        let least = (now.saturating_sub(end(round, params)) / 3).max(params.round() / 4);
+        due.saturating_sub(now).max(least) + Duration::from_micros(turn as u64)
     }
 }
 
@@ -68,6 +70,15 @@ mod tests {
         assert_eq!(visit_ms(8000, None, 0), 54_000);
         assert_eq!(visit_ms(800, Some(8), 0), 51_500);
         assert_eq!(visit_ms(20_000, None, 31_999), 59_999);
+    }
+
+    #[test]
+    fn six_visits_from_a_batchs_third_round_last_past_its_eighth() {
+        let (params, batch) = (Params::default(), Round(10));
+        let wait = |now| Recall::default().wait((batch, 0), Some(batch), &params, now);
+        let recall = |now| now + wait(now);
+        let sixth = (0..5).fold(params.rounds(13), |now, _| recall(now));
+        assert!(sixth > params.rounds(18), "{sixth:?}");
     }
 
     #[test]
