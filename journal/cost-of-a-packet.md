@@ -68,6 +68,25 @@ lengthen waits. Every promise held in all of these runs.
 | Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | A tenth of the page faults, and the same cost: a phone 455 against 458. Not kept, and it needed no commit |
 | Looking for hashes computed twice | We found none worth removing. A hop hashes each packet and answer once in and once out, and its receipts need all four |
 
+## An entry's connections
+
+In a tenth of `steady`, 64% of an entry's samples are in system calls: closing 26%, writing 21%, accepting 8% and reading
+3%. On loopback the first two include the phone's side of receiving. There are five calls a connection and no
+registration with the poller, so there was little to remove. The driver alone (`--example cost`) takes about 50 µs, and
+the target for a whole entry is 56.7.
+
+| Variant, on a busy Zen 5 | The driver alone, two runs | A whole entry, three alternating runs |
+| --- | --- | --- |
+| Before | 50.8, 58.5 | 87.0, 82.9, 86.6 |
+| Acknowledgements ride on the next bytes, and a caller's socket starts non-blocking (`40f21d8`) | 49.1, 52.7 | 87.9, 81.8, 76.9 |
+| Also, the entry closes only after the phone has reset | 46.0, 49.8 | |
+
+The whole entry's runs differ by other changes too, and a middle relay moved between 21.5 and 25.9 in them, so we call that
+a tie. The last variant spares the entry `TIME_WAIT` and `tcp_metrics`. We left it out
+([its patch](losing-designs/late-close.patch)): it holds each descriptor a second longer, and descriptors are what a
+busy entry lacks. Sending the receipt only with the answer would save a write, and perhaps 15%. We didn't build that,
+because it would delay acceptance to improve a figure.
+
 ## What is left
 
 Without IFMA, key exchanges were about half of the total, and most of that was the load generator's. With

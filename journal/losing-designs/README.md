@@ -7,4 +7,5 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | --- | --- |
 | `smaller-packets` | [packet-size.md](../packet-size.md) |
 | `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
+| `late-close` (a plain diff against `e68d909`, for `git apply`) | [cost-of-a-packet.md](../cost-of-a-packet.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
