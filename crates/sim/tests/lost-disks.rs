@@ -35,9 +35,9 @@ fn a_desk_that_lost_its_disk_shows_nothing_twice() {
     assert_eq!(report.messages.shown_twice, 0);
 }
 
-/// A run in which `count` relays suffer a fault every other round. With `deaf`, no phone's packet
-/// reaches an entry until well after the load.
-fn under_repeated(kind: &str, count: u32, deaf: bool) -> Report {
+/// A run in which `count` relays suffer a fault of two rounds, again and again. With `deaf`, no
+/// phone's packet reaches an entry until well after the load.
+fn under_repeated(kind: &str, count: u32, every_s: f64, deaf: bool) -> Report {
     let mut simulation = Simulation::of(&format!(
         r#"
 name = "repeated"
@@ -45,7 +45,7 @@ seed = 1
 duration_s = 6
 network = {{ relays = 10, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 15 }}
 traffic = {{ phones = 24, rate = 40, tip_share = 0.3, reply_share = 0.3, tip_bytes = [30, 200] }}
-fault = [{{ at_s = 0.1, kind = "{kind}", role = "relay", count = {count}, for_s = 0.59, every_s = 0.6 }}]
+fault = [{{ at_s = 0.1, kind = "{kind}", role = "relay", count = {count}, for_s = 0.59, every_s = {every_s:?} }}]
 "#
     ));
     simulation.run_to(Duration::ZERO);
@@ -58,7 +58,7 @@ fault = [{{ at_s = 0.1, kind = "{kind}", role = "relay", count = {count}, for_s 
 
 #[test]
 fn when_lost_disks_leave_no_cascade_every_tip_arrives_once_they_stop() {
-    let report = under_repeated("wipe_disk", 7, false);
+    let report = under_repeated("wipe_disk", 7, 0.6, false);
     assert!(report.passed(), "{:#?}", report.broken);
     assert_eq!(report.packets.confirmed_share, 0.0);
     assert!(report.messages.messages_shown >= report.messages.tips_written.max(10));
@@ -66,8 +66,9 @@ fn when_lost_disks_leave_no_cascade_every_tip_arrives_once_they_stop() {
 
 #[test]
 fn a_load_without_answers_fails_unless_lost_disks_shut_every_cascade() {
-    for (kind, count) in [("kill", 10), ("wipe_disk", 1)] {
-        let broken = under_repeated(kind, count, true).broken;
+    for (kind, count, every_s) in [("kill", 10, 0.6), ("wipe_disk", 1, 0.6), ("old_disk", 10, 5.0)]
+    {
+        let broken = under_repeated(kind, count, every_s, true).broken;
         assert!(broken.iter().any(|one| one.contains("no packet was answered")), "{broken:?}");
     }
 }

@@ -88,7 +88,7 @@ impl Plan {
         !self.hostile.contains_key(&node)
     }
 
-    pub fn faults_of(&self, node: Node) -> impl Iterator<Item = &Fault> {
+    pub fn faults_of(&self, node: Node) -> impl Iterator<Item = &Fault> + Clone {
         self.faults.iter().filter(move |fault| fault.nodes.contains(&node))
     }
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lanternwire_protocol::{Params, Round};
+use lanternwire_protocol::{Cascade, Params, Round};
 
 use super::Run;
-use crate::{BatchKey, FaultKind, Node, Role};
+use crate::{BatchKey, Fault, FaultKind, Node, Role};
 
 /// A process that has just started counts as down until it can have read its disk, learnt the time
 /// and dialled its neighbours.
@@ -53,31 +53,38 @@ impl Run<'_> {
 
     /// Whether a node was hostile, or had an outage at some time in a span.
     pub(super) fn is_fair_game(&self, node: Node, span: &Range<u64>) -> bool {
-        !self.cast.plan.is_honest(node) || self.was_out(node, span)
-    }
-
-    fn was_out(&self, node: Node, span: &Range<u64>) -> bool {
         let overlaps = |outage: &Range<u64>| outage.start < span.end && span.start < outage.end;
-        self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
+        !self.cast.plan.is_honest(node)
+            || self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
     }
 
-    /// Whether no batch under load could have come back. Each had a relay out before the end of the
-    /// round after its own, and each cascade had one that lost its disk. Hostile relays are no excuse.
+    /// Whether every cascade under load had a relay that lost its disk, and in every round one that
+    /// couldn't take the batch: it was stopped in that round, or wiped since its key was reported.
+    /// A hostile relay is no excuse, nor is a directory without cascades.
     pub(super) fn lost_disks_left_no_cascade(&self) -> bool {
         let (cast, plan) = (self.cast, &self.cast.plan);
-        let lost_disk = |node: Node| plan.faults_of(node).any(|fault| fault.kind.loses_disk());
+        let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
         let is_shut = |round: Round| {
-            let span = cast.start_of(round)..cast.start_of(round + 2);
-            let mut cascades =
-                self.running(round).into_iter().flat_map(|one| &one.certified.directory.cascades);
-            cascades.all(|cascade| {
-                let mut nodes = cascade.iter().filter_map(|relay| cast.node(relay.id));
-                nodes.clone().any(lost_disk) && nodes.any(|node| self.was_out(node, &span))
-            })
+            let Some(directory) = self.running(round).map(|one| &one.certified.directory) else {
+                return false;
+            };
+            let stops = |fault: &Fault| {
+                let since = match fault.kind {
+                    FaultKind::WipeDisk => directory.starts - plan.params.lead_rounds,
+                    FaultKind::OldDisk | FaultKind::Kill | FaultKind::Restart => round,
+                    _ => return false,
+                };
+                at(fault.start) < cast.start_of(round + 1)
+                    && fault.end.is_none_or(|end| at(end) > cast.start_of(since))
+            };
+            let has_loss = |cascade: &Cascade| {
+                let nodes = cascade.iter().filter_map(|relay| cast.node(relay.id));
+                let mut faults = nodes.flat_map(|node| plan.faults_of(node));
+                faults.clone().any(|fault| fault.kind.loses_disk()) && faults.any(stops)
+            };
+            !directory.cascades.is_empty() && directory.cascades.iter().all(has_loss)
         };
-        let first = cast.round_at(self.zero_ms);
-        plan.nodes_of(Role::Relay).any(lost_disk)
-            && (first.0..self.last_round().0).map(Round).all(is_shut)
+        (cast.round_at(self.zero_ms).0..self.last_round().0).map(Round).all(is_shut)
     }
 
     /// The time in which a batch may be on its way.
