@@ -65,7 +65,8 @@ impl Pace {
 
 /// The long messages for one peer. The first stays until the peer has all of it.
 pub struct Outgoing {
-    pub queue: VecDeque<Bytes>,
+    /// Each with the time at which it was queued.
+    queue: VecDeque<(Awake, Bytes)>,
     pub pace: Pace,
     number: u64,
     sent: usize,
@@ -82,24 +83,37 @@ impl Default for Outgoing {
 
 impl Outgoing {
     pub fn len(&self) -> usize {
-        self.queue.iter().map(Bytes::len).sum()
+        self.messages().map(Bytes::len).sum()
+    }
+
+    pub fn messages(&self) -> impl ExactSizeIterator<Item = &Bytes> {
+        self.queue.iter().map(|(_, message)| message)
+    }
+
+    /// When the first message was queued, if there is one.
+    pub fn waiting_since(&self) -> Option<Awake> {
+        self.queue.front().map(|(since, _)| *since)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
     }
 
     pub fn push(&mut self, message: Bytes, now: Awake) {
         if self.queue.is_empty() {
             self.pace.moved = now;
         }
-        self.queue.push_back(message);
+        self.queue.push_back((now, message));
     }
 
     /// The length of the first message, if none of it has gone.
     pub fn unstarted(&self) -> Option<usize> {
-        self.queue.front().map(Bytes::len).filter(|_| self.sent == 0)
+        self.messages().next().map(Bytes::len).filter(|_| self.sent == 0)
     }
 
     /// The next piece, if this many streams have room for it.
     pub fn next(&mut self, streams: usize) -> Option<(Mark, Bytes)> {
-        let message = self.queue.front().filter(|message| self.sent < message.len())?;
+        let (_, message) = self.queue.front().filter(|(_, message)| self.sent < message.len())?;
         let mark = Mark { number: self.number, len: message.len(), at: self.sent };
         let end = mark.len.min(mark.at + PIECE);
         (end <= self.got + streams.clamp(1, SIDES) * STREAM_WINDOW).then(|| {
@@ -114,8 +128,8 @@ impl Outgoing {
             return None;
         }
         self.got = mark.at;
-        let head = head(self.queue.front()?);
-        let whole = self.queue.pop_front_if(|message| message.len() == mark.at).is_some();
+        let head = head(self.messages().next()?);
+        let whole = self.queue.pop_front_if(|(_, message)| message.len() == mark.at).is_some();
         if whole {
             self.begin(0);
         }

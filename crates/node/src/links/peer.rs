@@ -40,7 +40,7 @@ impl Admitted {
     }
 
     pub fn needs_dialling(&self) -> bool {
-        let stranded = self.links.is_empty() && !self.outgoing.queue.is_empty();
+        let stranded = self.links.is_empty() && !self.outgoing.is_empty();
         self.dialling.is_none() && self.address.is_some() && (stranded || !self.waiting.is_empty())
     }
 

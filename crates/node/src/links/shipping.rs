@@ -27,9 +27,9 @@ impl Links {
         };
         // Many witnesses may want one batch, and its holder may read it from disk for each.
         let mut queued = self.shipping.iter().filter_map(|id| self.peers.get(id));
-        let shared = queued.find_map(|peer| peer.outgoing.queue.iter().find(same)).cloned();
+        let shared = queued.find_map(|peer| peer.outgoing.messages().find(same)).cloned();
         let (limit, peer) = (net.options.limits.message, self.peer(to));
-        if peer.outgoing.queue.iter().any(|one| same(&one)) {
+        if peer.outgoing.messages().any(|one| same(&one)) {
             return;
         }
         let reachable = peer.address.is_some() || !peer.links.is_empty();
@@ -38,24 +38,26 @@ impl Links {
         }
         peer.outgoing.push(shared.unwrap_or(message), net.now.awake);
         self.shipping.insert(to);
+        // By age, as in `shed`: peers that never read must not make a batch for another the victim.
         while self.queued_long() > 3 * limit {
             let queues = self.peers.values_mut().map(|peer| &mut peer.outgoing);
-            let longest = queues.max_by_key(|one| one.len()).expect("queued bytes have a peer");
-            net.traffic.messages_dropped += longest.keep(longest.queue.len() - 1);
+            let oldest = queues.filter(|one| !one.is_empty()).min_by_key(|one| one.waiting_since());
+            let oldest = oldest.expect("queued bytes have a peer");
+            let kept = oldest.messages().len() - 1;
+            net.traffic.messages_dropped += oldest.keep(kept);
         }
     }
 
     /// The memory that long messages hold. One that goes to several peers counts once.
     fn queued_long(&self) -> usize {
         let peers = self.shipping.iter().filter_map(|id| self.peers.get(id));
-        let messages = peers.flat_map(|peer| &peer.outgoing.queue);
+        let messages = peers.flat_map(|peer| peer.outgoing.messages());
         messages.map(|one| (one.as_ptr(), one.len())).collect::<BTreeMap<_, _>>().values().sum()
     }
 
     /// Hands pieces to connections, as far as each peer's window allows.
     pub(super) fn ship(&mut self, net: &mut Net) {
-        let waits =
-            |id: &NodeId| self.peers.get(id).is_some_and(|one| !one.outgoing.queue.is_empty());
+        let waits = |id: &NodeId| self.peers.get(id).is_some_and(|one| !one.outgoing.is_empty());
         self.shipping.retain(waits);
         for id in self.shipping.clone() {
             let peer = self.peer(id);
@@ -160,7 +162,7 @@ impl Links {
                 peer.incoming.abandon();
             }
             let still = now - peer.outgoing.pace.moved;
-            let stuck = still > patience && !peer.outgoing.queue.is_empty();
+            let stuck = still > patience && !peer.outgoing.is_empty();
             if stuck || still > patience.max(net.options.round * IDLE_ROUNDS) {
                 net.traffic.messages_dropped += peer.outgoing.keep(0);
                 idle.append(&mut peer.sides);

@@ -1,10 +1,10 @@
-//! Peers that send part of a message and stop.
+//! Peers that send or read part of a message and stop.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 
-use lanternwire_machine::{Action, Bytes, Peer};
+use lanternwire_machine::{Action, Bytes, Duration, Peer};
 use lanternwire_node::Options;
 
 use crate::links::{id, server};
@@ -49,4 +49,22 @@ fn many_small_unfinished_messages_cannot_crowd_out_a_large_one() {
         honest.send(1, long(4 << 20));
         assert!(node.message(2) == long(4 << 20));
     }
+}
+
+#[test]
+fn many_small_unread_messages_cannot_push_a_large_one_out_of_the_queue() {
+    let mut tight = Options { round: PATIENCE, ..server(1) };
+    tight.limits.message = 3 << 20;
+    let node = Probe::start(tight);
+    let others: Vec<_> = (2..8).map(|seed| (seed, Probe::start(server(seed)))).collect();
+    let peer = |(seed, one): &(u8, Probe)| {
+        one.admit(1, None);
+        Peer { id: id(*seed), address: Some(address(one.node.listening.peers)) }
+    };
+    node.act(Action::Admit(others.iter().map(peer).collect()));
+    let _deaf: Vec<_> = others[1..].iter().map(|(_, one)| one.stall()).collect();
+    (3..8).for_each(|seed| node.send(seed, long((1500 << 10) + usize::from(seed))));
+    thread::sleep(Duration::from_millis(50));
+    node.send(2, long(3 << 20));
+    assert!(others[0].1.message(1) == long(3 << 20));
 }
