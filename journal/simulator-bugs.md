@@ -97,3 +97,8 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 41244 (`bbcd4fb`): an entry that targeted senders "was not expelled". The fault was the adversary's: the only
   sender that it had picked was a colluding witness, which hid the evidence of its own loops. Such a witness now sends
   none, like a hostile relay (`a_dropper_is_charged_with_no_loop_of_a_witness_that_hides_evidence`).
+- Seed 42230 (`fda3a69`): an entry signed two receipts and was not expelled. It waited half a round to show the second
+  to the next hop, which lost power meanwhile, so nobody ever held both. It now shows it at once.
+- A garbler beside a relay that files false notices was not expelled. Every batch that it garbled had already ended in a
+  verdict, so no sender was handed those answers, and a proof needs one. The garbler now leaves such batches alone, and
+  `docs/promises.md` states the limit (`a_garbler_is_charged_with_no_answer_that_a_false_notice_kept_from_its_sender`).

@@ -89,6 +89,28 @@ adversary = [
     assert_eq!(simulation.finish().sanctions.harmed, 0);
 }
 
+#[test]
+fn a_garbler_is_charged_with_no_answer_that_a_false_notice_kept_from_its_sender() {
+    for seed in 1..=4 {
+        let report = Simulation::of(&format!(
+            r#"
+name = "unread"
+seed = {seed}
+duration_s = 8
+network = {{ relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 15 }}
+traffic = {{ phones = 20, rate = 5, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }}
+params = {{ relay_loops = 0 }}
+adversary = [
+    {{ role = "relay", behaviour = "garble_answer", count = 1, from_s = 4 }},
+    {{ role = "relay", behaviour = "false_notice", count = 1, from_s = 4 }},
+]
+"#
+        ))
+        .finish();
+        assert!(report.passed(), "seed {seed}: {:#?}", report.broken);
+    }
+}
+
 /// A scenario of two rounds, in which the cheats stand at hops that are `wanted`, counted from 1.
 fn placed(relays: u32, behaviour: &str, count: u32, wanted: fn(&[usize]) -> bool) -> Scenario {
     let usual = Scenario::parse(&format!(

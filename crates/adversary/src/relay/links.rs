@@ -63,6 +63,7 @@ impl HostileRelay {
     fn hears_peer(&mut self, from: NodeId, message: &Message, io: &mut Io) -> bool {
         let Some(batch) = subject(message) else { return true };
         let witness = self.relay.follower().newest().is_witness(from);
+        self.note_stall(message);
         match message {
             Message::Evidence(evidence) => !self.shields(evidence),
             Message::Batch(_) if self.does(DropNoAck) => !self.pick(&batch, 0),
@@ -79,7 +80,7 @@ impl HostileRelay {
                 if let Some(to) = holder
                     && let Some(second) = self.unshown.take_if(|one| one.body.batch == batch)
                 {
-                    self.show_second(second, to, io);
+                    self.show_second(second, to, Duration::ZERO, io);
                 }
                 true
             }
@@ -94,6 +95,17 @@ impl HostileRelay {
             }
             _ => true,
         }
+    }
+
+    fn note_stall(&mut self, message: &Message) {
+        let batch = match message {
+            Message::Evidence(Evidence::Notice(one)) if one.body.against().is_some() => {
+                one.body.batch
+            }
+            Message::Evidence(Evidence::Refusal(one)) => one.body.batch,
+            _ => return,
+        };
+        self.relay.mixer_mut().stalled.insert(batch);
     }
 
     /// Passes an action of the honest relay on, or doesn't.
@@ -126,6 +138,7 @@ impl HostileRelay {
     }
 
     fn lets_out(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
+        self.note_stall(&message);
         let (batch, params) = (out.batch, self.relay.follower().network().params);
         let own = match &message {
             Message::Batch(one) => one.receipts.last(),
@@ -213,16 +226,19 @@ impl HostileRelay {
             return false;
         }
         match upstream {
-            Some(to) => self.show_second(other, to, io),
+            // It waits a little, so that the first receipt has reached that hop.
+            Some(to) => {
+                let wait = self.relay.follower().network().params.round() / 2;
+                self.show_second(other, to, wait, io);
+            }
             None => self.unshown = Some(other),
         }
         true
     }
 
-    /// It waits a little, so that the first receipt has reached that hop.
-    fn show_second(&mut self, receipt: Signed<Receipt>, to: NodeId, io: &Io) {
+    fn show_second(&mut self, receipt: Signed<Receipt>, to: NodeId, wait: Duration, io: &Io) {
         if self.pick_anew(&receipt.body.batch) {
-            let at = io.now.steady + self.relay.follower().network().params.round() / 2;
+            let at = io.now.steady + wait;
             let bytes = codec::encode(&Message::Evidence(Evidence::Receipt(Box::new(receipt))));
             self.held.entry(at).or_default().push(Action::Send { to, bytes });
         }

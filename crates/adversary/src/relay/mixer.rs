@@ -20,6 +20,8 @@ pub struct Cheat {
     pub marked: BTreeSet<Digest>,
     /// The last batch in which it harmed a packet.
     pub harmed_in: Option<BatchId>,
+    /// Batches that a notice or a refusal has ended. Their senders get that verdict and no answer.
+    pub stalled: BTreeSet<BatchId>,
     kept: VecDeque<Vec<u8>>,
     pub rng: Rng,
     seed: [u8; 32],
@@ -41,6 +43,7 @@ impl Cheat {
             score: Score::default(),
             marked: BTreeSet::new(),
             harmed_in: None,
+            stalled: BTreeSet::new(),
             kept: VecDeque::new(),
             seed: rng.random(),
             rng: Rng::from_rng(rng),
@@ -127,7 +130,8 @@ impl Mixer for Cheat {
 
     fn unmix(&mut self, batch: &BatchId, wiring: &Wiring, answers: &[u8]) -> Vec<u8> {
         let mut sealed = wiring.seal(answers);
-        if self.plan.behaviour == Behaviour::GarbleAnswer && wiring.inputs() > 0 {
+        let is_awaited = !self.stalled.remove(batch) && wiring.inputs() > 0;
+        if self.plan.behaviour == Behaviour::GarbleAnswer && is_awaited {
             let len = sealed.len() / wiring.inputs();
             // A blank answer belongs to a packet that didn't peel, and so to nobody.
             let real: Vec<usize> = (0..wiring.inputs())
