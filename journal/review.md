@@ -51,3 +51,57 @@ keep `storage` from the roles' own records. Nothing fuzzes whole machines, `Chai
 - If a sync fails and the process restarts without a reboot, a journal reads the unwritten pages from the cache and
   takes them as durable. Within one process it writes them again.
 - `Home::create` doesn't sync the folder above a new home.
+
+## The work on overload
+
+A model that wrote none of it read the changes from `abb40e4` on: long messages, the relays' and witnesses' timers and
+budgets, the mailbox's backlog, repairs, a phone's visits and stored complaints, the cache of signatures, AVX2, the relay's
+queries, and every changed test. It fuzzed nothing, and ran nothing at full size.
+
+### Found and fixed
+
+| Fault | How it was shown | Fix |
+| --- | --- | --- |
+| Past the bound on half-received messages, the peer that held the most was cut off. Every server admits every placed relay, so 100 of them parking 2.2 MB each could stop any usual batch, and cut any link between honest relays unblamed. The rule was older than these changes | `many_small_unfinished_messages_cannot_crowd_out_a_large_one`, which failed first | `1eff21a`: the oldest unfinished message goes. An enemy must now send the whole bound while the batch crosses |
+| The same when sending. Peers that asked for trails and never read them made a full batch the longest queue. It reached neither the next hop nor the witnesses, who would report its honest holder | `many_small_unread_messages_cannot_push_a_large_one_out_of_the_queue`, which failed first. The report was only reasoned | `1ad9d79`: the queue that has waited longest loses |
+| After one lying witness said "convicted", a dropper could sit out one repair, and the phone dropped its complaint. Before repairs that cost it an hour | Reading, then `a_relay_that_sits_out_a_repair_ends_no_complaint` | `fcbbe75`: only a draw ends a waiting complaint |
+| The checker's excuse for a load without answers held where packets could be answered | A sweep of seeds 0 to 699: it held in 48 and 402, with 357 and 274 of 480 answered | `3d2b546`, below |
+| The promises said one round for a lost link, where a slow reader gets up to four | Reading | The page says so |
+
+### Rulings on changed tests
+
+| Commit | Change | Was the test wrong? | Is the new one as strict? |
+| --- | --- | --- | --- |
+| `5a0aec1` | A load without answers is excused if lost disks left no cascade | Yes: delivery may be delayed, and no cascade could carry a packet | No. It took "may be named" for "can't work", and held for a directory without cascades. Since `3d2b546` a relay must be stopped in that round, or wiped since its key was reported. The three seeds still pass, and 48 and 402 no longer qualify |
+| `888f0ec` | Half of the 30-round epochs become 50, and a test places its garblers | The garblers' test leaned on one draw. No failure was hidden: the three excused seeds have epochs of 15 and 20 | The assertion is the same. An eighth of the seeds now have no draw under load, so their earlier results don't carry over |
+| `322e8f4`, `709bcba` | An excuse for a withholding entry is removed | It was too lenient | Stricter |
+| `482f885` | Two phone tests ask the witnesses for the proof | Yes: the finding can't return through a closed cascade | Stricter on retries. Another test still has the finding reach a phone |
+| `01ebb46` | A retry is forced with `Closed`, not `Busy` | It relied on a retry that is no longer made | Yes. It still counts 14 retries |
+| `4f18ce6` | Witnesses that hide evidence send no loops | Yes: their loops were counted as honest packets harmed | Yes. The checker is unchanged, and honest witnesses must find the cheat as before |
+| `225d6b6` | Ten relays, not eleven | Yes: a spare has nothing to drop | Yes |
+| `8289590` | The X25519 tests move, and run on every engine | It was only moved | Stricter |
+| `4b017a3` | A sample has 11 records, not 10 | The sample was taken again | Yes, an exact count |
+| `fd12a39` | A crowded entry's test collects when it is told to | `Taken` changed | Stricter |
+| `e68d909` | The test of a swamped entry is removed | It went with its feature | Nothing is left for it to test |
+
+### Read, and found sound
+
+- **AVX2.** The limb bounds were worked out again: 19 times a limb fits 32 bits, and a column stays under 2^62.2. Only
+  masks and shuffles depend on a secret. The unsafe calls follow a check of the processor, and every engine is compared with
+  the library on low-order and non-canonical points. The compiled code was not read.
+- **Signatures.** The cache's key is the signer, the digest and the whole signature. It has 1,024 places, and keeps no failure.
+- **Early peeling** is used only if its digests are the signed list. **Cached trees** are keyed by a checked commitment.
+- **Mailboxes** still answer only after the commit. Neither the order of slices nor `Opened` depends on a tip.
+- **A witness that is kept behind** puts off a report by 24 rounds at most. It carries nothing meanwhile.
+- **A phone's visits and rests** depend on what the entry says and on the batch's size, never on the packet.
+- **Repairs** need a quorum like any epoch, end with their term, and shorten no sentence and no cut that a draw's link earned.
+
+### Left
+
+- Evidence of silence lasts four epochs, which repairs can make 30 rounds. A relay that also delays the reports escapes
+  its suspension. Counting terms would make the bound on a report seven times larger.
+- Servers hold 16 directories. With every repair taken, that can be 80 minutes of the two hours in which a complaint counts.
+- A link that needs over a round for a batch is now tolerated, but a hop before it can have it cut by sending late.
+- An enemy that can send a server about 150 MB while a full batch crosses can still have that batch shed.
+- The bound on queued short messages still closes the link with the most.
+- A phone's file of complaints is longer while it holds one, and is written before its next call leaves.

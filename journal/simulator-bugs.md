@@ -65,8 +65,8 @@ the commit that found it, since any change to a machine moves the run.
 - Seeds 6177, 30403 and 30461 (`a58b647`): "no packet was answered". About a third of the relays lose their disks every
   2.5 to 9.5 rounds, so each cascade lacks a mix key or a running relay for the whole load. No packet is lost without a
   verdict, and every tip arrives afterwards. The checker asked for too much: delivery may be delayed, and no cascade
-  could have carried anything. It now excuses a load without answers only if every cascade had a relay out in every
-  round of it, each had one that lost its disk, and packets were answered later
+  could have carried anything. It now excuses a load without answers only if every cascade had a relay stopped or
+  without its key in every round of it, each had one that lost its disk, and packets were answered later
   (`when_lost_disks_leave_no_cascade_every_tip_arrives_once_they_stop`).
 - Seeds 1644, 1764, 4787, 6064, 7284 and 7879: a dropper was never expelled, because each batch in which it dropped
   also stalled. Witnesses examined a lost loop only if its batch came back, and phones took the stall for the whole

@@ -290,7 +290,7 @@ impl Phones {
         self.save_complaints(io);
     }
 
-    /// The file is written whether or not it has changed, so that no delay shows a damaged packet.
+    /// The file is written whether or not it has changed, since a sync's delay would show damage.
     /// A crowd of phones is a test's load, which has no use for it.
     fn save_complaints(&mut self, io: &mut Io) {
         if std::mem::take(&mut self.unsaved) && self.config.phones == 1 {
