@@ -40,6 +40,7 @@ one build, with the repairs of `4b017a3` and only the threshold changed. Open ca
 | A repair must gain | Fewest open | Mean | Rounds under 30 | Accepted tries a packet | Tries that ended in a verdict | p99 wait, rounds |
 | --- | --- | --- | --- | --- | --- | --- |
 | No repairs | 9 | 34.1 | 25 | 1.074 | 10,935 | 3.09 |
+| A fifth | 13 | 35.0 | 25 | 1.070 | 9,907 | 2.88 |
 | A tenth | 20 | 38.9 | 5 | 1.047 | 6,574 | 2.80 |
 
 Open cascades in each round, from just before 30 relays are killed:
@@ -52,11 +53,17 @@ a tenth     48 38 22 21 20 22 23 42 39 38 36 34 34 34 32 32 31 31 31 31 31 31 31
 The repair starts six rounds after the kill: three or four to miss the relays, one to be sure, and two of notice. The
 siege's epoch is 50 rounds, so the run without repairs is rescued 25 rounds later. With 900 it would not be.
 
+With a fifth, the only repair was agreed two rounds after the kill, before the dead had been missed, and placed them
+again. The next would have been allowed ten rounds later, too near the draw. That can happen at any threshold, and
+then costs ten rounds, or up to a sixth of a term if repairs have been frequent. We have not fixed it.
+
 The run with a tenth failed one check. A relay that garbled answers sat beside one that filed false notices, and was
-not expelled. Five relays with those two cheats fail in the same way with repairs turned off.
+not expelled. Five relays with those two cheats fail in the same way with repairs turned off. The garbled batches
+had already ended in a notice, so no sender got the answers; the lab's garbler now skips such batches (`b87bb58`).
+We have not run the siege again since.
 
 With 40 of 100 relays cut off for 15 rounds, open cascades went 20, 4, 12, 20 with repairs and 20, 4, 20 without, and
-the p99 wait fell from 5.7 rounds to 3.9. The return to 20 came six rounds later with repairs.
+the p99 wait fell from 5.7 rounds to 3.9. The return to 20 came seven rounds later with repairs.
 
 ## What we got wrong
 
