@@ -44,11 +44,28 @@ descriptors, and offered it packets for 40 s. Each row is one run, in the develo
 A served phone goes away and a refused one comes back, so refusing made more connections than it saved. The only free
 refusal is the kernel's, when the listen queue is full.
 
+## Where it stands
+
+`one-cascade` with short tips and a connection a packet, for 24 s (32 s with rounds of 4 s, and batches of at most 32,000).
+Each row is one run of a release build, with the whole lab on 8 cores of a busy Zen 5 and 40 s allowed for settling.
+
+| Round | Offered a second | Confirmed | p99, rounds | Accepted tries that got no answer |
+| --- | --- | --- | --- | --- |
+| 4 s | 7,500 | 100%, with no packet sent twice | 2.75 | None |
+| 4 s | 15,000 | 82% | | 0.4% |
+| 2 s | 7,500 | 100%, with no packet sent twice | 2.19 | None |
+| 2 s | 10,000 | 100% | 3.87 | None |
+| 2 s | 12,500 | 98.6%, about 10,000 a second | | 0.2% |
+| 2 s | 20,000 | 35%, about 4,000 a second | | 9%, and most of their traces had not ended when we stopped the run |
+
+In the three runs that failed, the phones' processes were short of CPU too.
+
 ## What is left
 
 - At twice its capacity an entry's goodput is steady, but about half of its best. The phones' processes had few
   descriptors in that run too.
 - A full listen queue drops visits and new packets alike. With the whole host starved, and phones paused for up to 4 s,
-  0.9% of accepted tries had no answer by their tenth round. Each ended in a verdict and a complaint.
+  0.9% of accepted tries had no answer by their tenth round, and the table has worse. Such a phone complains. Keeping
+  some connections for phones that already hold a receipt is the next thing to try.
 - An entry can now hold a packet up for under six rounds without signing anything. We accepted that, since the
   alternative is a second packet for every slow batch.
