@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lanternwire_machine::{Action, Bytes, Input, Machine, NodeId};
-use lanternwire_protocol::wire::{Message, Ping, Response};
+use lanternwire_protocol::wire::{Message, Ping, Request, Response};
 use lanternwire_protocol::{Evidence, Owed, codec};
 use lanternwire_trial::Role;
 use lanternwire_world::Fate;
@@ -77,25 +77,33 @@ fn a_holder_is_reported_for_a_batch_that_never_comes_but_not_while_one_is_arrivi
 }
 
 #[test]
-fn witnesses_that_read_every_relay_ten_rounds_late_report_nobody() {
+fn witnesses_that_read_every_relay_twenty_rounds_late_report_nobody() {
     let mut net = Net::start("");
     let (relays, witnesses) = (net.all(Role::Relay), net.all(Role::Witness));
-    let (holder, began) = (net.relay(1), net.sim.time().unwrap());
     let lag = Rc::new(RefCell::new(ROUND / 2));
-    let read = lag.clone();
+    let receipt = Rc::new(RefCell::new(None));
+    let (read, catch) = (lag.clone(), receipt.clone());
     net.sim.watch(move |passing| {
+        if let Ok(Message::Batch(batch)) = codec::decode(passing.bytes) {
+            catch.replace(batch.receipts.first().cloned());
+        }
         let late = relays.contains(&passing.from) && witnesses.contains(&passing.to);
         if late { Fate::Delay(*read.borrow()) } else { Fate::Pass }
     });
     // The lag grows slowly, so that pings never stop coming.
-    while *lag.borrow() < 10 * ROUND {
+    while *lag.borrow() < 20 * ROUND {
         net.run(1);
-        *lag.borrow_mut() += ROUND / 2;
+        *lag.borrow_mut() += 3 * ROUND / 4;
     }
-    net.sever(vec![holder], vec![net.relay(2)]);
-    net.sim.run_to(began + 70 * ROUND);
-    assert!(net.total("cases_opened") > 0 && net.total("rounds_behind") > 0);
+    // A phone then asks about a batch that came back, and only the relays can show that it did.
+    let inquiry = Request::Inquire(Box::new(receipt.take().unwrap()));
+    net.run(2);
+    for witness in 0..9 {
+        net.ask(Role::Witness.node(witness), &inquiry);
+    }
+    net.run(22);
     assert_eq!(net.total("silences"), 0);
+    assert!(net.total("cases_opened") > 0 && net.total("rounds_behind") > 0);
 }
 
 #[test]
