@@ -34,7 +34,8 @@ The second and the last turn slowness into blame: eight rounds of patience ran w
   to let short messages overtake long ones, and to say when a long one moves, so we replaced the model with that before it landed.
 - We expected a starved witness to see its own queue grow. On a shared core it mostly doesn't: messages wait in the kernel. With
   `b00458e` alone, a 50 s `flood-5000` confirmed 58%, and one witness sent the public 544 MB of trails while exits gave up on its
-  slices. Slowing that work whenever the witness is woken late brought it to 59 MB, and that run confirmed 99.996%.
+  slices. Slowing that work whenever the witness is woken late brought it to 59 MB at about the same point, and that run
+  confirmed 99.996%. Other work took 31% of the cores in the first run and 24% in the second.
 
 ## Nine witnesses on one core
 
@@ -62,6 +63,7 @@ slices held about 70 packets, and each commit wakes and syncs three replicas. We
 
 ## Left
 
+- A witness takes five rounds to slow down fully, and on shared cores a few slices are late meanwhile ([floods.md](floods.md#on-six-cores)).
 - One slice is opened without a break. A hostile exit's largest would take over a second.
 - A complaint fetches all twelve lists, and needs three to six.
 - Kept trails are searched one by one in each turn, which took about 7% of a witness's time under a flood.

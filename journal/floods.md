@@ -47,3 +47,31 @@ processes couldn't send more.
 Before the changes above, with a load average over 100, `flood-5000.toml` did break a promise: witnesses that were short of CPU answered their
 slices late, exits gave up on them, and 3,567 verdicts named sound links. Opening packets at its own mailbox is the one piece of
 work that a witness can't refuse, so that is what we expect to give first.
+
+## On six cores
+
+After the changes in [a-witness-under-load.md](a-witness-under-load.md) (`f9f9b27`, which also has other speed work), we ran
+`flood-5000` and `flood-none` in turn with the whole lab on six cores of the same machine. Other work took the share of those cores
+that is shown. The first row is from before the changes.
+
+| Run | Other work | Requests sent, of planned | Confirmed | Tries that named a sound link | Median agreement, ms | Dropper expelled in |
+| --- | --- | --- | --- | --- | --- | --- |
+| `flood-5000` at `abb40e4` | 22% | | 68.3% | 9,679 | 199 | the next document |
+| `flood-5000` | 40% | 40% | 97.5% | 448 | 213 | the next document |
+| `flood-none` | 56% | | 99.999% | 0 | 173 | the next document |
+| `flood-5000` | 13% | 46% | 99.999% | 11 | 148 | the next document |
+| `flood-none` | 10% | | 99.998% | 0 | 83 | the next document |
+| `flood-5000` | 6% | 45% | 99.98% | 16 | 107 | the next document |
+| `flood-none` | 0% | | 99.996% | 0 | 70 | the next document |
+| `flood-5000` for 50 s, its flooders on one core and the rest on five | 3% | 38% | 99.998% | 0 | 95 | the next document |
+| 15,000 × 100 for 30 s | 2% | 24% | 57.6% | 1,614 | 69 | the one after |
+
+**`flood-5000` still exits 1 there, and agreement takes 1.2 to 1.8 times as long.** In the two quieter runs, exits gave up on two
+of witnesses' slices each. Three of those four were in the flood's first 1.5 s, which we take to be before the witnesses had slowed
+their other work. Authorities used the same CPU with and without the flood, 11 to 14 s in all, so we think that they wait for a core
+and do no more work.
+
+The lab's three flooders are a bottleneck too. They took 135 to 196 s of CPU, up to 1.6 of the six cores, and sent under half of the
+plan: about 7,500 of 16,700 requests a second. With three times the clients there are more flooders to take cores from the servers.
+They sent about 12,000 a second, and then witnesses' slices were late from the first round and phones gave up on packets. No run
+lost a packet in silence.
