@@ -51,6 +51,8 @@ pub struct Link {
     /// Why it is to end, once they have had it.
     broken: Option<Broken>,
     pub outbox: Outbox,
+    /// Since when every sweep has found something in the outbox.
+    pub behind_since: Option<Awake>,
     /// Whether the socket may have bytes to read.
     pub readable: bool,
     /// Whether the other end has closed, so that a short read is not the last.
@@ -122,6 +124,7 @@ impl Link {
             in_doubt: VecDeque::new(),
             broken: None,
             outbox: Outbox::default(),
+            behind_since: None,
             readable: true,
             hung_up: false,
             listed: false,

@@ -392,11 +392,16 @@ impl Links {
         }
         for (_, link) in &mut self.links {
             link.in_doubt.retain(|(sent, _)| net.now.awake - *sent <= net.options.round);
+            link.behind_since =
+                link.behind_since.or(Some(net.now.awake)).filter(|_| !link.outbox.is_empty());
         }
         self.sweep_long(net);
         while self.queued().sum::<usize>() > 4 * net.options.limits.message {
-            let longest = self.links.iter().max_by_key(|(_, link)| link.outbox.len());
-            let slot = longest.expect("queued bytes belong to a link").0;
+            // By age, as in `shed`. Of those that fell behind together, the fullest goes.
+            let behind = self.links.iter().filter_map(|(slot, link)| {
+                Some((link.behind_since?, Reverse(link.outbox.len()), slot))
+            });
+            let Some((.., slot)) = behind.min() else { break };
             self.close(slot, &Broken::Other("it is too far behind"), net);
         }
         // An error from `accept` leaves connections waiting, and no event will announce them.

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::ops::Range;
 use std::thread;
 
 use lanternwire_machine::{Action, Bytes, Duration, Peer};
@@ -51,20 +52,43 @@ fn many_small_unfinished_messages_cannot_crowd_out_a_large_one() {
     }
 }
 
+/// A node whose messages may have `limit` bytes, and the peers with these seeds.
+fn hub(limit: usize, seeds: Range<u8>) -> (Probe, Vec<Probe>) {
+    let mut tight = Options { round: PATIENCE, ..server(1) };
+    tight.limits.message = limit;
+    let node = Probe::start(tight);
+    let others: Vec<_> = seeds.clone().map(|seed| Probe::start(server(seed))).collect();
+    let peer = |(seed, one): (u8, &Probe)| {
+        one.admit(1, None);
+        Peer { id: id(seed), address: Some(address(one.node.listening.peers)) }
+    };
+    node.act(Action::Admit(seeds.zip(&others).map(peer).collect()));
+    (node, others)
+}
+
 #[test]
 fn many_small_unread_messages_cannot_push_a_large_one_out_of_the_queue() {
-    let mut tight = Options { round: PATIENCE, ..server(1) };
-    tight.limits.message = 3 << 20;
-    let node = Probe::start(tight);
-    let others: Vec<_> = (2..8).map(|seed| (seed, Probe::start(server(seed)))).collect();
-    let peer = |(seed, one): &(u8, Probe)| {
-        one.admit(1, None);
-        Peer { id: id(*seed), address: Some(address(one.node.listening.peers)) }
-    };
-    node.act(Action::Admit(others.iter().map(peer).collect()));
-    let _deaf: Vec<_> = others[1..].iter().map(|(_, one)| one.stall()).collect();
+    let (node, others) = hub(3 << 20, 2..8);
+    let _deaf: Vec<_> = others[1..].iter().map(Probe::stall).collect();
     (3..8).for_each(|seed| node.send(seed, long((1500 << 10) + usize::from(seed))));
     thread::sleep(Duration::from_millis(50));
     node.send(2, long(3 << 20));
-    assert!(others[0].1.message(1) == long(3 << 20));
+    assert!(others[0].message(1) == long(3 << 20));
+}
+
+#[test]
+fn peers_that_have_stopped_reading_lose_their_links_before_one_that_has_just_been_sent_more() {
+    let ((node, others), lists) = (hub(16 << 20, 2..10), Bytes::from(vec![7; 15 << 20]));
+    for (seed, one) in (2..).zip(&others) {
+        node.send(seed, "ping");
+        one.message(1);
+    }
+    let mut deaf: Vec<_> = others.iter().map(Probe::stall).collect();
+    // Queues are looked at once a second.
+    for seeds in [Vec::from_iter(3..10), vec![2, 2]] {
+        seeds.into_iter().for_each(|seed| node.send(seed, lists.clone()));
+        thread::sleep(Duration::from_millis(2200));
+    }
+    drop(deaf.remove(0));
+    assert!(others[0].message(1) == lists && others[0].message(1) == lists);
 }
