@@ -33,10 +33,10 @@ pub struct Args {
     /// The hosts that take phones and hostile clients [default: all]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     phone_hosts: Option<Indexes>,
-    /// The hosts that take authorities with their witnesses [default: the other hosts]
+    /// The hosts that take witnesses [default: each with its authority]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
-    authority_hosts: Option<Indexes>,
-    /// The hosts that take everything else: mailboxes and desks [default: all]
+    witness_hosts: Option<Indexes>,
+    /// The hosts that take authorities, mailboxes and desks [default: all]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     other_hosts: Option<Indexes>,
     /// The run takes this port and two more for each server
@@ -85,8 +85,7 @@ impl Args {
         if self.hosts.is_empty() {
             return self.on_loopback(plan).map(|(layout, hub)| (layout, Some(hub)));
         }
-        let lists =
-            [&self.relay_hosts, &self.phone_hosts, &self.authority_hosts, &self.other_hosts];
+        let lists = [&self.relay_hosts, &self.phone_hosts, &self.witness_hosts, &self.other_hosts];
         let faulted = self.outside_faults.iter().map(|fault| &fault.hosts);
         let lists = lists.into_iter().flatten().chain(faulted);
         let highest = lists.flat_map(|list| &list.0).fold(self.index(), |most, one| most.max(*one));
@@ -129,7 +128,7 @@ impl Args {
             let allowed = match node.role {
                 Role::Relay => &self.relay_hosts,
                 Role::Phones | Role::Mob => &self.phone_hosts,
-                Role::Authority if self.authority_hosts.is_some() => &self.authority_hosts,
+                Role::Witness => &self.witness_hosts,
                 _ => &self.other_hosts,
             };
             // A newsroom's replicas go to different hosts while there are any.
@@ -142,7 +141,7 @@ impl Args {
             };
             let host = match node.role {
                 Role::Observer => 0,
-                Role::Witness => places[&Role::Authority.node(node.index)].0,
+                Role::Witness if allowed.is_none() => places[&Role::Authority.node(node.index)].0,
                 _ => *allowed.as_ref().unwrap_or(&all).0.iter().min_by_key(load).unwrap_or(&0),
             };
             previous.push(host);
