@@ -54,7 +54,7 @@ keep `storage` from the roles' own records. Nothing fuzzes whole machines, `Chai
 
 ## The work on overload
 
-A model that wrote none of it read the changes from `abb40e4` on: long messages, the relays' and witnesses' timers and
+A model that wrote none of it read the changes from `abb40e4` to `86a7758`: long messages, the relays' and witnesses' timers and
 budgets, the mailbox's backlog, repairs, a phone's visits and stored complaints, the cache of signatures, AVX2, the relay's
 queries, and every changed test. It fuzzed nothing, and ran nothing at full size.
 
@@ -64,6 +64,7 @@ queries, and every changed test. It fuzzed nothing, and ran nothing at full size
 | --- | --- | --- |
 | Past the bound on half-received messages, the peer that held the most was cut off. Every server admits every placed relay, so 100 of them parking 2.2 MB each could stop any usual batch, and cut any link between honest relays unblamed. The rule was older than these changes | `many_small_unfinished_messages_cannot_crowd_out_a_large_one`, which failed first | `1eff21a`: the oldest unfinished message goes. An enemy must now send the whole bound while the batch crosses |
 | The same when sending. Peers that asked for trails and never read them made a full batch the longest queue. It reached neither the next hop nor the witnesses, who would report its honest holder | `many_small_unread_messages_cannot_push_a_large_one_out_of_the_queue`, which failed first. The report was only reasoned | `1ad9d79`: the queue that has waited longest loses |
+| The same for all queued bytes. Peers that asked for keys and never read them made a link that had just been handed a batch the fullest | `peers_that_have_stopped_reading_lose_their_links_before_one_that_has_just_been_sent_more`, which failed first | `6d5a550`: the link that has been behind for longest is closed |
 | After one lying witness said "convicted", a dropper could sit out one repair, and the phone dropped its complaint. Before repairs that cost it an hour | Reading, then `a_relay_that_sits_out_a_repair_ends_no_complaint` | `fcbbe75`: only a draw ends a waiting complaint |
 | The checker's excuse for a load without answers held where packets could be answered | A sweep of seeds 0 to 699: it held in 48 and 402, with 357 and 274 of 480 answered | `3d2b546`, below |
 | The promises said one round for a lost link, where a slow reader gets up to four | Reading | The page says so |
@@ -78,6 +79,8 @@ queries, and every changed test. It fuzzed nothing, and ran nothing at full size
 | `482f885` | Two phone tests ask the witnesses for the proof | Yes: the finding can't return through a closed cascade | Stricter on retries. Another test still has the finding reach a phone |
 | `01ebb46` | A retry is forced with `Closed`, not `Busy` | It relied on a retry that is no longer made | Yes. It still counts 14 retries |
 | `4f18ce6` | Witnesses that hide evidence send no loops | Yes: their loops were counted as honest packets harmed | Yes. The checker is unchanged, and honest witnesses must find the cheat as before |
+| `b87bb58` | A garbler spares batches that have stalled, and an equivocator shows its second receipt at once | Yes: it counted lies that nobody was shown | For every lie that is shown. A garbled answer in a stalled batch is now a stated limit, and is not exercised |
+| `28d05f7` | Witnesses read 20 rounds late, not 10 | Yes: it passed without its fix | Stricter |
 | `225d6b6` | Ten relays, not eleven | Yes: a spare has nothing to drop | Yes |
 | `8289590` | The X25519 tests move, and run on every engine | It was only moved | Stricter |
 | `4b017a3` | A sample has 11 records, not 10 | The sample was taken again | Yes, an exact count |
@@ -103,5 +106,4 @@ queries, and every changed test. It fuzzed nothing, and ran nothing at full size
 - Servers hold 16 directories. With every repair taken, that can be 80 minutes of the two hours in which a complaint counts.
 - A link that needs over a round for a batch is now tolerated, but a hop before it can have it cut by sending late.
 - An enemy that can send a server about 150 MB while a full batch crosses can still have that batch shed.
-- The bound on queued short messages still closes the link with the most.
 - A phone's file of complaints is longer while it holds one, and is written before its next call leaves.
