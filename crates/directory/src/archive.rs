@@ -59,14 +59,11 @@ impl Archive {
         disk: &mut dyn Disk,
         last: Epoch,
     ) -> Result<Option<Ledger>, store::Error> {
-        let first = last - (Ledger::WINDOW as u64 - 1);
+        let Some(newest) = Self::intact(disk, last)? else { return Ok(None) };
+        let first = Ledger::window_start(&newest).min(last);
         let mut ledger = Ledger::founding(network);
         for epoch in first.0.max(1)..=last.0 {
-            let document = match Self::load(disk, Epoch(epoch)) {
-                Ok(Some(document)) => Arc::new(document),
-                Ok(None) | Err(store::Error::Damaged { .. }) => return Ok(None),
-                Err(error) => return Err(error),
-            };
+            let Some(document) = Self::intact(disk, Epoch(epoch))? else { return Ok(None) };
             let taken = if epoch == first.0 {
                 Ledger::resume(network, document).map(|resumed| ledger = resumed)
             } else {
@@ -77,6 +74,13 @@ impl Archive {
             }
         }
         Ok(Some(ledger))
+    }
+
+    fn intact(disk: &mut dyn Disk, epoch: Epoch) -> Result<Option<Arc<Document>>, store::Error> {
+        match Self::load(disk, epoch) {
+            Err(store::Error::Damaged { .. }) => Ok(None),
+            loaded => Ok(loaded?.map(Arc::new)),
+        }
     }
 
     pub(crate) fn is_behind(&self) -> bool {

@@ -34,7 +34,9 @@ pub(crate) enum Slot {
     },
     Silence {
         relay: NodeId,
-        epoch: Epoch,
+        /// The first epoch of the batch's term. A liar's reports stay until they lapse, so a slot
+        /// for each repair would let it make every document seven times as long.
+        term: Epoch,
         witness: NodeId,
     },
     /// Any other statement about a batch. It matters only if it voids a report of silence, so
@@ -124,7 +126,8 @@ impl Ledger {
                 cut(refusal.body.hop, refusal.body.hop.previous()).or(Some(Slot::Answer))
             }
             Evidence::Silence(Signed { signer, body, .. }) => {
-                Some(Slot::Silence { relay: unjudged(body.hop)?, epoch, witness: *signer })
+                let term = self.record().term.first(epoch);
+                Some(Slot::Silence { relay: unjudged(body.hop)?, term, witness: *signer })
             }
             Evidence::Receipt(_) | Evidence::Return(_) | Evidence::Delivery(_) => {
                 Some(Slot::Answer)

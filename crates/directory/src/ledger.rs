@@ -19,8 +19,15 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Notices and reports of silence count for this many epochs. Proofs never lapse.
-    pub const WINDOW: usize = 4;
+    /// Notices and reports of silence count for this many terms, so that repairs can't hurry them
+    /// out. Proofs never lapse.
+    const WINDOW: u64 = 4;
+
+    /// The oldest epoch whose evidence counts after `document`.
+    pub(crate) fn window_start(document: &Document) -> Epoch {
+        let term = &document.record.term;
+        (1..Self::WINDOW).fold(term.first(document.epoch()), |first, _| term.first(first - 1))
+    }
 
     pub fn founding(network: &Network) -> Self {
         Self {
@@ -31,7 +38,7 @@ impl Ledger {
     }
 
     /// A ledger that starts in the middle of the chain. It is whole once it has been given
-    /// [`Self::WINDOW`] documents in all.
+    /// the documents of four terms.
     pub fn resume(network: &Network, from: Arc<Document>) -> Result<Self, BadDocument> {
         let rosters = [from.verify(network)?].into();
         Ok(Self { network: network.clone(), latest: from, rosters })
@@ -49,9 +56,8 @@ impl Ledger {
         if !roster.supersedes(self.roster()) {
             return Err(BadDocument::OldSeat);
         }
-        if self.rosters.len() == Self::WINDOW {
-            self.rosters.pop_front();
-        }
+        let oldest = Self::window_start(&document);
+        self.rosters.retain(|held| held.epoch >= oldest);
         self.rosters.push_back(roster);
         self.latest = document;
         Ok(())

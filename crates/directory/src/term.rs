@@ -1,7 +1,7 @@
 //! A term: the time from one draw of the cascades to the next. Repairs split it into several
 //! epochs and never move its end. See "Repairs" in `docs/spec/documents.md`.
 //!
-//! Sanctions and cuts are counted in terms, so no number of repairs shortens one.
+//! Evidence, sanctions and cuts are counted in terms, so no number of repairs shortens one.
 
 use std::ops::RangeInclusive;
 
@@ -26,7 +26,7 @@ pub struct Term {
 
 impl Term {
     /// Each such share of a term allows one more repair. Every phone fetches every directory, and
-    /// servers hold 16 of them for the two terms in which a batch can be traced.
+    /// servers hold each for as long as its batches can be traced.
     pub const MOST_REPAIRS: u64 = 6;
 
     pub fn is_repair(&self, epoch: Epoch) -> bool {

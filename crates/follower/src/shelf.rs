@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Disk, Peer};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Certified, Epoch, Network, Roster, Round, codec};
+use lanternwire_protocol::{Certified, Epoch, Network, Params, Roster, Round, codec};
 use lanternwire_store::snapshot;
 
-/// The most directories held, besides the founding one.
-const HELD: usize = 16;
+/// The newest directories that are always held. Older ones stay while their batches can be asked
+/// about, for up to this many terms, so that repairs don't push them out early.
+const HELD: u64 = 16;
+/// A term has at most seven epochs.
+const MOST_HELD: u64 = 7 * HELD;
+/// Rounds for which a witness may go on asking about a batch whose lists have just expired.
+const ASKING_ROUNDS: u64 = 64;
 const FILE: &str = "directory-";
 const VERSION: u16 = 1;
 
@@ -16,19 +21,28 @@ pub struct Shelf {
     /// Each with its public response, encoded once.
     held: BTreeMap<Epoch, (Roster, Bytes)>,
     unsaved: Vec<Epoch>,
+    /// The epoch in each file.
+    files: BTreeMap<String, Epoch>,
+    /// For how many rounds after its end a directory is held.
+    horizon: u64,
 }
 
 impl Shelf {
     /// The files are a cache of signed, public data. One that can't be read is fetched again.
     pub fn open(network: &Network, disk: &mut dyn Disk) -> Self {
-        let mut shelf = Self { held: BTreeMap::new(), unsaved: Vec::new() };
+        let Params { list_rounds, epoch_rounds, .. } = network.params;
+        let horizon = (list_rounds + ASKING_ROUNDS).min((HELD - 1) * epoch_rounds);
+        let (held, unsaved, files) = Default::default();
+        let mut shelf = Self { held, unsaved, files, horizon };
         shelf.insert(Roster::founding(network));
         for name in disk.list().unwrap_or_default().iter().filter(|name| name.starts_with(FILE)) {
             let stored = snapshot::load::<Certified>(disk, name, VERSION).ok().flatten();
             if let Some(roster) = stored.and_then(|one| one.verify(network).ok()) {
+                shelf.files.insert(name.clone(), roster.epoch);
                 shelf.insert(roster);
             }
         }
+        shelf.forget_old();
         shelf
     }
 
@@ -54,9 +68,15 @@ impl Shelf {
 
     /// The cheap check: whether a directory of this epoch could be taken.
     pub fn lacks(&self, epoch: Epoch) -> bool {
-        let newest = self.newest().epoch;
-        let fills = self.get(epoch + 1).is_some() && epoch + HELD as u64 > newest;
-        epoch > newest || fills && self.get(epoch).is_none()
+        let fills = self.get(epoch + 1).is_some() && self.keeps(epoch);
+        epoch > self.newest().epoch || fills && self.get(epoch).is_none()
+    }
+
+    fn keeps(&self, epoch: Epoch) -> bool {
+        let newest = self.newest();
+        let ended_lately = |next: &Roster| next.starts + self.horizon > newest.starts;
+        epoch + HELD > newest.epoch
+            || epoch + MOST_HELD > newest.epoch && self.get(epoch + 1).is_some_and(ended_lately)
     }
 
     /// The directories whose batches may be running, or whose lists are still kept. Newest first.
@@ -83,6 +103,7 @@ impl Shelf {
         if taken {
             self.unsaved.push(roster.epoch);
             self.insert(roster);
+            self.forget_old();
         }
         taken
     }
@@ -90,15 +111,26 @@ impl Shelf {
     fn insert(&mut self, roster: Roster) {
         let bytes = codec::encode(&Response::Directory(Box::new(roster.certified().clone())));
         self.held.insert(roster.epoch, (roster, bytes));
-        let oldest = self.newest().epoch - HELD as u64;
-        self.held.retain(|epoch, _| *epoch > oldest || *epoch == Epoch(0));
     }
 
-    /// Files are reused in rotation. What can't be written is tried again at the next call.
+    fn forget_old(&mut self) {
+        let epochs = self.held.keys().copied().skip(1);
+        for epoch in epochs.filter(|epoch| !self.keeps(*epoch)).collect::<Vec<_>>() {
+            self.held.remove(&epoch);
+        }
+    }
+
+    /// The files of forgotten directories are reused. What can't be written is tried again at the
+    /// next call.
     pub fn save(&mut self, disk: &mut dyn Disk) {
         self.unsaved.retain(|epoch| {
             self.held.get(epoch).is_some_and(|(roster, _)| {
-                let name = format!("{FILE}{}", epoch.0 % HELD as u64);
+                let is_taken = |other: &Epoch| other != epoch && self.held.contains_key(other);
+                let name = (0..)
+                    .map(|turn| format!("{FILE}{}", turn * HELD + epoch.0 % HELD))
+                    .find(|name| !self.files.get(name).is_some_and(is_taken))
+                    .expect("only so many are held");
+                self.files.insert(name.clone(), *epoch);
                 snapshot::save(disk, &name, VERSION, roster.certified()).is_err()
             })
         });
@@ -115,5 +147,48 @@ impl Shelf {
             .chain(replicas.map(|replica| (replica.id, replica.address)))
             .collect();
         addresses.into_iter().map(|(id, address)| Peer { id, address: Some(address) }).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::Rng;
+    use lanternwire_protocol::Directory;
+    use lanternwire_store::MemoryDisk;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// The epochs held after 60 that each last `rounds`. A restart and a lost disk must leave the same.
+    fn held_after_epochs_of(rounds: u64) -> Vec<u64> {
+        let spec = Spec::named(Params::default(), 4, 5, 1);
+        let Coalition { network, authorities, .. } =
+            Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        let (disk, mut chain) = (&mut MemoryDisk::new(), vec![Roster::founding(&network)]);
+        let mut shelf = Shelf::open(&network, disk);
+        for number in 1..=60 {
+            let last = shelf.newest();
+            let (epoch, starts, previous) = (Epoch(number), last.starts + rounds, last.digest());
+            let directory = Directory { epoch, starts, previous, ..Directory::clone(last) };
+            let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
+            let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
+            chain.push(certified.verify(&network).unwrap());
+            assert!(shelf.take(chain[number as usize].clone()));
+            shelf.save(disk);
+        }
+        let epochs = |shelf: &Shelf| Vec::from_iter(shelf.all().skip(1).map(|one| one.epoch.0));
+        let mut wiped = Shelf::open(&network, &mut MemoryDisk::new());
+        chain.into_iter().rev().for_each(|roster| _ = wiped.take(roster));
+        assert_eq!(epochs(&wiped), epochs(&shelf));
+        assert_eq!(epochs(&Shelf::open(&network, disk)), epochs(&shelf));
+        assert!(disk.list().unwrap().len() <= epochs(&shelf).len().next_multiple_of(16));
+        epochs(&shelf)
+    }
+
+    #[test]
+    fn short_epochs_push_out_no_directory_whose_lists_are_still_kept() {
+        assert_eq!(held_after_epochs_of(900), Vec::from_iter(45..=60));
+        assert_eq!(held_after_epochs_of(100), Vec::from_iter(41..=60));
     }
 }

@@ -138,6 +138,8 @@ pub struct Document {
     pub certified: Certified,
     pub expelled: BTreeSet<NodeId>,
     pub suspended: BTreeSet<NodeId>,
+    /// The epoch of the offence for which each of those is suspended.
+    pub offences: BTreeMap<NodeId, Epoch>,
     pub cuts: BTreeSet<[NodeId; 2]>,
 }
 

@@ -59,8 +59,11 @@ impl Cases {
     ) -> Option<&mut Case> {
         if !self.open.contains_key(&batch) {
             let (roster, round) = (follower.roster_of(&batch)?, follower.round(now));
+            let lately = follower
+                .roster(batch.epoch + 1)
+                .is_some_and(|next| next.starts + RECENT_ROUNDS >= round);
             let recent = batch.round + RECENT_ROUNDS >= round
-                && batch.epoch + 1 >= follower.running(round).epoch;
+                && (lately || batch.epoch + 1 >= follower.running(round).epoch);
             if is_future(&batch, round) {
                 return None;
             }

@@ -70,20 +70,22 @@ fn age(member: &mut Membership, epoch: Epoch, term: &Term) {
 fn offences(ledger: &Ledger, items: &[(Slot, &Item)]) -> BTreeMap<NodeId, Epoch> {
     let answers: Vec<_> = items.iter().filter(|(slot, _)| slot.may_void()).collect();
     let mut offences = BTreeSet::new();
-    let mut accusers: BTreeMap<_, BTreeSet<NodeId>> = BTreeMap::new();
+    let mut accusers: BTreeMap<_, (BTreeSet<NodeId>, Epoch)> = BTreeMap::new();
     for (slot, item) in items {
         match (*slot, item.silence()) {
             (Slot::Doubled { relay, epoch }, _) => drop(offences.insert((relay, epoch))),
-            (Slot::Silence { relay, epoch, witness }, Some(silence))
+            (Slot::Silence { relay, term, witness }, Some(silence))
                 if !answers.iter().any(|(_, answer)| answer.voids(silence)) =>
             {
-                accusers.entry((relay, epoch)).or_default().insert(witness);
+                let (witnesses, last) = accusers.entry((relay, term)).or_default();
+                witnesses.insert(witness);
+                *last = silence.batch.epoch.max(*last);
             }
             _ => {}
         }
     }
-    accusers.retain(|_, witnesses| witnesses.len() >= ledger.network().suspenders());
-    offences.extend(accusers.into_keys());
+    accusers.retain(|_, (witnesses, _)| witnesses.len() >= ledger.network().suspenders());
+    offences.extend(accusers.into_iter().map(|((relay, _), (_, last))| (relay, last)));
     offences.into_iter().collect()
 }
 

@@ -201,3 +201,29 @@ fn repairs_shorten_no_suspension_and_no_cut() {
     }
     assert!(repairs >= 4);
 }
+
+#[test]
+fn a_late_report_of_silence_counts_for_four_terms_however_many_repairs_they_hold() {
+    let mut rig = started(4, 50, &[]);
+    let [early, late, too_late] = [1, 2, 3].map(|hop| rig.place(hop));
+    let suspends = |rig: &mut Rig, (batch, hop, relay): (BatchId, Hop, Identity)| {
+        crate::sanctions::report_at(rig, batch, hop, 3);
+        next(rig).record.member(relay.id()).unwrap().is_suspended()
+    };
+    for _ in 0..5 {
+        if std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
+            stop(&mut rig, 10);
+        }
+        assert!(is_repair(&next(&mut rig)));
+    }
+    rig.relays.borrow_mut().down.clear();
+    rig.crash(0..4);
+    rig.start(0..4);
+    rig.run(ROUND * 2);
+    assert!(suspends(&mut rig, early));
+    while rig.latest().record.term.draws(Epoch(1), rig.latest().epoch()) < 3 {
+        next(&mut rig);
+    }
+    assert!(suspends(&mut rig, late));
+    assert!(!is_repair(&rig.latest()) && !suspends(&mut rig, too_late));
+}

@@ -19,7 +19,7 @@ pub fn report_silence(rig: &mut Rig, hop: usize, witnesses: usize) -> NodeId {
     relay.id()
 }
 
-fn report_at(rig: &mut Rig, batch: BatchId, hop: Hop, witnesses: usize) {
+pub fn report_at(rig: &mut Rig, batch: BatchId, hop: Hop, witnesses: usize) {
     for seat in 0..witnesses {
         let silence = Silence { batch, hop, owed: Owed::Receipt };
         let signed = Signed::new(silence, &rig.coalition.authorities[seat].witness);

@@ -104,8 +104,11 @@ impl Listing {
         let why = self.why.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
         row("standing", format!("{}{why}", self.standing));
         for CutLink { with, epoch } in &self.cuts {
-            let (with, lapse) = (with.short(), *epoch + Cut::LAPSE);
-            row("cut link", format!("with {with} in epoch {epoch}; lapses after epoch {lapse}"));
+            let (with, lapse) = (with.short(), Cut::LAPSE);
+            row(
+                "cut link",
+                format!("with {with} in epoch {epoch}; lapses within {lapse} draws of it"),
+            );
         }
         if !self.cuts.is_empty() {
             row("", "A cut is no sanction. Many suggest a slow link: run `lanternwire doctor`.");

@@ -10,8 +10,8 @@ use super::packets::names;
 use super::{Findings, Run, list};
 use crate::{BatchKey, Behaviour, Cheat, Document, Node, Role};
 
-/// A document holds evidence from no further back than this.
-const EVIDENCE_EPOCHS: u64 = 4;
+/// A document holds evidence from no more terms than this.
+const EVIDENCE_TERMS: u64 = 4;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanctions {
@@ -64,7 +64,7 @@ impl Run<'_> {
         let say = |one: &Sanction| format!("{} in epoch {}", one.relays, one.epoch);
         let honest = |one: &&Sanction| one.nodes.iter().all(|node| self.cast.plan.is_honest(*node));
         let unprovoked = |one: &&Sanction| {
-            let oldest = self.epochs.get(&(one.epoch - EVIDENCE_EPOCHS));
+            let oldest = self.epochs.get(&self.excused_from(one));
             let since = oldest.map_or(Round(0), |oldest| oldest.certified.directory.starts);
             let before = self.cast.start_of(since)..self.cast.start_of(one.starts);
             !one.nodes.iter().any(|node| self.is_fair_game(*node, &before))
@@ -100,6 +100,22 @@ impl Run<'_> {
             cuts,
             cheats,
         }
+    }
+
+    /// The first epoch in which an outage excuses a sanction. Repairs put it further back only as
+    /// far as an offence that the document cites, and that had not lapsed.
+    fn excused_from(&self, one: &Sanction) -> Epoch {
+        let usual = self.cast.network().params.epoch_rounds;
+        let is_draw = |epoch: &u64| {
+            let document = self.epochs.get(&Epoch(*epoch));
+            document.is_none_or(|one| one.certified.directory.params.epoch_rounds == usual)
+        };
+        let counts = |offence: &Epoch| {
+            ((offence.0 + 1..one.epoch.0).filter(is_draw).count() as u64) < EVIDENCE_TERMS
+        };
+        let cited = |node: &Node| self.epochs.get(&one.epoch)?.offences.get(&self.cast.id(*node)?);
+        let offences = one.nodes.iter().filter_map(cited).copied().filter(counts);
+        offences.fold(one.epoch - EVIDENCE_TERMS, Epoch::min)
     }
 
     /// The hostile relays that had no chance to cheat, so that the run shows nothing about them.

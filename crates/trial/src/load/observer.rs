@@ -49,7 +49,9 @@ impl Observer {
                 let roster = whole.verify(cast.network()).ok()?;
                 let wanted = &mut self.seats[index].wanted;
                 (roster.epoch == *wanted).then(|| *wanted = *wanted + 1)?;
+                let suspended = whole.record.members.iter().filter(|one| one.is_suspended());
                 let document = Document {
+                    offences: suspended.map(|one| (one.id, one.judged)).collect(),
                     expelled: whole.record.expelled().collect(),
                     suspended: whole.record.suspended().collect(),
                     cuts: whole.record.cuts.iter().map(|cut| cut.ends).collect(),

@@ -4,8 +4,9 @@
 //! reachable, honest relay. A relay is reported only for a batch that it signed for itself, or for
 //! answering nothing at all, and an honest relay can end either with a statement of its own.
 
+use lanternwire_directory::Term;
 use lanternwire_machine::Awake;
-use lanternwire_protocol::{HOPS, Hop, Owed, Signed, Silence};
+use lanternwire_protocol::{BatchId, Epoch, HOPS, Hop, Owed, Round, Signed, Silence};
 
 use super::errands::Errand;
 use super::{ASKING, Case, TICKS_A_ROUND};
@@ -19,9 +20,16 @@ pub(super) const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
 /// An honest relay files a notice for a missing return by this many rounds after the batch's, and
 /// keeps a stalled batch's packets until then.
 pub(super) const RETURN_ROUNDS: u64 = 16;
-/// A relay that has lost its disk fetches the last 16 directories. Half of them leaves room for
-/// the epochs that pass while it is asked.
-const ANSWERABLE_EPOCHS: u64 = 8;
+/// A relay that has lost its disk fetches the directories of up to 16 terms. Half of them leaves
+/// room for those that pass while it is asked.
+const ANSWERABLE_TERMS: u64 = 8;
+
+/// Whether the batch's directory is well within those that relays hold, in `round` with `newest`.
+fn is_remembered(batch: BatchId, (round, newest): (Round, Epoch), term_rounds: u64) -> bool {
+    let most_epochs = ANSWERABLE_TERMS * (Term::MOST_REPAIRS + 1);
+    let is_young = round <= batch.round + (ANSWERABLE_TERMS - 1) * term_rounds;
+    batch.epoch + if is_young { most_epochs } else { ANSWERABLE_TERMS } >= newest
+}
 
 impl Case {
     /// Whether this tick must not count against anyone, because the fault may be the witness's own.
@@ -41,7 +49,7 @@ impl Case {
     pub(super) fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
         let batch = self.dossier.batch;
         if outlook.round <= self.roster.params.last_round(batch.round, HOPS)
-            || !self.is_answerable()
+            || !self.is_answerable(outlook)
         {
             return None;
         }
@@ -53,9 +61,9 @@ impl Case {
 
     /// Whether every honest relay still knows the batch's epoch, even after losing its disk, and
     /// otherwise still has the batch's trail.
-    fn is_answerable(&self) -> bool {
-        let (batch, (round, newest)) = (self.dossier.batch, self.moved);
-        batch.epoch + ANSWERABLE_EPOCHS >= newest
+    fn is_answerable(&self, outlook: &Outlook) -> bool {
+        let (batch, (round, _)) = (self.dossier.batch, self.moved);
+        is_remembered(batch, self.moved, outlook.follower.network().params.epoch_rounds)
             && round + 2 * PATIENCE_ROUNDS <= batch.round + self.roster.params.list_rounds
     }
 
@@ -105,5 +113,19 @@ impl Case {
             }
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repairs_do_not_shorten_the_time_in_which_a_batch_is_answered_for() {
+        let (network, directory) = Default::default();
+        let batch = BatchId { network, epoch: Epoch(1), directory, cascade: 0, round: Round(0) };
+        let at = |round, newest| is_remembered(batch, (Round(round), Epoch(newest)), 900);
+        assert!(at(1800, 15) && at(7200, 9));
+        assert!(!at(7200, 10) && !at(1800, 58));
     }
 }
