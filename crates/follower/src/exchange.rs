@@ -147,17 +147,26 @@ impl Follower {
 
     /// So that a cascade stops and starts together even if some of it can't reach a witness.
     pub(crate) fn tell_neighbours(&self, before: &Roster, io: &mut Io) {
+        let neighbours = self.neighbours([before, self.newest()]);
+        if !neighbours.is_empty() {
+            send_directory(self.newest(), neighbours, io);
+        }
+    }
+
+    /// The relays beside this one in any of these directories.
+    pub(crate) fn neighbours<'a>(
+        &self,
+        rosters: impl IntoIterator<Item = &'a Roster>,
+    ) -> BTreeSet<NodeId> {
         let mut neighbours = BTreeSet::new();
-        for roster in [before, self.newest()] {
+        for roster in rosters {
             if let Some((index, hop)) = roster.place_of(self.me) {
                 let cascade = &roster.cascades[usize::from(index)];
                 let beside = hop.previous().into_iter().chain(hop.next());
                 neighbours.extend(beside.map(|hop| cascade[hop.index()].id));
             }
         }
-        if !neighbours.is_empty() {
-            send_directory(self.newest(), neighbours, io);
-        }
+        neighbours
     }
 }
 

@@ -26,6 +26,9 @@ use shelf::Shelf;
 /// A witness's word counts for this many rounds.
 const FRESH_ROUNDS: u64 = 3;
 
+/// The epochs that can have batches under way: the next, the running one and the one before.
+const LIVE_EPOCHS: usize = 3;
+
 pub struct Follower {
     network: Network,
     me: NodeId,
@@ -117,7 +120,7 @@ impl Follower {
         self.roster(batch.epoch).filter(|roster| roster.cascade(batch).is_ok())
     }
 
-    /// Every directory held, oldest first: the founding one and up to 16 of the newest.
+    /// Every directory held, oldest first: the founding one and a run of the newest.
     pub fn rosters(&self) -> impl DoubleEndedIterator<Item = &Roster> {
         self.shelf.all()
     }
@@ -259,6 +262,8 @@ impl Follower {
         let all = self.others.iter().cloned().chain(self.shelf.servers());
         let peers: BTreeMap<NodeId, Peer> = all.map(|peer| (peer.id, peer)).collect();
         io.actions.push(Action::Admit(peers.into_values().filter(|p| p.id != self.me).collect()));
+        let neighbours = self.neighbours(self.rosters().rev().take(LIVE_EPOCHS));
+        io.actions.push(Action::Reserve(neighbours.into_iter().collect()));
     }
 
     /// Also forgets what was fetched: a new epoch or period may admit keys that were dropped.

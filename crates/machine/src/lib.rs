@@ -80,6 +80,9 @@ pub enum Input {
 pub enum Action {
     /// Replaces the set of servers that may connect, and says where to dial them.
     Admit(Vec<Peer>),
+    /// Replaces the few admitted servers whose messages, in both directions, have room of their
+    /// own that no other server's can take.
+    Reserve(Vec<NodeId>),
     /// Sends to an admitted server. Messages keep their order, except that short ones overtake
     /// long ones. One may come twice if a connection breaks. A message to a server that can't be
     /// reached is dropped, so machines resend on their own timers.

@@ -253,6 +253,8 @@ impl<M: Machine + 'static> Node<M> {
         for action in self.lent.actions.drain(..) {
             match (action, &mut self.links, &mut self.public) {
                 (Action::Admit(peers), Some(links), _) => links.admit(peers),
+                (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
+                (Action::Reserve(_), None, _) => {}
                 (Action::Send { to, bytes }, Some(links), _) => {
                     links.send(to, bytes, net);
                     sent = true;

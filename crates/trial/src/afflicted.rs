@@ -60,7 +60,7 @@ impl Afflictions {
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } | Action::Call { .. } => self.reaches(None, io.now),
-            Action::Admit(_) | Action::HangUp(_) | Action::Withdraw(_) => true,
+            Action::Admit(_) | Action::Reserve(_) | Action::HangUp(_) | Action::Withdraw(_) => true,
         });
         io.actions.append(&mut actions);
         result

@@ -137,7 +137,7 @@ impl World {
                 }
             }
             // A simulated request leaves at once.
-            Action::Withdraw(_) => {}
+            Action::Withdraw(_) | Action::Reserve(_) => {}
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
                     self.traffic.requests.remove(&request);

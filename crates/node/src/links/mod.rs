@@ -60,6 +60,9 @@ pub struct Links {
     strangers: Vec<usize>,
     /// Bytes of half-received messages, over all links.
     held: usize,
+    /// Peers with room of their own. Within it they count towards no shared bound, and none costs
+    /// them a message.
+    reserved: BTreeSet<NodeId>,
 }
 
 impl Links {
@@ -80,6 +83,7 @@ impl Links {
             shipping: BTreeSet::new(),
             strangers: Vec::new(),
             held: 0,
+            reserved: BTreeSet::new(),
         })
     }
 
@@ -119,6 +123,21 @@ impl Links {
         for slot in self.strangers.clone() {
             self.list(slot);
         }
+    }
+
+    pub fn reserve(&mut self, peers: Vec<NodeId>) {
+        self.reserved = peers.into_iter().collect();
+    }
+
+    /// The peers that share a bound, with the bytes of each: all but those within their own room.
+    fn sharers(
+        &self,
+        bytes: impl Fn(&Admitted) -> usize,
+        net: &Net,
+    ) -> impl Iterator<Item = (NodeId, &Admitted, usize)> {
+        let room = net.options.limits.message;
+        let all = self.peers.iter().map(move |(id, peer)| (*id, peer, bytes(peer)));
+        all.filter(move |(id, _, bytes)| *bytes > room || !self.reserved.contains(id))
     }
 
     pub fn send(&mut self, to: NodeId, bytes: Bytes, net: &mut Net) {
@@ -375,8 +394,17 @@ impl Links {
         }
     }
 
-    fn queued(&self) -> impl Iterator<Item = usize> {
-        self.links.iter().map(|(_, link)| link.outbox.len())
+    /// The link to close, if too much is queued. It goes by age, as in `shed`, and of those that
+    /// fell behind together the fullest goes.
+    fn furthest_behind(&self, net: &Net) -> Option<usize> {
+        let queued = |peer: &Admitted| peer.slots().map(|at| self.links[at].outbox.len()).sum();
+        let total: usize = self.sharers(queued, net).map(|(.., bytes)| bytes).sum();
+        let slots = self.sharers(queued, net).flat_map(|(_, peer, _)| peer.slots());
+        let behind = slots.filter_map(|slot| {
+            let link = &self.links[slot];
+            Some((link.behind_since?, Reverse(link.outbox.len()), slot))
+        });
+        behind.min().map(|(.., slot)| slot).filter(|_| total > 4 * net.options.limits.message)
     }
 
     /// Ends slow handshakes, and links that hold too much between them. Called about once a second.
@@ -396,12 +424,7 @@ impl Links {
                 link.behind_since.or(Some(net.now.awake)).filter(|_| !link.outbox.is_empty());
         }
         self.sweep_long(net);
-        while self.queued().sum::<usize>() > 4 * net.options.limits.message {
-            // By age, as in `shed`. Of those that fell behind together, the fullest goes.
-            let behind = self.links.iter().filter_map(|(slot, link)| {
-                Some((link.behind_since?, Reverse(link.outbox.len()), slot))
-            });
-            let Some((.., slot)) = behind.min() else { break };
+        while let Some(slot) = self.furthest_behind(net) {
             self.close(slot, &Broken::Other("it is too far behind"), net);
         }
         // An error from `accept` leaves connections waiting, and no event will announce them.

@@ -11,6 +11,7 @@ use lanternwire_machine::{Input, NodeId};
 use super::Links;
 use super::freight::{SIDES, Taken};
 use super::link::{Broken, Frame, State};
+use super::peer::Admitted;
 use crate::net::Net;
 
 /// A shorter message fits in one stream's window, and is not worth four handshakes.
@@ -40,7 +41,8 @@ impl Links {
         self.shipping.insert(to);
         // By age, as in `shed`: peers that never read must not make a batch for another the victim.
         while self.queued_long() > 3 * limit {
-            let queues = self.peers.values_mut().map(|peer| &mut peer.outgoing);
+            let sharers = self.peers.iter_mut().filter(|(id, _)| !self.reserved.contains(id));
+            let queues = sharers.map(|(_, peer)| &mut peer.outgoing);
             let oldest = queues.filter(|one| !one.is_empty()).min_by_key(|one| one.waiting_since());
             let oldest = oldest.expect("queued bytes have a peer");
             let kept = oldest.messages().len() - 1;
@@ -48,9 +50,10 @@ impl Links {
         }
     }
 
-    /// The memory that long messages hold. One that goes to several peers counts once.
+    /// The memory that long messages hold, but for peers with room of their own. One that goes to
+    /// several peers counts once.
     fn queued_long(&self) -> usize {
-        let peers = self.shipping.iter().filter_map(|id| self.peers.get(id));
+        let peers = self.shipping.difference(&self.reserved).filter_map(|id| self.peers.get(id));
         let messages = peers.flat_map(|peer| peer.outgoing.messages());
         messages.map(|one| (one.as_ptr(), one.len())).collect::<BTreeMap<_, _>>().values().sum()
     }
@@ -140,9 +143,17 @@ impl Links {
     /// To go by size would let many peers park a little each, and so pick an honest batch.
     pub(super) fn shed(&mut self, net: &mut Net) {
         while self.held > 2 * net.options.limits.message {
-            let ages = self.peers.iter().filter_map(|(id, peer)| {
+            let held = |peer: &Admitted| {
+                let frames = peer.slots().map(|slot| self.links[slot].reader.held());
+                peer.incoming.held() + frames.sum::<usize>()
+            };
+            let shared: usize = self.sharers(held, net).map(|(.., bytes)| bytes).sum();
+            if shared <= 2 * net.options.limits.message {
+                return;
+            }
+            let ages = self.sharers(held, net).filter_map(|(id, peer, _)| {
                 let frames = peer.slots().filter_map(|slot| self.links[slot].unfinished_since());
-                Some((frames.chain(peer.incoming.unfinished_since()).min()?, *id))
+                Some((frames.chain(peer.incoming.unfinished_since()).min()?, id))
             });
             let Some((_, id)) = ages.min() else { return };
             self.held -= self.peer(id).incoming.held();

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::ops::Range;
+use std::sync::mpsc;
 use std::thread;
 
 use lanternwire_machine::{Action, Bytes, Duration, Peer};
@@ -16,6 +17,11 @@ const PARKED: usize = 800 << 10;
 
 /// A path to `node` that takes one connection, and loses all but its first [`PARKED`] bytes.
 fn dead_end(node: &Probe) -> SocketAddr {
+    held_up(node, mpsc::channel().1)
+}
+
+/// The same, except that the rest passes if `go_on` says so.
+fn held_up(node: &Probe, go_on: mpsc::Receiver<()>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (at, to) = (listener.local_addr().unwrap(), node.node.listening.peers.unwrap());
     thread::spawn(move || {
@@ -25,6 +31,9 @@ fn dead_end(node: &Probe) -> SocketAddr {
         thread::spawn(move || std::io::copy(&mut from, &mut back));
         std::io::copy(&mut (&caller).take(PARKED as u64), &mut node)?;
         node.flush()?;
+        if go_on.recv().is_ok() {
+            return std::io::copy(&mut &caller, &mut node);
+        }
         std::io::copy(&mut &caller, &mut std::io::sink())
     });
     at
@@ -50,6 +59,43 @@ fn many_small_unfinished_messages_cannot_crowd_out_a_large_one() {
         honest.send(1, long(4 << 20));
         assert!(node.message(2) == long(4 << 20));
     }
+}
+
+#[test]
+fn no_flood_of_unfinished_messages_costs_a_neighbour_its_own() {
+    let patient = |seed| Options { round: PATIENCE, ..server(seed) };
+    let mut tight = patient(1);
+    tight.limits.message = 2 << 20;
+    let node = Probe::start(tight);
+    node.act(Action::Admit((2..13).map(|seed| Peer { id: id(seed), address: None }).collect()));
+    node.act(Action::Reserve(vec![id(2), id(3)]));
+    let begin = |seed, path| {
+        let sender = Probe::start(patient(seed));
+        sender.act(Action::Admit(vec![Peer { id: id(1), address: Some(address(Some(path))) }]));
+        sender.send(1, long(2 << 20));
+        node.until(|traffic| {
+            traffic.link_bytes_received >= u64::from(seed - 1) * (PARKED as u64 - 10_000)
+        });
+        sender
+    };
+    let (go_on, waiting) = mpsc::channel();
+    let _neighbour = begin(2, held_up(&node, waiting));
+    let _hostile: Vec<_> = (3..13).map(|seed| begin(seed, dead_end(&node))).collect();
+    go_on.send(()).unwrap();
+    assert!(node.message(2) == long(2 << 20));
+}
+
+#[test]
+fn no_flood_of_unread_messages_pushes_out_one_for_a_neighbour() {
+    let (node, others) = hub(3 << 20, 2..8);
+    node.act(Action::Reserve(vec![id(2)]));
+    let mut deaf: Vec<_> = others.iter().map(Probe::stall).collect();
+    node.send(2, long(3 << 20));
+    thread::sleep(Duration::from_millis(50));
+    (3..8).for_each(|seed| node.send(seed, long((2 << 20) + usize::from(seed))));
+    node.until(|traffic| traffic.messages_dropped > 0);
+    drop(deaf.remove(0));
+    assert!(others[0].message(1) == long(3 << 20));
 }
 
 /// A node whose messages may have `limit` bytes, and the peers with these seeds.
