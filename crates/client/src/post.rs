@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternwire_machine::{Bytes, Disk, Rng};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Hop, Network, Roster, Round};
+use lanternwire_protocol::{Hop, Params, Roster, Round};
 use lanternwire_store::Error;
 use rand::seq::IndexedRandom;
 
@@ -25,14 +25,14 @@ pub struct Post {
 
 impl Post {
     /// With the complaints that the first phone last saved.
-    pub fn open(network: &Network, disk: &mut dyn Disk) -> Result<Self, Error> {
-        let held = Some(Complaints::open(network, disk)?).filter(|held| !held.is_empty());
+    pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
+        let held = Some(Complaints::open(disk)?).filter(|held| !held.is_empty());
         let complaints = held.into_iter().map(|held| (PhoneId(0), held)).collect();
         Ok(Self { mail: BTreeMap::new(), complaints })
     }
 
-    pub fn save_complaints(&self, disk: &mut dyn Disk) -> Result<(), Error> {
-        self.complaints.get(&PhoneId(0)).unwrap_or(&Complaints::default()).save(disk)
+    pub fn save_complaints(&self, params: &Params, disk: &mut dyn Disk) -> Result<(), Error> {
+        self.complaints.get(&PhoneId(0)).unwrap_or(&Complaints::default()).save(params, disk)
     }
 
     pub fn drop_complaints(&mut self) {

@@ -11,9 +11,10 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
 use lanternwire_message::{Answer, Filing, Fragment, Progress};
-use lanternwire_protocol::packet::{Sent, answer_digest, packet_digest};
+use lanternwire_protocol::packet::{Sent, answer_digest, answer_len, packet_digest};
 use lanternwire_protocol::{
-    ByRelay, Complaint, Digest, Finding, Hop, MailboxId, Params, Roster, Round, Signed,
+    ByRelay, Complaint, Digest, Finding, HOPS, Hop, MailboxId, NodeId, Params, Roster, Round,
+    Signed,
 };
 use rand::seq::SliceRandom;
 
@@ -43,8 +44,8 @@ pub struct Complaints {
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Case<R = Roster> {
-    roster: R,
+struct Case {
+    setting: Setting,
     complaint: Complaint,
     /// The same complaint about each hop before, from the entry on.
     earlier: Vec<Complaint>,
@@ -54,6 +55,14 @@ struct Case<R = Roster> {
     patience: Patience,
     /// Witnesses that have called the matter closed, either way.
     closings: usize,
+}
+
+/// What a case needs of its batch's directory. Unlike that, it has one size.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Setting {
+    params: Params,
+    relays: [NodeId; HOPS],
+    witnesses: u16,
 }
 
 /// What the witness in hand has used up.
@@ -77,10 +86,17 @@ impl Complaints {
 
     /// `answer` is as it reached the phone, or empty.
     pub fn file(&mut self, sent: &Sent, answer: &[u8], hop: Hop, roster: Roster, rng: &mut Rng) {
-        if self.queue.len() + self.resting.len() < MAX_HELD {
+        if self.queue.len() + self.resting.len() < MAX_HELD
+            && let Ok(cascade) = roster.cascade(&sent.batch)
+        {
+            let (params, witnesses) = (roster.params, roster.seats.len() as u16);
+            let setting =
+                Setting { params, relays: cascade.each_ref().map(|one| one.id), witnesses };
+            // What is too long to be an answer counts as none, or an entry could lengthen the file.
+            let answer = if answer.len() > answer_len(&params, 0) { &[] } else { answer };
             let earlier = Hop::all().take(hop.index()).map(|hop| sent.complaint(hop, answer));
             let complaint = sent.complaint(hop, answer);
-            self.queue.push_back(Case::new(complaint, earlier.collect(), roster, rng));
+            self.queue.push_back(Case::new(complaint, earlier.collect(), setting, rng));
         }
     }
 
@@ -98,7 +114,7 @@ impl Complaints {
         self.review(cx.view.newest(), &cx.view.network.params);
         while !self.out {
             let case = self.queue.front_mut()?;
-            let forgotten = cx.round > case.complaint.batch.round + case.roster.params.list_rounds;
+            let forgotten = cx.round > case.complaint.batch.round + case.setting.params.list_rounds;
             match case.witnesses.last().filter(|_| !forgotten) {
                 Some(_) if case.patience.pause > 0 => {
                     case.patience.pause -= 1;
@@ -158,7 +174,7 @@ impl Complaints {
         case.next_witness();
         case.report(Some(finding), cx);
         if let Some(complaint) = earlier {
-            self.queue.push_front(Case::new(complaint, case.earlier, case.roster, cx.rng));
+            self.queue.push_front(Case::new(complaint, case.earlier, case.setting, cx.rng));
         } else if case.closings < cx.view.network.some_honest() {
             // Only once: a second liar could make it wait until the relays' lists are gone.
             if convicted && case.closings == 1 {
@@ -171,12 +187,12 @@ impl Complaints {
 }
 
 impl Case {
-    fn new(complaint: Complaint, earlier: Vec<Complaint>, roster: Roster, rng: &mut Rng) -> Self {
-        let mut witnesses: Vec<_> = roster.mailbox_ids().take(roster.seats.len()).collect();
+    fn new(complaint: Complaint, earlier: Vec<Complaint>, setting: Setting, rng: &mut Rng) -> Self {
+        let mut witnesses: Vec<_> = (0..setting.witnesses).map(MailboxId).collect();
         witnesses.shuffle(rng);
         let filing = Filing::new(&complaint);
         let patience = Patience::default();
-        Self { roster, complaint, earlier, filing, witnesses, patience, closings: 0 }
+        Self { setting, complaint, earlier, filing, witnesses, patience, closings: 0 }
     }
 
     fn next_witness(&mut self) {
@@ -191,9 +207,8 @@ impl Case {
 
     /// Whether a later directory gives the lie to a witness that spoke of a conviction.
     fn both_still_serve(&self, later: &Roster) -> bool {
-        let relays = self.roster.cascade(&self.complaint.batch);
-        let mut examined = relays.into_iter().flatten().skip(self.complaint.hop.index()).take(2);
-        examined.all(|relay| later.place_of(relay.id).is_some())
+        let mut examined = self.setting.relays.iter().skip(self.complaint.hop.index()).take(2);
+        examined.all(|relay| later.place_of(*relay).is_some())
     }
 
     /// Whether the hop's own signature shows that the harm was done before it. Walking back gives
@@ -225,7 +240,7 @@ impl Case {
 
     fn is_by_hop<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
         statement.body.place() == (&self.complaint.batch, self.complaint.hop)
-            && self.roster.check(statement).is_ok()
+            && statement.check_from(self.setting.relays[self.complaint.hop.index()]).is_ok()
     }
 }
 

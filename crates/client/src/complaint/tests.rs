@@ -4,6 +4,7 @@ use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{HybridSecret, MixSecret};
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Disk, Io, Now};
+use lanternwire_message::Piece;
 use lanternwire_protocol::packet::{Route, build};
 use lanternwire_protocol::{Certified, Directory, Endpoint, Epoch, Params, Receipt, RelayEntry};
 use lanternwire_store::MemoryDisk;
@@ -19,6 +20,8 @@ const SECRET: &[u8] = b"what the packet held";
 /// A phone with one complaint, about hop [`HOP`], on a network of nine witnesses.
 struct Harmed {
     coalition: Coalition,
+    roster: Roster,
+    sent: Sent,
     view: View,
     complaints: Complaints,
     rng: Rng,
@@ -47,11 +50,11 @@ impl Harmed {
         let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
         let sent = build(&params, &route, SECRET, &mut rng);
         let mut complaints = Complaints::default();
-        complaints.file(&sent, &[], Hop::new(HOP).unwrap(), roster, &mut rng);
+        complaints.file(&sent, &[], Hop::new(HOP).unwrap(), roster.clone(), &mut rng);
         let (disk, actions) = (&mut MemoryDisk::new(), &mut Vec::new());
         let mut io = Io { now: Now::default(), disk, rng: &mut rng, actions };
         let view = View::open(coalition.network.clone(), 0, &mut io).unwrap();
-        Self { coalition, view, complaints, rng }
+        Self { coalition, roster, sent, view, complaints, rng }
     }
 
     fn case(&self) -> &Case {
@@ -69,15 +72,15 @@ impl Harmed {
     /// Returns what the disk held.
     fn restart(&mut self) -> Vec<u8> {
         let disk = &mut MemoryDisk::new();
-        self.complaints.save(disk).unwrap();
-        self.complaints = Complaints::open(&self.coalition.network, disk).unwrap();
+        self.complaints.save(&self.roster.params, disk).unwrap();
+        self.complaints = Complaints::open(disk).unwrap();
         let len = disk.size("complaints").unwrap().unwrap();
         disk.read("complaints", 0, len as usize).unwrap()
     }
 
     /// "The packet is not in this input", under a receipt for hop [`HOP`] by the relay at `signer`.
     fn never_arrived(&self, signer: usize, input: Vec<Digest>) -> Finding {
-        let Case { roster, complaint, .. } = self.case();
+        let (roster, complaint) = (&self.roster, &self.case().complaint);
         let receipt = Receipt {
             batch: complaint.batch,
             hop: complaint.hop,
@@ -119,7 +122,7 @@ fn word_of_a_conviction_holds_only_if_a_relay_leaves_the_directory() {
     let mut phone = Harmed::new();
     phone.hear(Finding::Convicted);
     let (_, case) = &phone.complaints.resting[0];
-    assert!(case.both_still_serve(&case.roster));
+    assert!(case.both_still_serve(&phone.roster));
     assert!(!case.both_still_serve(&Roster::founding(&phone.coalition.network)));
     assert_eq!(phone.complaints.active(), 0);
 }
@@ -128,7 +131,7 @@ fn word_of_a_conviction_holds_only_if_a_relay_leaves_the_directory() {
 fn a_relay_that_sits_out_a_repair_ends_no_complaint() {
     for (is_back, active) in [(true, 1), (false, 0)] {
         let mut phone = Harmed::new();
-        let (first, usual) = (Directory::clone(&phone.case().roster), Params::default());
+        let (first, usual) = (Directory::clone(&phone.roster), Params::default());
         phone.hear(Finding::Convicted);
         for (starts, epoch_rounds, placed) in [(20, 880, false), (900, 900, is_back)] {
             let cascades = if placed { first.cascades.clone() } else { Vec::new() };
@@ -167,4 +170,36 @@ fn only_a_restart_with_a_piece_in_flight_uses_up_a_witness() {
     phone.complaints.out = true;
     phone.restart();
     assert_eq!((phone.case().witnesses.len(), phone.complaints.out), (8, false));
+}
+
+#[test]
+fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
+    let mut phone = Harmed::new();
+    let mut lengths = vec![phone.restart().len()];
+    phone.complaints = Complaints::default();
+    lengths.push(phone.restart().len());
+    let params = phone.roster.params;
+    for (hop, answer) in [(Hop::ENTRY, 1 << 20), (Hop::EXIT, 0)].repeat(2) {
+        phone.complaints.file(
+            &phone.sent,
+            &vec![0; answer],
+            hop,
+            phone.roster.clone(),
+            &mut phone.rng,
+        );
+        lengths.push(phone.restart().len());
+    }
+    for case in &mut phone.complaints.queue {
+        let answer = vec![0; answer_len(&params, 0)];
+        let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[]) };
+        *case = Case::new(longest.clone(), vec![longest; HOPS - 1], case.setting, &mut phone.rng);
+        let room = Fragment::room_out(&params);
+        for index in 0..(MAX_FINDING / room) as u16 {
+            let piece = Piece { index, count: 8, bytes: vec![1; room] };
+            assert_eq!(case.filing.take(&params, Answer::Finding(piece)), Progress::Going);
+        }
+    }
+    lengths.push(phone.restart().len());
+    assert_eq!(phone.complaints.active(), MAX_HELD);
+    assert!(lengths.iter().all(|len| *len == lengths[0] && *len < 100_000), "{lengths:?}");
 }

@@ -127,7 +127,7 @@ impl Phones {
         let view = View::open(config.network.clone(), VIEW_CALLS, io)?;
         Ok(Self {
             events: view.rosters().cloned().map(Event::Directory).collect(),
-            post: Post::open(&config.network, io.disk)?,
+            post: Post::open(io.disk)?,
             unsaved: false,
             config,
             view,
@@ -201,7 +201,7 @@ impl Phones {
     /// Erases every complaint, on the disk too.
     pub fn drop_complaints(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
         self.post.drop_complaints();
-        self.post.save_complaints(io.disk)
+        self.post.save_complaints(&self.config.network.params, io.disk)
     }
 
     /// Starts a conversation under a random key. This does the newsroom's work, which may take
@@ -295,7 +295,7 @@ impl Phones {
     fn save_complaints(&mut self, io: &mut Io) {
         if std::mem::take(&mut self.unsaved) && self.config.phones == 1 {
             // On a full disk the complaints go on from memory.
-            let _ = self.post.save_complaints(io.disk);
+            let _ = self.post.save_complaints(&self.config.network.params, io.disk);
         }
     }
 }
