@@ -52,9 +52,9 @@ async def false_answer(response):
 def test_a_phone_moves_on_only_from_an_entry_that_fails_it(demo, monkeypatch, entry, moves_on):
     ask, spoilt = wire.ask, list[bytes]()
 
-    async def meddle(server, request):
+    async def meddle(server, request, *limit):
         is_submit = request[0] == 3
-        async for response in ask(server, request):
+        async for response in ask(server, request, *limit):
             # A slot that falls on the change of epoch is declined first, and that passes untouched.
             if is_submit and not spoilt and isinstance(response, Acceptance):
                 spoilt.extend([request, encode(response.receipt.body.batch)])
@@ -69,6 +69,31 @@ def test_a_phone_moves_on_only_from_an_entry_that_fails_it(demo, monkeypatch, en
     carried = asyncio.run(asyncio.wait_for(one_slot(), 60))
     assert read_answer(carried.answer) == Nothing()
     assert (encode(carried.receipt.acceptance.receipt.body.batch) != spoilt[1]) == moves_on
+
+
+def test_a_phone_stops_connecting_when_its_round_ends_and_tries_again_later(demo, monkeypatch):
+    network = Network(read_genesis(Path(demo["genesis"]).read_bytes()))
+    connect, rounds = asyncio.open_connection, list[int]()
+
+    async def full_port(*address):
+        if rounds:
+            return await connect(*address)
+        rounds.append(int(network.now()))
+        try:
+            await asyncio.Event().wait()
+        finally:
+            given_up.append(network.now() - rounds[0])
+
+    async def one_slot():
+        slots = Slots(network, LANE, phase=0)
+        await slots.wait()
+        monkeypatch.setattr(asyncio, "open_connection", full_port)
+        return await slots.carry(0, encode(cover(), Payload))
+
+    given_up = list[float]()
+    carried = asyncio.run(asyncio.wait_for(one_slot(), 60))
+    assert 0.99 < given_up[0] < 1.75
+    assert carried.receipt.acceptance.receipt.body.batch.round > rounds[0]
 
 
 @pytest.mark.parametrize("count", [2, 5, 12])

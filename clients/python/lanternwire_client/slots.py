@@ -52,13 +52,17 @@ class Try:
         self.batch = self.directory.batch(cascade, round)
         self.acceptance: Acceptance | None = None
         self.declined: wire.Why | None = None
+        self.unreached = False
         self.patient_until = round + 1.75
 
     async def run(self, mailbox: int, key: bytes, payload: bytes) -> Carried | None:
         with suppress(*wire.FAILURES):
             self.sent = build(self.directory.layers(self.batch), mailbox, key, payload)
             self.digest = packet_digest(0, self.sent.packet)
-            last = await self._ask(wire.submit_request(self.batch, self.sent.packet))
+            closes = self.batch.round + 1
+            request = wire.submit_request(self.batch, self.sent.packet)
+            last = await self._ask(request, self.network.seconds_until(closes))
+            self.unreached = last is None and self.network.now() >= closes
             for _ in range(COLLECTS):
                 if not isinstance(last, wire.Taken | Acceptance):
                     break
@@ -90,11 +94,11 @@ class Try:
         answered_by = self.batch.round + 2.75 + 150 * thousands / params.round_ms
         self.patient_until = max(self.patient_until, answered_by)
 
-    async def _ask(self, request: bytes) -> object:
+    async def _ask(self, request: bytes, connect_seconds: float | None = None) -> object:
         """The last response, or the acceptance if the connection breaks after one."""
         entry = self.directory.cascades[self.batch.cascade][0].endpoint
         with suppress(OSError, EOFError):
-            async with aclosing(wire.ask(entry, request)) as responses:
+            async with aclosing(wire.ask(entry, request, connect_seconds)) as responses:
                 async for response in responses:
                     if not isinstance(response, Acceptance):
                         return response
@@ -176,11 +180,13 @@ class Slots:
                 number += not (stale and len(tasks) == 1)
                 if attempt.declined == wire.Why.WRONG_ROUND:
                     network.doubt_clock()
-                busy += attempt.declined == wire.Why.BUSY
+                busy += attempt.declined == wire.Why.BUSY or attempt.unreached
                 if not carried and busy >= min(len(order), LATER_BUSY if rests else FIRST_BUSY):
                     busy, rests = 0, rests + 1
                     later = round + min(rests, LONGEST_REST) + random.uniform(0, 0.85)
                     carried = await self._watch(tasks, later)
+                elif not carried and attempt.unreached:
+                    carried = await self._watch(tasks, round + 1 + random.uniform(0, 0.85))
             else:
                 carried = await self._watch(tasks, round + 1.2)
                 network.doubt_clock()

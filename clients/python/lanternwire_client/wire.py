@@ -77,9 +77,12 @@ RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Ans
 RESPONSES[10] = Declined
 
 
-async def ask(server: Endpoint, request: bytes) -> AsyncGenerator[object, None]:
-    """Yields each response. The caller sets the time limit."""
-    reader, writer = await asyncio.open_connection(server.peers.host, server.public_port)
+async def ask(
+    server: Endpoint, request: bytes, connect_seconds: float | None = None
+) -> AsyncGenerator[object, None]:
+    """Yields each response. Once it has connected, the caller sets the time limit."""
+    async with asyncio.timeout(connect_seconds):
+        reader, writer = await asyncio.open_connection(server.peers.host, server.public_port)
     with closing(writer):
         writer.write(HEADER.pack(1 + len(request), 0) + VERSION + request)
         tag = 0
