@@ -183,7 +183,8 @@ class Slots:
                 busy += attempt.declined == wire.Why.BUSY or attempt.unreached
                 if not carried and busy >= min(len(order), LATER_BUSY if rests else FIRST_BUSY):
                     busy, rests = 0, rests + 1
-                    later = round + min(rests, LONGEST_REST) + random.uniform(0, 0.85)
+                    rest = attempt.unreached + min(rests, LONGEST_REST)
+                    later = round + rest + random.uniform(0, 0.85)
                     carried = await self._watch(tasks, later)
                 elif not carried and attempt.unreached:
                     carried = await self._watch(tasks, round + 1 + random.uniform(0, 0.85))

@@ -9,7 +9,7 @@ use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{BatchId, Params, Verdict, codec};
 use rand::Rng as _;
 
-use super::{Next, Report, Setback, Timer, Tries};
+use super::{Next, Outcome, Report, Setback, Timer, Tries};
 use crate::clock::Clock;
 use crate::inquiry::Inquiries;
 use crate::view::View;
@@ -55,12 +55,13 @@ impl Tries {
             self.timers.set(at, (call, Timer::Collect));
         } else if let Some(verdict) = one.returned.take() {
             self.judged(call, Some(verdict), io);
+        } else if one.is_unheard() && clock.round(now) > one.sent.batch.round {
+            self.reports.push_back(Report::Setback(one.id, Setback::Unreached));
+            self.finish(call, Outcome::NotAccepted, io);
         } else {
             one.parted = true;
             one.overdue_at = one.overdue_at.and(Some(now));
-            let unreached = one.is_unheard() && clock.round(now) > one.sent.batch.round;
-            let setback = if unreached { Setback::Unreached } else { Setback::Elsewhere };
-            self.reports.push_back(Report::Setback(one.id, setback));
+            self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
             self.timers.set(now, (call, Timer::Overdue));
         }
     }

@@ -2,6 +2,7 @@
 
 mod cohorts;
 mod complaints;
+mod connections;
 mod cost;
 mod crowds;
 mod messages;
