@@ -99,11 +99,18 @@ queries, and every changed test. It fuzzed nothing, and ran nothing at full size
 - **A phone's visits and rests** depend on what the entry says and on the batch's size, never on the packet.
 - **Repairs** need a quorum like any epoch, end with their term, and shorten no sentence and no cut that a draw's link earned.
 
-### Left
+### Left by the review, and taken up afterwards
 
-- Evidence of silence lasts four epochs, which repairs can make 30 rounds. A relay that also delays the reports escapes
-  its suspension. Counting terms would make the bound on a report seven times larger.
-- Servers hold 16 directories. With every repair taken, that can be 80 minutes of the two hours in which a complaint counts.
-- A link that needs over a round for a batch is now tolerated, but a hop before it can have it cut by sending late.
-- An enemy that can send a server about 150 MB while a full batch crosses can still have that batch shed.
-- A phone's file of complaints is longer while it holds one, and is written before its next call leaves.
+| Fault | Test | What was done |
+| --- | --- | --- |
+| Evidence of silence lasted four epochs, which repairs could make 30 rounds | `a_late_report_of_silence_counts_for_four_terms_however_many_repairs_they_hold` | It lasts four terms. A witness has one slot for each relay and term, so a liar's reports take no more room than before repairs |
+| Servers held 16 directories, and witnesses reported nobody after eight epochs: 80 minutes with every repair taken | `short_epochs_push_out_no_directory_whose_lists_are_still_kept`, `repairs_do_not_shorten_the_time_in_which_a_batch_is_answered_for` | Both go by rounds as well. The second test covers the rule alone, and no run takes a whole network through 14 repairs to a late inquiry |
+| Two quick repairs made a recent batch spend a witness's budget for old ones | None | A batch is recent for 24 rounds after its epoch's end |
+| A phone's file of complaints was longer while it held one | `the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest` | It is padded to one length. A case keeps five relay ids in place of its directory, which would have had no bound. The time to write it was not measured, and a file system that compresses would undo the padding |
+| An enemy that sent a server enough while a batch crossed had that batch shed. The same went for its queue at the sender | `no_flood_of_unfinished_messages_costs_a_neighbour_its_own`, `no_flood_of_unread_messages_pushes_out_one_for_a_neighbour` | Cascade neighbours have room of their own. Witnesses and mailboxes have no neighbours, and the threat model says what that costs |
+| A link that needs over a round for a batch can be cut by an earlier hop that sends late | | Not fixed, and stated in the promises. The far end could judge lateness by a batch's first byte, but then each hop could add three rounds to a delivery. Earlier deadlines for large batches would leave the first hops no time at all |
+| The Python client went on connecting after its round | `test_a_phone_stops_connecting_when_its_round_ends_and_tries_again_later` | It stops, and rests as the specification says |
+| Failed collects, and the retry after a withdrawn connection, had no test | `crates/client/tests/phone/connections.rs` | Collects were right. The retry was not: a second report of the same failure overrode the random wait, and all 200 phones of the test came back at one instant. They now spread over the round. No flood has been measured since |
+
+The lab's checker excuses a suspension by an outage in the last four epochs, as before. It now looks further back only to
+an offence that the document cites, if that is within four draws. The outside audit's rule is unchanged.
