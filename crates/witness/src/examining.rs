@@ -5,7 +5,7 @@ use lanternwire_machine::{Bytes, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{
-    BatchId, Complaint, Evidence, Finding, HOPS, Hop, Roster, Round, Verdict,
+    BatchId, Complaint, Evidence, Finding, HOPS, Hop, Params, Roster, Round, Verdict,
 };
 
 use crate::Witness;
@@ -29,9 +29,24 @@ const OWN: usize = 0;
 const COMPLAINTS: usize = 1;
 const READERS: usize = 2;
 pub const LIMITS: [Limits; 3] = [
-    Limits { jobs: 4096, bytes_a_second: 16 << 20, kept_bytes: 16 << 20 },
-    Limits { jobs: 16_384, bytes_a_second: 32 << 20, kept_bytes: 128 << 20 },
-    Limits { jobs: 512, bytes_a_second: 8 << 20, kept_bytes: 16 << 20 },
+    Limits {
+        jobs: 4096,
+        bytes_a_second: 16 << 20,
+        cascade_bytes_a_second: Params::ANSWER_RATE,
+        kept_bytes: 16 << 20,
+    },
+    Limits {
+        jobs: 16_384,
+        bytes_a_second: 32 << 20,
+        cascade_bytes_a_second: 512 << 10,
+        kept_bytes: 128 << 20,
+    },
+    Limits {
+        jobs: 512,
+        bytes_a_second: 8 << 20,
+        cascade_bytes_a_second: 512 << 10,
+        kept_bytes: 16 << 20,
+    },
 ];
 
 /// The cheap checks, which cost at most one key exchange and no message. A complaint that fails

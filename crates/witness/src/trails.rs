@@ -1,6 +1,7 @@
 //! Sharing one fetch of a batch's trail among all who wait on it, within a budget of bytes.
 //!
-//! Cascades take turns in the budget, so a flood aimed at one harms no other. Answers that the
+//! Cascades take turns in the budget, so a flood aimed at one harms no other, and each has a limit
+//! of its own, so that the flood doesn't make witnesses fill its relays' links. Answers that the
 //! witness carries wait for no turn, since it fetches only so many of those.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,6 +31,8 @@ pub struct Limits {
     /// Past this, a job for the oldest batch of the busiest cascade is dropped.
     pub jobs: usize,
     pub bytes_a_second: u64,
+    /// The most of that which one cascade's relays are asked for.
+    pub cascade_bytes_a_second: u64,
     pub kept_bytes: usize,
 }
 
@@ -66,12 +69,12 @@ pub struct Trails {
 }
 
 /// One cascade's jobs that wait for a fetch to begin.
-#[derive(Default)]
 struct Lane {
     batches: BTreeMap<BatchId, Vec<Job>>,
     arrivals: VecDeque<BatchId>,
     jobs: usize,
     oldest_first: bool,
+    bytes: Rate,
 }
 
 impl Trails {
@@ -91,7 +94,7 @@ impl Trails {
             fetch.jobs.push_back(job);
         } else {
             self.urgent.extend(matches!(job, Job::Answers(_)).then_some(batch));
-            self.lanes.entry(batch.cascade).or_default().push(batch, job);
+            self.lane(&batch).push(batch, job);
         }
         if self.jobs <= self.limits.jobs {
             return None;
@@ -103,6 +106,16 @@ impl Trails {
             Some(lane) => lane.shed(),
             None => fetch?.jobs.pop_back(),
         }
+    }
+
+    fn lane(&mut self, batch: &BatchId) -> &mut Lane {
+        self.lanes.entry(batch.cascade).or_insert_with(|| Lane {
+            batches: BTreeMap::new(),
+            arrivals: VecDeque::new(),
+            jobs: 0,
+            oldest_first: false,
+            bytes: Rate::new(self.limits.cascade_bytes_a_second),
+        })
     }
 
     /// Withdraws some of a batch's jobs, unless its fetch has begun.
@@ -133,7 +146,7 @@ impl Trails {
         while let Some(batch) =
             self.urgent.pop_first().or_else(|| self.next_in_turn(follower, freight, io))
         {
-            let jobs = self.lanes.entry(batch.cascade).or_default().take(&batch);
+            let jobs = self.lane(&batch).take(&batch);
             // If its directory has since been dropped, nobody is asked and its time runs out.
             let roster = follower.roster_of(&batch).unwrap_or(follower.newest()).clone();
             let most = roster.params.max_packets(0) as u32;
@@ -142,6 +155,7 @@ impl Trails {
             fetch.settled = follower.round(io.now) > batch.round + 2 * Params::DELIVERY_ROUNDS;
             self.fetches.insert(batch, fetch);
             self.bytes.spend(thrift * (BASE_BYTES + bytes), io.now.steady);
+            self.lane(&batch).bytes.spend(bytes, io.now.steady);
             self.fetched += 1;
         }
     }
@@ -160,6 +174,7 @@ impl Trails {
         };
         let in_turn = self.lanes.range(self.turn..).chain(self.lanes.range(..self.turn));
         let free = in_turn.filter(|(cascade, _)| busy.len() < MAX_YOUNG && !busy.contains(cascade));
+        let free = free.filter(|(_, lane)| lane.bytes.wait(io.now.steady).is_zero());
         let batch = free.filter_map(|(_, lane)| lane.next()).find(has_room)?;
         self.turn = batch.cascade.wrapping_add(1);
         self.lanes.get_mut(&batch.cascade)?.oldest_first ^= true;
@@ -181,6 +196,8 @@ impl Trails {
             {
                 checked += BASE_BYTES + size;
                 self.bytes.spend(charge, now);
+                let lane = self.lanes.entry(fetch.batch.cascade);
+                lane.and_modify(|lane| lane.bytes.spend(charge, now));
                 conflicts.extend(conflict);
             }
         }

@@ -1,7 +1,13 @@
 //! Loops and complaints convict cheats, whatever else the witnesses are sent.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::Message;
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{Report, Role};
+use lanternwire_world::{Fate, Node, Via};
 
 use crate::network::{ROUND, adversary, scenario};
 
@@ -58,6 +64,29 @@ fn false_complaints_and_proofs_sanction_nobody() {
     assert!(examined >= 100, "{examined} examined");
     let sanctions = report.sanctions;
     assert_eq!(sanctions.expelled.len() + sanctions.suspended.len() + sanctions.cuts.len(), 0);
+}
+
+#[test]
+fn false_requests_draw_only_so_much_from_one_cascade() {
+    let network = "relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 40";
+    let mut sim = Simulation::of(&format!(
+        "name = 'drawn'\nseed = 9\nduration_s = 8\nnetwork = {{ {network} }}\n\
+         traffic = {{ phones = 6000, rate = 3000 }}\n{}",
+        adversary("client", "false_isolation", 100, "per_epoch = 100")
+    ));
+    let witness: Node = sim.node(Role::Witness.node(0)).into();
+    let drawn = Rc::new(Cell::new(0));
+    let count = drawn.clone();
+    sim.watch(move |passing| {
+        let heard = (passing.to == witness && passing.via == Via::Link).then_some(passing.bytes);
+        if let Some(Ok(Message::Trail(_))) = heard.map(|bytes| codec::decode(bytes)) {
+            count.set(count.get() + passing.bytes.len());
+        }
+        Fate::Pass
+    });
+    sim.run_to(16 * ROUND);
+    // For complaints and for readers: half a MiB in each of the flood's six seconds, and one trail.
+    assert!((1 << 20..=8 << 20).contains(&drawn.get()), "{} bytes", drawn.get());
 }
 
 #[test]
