@@ -9,9 +9,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Awake, Duration, NodeId};
+use lanternwire_machine::{Awake, Duration, NodeId, Now};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round, Slice, bulk};
+
+use crate::intake::is_timely;
 
 /// The slices that one sender may have waiting. More are ignored.
 const MAX_EACH: usize = 64;
@@ -54,16 +56,18 @@ impl Backlog {
     }
 
     /// Any admitted server can name an epoch that is not held, and nothing can be checked until it
-    /// is. So those slices wait under a bound of their own.
-    pub fn offer(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, now: Awake) {
+    /// is. So those slices wait under a bound of their own. One of a distant round would wait for
+    /// a key, and fill the other bound meanwhile.
+    pub fn offer(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, now: Now) {
+        let timely = is_timely(slice.receipt.body.batch.round, follower.round(now));
         let roster = follower.roster(slice.receipt.body.batch.epoch);
         let entitled = roster.is_none_or(|roster| {
             let exit = roster.relay(&slice.receipt.body.batch, Hop::EXIT);
             exit.is_ok_and(|exit| exit.id == from) || follower.newest().is_witness(from)
         });
         let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
-        let new = Waiting { from, slice, since: now, known: roster.is_some() };
-        let admitted = entitled && short && self.admit(new);
+        let new = Waiting { from, slice, since: now.awake, known: roster.is_some() };
+        let admitted = timely && entitled && short && self.admit(new);
         self.refused += u64::from(!admitted);
     }
 

@@ -124,6 +124,10 @@ impl Intake {
     }
 }
 
+pub(crate) fn is_timely(slice: Round, now: Round) -> bool {
+    slice.0.abs_diff(now.0) <= SLICE_ROUNDS
+}
+
 /// Returns the commitment to the slice's own digests. Cheap checks come first.
 fn check(
     from: NodeId,
@@ -134,7 +138,7 @@ fn check(
     now: Round,
 ) -> Result<Commitment, BadSlice> {
     let (params, receipt) = (&follower.network().params, &slice.receipt.body);
-    if receipt.batch.round.0.abs_diff(now.0) > SLICE_ROUNDS {
+    if !is_timely(receipt.batch.round, now) {
         return Err(BadSlice::OutOfTime);
     }
     let roster = follower.roster(receipt.batch.epoch).ok_or(BadSlice::UnknownEpoch)?;

@@ -148,7 +148,7 @@ impl Machine for Mailbox {
                 let (Some(replica), Some(message)) = (&mut self.replica, message) else { return };
                 match message {
                     Message::Slice(slice) => {
-                        replica.backlog.offer(from, slice, &self.follower, io.now.awake)
+                        replica.backlog.offer(from, slice, &self.follower, io.now)
                     }
                     Message::Produce(batch, _) if self.follower.newest().is_witness(from) => {
                         replica.produce(from, batch, io);

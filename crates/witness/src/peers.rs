@@ -46,7 +46,7 @@ impl Witness {
             Message::Ping(ping) => self.answer_ping(from, *ping, io),
             Message::Private(private) => self.take_private(from, &private, io),
             Message::Slice(slice) if self.is_own(&slice) => {
-                self.backlog.offer(from, slice, &self.station.follower, io.now.awake)
+                self.backlog.offer(from, slice, &self.station.follower, io.now)
             }
             Message::Slice(slice) => self.carry_slice(from, &slice, bytes, io),
             Message::Batch(batch) => self.carry_batch(from, &batch, bytes, io),

@@ -5,7 +5,9 @@ use lanternwire_machine::{Disk, Duration};
 use lanternwire_mailbox::talk::{Cursor, Talk};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Evidence, HOPS, MailboxId, Params, Proof, Signed, codec, packet};
+use lanternwire_protocol::{
+    BatchId, Evidence, HOPS, MailboxId, Params, Proof, Signed, codec, packet,
+};
 use lanternwire_world::Fate;
 
 use crate::rig::{MAILBOX, files};
@@ -288,14 +290,28 @@ fn a_replica_that_a_new_directory_adds_catches_up_and_serves_with_the_old_ones()
     rig.tip(0, "another");
 }
 
+/// What a replica answers after being sent more than its backlog holds, in slices of these batches.
+fn answer_after_junk(spoil: impl Fn(&mut BatchId)) -> Option<Vec<Answer>> {
+    let (mut rig, _desk) = newsroom();
+    let to = rig.coalition.newsrooms[0].replicas[0].id();
+    for _ in 0..9 {
+        let mut junk = rig.slice(&[Payload::Loop]).slice;
+        spoil(&mut junk.receipt.body.batch);
+        junk.packets = vec![0; 32 << 20].into();
+        let junk = codec::encode(&Message::Slice(junk.into()));
+        rig.world.with(rig.exit, |_, io| io.send(to, junk));
+    }
+    rig.ask(0, &[Payload::Loop])
+}
+
 #[test]
 fn slices_of_an_unknown_epoch_crowd_out_no_others() {
-    let (mut rig, _desk) = newsroom();
-    let mut junk = rig.slice(&[Payload::Loop]).slice;
-    junk.receipt.body.batch.epoch = junk.receipt.body.batch.epoch + 9;
-    junk.packets = vec![0; 32 << 20].into();
-    let (to, junk) =
-        (rig.coalition.newsrooms[0].replicas[0].id(), codec::encode(&Message::Slice(junk.into())));
-    rig.world.with(rig.exit, |_, io| (0..9).for_each(|_| io.send(to, junk.clone())));
-    assert_eq!(rig.ask(0, &[Payload::Loop]), Some(vec![Answer::Nothing]));
+    let answers = answer_after_junk(|batch| batch.epoch = batch.epoch + 9);
+    assert_eq!(answers, Some(vec![Answer::Nothing]));
+}
+
+#[test]
+fn slices_of_a_round_that_has_no_key_yet_crowd_out_no_others() {
+    let answers = answer_after_junk(|batch| batch.round = batch.round + 1_000_000_000);
+    assert_eq!(answers, Some(vec![Answer::Nothing]));
 }
