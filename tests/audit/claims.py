@@ -37,6 +37,10 @@ def directory_digest(directory: Value) -> bytes:
     return hashed("lanternwire/1/directory", directory.raw)
 
 
+def standing(head: Value, name: str) -> set[bytes]:
+    return {member.id for member in head.members if member.standing[0] == name}
+
+
 def require_signed(statement: Value, *signers: bytes) -> None:
     require(statement.signer in signers, f"the wrong node signed a {statement.label}")
     valid = is_signed(statement.signer, statement.signature, digest_of(statement))

@@ -268,4 +268,5 @@ DOCUMENT_HEAD = record(
         )
     ),
     expulsions=many(record(relay=KEY, proof=PROOF)),
+    cuts=many(record(ends=many(KEY, 2), epoch=U64, drawn=U8)),
 )

@@ -22,7 +22,10 @@ KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE = (
     bytes([index]) for index in (2, 3, 4, 5, 6, 9, 10)
 )
 ANSWER_ROUNDS = 4
-CHASE_ROUNDS = 40
+# How often a crowded entry may say to come back before witnesses are asked too.
+VISITS = 3
+# A witness asks for up to 32 rounds of its own waking time, and a starved one is seldom awake.
+CHASE_ROUNDS = 120
 RECALL_ROUNDS, RECALLS = 4, 5
 
 
@@ -110,7 +113,14 @@ class Phones:
         self.record.tries.append(one)
         head = struct.pack("<QQ", directory.epoch, round_)
         request = SUBMIT + head + struct.pack("<I", len(packet)) + packet
-        one.responses += await self.call(entry, request, ANSWER_ROUNDS)
+        collect = COLLECT + head + loop.digests[0]
+        for _ in range(VISITS):
+            one.responses += (said := await self.call(entry, request, ANSWER_ROUNDS))
+            kind, body = decode(RESPONSE, said[-1][1]) if said else ("Nothing", Value())
+            if kind != "Taken":
+                break
+            await asyncio.sleep(min(body.wait_ms / 1000, ANSWER_ROUNDS * self.round_s))
+            request = collect
         receipt = next(
             (body.receipt for _, (kind, body) in one.heard() if kind == "Accepted"), None
         )
@@ -123,7 +133,7 @@ class Phones:
             if self.now() > round_ + CHASE_ROUNDS:
                 return
             calls = [
-                self.call(entry, COLLECT + head + loop.digests[0]),
+                self.call(entry, collect),
                 self.call(random.choice(self.witnesses), INQUIRE + receipt.raw + receipt.signature),
                 self.call(random.choice(self.witnesses), TRAIL + name),
                 self.call(random.choice(relays), TRAIL + name),

@@ -2,13 +2,14 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from math import inf
+from math import ceil, inf
 
-from .claims import Batch, Fate, convicts, directory_digest
+from .claims import Batch, Fate, convicts, directory_digest, standing
 from .formats import DOCUMENT_HEAD, RESPONSE, Broken, Reader, Value, decode, require
 from .lab import Json, Run
-from .onion import require_placed
+from .onion import hashed, require_placed
 from .phones import Try
+from .repairs import check_repairs, cuts_of
 
 DELIVERY_ROUNDS = 10
 # A verdict of silence can take this long, so a try that is nearer the run's end may lack one.
@@ -27,6 +28,10 @@ LIES = {
 DISK_FAULTS = {"wipe_disk", "old_disk", "full_disk"}
 # A host that is short of CPU can break these, and no others.
 TIMED = {"delivered late", "sound link named", "sound relay suspended", "liar expelled late"}
+# A batch of this many packets crosses a link in pieces, on side connections.
+LONG_BATCH = 1000
+UNSIGNED = "its lists are not those that were signed"
+SLOWEST = "rounds for the slowest verdict"
 
 
 class Audit:
@@ -37,11 +42,15 @@ class Audit:
         self.epochs: dict[int, Value] = {}
         # The first round in which each relay was seen to lie.
         self.lies: dict[bytes, int] = {}
+        # By link and epoch, the first batch's round that ended in a notice or a refusal.
+        self.failed_links: dict[tuple[frozenset[bytes], int], int] = {}
         self.check_served()
         for one in run.record.tries:
             self.check_try(one)
         self.check_recalls()
         self.check_sanctions()
+        self.check_cuts()
+        self.broken.update(check_repairs(self.epochs, self.params, self.counts))
         self.check_files()
         self.check_messages()
         if not self.counts["delivered in time"] or not run.shown:
@@ -59,12 +68,19 @@ class Audit:
             rounds = fault.get("for_s", inf if kind == "kill" else 0) / round_s
             if kind.startswith("clock") or kind == "pause" and rounds <= 0.5:
                 continue
-            # A disk holds two epochs' mix keys, and a process takes two rounds to join.
-            rounds += 2 * self.params.epoch_rounds if kind in ("wipe_disk", "old_disk") else 2
             while fault["role"] in (role, "any") and at < scenario["duration_s"]:
-                if zero + at / round_s <= last and first <= zero + at / round_s + rounds:
+                # A process takes two rounds to join.
+                began, over = zero + at / round_s, zero + at / round_s + rounds + 2
+                if kind in ("wipe_disk", "old_disk"):
+                    over = self.keys_renewed(over)
+                if began <= last and first <= over:
                     yield fault
                 at += fault.get("every_s", inf)
+
+    def keys_renewed(self, round_: float) -> float:
+        """When the last epoch ends whose mix key was on a disk in that round. It holds two."""
+        starts = sorted(head.certified.directory.starts for head in self.epochs.values())
+        return float([*(one for one in starts if one > round_), inf, inf][1])
 
     def is_unsound(self, part: Json, role: str, first: float, last: float) -> bool:
         kinds = {fault["kind"] for fault in self.faults(role, first, last)}
@@ -102,12 +118,16 @@ class Audit:
                 self.broken["false receipt"].append(f"{name}: {error}")
             return
         self.counts["accepted"] += 1
+        self.counts["accepted by a crowded entry"] += heard[0][1][0] == "Taken"
+        self.counts["accepted in a long batch"] += acceptance.receipt.input.count >= LONG_BATCH
         fates = [(at, fate) for at, said in heard if (fate := batch.fate(said, one.loop))]
         arrived = min((at for at, fate in fates if not fate.relays), default=inf)
         namings = [fate for _, fate in fates if fate.relays]
         for fate in namings:
             if fate.kind in ("proof", "omission"):
                 self.lies[fate.relays[0]] = min(round_, self.lies.get(fate.relays[0], round_))
+            if fate.kind in ("notice", "refusal") and len(fate.relays) == 2:
+                self.failed_links.setdefault((frozenset(fate.relays), batch.id.epoch), round_)
             if not self.is_fair(fate, round_):
                 whom = [self.part(relay)["name"] for relay in fate.relays]
                 self.broken["sound link named"].append(f"{name}: {fate.kind}, {whom}")
@@ -115,6 +135,8 @@ class Audit:
             self.counts["delivered in time"] += 1
         elif namings:
             self.counts[f"named by {namings[0].kind}"] += 1
+            waited = ceil(min(at for at, fate in fates if fate.relays) - round_)
+            self.counts[SLOWEST] = max(self.counts[SLOWEST], waited)
         elif arrived < inf:
             self.broken["delivered late"].append(f"{name}: {arrived - round_:.1f} rounds")
         elif round_ + VERDICT_ROUNDS > self.run.record.ended:
@@ -147,6 +169,8 @@ class Audit:
                 directory = self.run.network.check(head.certified)
                 for expulsion in head.expulsions:
                     require(convicts(expulsion.proof).signer == expulsion.relay, "another's proof")
+                record = hashed("lanternwire/1/record", raw[1 + len(head.certified.raw) :])
+                require(record == directory.record, UNSIGNED)
             except Broken as error:
                 self.broken["false document"].append(f"epoch {epoch} at seat {seat}: {error}")
                 continue
@@ -192,6 +216,19 @@ class Audit:
             was_suspended = suspended
             self.counts["expelled"] = len(expelled)
 
+    def check_cuts(self) -> None:
+        """A link that a notice or refusal named is cut by the first document that is late enough."""
+        for (ends, epoch), round_ in self.failed_links.items():
+            later = [head for number, head in sorted(self.epochs.items()) if number > epoch]
+            for head in later:
+                if ends in cuts_of(head) or ends & standing(head, "Expelled"):
+                    self.counts["named links cut"] += 1
+                    break
+                if round_ + VERDICT_ROUNDS <= head.certified.directory.starts:
+                    whom = sorted(self.part(relay)["name"] for relay in ends)
+                    self.broken["named link not cut"].append(f"{whom}, round {round_}")
+                    break
+
     def check_files(self) -> None:
         """The lab's lists, which must also be those of the signed documents."""
         relays, by_epoch = self.run.cast["relays"], dict[int, Json]()
@@ -228,7 +265,3 @@ class Audit:
         }
         self.broken.update({promise: ids for promise, ids in found.items() if ids})
         self.counts["messages confirmed"] = len(confirmed)
-
-
-def standing(head: Value, name: str) -> set[bytes]:
-    return {member.id for member in head.members if member.standing[0] == name}

@@ -1,6 +1,7 @@
 """One short run of the lab under audit, and the same record doctored to break each promise."""
 
 import copy
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,10 +9,11 @@ import pytest
 
 from support import PROGRAM
 
-from .formats import DOCUMENT_HEAD, Reader
+from .formats import DOCUMENT_HEAD, Reader, Value
 from .lab import Json, Run, observe
 from .phones import Try
-from .promises import TIMED, Audit
+from .promises import TIMED, UNSIGNED, Audit
+from .repairs import cascades_of, check_repairs
 
 
 @pytest.fixture(scope="module")
@@ -81,7 +83,13 @@ def forget_every_batch(run: Run) -> None:
 def spoil_the_proof(run: Run) -> None:
     for place, raw in run.record.documents.items():
         if (head := DOCUMENT_HEAD(Reader(raw))).expulsions:
-            run.record.documents[place] = flip(raw, len(head.raw) - 1)
+            proof = head.expulsions[-1].raw
+            run.record.documents[place] = flip(raw, raw.index(proof) + len(proof) - 1)
+
+
+def alter_a_record(run: Run) -> None:
+    place, raw = next(iter(run.record.documents.items()))
+    run.record.documents[place] = flip(raw, len(raw) - 1)
 
 
 def split_the_authorities(run: Run) -> None:
@@ -111,7 +119,7 @@ def alter_a_message(run: Run) -> None:
         (call_the_dropper_honest, "honest relay expelled"),
         (add_a_liar_that_got_away, "liar not expelled"),
         (forget_every_batch, "receipt not kept"),
-        (spoil_the_proof, "false document"),
+        (alter_a_record, "false document"),
         (split_the_authorities, "two documents"),
         (lose_a_message, "confirmed and lost"),
         (repeat_a_message, "shown twice"),
@@ -131,3 +139,62 @@ def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
     call_the_dropper_honest(doctored)
     doctored.scenario["fault"].clear()
     assert Audit(doctored).broken["sound link named"]
+
+
+def test_an_expulsion_fails_if_its_proof_convicts_nobody(run: Run) -> None:
+    doctored = copy.deepcopy(run)
+    spoil_the_proof(doctored)
+    assert [case for case in Audit(doctored).broken["false document"] if UNSIGNED not in case]
+
+
+def test_a_notice_fails_if_no_document_cuts_its_link(run: Run) -> None:
+    audit = Audit(run)
+    entries = [cascade[0] for cascade in cascades_of(audit.epochs[max(audit.epochs)])]
+    audit.failed_links = {(frozenset(entries[:1] * 2), max(audit.epochs) - 1): -100}
+    audit.check_cuts()
+    assert len(audit.broken["named link not cut"]) == 1
+
+
+def move_the_draw(repair: Value, _: Value) -> None:
+    repair.certified.directory.params.epoch_rounds += 1
+
+
+def come_too_soon(repair: Value, _: Value) -> None:
+    repair.certified.directory.starts -= 1
+    repair.certified.directory.params.epoch_rounds += 1
+
+
+def hold_a_cut_link(repair: Value, _: Value) -> None:
+    repair.cuts.append(Value(ends=cascades_of(repair)[0][:2]))
+
+
+def forget_a_cut(_: Value, draw: Value) -> None:
+    draw.cuts.append(Value(ends=[bytes(32), b"1" * 32]))
+
+
+def draw_afresh(repair: Value, _: Value) -> None:
+    for hop, relay in enumerate(repair.certified.directory.cascades[0][:3]):
+        relay.id = bytes([hop]) * 32
+
+
+def end_a_suspension(_: Value, draw: Value) -> None:
+    next(one for one in draw.members if one.standing[0] == "Good").standing = ("Suspended", 99)
+
+
+@pytest.mark.parametrize(
+    "doctor",
+    [move_the_draw, come_too_soon, hold_a_cut_link, forget_a_cut, draw_afresh, end_a_suspension],
+)
+def test_a_doctored_repair_fails(run: Run, doctor: Callable[[Value, Value], None]) -> None:
+    audit = Audit(run)
+    draw = audit.epochs[max(audit.epochs)]
+    draw.cuts.clear()
+    for member in draw.members:
+        member.standing = ("Good", None)
+    repair = copy.deepcopy(draw)
+    repair.certified.directory.starts += 10
+    repair.certified.directory.params.epoch_rounds -= 10
+    counts = Counter[str]()
+    assert not check_repairs({1: draw, 2: repair}, audit.params, counts) and counts["repairs"] == 1
+    doctor(repair, draw)
+    assert len(check_repairs({1: draw, 2: repair}, audit.params, counts)["false repair"]) == 1

@@ -1,0 +1,62 @@
+"""Holds each early epoch against the draw that it repairs, by `docs/spec/documents.md`."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from .claims import standing
+from .formats import HOPS, Value
+
+LEAST_ROUNDS = 10
+MOST_GAPS = 2
+
+
+def cuts_of(head: Value) -> set[frozenset[bytes]]:
+    return {frozenset(cut.ends) for cut in head.cuts}
+
+
+def cascades_of(head: Value) -> list[list[bytes]]:
+    return [[relay.id for relay in cascade] for cascade in head.certified.directory.cascades]
+
+
+def due(head: Value) -> int:
+    directory = head.certified.directory
+    return int(directory.starts + directory.params.epoch_rounds)
+
+
+def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
+    cascades, drawn = cascades_of(head), cascades_of(draw)
+    links = {frozenset(pair) for cascade in cascades for pair in pairwise(cascade)}
+    placed = [relay for cascade in cascades for relay in cascade]
+    suspended = standing(head, "Suspended")
+    freed = standing(last, "Suspended") & standing(head, "Good")
+    began = head.certified.directory.starts - last.certified.directory.starts
+    checks = {
+        "it moves the next draw": due(head) != due(draw),
+        "it comes too soon": began < LEAST_ROUNDS,
+        "it holds a cut link": links & cuts_of(head),
+        "it forgets a cut": cuts_of(last) - cuts_of(head),
+        "it places a relay twice": len(set(placed)) < len(placed),
+        "it draws a cascade afresh": any(
+            all(len({*new} & {*old}) < HOPS - MOST_GAPS for old in drawn) for new in cascades
+        ),
+        # Only the cap frees one, and then a third of the live relays, or all but five, stay out.
+        "it ends a suspension": freed
+        and len(suspended) < min(len(placed) // 2, len(placed) - HOPS),
+    }
+    return [fault for fault, found in checks.items() if found]
+
+
+def check_repairs(
+    epochs: dict[int, Value], params: Value, counts: Counter[str]
+) -> dict[str, list[str]]:
+    broken, draw = defaultdict[str, list[str]](list), None
+    for epoch, head in sorted(epochs.items()):
+        directory, last = head.certified.directory, epochs.get(epoch - 1)
+        early = last and cascades_of(last) and directory.starts < due(last)
+        if not early and directory.params.epoch_rounds == params.epoch_rounds:
+            draw = head
+        elif last and draw:
+            counts["repairs"] += 1
+            for fault in faults_of(head, last, draw):
+                broken["false repair"].append(f"epoch {epoch}: {fault}")
+    return broken
