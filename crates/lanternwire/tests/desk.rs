@@ -1,8 +1,10 @@
 //! `lanternwire desk`, on a coalition whose mailbox never answers.
 
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use lanternwire_crypto::Rng;
 use lanternwire_founding::{Coalition, Spec};
@@ -10,21 +12,47 @@ use lanternwire_node::files;
 use lanternwire_protocol::Params;
 use rand::SeedableRng;
 
-fn desk(folder: &Path, line: &str) -> Output {
+fn desk(folder: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lanternwire"));
     command.current_dir(folder).env("LANTERNWIRE_PASSPHRASE", "lantern wire harbour héron");
-    command.args(["desk", "--timeout", "0"]).args(line.split(' ')).output().unwrap()
+    command.args(["desk", "--timeout", "0"]).args(line.split(' '));
+    command
 }
 
-#[test]
-fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
-    let folder = tempfile::tempdir().unwrap();
-    let (folder, mut spec) = (folder.path(), Spec::named(Params::default(), 1, 0, 1));
+/// Writes the genesis and the newsroom's key. Returns its mailbox's port.
+fn found(folder: &Path) -> TcpListener {
+    let mut spec = Spec::named(Params::default(), 1, 0, 1);
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     spec.newsrooms[0].replicas.fill(silent.local_addr().unwrap().to_string().parse().unwrap());
     let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
     files::write_genesis(&folder.join("genesis.bin"), &coalition.network).unwrap();
     files::write_identity(&folder.join("root.key"), &coalition.newsrooms[0].root).unwrap();
+    silent
+}
+
+#[test]
+fn a_server_that_starts_while_a_command_has_the_desk_open_waits_for_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    let made = desk(folder, "init --genesis genesis.bin --key root.key").output().unwrap();
+    assert!(made.status.success());
+    let command = File::open(folder.join("lanternwire-desk/data")).unwrap();
+    command.lock().unwrap();
+    let mut serve = desk(folder, "serve --unlock --listen 127.0.0.1:0");
+    let mut server = serve.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut warnings = BufReader::new(server.stderr.take().unwrap()).lines();
+    let warning = warnings.next();
+    drop(command);
+    let address = BufReader::new(server.stdout.take().unwrap()).lines().next();
+    server.kill().unwrap();
+    server.wait().unwrap();
+    assert!(address.is_some_and(|line| line.unwrap().starts_with("http://")), "{warning:?}");
+}
+
+#[test]
+fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
     let utf16 =
         "\u{feff}lantern wire harbour he\u{301}ron\r\n".encode_utf16().flat_map(u16::to_le_bytes);
     std::fs::write(folder.join("notepad.txt"), utf16.collect::<Vec<u8>>()).unwrap();
@@ -48,7 +76,7 @@ fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
         ("restore saved --home new", 0, "The desk is in new"),
         ("status --json --home new", 0, "\"retention_days\":7"),
     ] {
-        let Output { status, stdout, stderr } = desk(folder, line);
+        let Output { status, stdout, stderr } = desk(folder, line).output().unwrap();
         let said = String::from_utf8([stdout, stderr].concat()).unwrap();
         assert!(status.code() == Some(code) && said.contains(says), "{line}: {status}: {said}");
     }

@@ -3,16 +3,16 @@
 mod job;
 mod socket;
 
-use std::io::Write as _;
+use std::io::{ErrorKind, Write as _};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::Rng;
 use lanternwire_desk::{
-    Change, DEFAULT_WORK_BITS, DeskKeys, Folder, Format, Member, Query, Service, Setup,
+    Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Member, Query, Service, Setup,
 };
 use lanternwire_node::files;
 use lanternwire_protocol::wire::{Request, Response};
@@ -21,6 +21,9 @@ use rand::SeedableRng;
 
 use self::job::{Action, Job};
 use crate::typed::{Passphrase, Text};
+
+/// How long a starting server waits for a command that has the desk open.
+const LONGEST_COMMAND: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -280,11 +283,28 @@ fn serve(
         (Arc::new(Service::new(home, true)?), lanternwire_web::Server::bind(listen)?);
     socket::listen(home, service.clone())?;
     if let Some((name, passphrase)) = unlock {
-        service.sign_in(&name.unwrap_or_default(), &passphrase.read()?)?;
+        unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?;
     }
     println!("{}", server.url());
     let routes = lanternwire_desk::web::routes(service, server.address().port());
     Ok(server.run(routes)?)
+}
+
+/// A command that began while no server ran has the desk open itself. A server that gave up at
+/// that would stay down, and collect no tips.
+fn unlock_when_free(service: &Service, name: &str, passphrase: &str) -> Result<()> {
+    let (began, mut warning) =
+        (Instant::now(), Some("another command has the desk open; waiting for it"));
+    loop {
+        match service.sign_in(name, passphrase) {
+            Err(Error::Io(error))
+                if error.kind() == ErrorKind::ResourceBusy && began.elapsed() < LONGEST_COMMAND => {
+            }
+            other => return Ok(other.map(drop)?),
+        }
+        warning.take().inspect(|warning| eprintln!("lanternwire: {warning}"));
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
 
 /// For a newsroom that was admitted after the genesis.
