@@ -9,7 +9,7 @@ use lanternwire_machine::Io;
 use lanternwire_protocol::{Digest, Round};
 
 use super::Authority;
-use super::reporting::earliest_report_round;
+use super::reporting::{Holdup, earliest_report_round};
 use crate::agreement::{Scene, Stage};
 use crate::talk::{Ballot, Talk};
 use crate::{Basis, Report};
@@ -64,6 +64,8 @@ impl Authority {
         let (seat, joined) = (self.keys.seat(), self.agreement.had_quorum);
         self.reporting.look_for_damage(&self.clerk, round);
         let Some(items) = self.reporting.items(&self.clerk, seat, round, joined, io.now) else {
+            // A repair that too few others wanted began no agreement.
+            self.first_report.take_if(|_| self.reporting.holdup == Some(Holdup::NotDue));
             return;
         };
         if self.recovery.stage == Stage::Asking || self.agreement.decision().is_some() {
