@@ -115,3 +115,91 @@ few rounds, which is a stated limit, and every message arrives once that stops.
 | The private notice's test counts failed tries at the proof, not at the epoch's end | Stricter: it now demands the expulsion, one notice and one refusal |
 | A notice's earliest time is taken from the hop's own clock | Right. That clock must be within 2 ms, and the latest time is unchanged |
 | Two of the lab's tests take their ports from separate ranges | Right. No check changed |
+
+## The third round
+
+A third model, which wrote none of the code, audited the work on overload, from `abb40e4` to `7564f9f`. All runs were on
+loopback in the release profile, with 16 cores of a busy machine shared among them. Most were short of CPU at times.
+
+### The checker had fallen behind
+
+Its phones gave up when a crowded entry told them to come back, so nothing that such an entry accepted was checked. It
+never checked that a document's lists were the signed ones, and knew nothing of cuts or repairs. A lost disk excused a relay for two
+whole terms. All of these are mended, and all but the first and last have a doctored record that must fail.
+
+### The records
+
+The first four ran on `fd5aef6`, the next two on `ef7865d`, and the rest on `f389cfd`, which has every fix below.
+
+| Run | The audit's loops accepted | Delivered in 10 rounds | Named | Slowest verdict, in rounds | Confirmed messages, each shown once | Expelled | Repairs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `siege.toml`, crowded: 12,000 packets a second, batches of up to 8,072 | 1,310 | 1,261 | 49 | 7 | 14,790 | The 6 liars | 4 |
+| `repairs.toml` | 1,438 | 1,313 | 125 | 4 | 14,942 | The 2 | 9 |
+| `heavy.toml`: batches of up to 24,072 | 271 | 236 | 35 | 10 | 14,304 | The 1 | 1 |
+| `starved.toml` with 30 relays and 2 withholders, twice | 1,500 | 683 | 812, and **5 not in 40 rounds** | 34 | 13,207 | 1, then 2 | 2 |
+| `starved.toml` | 873 | 333 | 540 | **115** | 6,604 | The 2 | 3 |
+| The same at 2,500 packets a second, with no pauses and nine witnesses on one core | 1,112 | 985 | 127 | 17 | 10,937 | The 2 | 4 |
+| The same, with a busy loop on that core and the witnesses at nice 15 | 459 | 190 | 269, **150 of them wrongly** | 5 | 10,793 | The 2 | 1 |
+| `siege.toml`, crowded | 1,281 | 1,259 | 22 | 7 | 14,788 | The 6 | 4 |
+| `repairs.toml` | 1,444 | 1,329 | 115 | 5 | 14,919 | The 2 | 9 |
+| `mixed.toml` | 1,152 | 1,077 | 75 | 4 | 10,486 | The 5 | 0 |
+| `users`, seed 5, 120 s | 786 | 739 | 47 | 5 | 315 | None | 6 |
+
+No honest relay was expelled, no two documents named one epoch, and no repair broke a rule. In the first siege, the notice
+against a relay that ignored batches reached our phones 1.06 to 1.67 rounds after the batch had closed. Three liars were
+expelled by the second document after their first lie, which in each case came one or two rounds before a repair began.
+No loop ended in doubled receipts, so that check has still never run. Nothing ran at full size or across machines.
+
+**Starved witnesses cost time, and one suspension.** Those runs broke what follows, and we changed none of it.
+
+- Witnesses and authorities that were paused for two rounds in three had no quorum, and reported no silence. Batches that an
+  entry withheld got their verdicts only after the pauses ended. By then the lab's phones had stopped asking about 3,877
+  tries, and traces found those verdicts.
+- Under the busy loop a witness waited up to 41 s for its core. Exits gave up on witnesses' slices, so 23,793 of the lab's
+  326,979 tries named a sound exit and witness. No sound link between relays was named or cut.
+- In that run one withholder of eight lost its link but was never suspended. A notice had given its batches a verdict. As we
+  read it, that kept the witnesses from starting those cases again when they came back.
+
+The five loops without a verdict were the first of these: the lab's record has verdicts for their batches. We first
+guessed that witnesses were merely slow, and raised the audit's chase from 40 rounds to 120. Their status showed the
+lost quorum, which has no bound, so the chase now lasts to the run's end. That is more lenient in time. The slowest verdict is printed.
+
+The first of those runs also lost all its authorities to SIGHUP, when the shell that had started it exited while they were
+paused. That is very likely what ended the replica in the second round.
+
+### Found and fixed
+
+| Fault | How it was shown | Fix |
+| --- | --- | --- |
+| A slice of a distant round waited at a replica for a key that would never come, under the bound that honest slices share. One hostile exit could park 256 MiB there for up to three rounds at a time, and shut the replica to every other exit | Reading, then `slices_of_a_round_that_has_no_key_yet_crowd_out_no_others`, which failed first | `1e0ee2f`: it is refused on arrival |
+| The test for slices of an unknown epoch sent one slice nine times. The new backlog takes a repeat once, so it filled nothing | Reading | `1e0ee2f`: its slices differ |
+| A desk's server that restarted while a command had the desk open ended with an error, and stayed down | The first `users` run with seed 5, which gave no record. Then `a_server_that_starts_while_a_command_has_the_desk_open_waits_for_it`, which failed first | `f389cfd`: it waits for the command |
+| The specification said that all of a proposal's reports must be fresh. Only *f* + 1 must | Reading | The page says so |
+
+### Read, and found sound
+
+- **Links.** A side connection has the same handshake, verifier and pinned key as the main one, carries no short message, and
+  passes nothing on before its identity is admitted. rustls's plaintext is drained after every read, as it requires. `Got`
+  only frees the sender's window and defers a bounded wait. The receipt is still what acknowledges a batch, after its sync.
+- **Stalled batches on disk** are written, synced, renamed and their folder synced before memory lets go. No statement rests on them.
+- **The backlog** is in memory and promises nothing. A delivery still waits for two replicas' syncs.
+- **Complaints** are a snapshot, saved before the slot's packet leaves. A failed write leaves the old file.
+- **RFC 9180.** The audit's own HPKE, written from the specification, still gets its loops answered. Only this machine's engine, IFMA, ran.
+- **Malachite** was not read again. Repairs change when reports begin, and not how views run.
+
+`lanternwire-lab anonymity` passed every bound and control on `f389cfd`. The full-size figures are unchanged, and the threat
+model has this run's *running* ones. `tests/without_guards.py` caught all five on `7564f9f`.
+
+### Tests that were changed after a failure
+
+| Change | Judgement |
+| --- | --- |
+| The lab excuses a suspension from the offence that the document cites, within four draws (`4102956`) | Right, since evidence now lasts that long. Without repairs it is the same rule |
+| The audit's own chase, above | Ours, so nobody else has ruled on it |
+
+### Left open
+
+- A hostile proposer can build a draw on one fresh honest report and three from a repair that never came about. The fresh
+  one carries the evidence, but a relay that was down at the earlier time then needs the liars' word to count as live.
+  This was reasoned and not run. Demanding that all be fresh would let a liar's borderline report slow honest proposals.
+- A `Got` that is lost with a connection that the sender wasn't using leaves a long message stuck for up to 3 rounds. Also only reasoned.
