@@ -162,7 +162,8 @@ No loop ended in doubled receipts, so that check has still never run. Nothing ra
 
 The five loops without a verdict were the first of these: the lab's record has verdicts for their batches. We first
 guessed that witnesses were merely slow, and raised the audit's chase from 40 rounds to 120. Their status showed the
-lost quorum, which has no bound, so the chase now lasts to the run's end. That is more lenient in time. The slowest verdict is printed.
+lost quorum, which has no bound, so we let the chase last to the run's end, which is how we measured the 115 rounds.
+That loosened a test after it had failed, so the limit is 40 again, and **`starved.toml` fails the audit**. The slowest verdict is printed.
 
 The first of those runs also lost all its authorities to SIGHUP, when the shell that had started it exited while they were
 paused. That is very likely what ended the replica in the second round.
@@ -195,7 +196,7 @@ model has this run's *running* ones. `tests/without_guards.py` caught all five o
 | Change | Judgement |
 | --- | --- |
 | The lab excuses a suspension from the offence that the document cites, within four draws (`4102956`) | Right, since evidence now lasts that long. Without repairs it is the same rule |
-| The audit's own chase, above | Ours, so nobody else has ruled on it |
+| The audit's own chase, above | Refused by a reader who didn't write it, since it was less strict. Undone |
 
 ### Left open
 

@@ -1,7 +1,7 @@
 """Phones that join a running lab, and record every packet and all that comes back for it.
 
 They make no attempt to hide. Each round they send a few loops into every cascade, and they chase
-each accepted one that isn't answered until someone accounts for it, or the run ends.
+each accepted one that isn't answered until someone accounts for it.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE = (
 ANSWER_ROUNDS = 4
 # How often a crowded entry may say to come back before witnesses are asked too.
 VISITS = 3
+CHASE_ROUNDS = 40
 RECALL_ROUNDS, RECALLS = 4, 5
 
 
@@ -128,6 +129,8 @@ class Phones:
         relays = [relay.endpoint for relay in directory.cascades[cascade]]
         new = one.responses
         while not any(batch.fate(decode(RESPONSE, raw), loop) for _, raw in new):
+            if self.now() > round_ + CHASE_ROUNDS:
+                return
             calls = [
                 self.call(entry, collect),
                 self.call(random.choice(self.witnesses), INQUIRE + receipt.raw + receipt.signature),
