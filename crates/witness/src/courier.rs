@@ -4,12 +4,12 @@
 //! passed on unchecked: a relay stops listening to a server that sends it junk, and would then seem
 //! silent to this witness.
 
-use lanternwire_evidence::{Chain, List};
+use lanternwire_evidence::{Chain, Examined, List, Trees, examine_with};
 use lanternwire_machine::{Bytes, Io, NodeId};
-use lanternwire_protocol::packet::{mailbox_of, packet_len};
+use lanternwire_protocol::packet::{Sent, answer_len, mailbox_of, packet_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, Batch, BatchId, Delivery, Evidence, HOPS, Hop, Owed, Signed, Slice, codec,
+    Answers, Batch, BatchId, Complaint, Delivery, Evidence, HOPS, Hop, Owed, Signed, Slice, codec,
 };
 
 use crate::Witness;
@@ -59,10 +59,33 @@ impl Witness {
         let fits = |mut chain: Chain| Some((chain.take_answers(&answers).ok()?, chain));
         let (sender, chain) = chains.into_iter().find_map(fits)?;
         let to = chain.roster().relay(chain.batch(), sender.previous()?).ok()?.id;
+        self.check_own_answers(&chain, sender, &answers.answers, io);
         io.send(to, codec::encode(&Message::Progress(chain.progress_from(sender))));
         io.send(to, codec::encode(&Message::Answers(answers)));
         self.finish_errand(*chain.batch(), (sender, Owed::Return), io);
         Some(())
+    }
+
+    /// These answers may never reach the entry, so this is the only sight of its own loops' that
+    /// a witness is sure to get.
+    fn check_own_answers(&mut self, chain: &Chain, sender: Hop, answers: &[u8], io: &mut Io) {
+        let Some(case) = self.cases.get(chain.batch()) else { return };
+        let (link, mut trees) = (sender.index(), Trees::default());
+        let len = answer_len(&chain.roster().params, link);
+        let guilt = |sent: &Sent| {
+            let place = chain.packets(link)?.binary_search(&sent.digest(link)).ok()?;
+            let answer = answers.chunks(len).nth(place)?.to_vec();
+            let complaint = Complaint { answer, ..sent.complaint(sender, &[]) };
+            match examine_with(chain, &complaint, &mut trees) {
+                Examined::Guilty(conviction) => Some(*conviction),
+                Examined::Reply(_) => None,
+            }
+        };
+        let guilty =
+            case.lost_loops.iter().chain(self.loops.flying_in(chain.batch())).find_map(guilt);
+        if let Some(conviction) = guilty {
+            self.convict(conviction, io);
+        }
     }
 
     pub(crate) fn carry_slice(&mut self, from: NodeId, slice: &Slice, encoded: Bytes, io: &mut Io) {

@@ -204,6 +204,10 @@ impl Loops {
         Some(Sign::Returned(Box::new((acceptance.receipt, answered.returned)), sent.digest(0)))
     }
 
+    pub fn flying_in(&self, batch: &BatchId) -> impl Iterator<Item = &Sent> {
+        self.flying.values().map(|one| &one.sent).filter(move |sent| sent.batch == *batch)
+    }
+
     pub fn ended(&mut self, call: CallId) {
         if let Some(one) = self.flying.get_mut(&call) {
             one.parted = true;

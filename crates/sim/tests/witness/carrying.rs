@@ -9,7 +9,7 @@ use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_trial::Role;
 use lanternwire_world::Fate;
 
-use crate::network::{Net, ROUND};
+use crate::network::{Net, ROUND, adversary};
 
 #[test]
 fn a_batch_crosses_any_broken_link_and_neither_end_is_sanctioned() {
@@ -22,6 +22,28 @@ fn a_batch_crosses_any_broken_link_and_neither_end_is_sanctioned() {
         assert!(matches!(outcome, Some(Outcome::Returned { .. })), "{sender}: {outcome:?}");
         net.run_to_next_epoch();
         assert_eq!((net.total("silences"), net.sanctioned().len()), (0, 0), "{sender}");
+    }
+}
+
+#[test]
+fn garbled_answers_convict_though_only_their_carriers_see_them() {
+    for (share, garbles) in [("share = 1.0", true), ("share = 0.0", false)] {
+        let mut net = Net::start(&adversary("relay", "garble_answer", 1, share));
+        let cast = net.sim.cast();
+        let garbler = cast.id(*cast.plan.hostile.keys().next().unwrap()).unwrap();
+        let (cascade, hop) = net.roster.place_of(garbler).unwrap();
+        let before = hop.previous().expect("the garbler is no entry").index();
+        let deaf = net.sim.world.node_of(net.roster.cascades[usize::from(cascade)][before].id);
+        net.run(1);
+        // A relay soon drops one batch's answers if later batches come.
+        let round = net.round();
+        net.lose(move |_, to, message| match message {
+            Message::Answers(_) => Some(to) == deaf,
+            Message::Batch(batch) => batch.receipts[0].body.batch.round > round,
+            _ => false,
+        });
+        net.run(12);
+        assert_eq!(net.total("proofs") > 0, garbles);
     }
 }
 
