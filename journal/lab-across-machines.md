@@ -35,3 +35,10 @@ and reordered writes are left to the simulator's disk.
 
 Ports are fixed and below the kernel's range for outgoing connections, on a loopback address drawn for the run.
 A port that the kernel had picked could go to a phone's connection while its node was down.
+
+## Power cuts in three sites
+
+`three-sites.toml` twice named sound links just after a host had lost power. We guessed that a batch had been written
+into a connection whose other end was gone. `235a9c0` sends again what a dead connection took, and two tests through a
+proxy fail without it. The next run (`0368bab`), with six power cuts and two partitions, named no sound link. That is one
+run, and many other things had changed, so the cause is likely and not proved.

@@ -31,7 +31,7 @@ Phones that search a stalled batch's trail, and those whose answer didn't come, 
 confirm it. A witness that is behind also can't give verdicts. That run shared 28 cores among 9 witnesses, 9 authorities
 and 120 mailboxes, so the next should give each witness its own.
 
-## What we changed
+## What we changed first
 
 - **The entry times its hops** (`a58b647`). It takes no more than its slowest link carried in 60% of a round, and
   never under a quarter of `max_batch`. That is the last row. It softened the collapse and did not prevent it.
@@ -39,16 +39,53 @@ and 120 mailboxes, so the next should give each witness its own.
   cause. A batch of 40,000 takes over two rounds to go through five hops and back, phones tried again after 1.75,
   and the next batch doubled. On a busy machine the change took that run from 7,600 confirmed a second and a cut
   link to 13,700 and none. It came too late for the siege.
-- **Repairs** (`fd2920d`). An early epoch fills the places of relays that have left; see [repairs.md](repairs.md).
+
+## The loops that fed the collapse
+
+Each of these turned a delay into more load. We found most by reading the code against the last run's counts, and
+changed them together, so we can't say which mattered most.
+
+| Loop | Change |
+| --- | --- |
+| A large batch cut its link, and its phones swelled other batches | [large-batches.md](large-batches.md) |
+| A slow batch made nine witnesses fetch its trail and carry it, so they missed their slices, which made more notices | [a-witness-under-load.md](a-witness-under-load.md) |
+| A full entry shed connections, whose phones sent again | [crowded-entries.md](crowded-entries.md) |
+| Cascades that had lost one relay stayed closed for the epoch | [repairs.md](repairs.md) |
+| Verdicts waited at a relay behind trails of megabytes until their callers left. The callers then asked for trails, and the relay still served those that had gone | An allowance for each kind of answer, and none for a caller that has waited a round (`b62e7e7`). A trace backs off (`0a54b41`) |
+| False complaints spent each witness's whole budget for trails on a few cascades | A limit for each cascade (`7ce3977`) |
+
+We had blamed searches for the 636,000 complaints, and that was wrong. The figure counts findings, of which a complaint
+gets about three. So it fits the 35,000 damaged answers and the 155,000 phones that heard from a witness that their
+batch was back before the entry had sent their answer.
+
+We meant to give the simulator bandwidth and computing time, and didn't. At a scale that it can run, every limit that
+is stated in bytes or packets would be out of proportion, and those limits were the suspects.
+
+## Three more runs
+
+A fifth of the siege has a fifth of the relays, load, faults and enemies, and so batches of the full size. The hosts'
+TCP buffers were left as they came.
+
+| Commit | Run | Confirmed | p50 and p99, rounds | Without a verdict, or naming a sound link |
+| --- | --- | --- | --- | --- |
+| `28d05f7` | A fifth, a connection a packet, on 16 busy cores of one machine. Phones waited up to 14 s for a core | 90.4% | 5.2, never | None |
+| `86a7758` | The same on 36 hosts of 4 cores in three sites | 99.887% | 1.9, 7.4 | None |
+| `7564f9f` | Full size with shared connections, on 110 such hosts | 99.993% | 1.4, 4.7 | None |
+
+The first shows what we wanted most: a network that is far short of CPU gets slow and stays right.
+
+In the second, entries sent 8,707 bytes a packet. Each of the three witnesses that we looked at had received about 17 GB,
+of which slices explain half of one. That led to the last row of the table of loops. A simulated flood then drew 6.9 MB from
+one cascade for one witness, where it had drawn 36.
+
+In the third, open cascades fell to 23 when 30 relays were killed, and a repair brought them to 39 in six rounds. That
+was not the worst time for waits: p99 was 3.5 to 4.5 then. It was highest, 5 to 8, in the rounds around new documents,
+when the relays that stall batches have just been placed again. So the next thing to try is a shorter wait before a phone
+leaves a stalled batch, or probing a new cascade for longer.
+
+We had no hosts for the full size with a connection for each packet. The tunnels take about 5,000 new connections a
+second a host, so it needs about 145.
 
 ## Not tried
 
-- Peeling while a batch arrives, and several TCP streams on a link. Either would shorten a hop.
-- Telling a phone which cascades are closed, to spare the tries. We rejected it: an entry could then steer phones.
-
-## Left: an entry with more phones than connections
-
-With 20,000 descriptors an entry holds 12,000 connections, and tells further phones to come back and collect. One
-cascade at 10,000 packets a second, each on its own connection, confirmed 5%. The log shows the port full and
-shedding. From reading the code, we think that collecting multiplies the connections, and that a phone whose
-connection is shed sends its packet again. We have not fixed it. The third siege run logged the same line.
+Telling a phone which cascades are closed, to spare the tries. We rejected it: an entry could then steer phones.
