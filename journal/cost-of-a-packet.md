@@ -99,3 +99,15 @@ With IFMA, three fifths of an entry is the kernel's TCP, part of it the phone's 
 changes: hops missed their deadlines, the cascade closed again and again, and about half of the packets were
 confirmed after 40 s. It had not recovered two minutes after the load ended, when we stopped the longer run. We suspect
 that retries refill the only cascade with batches too large for a starved hop, and did not check.
+
+## What the work on overload cost
+
+`steady` for 32 s with short tips, in turn on one Zen 5 with light other work, in µs a packet.
+
+| Commit | Middle relay | Entry |
+| --- | --- | --- |
+| `abb40e4` | 22.5, 24.1, 24.1 | 79.6, 85.6, 86.1 |
+| `7564f9f` | 24.0, 24.7, 25.0 | 78.3, 82.1, 84.3 |
+
+A middle relay costs about 4% more, for long messages in pieces and early peeling. The earlier commit had shown 21.5 on
+another day, so the target of 22.7 lies within the spread between days. We report it as missed.

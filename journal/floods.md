@@ -75,3 +75,22 @@ The lab's three flooders are a bottleneck too. They took 135 to 196 s of CPU, up
 plan: about 7,500 of 16,700 requests a second. With three times the clients there are more flooders to take cores from the servers.
 They sent about 12,000 a second, and then witnesses' slices were late from the first round and phones gave up on packets. No run
 lost a packet in silence.
+
+## On separate machines
+
+Virtual machines of 4 cores, whose tunnels take about 5,000 new connections a second each. The flooders had machines of their own and
+sent all 2 million requests of `flood-5000`. Each row is one run unless it says otherwise.
+
+| Commit | Witnesses | Confirmed | Tries that named a sound link |
+| --- | --- | --- | --- |
+| `28d05f7` | On five machines, with all other servers | 99.999% | 0 |
+| `86a7758` | On three machines, and 30 relays on two | Not noted | 16,594 |
+| `86a7758`, three runs | On six machines, and the relays on three | 99.8% or more | 1,386, 1,183 and 1,083 |
+| `7564f9f`, three runs | One a machine, and the relays on eight | 99.997% or more | 0, 87 and 0 |
+
+The last row has both more machines and a limit on the trails drawn from one cascade (`7ce3977`), so we can't say which helped. Its 87
+tries were one batch, for which the second hop missed a receipt. That hop had dropped three messages and neither end had paused. We
+didn't find why.
+
+Some runs before `7564f9f` showed agreements of 12 to 24 s. In the logs that we read, the documents had come on time. The timer had started at
+an authority's first report, which may be for a repair that no other wants. It now starts again, and no later run showed one.
