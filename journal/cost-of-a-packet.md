@@ -109,5 +109,6 @@ that retries refill the only cascade with batches too large for a starved hop, a
 | `abb40e4` | 22.5, 24.1, 24.1 | 79.6, 85.6, 86.1 |
 | `7564f9f` | 24.0, 24.7, 25.0 | 78.3, 82.1, 84.3 |
 
-A middle relay costs about 4% more, for long messages in pieces and early peeling. The earlier commit had shown 21.5 on
-another day, so the target of 22.7 lies within the spread between days. We report it as missed.
+A middle relay costs about 4% more, for long messages in pieces and early peeling. The earlier commit had shown 21.5 some
+hours before, when `nym-outfox`'s hop took 56.7. We first took today's 25.7 in the full `steady` for a miss. Then we timed that hop again,
+and it took 65.5 to 68.7: the machine itself was slower.
