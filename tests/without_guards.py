@@ -30,7 +30,7 @@ GUARDS = [
         "the sync before a receipt",
         [
             (
-                "relay/src/ledger.rs",
+                "roles/relay/src/ledger.rs",
                 "journal.append(disk, &record)?;\n        journal.sync(disk)?;",
                 "journal.append(disk, &record)?;",
             )
@@ -42,12 +42,12 @@ GUARDS = [
         "the mix key check",
         [
             (
-                "relay/src/keys.rs",
+                "roles/relay/src/keys.rs",
                 ".filter(|secret| secret.public() == listed).cloned()",
                 ".cloned().or(Some(MixSecret::from_bytes(listed.0)))",
             ),
             (
-                "protocol/src/packet/layer.rs",
+                "rules/protocol/src/packet/layer.rs",
                 "assert_eq!(secret.public(), layer.mix_key,",
                 "assert_eq!(layer.mix_key, layer.mix_key,",
             ),
@@ -57,7 +57,7 @@ GUARDS = [
     ),
     Guard(
         "the removal of duplicates",
-        [("inbox/src/sync.rs", "!marked(Mark::Shown)", "true")],
+        [("roles/inbox/src/sync.rs", "!marked(Mark::Shown)", "true")],
         "-p lanternwire-sim --test lost-disks a_desk",
         "shown twice",
     ),
@@ -65,7 +65,7 @@ GUARDS = [
         "the quorum of six",
         [
             (
-                "protocol/src/genesis.rs",
+                "rules/protocol/src/genesis.rs",
                 "(self.seats.len() + self.liars()) / 2",
                 "self.seats.len() / 2",
             )
@@ -77,7 +77,7 @@ GUARDS = [
         "the recovery of votes",
         [
             (
-                "directory/src/agreement/recovery.rs",
+                "roles/directory/src/agreement/recovery.rs",
                 "Self { remembered, ",
                 "Self { stage: Stage::Done, remembered, ",
             )

@@ -4,4 +4,4 @@ mod folders;
 mod wire;
 mod write;
 
-const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors");

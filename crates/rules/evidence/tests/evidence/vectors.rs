@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::cascade::{Cheat, work};
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/evidence.json");
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/evidence.json");
 
 fn result(network: &Network, exhibit: Exhibit) -> Option<String> {
     let lie = |one: &lanternwire_evidence::Conviction| {

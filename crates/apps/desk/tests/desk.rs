@@ -1,6 +1,6 @@
 //! The whole desk, store and all, against real replicas in a simulated world.
 
-#[path = "../../inbox/tests/rig/mod.rs"]
+#[path = "../../../roles/inbox/tests/rig/mod.rs"]
 mod rig;
 
 use lanternwire_desk::*;
@@ -380,7 +380,7 @@ fn a_desk_that_cannot_renew_its_keys_warns_before_they_lapse_and_one_that_can_do
     assert!(!warns(&mut office));
 }
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/folders/1/desk");
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1/desk");
 
 #[test]
 fn the_store_of_version_one_still_opens() {

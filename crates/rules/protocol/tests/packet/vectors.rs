@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::fixture::{Fixture, MAILBOX, MAILBOX_SEED, MAILBOXES, rng};
 use crate::hostile::forge;
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/packets.json");
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/packets.json");
 const PAYLOAD: &[u8] = b"A payload, padded with zeros.";
 const ANSWER: [u8; 250] = [0xa5; 250];
 

@@ -89,7 +89,7 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     assert_eq!(phone.threads().unwrap().len(), 1);
 }
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/folders/1/phone/vault");
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1/phone/vault");
 
 #[test]
 fn the_vault_of_version_one_still_opens() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternwire_trial::{BadScenario, FaultKind, Histogram, Plan, REPLICAS, Role, Scenario};
 
-const SMALL: &str = include_str!("../../../scenarios/small.toml");
+const SMALL: &str = include_str!("../../../../scenarios/small.toml");
 
 fn plan(text: &str) -> Result<Plan, BadScenario> {
     Scenario::parse(text).and_then(Plan::new)
@@ -21,7 +21,7 @@ fn fault(kind: &str, role: &str, count: u32, more: &str) -> String {
 
 #[test]
 fn every_shipped_scenario_plans_its_rate_and_plans_it_the_same_twice() {
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios");
     for file in std::fs::read_dir(folder).unwrap() {
         let text = std::fs::read_to_string(file.unwrap().path()).unwrap();
         let (one, other) = (plan(&text).unwrap(), plan(&text).unwrap());
@@ -62,7 +62,7 @@ fn a_byte_order_mark_and_carriage_returns_change_nothing() {
 
 #[test]
 fn faults_fall_on_honest_nodes_and_adversaries_take_different_ones() {
-    let plan = plan(include_str!("../../../scenarios/siege.toml")).unwrap();
+    let plan = plan(include_str!("../../../../scenarios/siege.toml")).unwrap();
     assert_eq!(plan.hostile.keys().filter(|node| node.role == Role::Relay).count(), 60);
     assert!(plan.faults.iter().flat_map(|fault| &fault.nodes).all(|node| plan.is_honest(*node)));
     assert!(plan.faults[0].nodes.is_disjoint(&plan.faults[1].nodes), "the drifts would cancel");

@@ -244,7 +244,7 @@ fn the_stored_vectors_are_what_this_code_makes() {
         "reply": { "text": "Thank you.", "id": MessageId([4; 16]), "answer": hex::encode(answer) },
         "rejected_payloads": rejected,
     });
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/messages.json");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/messages.json");
     if std::env::var_os("WRITE_VECTORS").is_some() {
         std::fs::write(path, format!("{made:#}\n")).unwrap();
     }
