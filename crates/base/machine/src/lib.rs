@@ -6,15 +6,19 @@
 //! has returned.
 
 mod address;
+mod allowance;
 mod disk;
 mod queue;
+mod rate;
 mod time;
 
 pub use address::{Address, BadAddress};
+pub use allowance::Allowance;
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskChange, WatchedDisk};
 pub use lanternwire_crypto::{NodeId, Rng};
 pub use queue::FairQueue;
+pub use rate::{Metered, Rate};
 pub use std::time::Duration;
 pub use time::{Awake, Now, Steady, Wall};
 

@@ -41,15 +41,9 @@ pub fn last_receipt(head: &[u8]) -> Option<Receipt> {
     Some(codec::at_most::<HOPS, Signed<Receipt>, _>(&mut receipts).ok()?.pop()?.body)
 }
 
-/// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
-/// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
-const SLOWEST_LINK: u64 = 6000;
-const TRANSIT_ROUNDS: u64 = 3;
-
 /// The longest that this many bytes may take to cross a link, beyond the usual patience.
 pub fn transit(params: &Params, bytes: usize) -> Duration {
-    let ms = bytes.saturating_sub(PIECE) as u64 / SLOWEST_LINK;
-    Duration::from_millis(ms).min(params.rounds(TRANSIT_ROUNDS))
+    params.schedule().transit(bytes)
 }
 
 /// A batch without its packets.

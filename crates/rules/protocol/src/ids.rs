@@ -70,8 +70,8 @@ impl Hop {
         (0..HOPS as u8).map(Self)
     }
 
-    pub fn index(self) -> usize {
-        self.0.into()
+    pub const fn index(self) -> usize {
+        self.0 as usize
     }
 
     pub fn next(self) -> Option<Self> {

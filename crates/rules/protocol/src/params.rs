@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Round;
+use crate::{Round, Schedule};
 
 /// Set in the genesis and repeated in each directory. Every period is counted in rounds, because
 /// an epoch can run over for days.
@@ -88,7 +88,7 @@ impl Params {
     pub const PEEL_VERSION: u8 = 1;
 
     /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
-    pub const DELIVERY_ROUNDS: u64 = 10;
+    pub const DELIVERY_ROUNDS: u64 = Schedule::DELIVERY_ROUNDS;
 
     /// The bytes of trails that a relay reads in a second to answer one server's questions.
     pub const ANSWER_RATE: u64 = 4 << 20;
@@ -126,10 +126,14 @@ impl Params {
         Duration::from_millis(self.round_ms.saturating_mul(count))
     }
 
+    pub fn schedule(&self) -> Schedule {
+        Schedule::new(self.round())
+    }
+
     /// The last round in which the receiver on `link` takes the batch of `round`. Each link gets
     /// one more than the link before, so what one honest hop took in time is in time for the next.
     pub fn last_round(&self, round: Round, link: usize) -> Round {
-        round + (4 + link as u64)
+        Schedule::last_round(round, link)
     }
 
     /// The most packets that may cross `link` in one batch.

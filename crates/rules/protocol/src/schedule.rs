@@ -1,0 +1,145 @@
+//! Every deadline that two roles share, and the inequalities that keep an honest node from being
+//! blamed. `docs/timers.md` is generated from this.
+
+use std::time::Duration;
+
+use crate::bulk::PIECE;
+use crate::{HOPS, Hop, Round};
+
+/// The deadlines of one network. A method that gives a [`Round`] gives the last one in which the
+/// thing holds, for the batch of `round`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Schedule {
+    round: Duration,
+}
+
+impl Schedule {
+    /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
+    pub const DELIVERY_ROUNDS: u64 = 10;
+    /// A relay holds a batch that hasn't returned, and can be asked for it, for this many rounds.
+    pub const HOLD_ROUNDS: u64 = 16;
+    /// A relay takes notices and questions about a batch at once for this many rounds.
+    pub const RECENT_ROUNDS: u64 = 2 * Self::HOLD_ROUNDS;
+    /// A mailbox takes a slice that is up to this many rounds from its own time.
+    pub const SLICE_ROUNDS: u64 = 2 * Self::DELIVERY_ROUNDS;
+    /// A drain takes effect this many rounds after the one in which it is signed.
+    pub const DRAIN_ROUNDS: u64 = 2;
+    /// An entry holds answers for this many rounds after their return.
+    pub const COLLECT_ROUNDS: u64 = 3;
+    /// A phone gives an entry this many rounds once a witness says that the batch is back.
+    pub const LAST_CALL_ROUNDS: u64 = 2;
+    /// An entry plans for a journey of at most this many rounds when it tells a phone to come back.
+    pub const JOURNEY_ROUNDS: u64 = 3;
+    /// A phone collects by this many rounds from the start of its batch's, whatever it is told.
+    pub const RECALL_ROUNDS: u64 = 5;
+    /// A witness asks a relay for this many rounds before it reports silence.
+    pub const ASKING_ROUNDS: u64 = 8;
+    /// A witness takes a relay to answer at once about a batch of up to this many rounds ago.
+    pub const PROMPT_ROUNDS: u64 = 24;
+
+    /// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
+    /// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
+    pub const SLOWEST_LINK: u64 = 6000;
+    pub const TRANSIT_ROUNDS: u64 = 3;
+
+    pub(crate) fn new(round: Duration) -> Self {
+        Self { round }
+    }
+
+    /// The receiver on `link` takes the batch. Each link gets one round more than the link before,
+    /// so what one honest hop took in time is in time for the next.
+    pub const fn last_round(round: Round, link: usize) -> Round {
+        Round(round.0.saturating_add(4 + link as u64))
+    }
+
+    /// A hop still waits for the answers. After it, no news puts off its notice.
+    pub const fn last_wait(round: Round) -> Round {
+        Self::last_round(round, HOPS)
+    }
+
+    /// An honest hop that has no return may still file its notice. Witnesses wait this long.
+    pub const fn last_notice(round: Round, hop: Hop) -> Round {
+        Round(Self::last_wait(round).0.saturating_add((HOPS - hop.index() + 1) as u64))
+    }
+
+    /// A relay holds a stalled batch, and a witness doesn't report a missing return.
+    pub const fn last_held(round: Round) -> Round {
+        Round(round.0.saturating_add(Self::HOLD_ROUNDS))
+    }
+
+    /// The gap between reminders, and between one replica and the next.
+    pub fn nudge(&self) -> Duration {
+        self.round / 4
+    }
+
+    /// How long a hop waits when the newest receipt that it holds is `distance` hops beyond its
+    /// own. The hop nearest to a stall has the least patience, so its notice stops every other wait.
+    pub fn patience(&self, distance: usize) -> Duration {
+        self.round * (1 + distance as u32)
+    }
+
+    /// The longest that this many bytes may take to cross a link, beyond the usual patience.
+    pub fn transit(&self, bytes: usize) -> Duration {
+        let ms = bytes.saturating_sub(PIECE) as u64 / Self::SLOWEST_LINK;
+        Duration::from_millis(ms).min(self.round * Self::TRANSIT_ROUNDS as u32)
+    }
+
+    /// What a hop adds to its patience for links that it can't see: the batch's `transit` over
+    /// one, and a third of that for its answers over each.
+    pub fn unseen(&self, transit: Duration, distance: usize) -> Duration {
+        if distance == 0 { Duration::ZERO } else { transit + transit * distance as u32 / 3 }
+    }
+
+    /// What a mailbox gets, beyond the usual patience, to open a slice of this many bytes.
+    pub fn slice_work(&self, bytes: usize) -> Duration {
+        self.transit(bytes) / 3
+    }
+}
+
+const _: () = {
+    const R: Round = Round(0);
+    assert!(
+        Schedule::last_wait(R).0 < Schedule::DELIVERY_ROUNDS,
+        "a batch that every hop takes in time is delivered in time"
+    );
+    assert!(
+        Schedule::last_notice(R, Hop::ENTRY).0 < Schedule::last_held(R).0,
+        "every relay speaks before a witness reports it"
+    );
+    assert!(
+        Schedule::last_held(R).0 + Schedule::ASKING_ROUNDS <= Schedule::PROMPT_ROUNDS
+            && Schedule::PROMPT_ROUNDS <= Schedule::RECENT_ROUNDS,
+        "a relay answers at once for as long as a witness counts on that"
+    );
+    assert!(
+        Schedule::last_held(R).0 <= Schedule::SLICE_ROUNDS,
+        "a mailbox takes any slice that an exit still holds"
+    );
+    assert!(
+        Schedule::LAST_CALL_ROUNDS < Schedule::COLLECT_ROUNDS,
+        "an entry still has the answer when a phone makes its last call"
+    );
+    assert!(
+        1 + Schedule::JOURNEY_ROUNDS < Schedule::RECALL_ROUNDS,
+        "a phone waits as long as an entry may ask it to"
+    );
+};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_nearest_hop_files_first_and_half_a_round_s_pause_cuts_nothing() {
+        for ms in [100, 300, 4000, 600_000] {
+            let round = Duration::from_millis(ms);
+            let schedule = Schedule::new(round);
+            assert!(schedule.patience(0) >= round / 2 + 2 * schedule.nudge());
+            for transit in [0, 1 << 20, usize::MAX].map(|bytes| schedule.transit(bytes)) {
+                let wait = |far| schedule.patience(far) + schedule.unseen(transit, far);
+                assert!(wait(0) + transit + round <= wait(1));
+                assert!((1..HOPS - 1).all(|far| wait(far) + round <= wait(far + 1)));
+            }
+        }
+    }
+}
