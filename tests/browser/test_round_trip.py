@@ -1,86 +1,10 @@
-"""The source's page and the desk, in Chromium. SCREENSHOTS names a folder for pictures."""
+"""The source's page and the desk together, in Chromium."""
 
-import os
-import shutil
-
-import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from support import AWKWARD
 
-expect.set_options(timeout=60_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
-
-
-def visit(browser, url, **options):
-    """Opens a page that fails the test if it runs into an error or loads from elsewhere."""
-    context = browser.new_context(**options)
-    page, errors, requests = context.new_page(), [], []
-    page.on("pageerror", lambda error: errors.append(error))
-    page.on("request", lambda request: requests.append(request.url))
-    page.on("dialog", lambda dialog: dialog.accept())
-    page.goto(url)
-    yield page
-    context.close()
-    assert errors == []
-    assert all(request.startswith(url) for request in requests)
-
-
-@pytest.fixture
-def phone(browser, demo):
-    size = {"width": 390, "height": 780}
-    yield from visit(browser, demo["source_url"], viewport=size, device_scale_factor=2)
-
-
-@pytest.fixture
-def desk(browser, demo):
-    for page in visit(browser, demo["desk_url"]):
-        page.fill("input[name=name]", demo["desk_name"])
-        page.fill("input[name=passphrase]", demo["desk_passphrase"])
-        page.keyboard.press("Enter")
-        yield page
-
-
-def shoot(page, name):
-    if folder := os.environ.get("SCREENSHOTS"):
-        page.screenshot(path=f"{folder}/{name}.png")
-
-
-def press(page, label):
-    page.get_by_text(label, exact=True).click()
-
-
-def type_phrase(page, phrase):
-    page.fill("#phrase", phrase)
-    page.keyboard.press("Enter")
-
-
-def words(page):
-    expect(page.locator(".words")).to_be_visible()
-    return " ".join(page.locator(".words li").all_text_contents())
-
-
-def start(phone):
-    press(phone, "Get a new passphrase")
-    passphrase = words(phone)
-    shoot(phone, "passphrase")
-    type_phrase(phone, passphrase.title())
-    expect(phone.get_by_text("You haven't written to anyone yet.")).to_be_visible()
-    return passphrase
-
-
-def send(phone, demo, text):
-    press(phone, "Write to a newsroom")
-    phone.select_option("#newsroom", label=demo["newsroom"])
-    phone.fill("#text", text)
-    shoot(phone, "write")
-    press(phone, "Send")
-    expect(phone.locator("article.mine")).to_have_attribute("data-state", "stored at the newsroom")
+from .steps import press, send, shoot, start, type_phrase, words
 
 
 def answer(desk, opening, text):

@@ -1,0 +1,53 @@
+"""Chromium, and a source and an editor who each have it open on the demo."""
+
+import shutil
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from playwright.sync_api import Browser, Error, Page, expect, sync_playwright
+
+from .steps import Visit, sign_in
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture(scope="package")
+def browser() -> Iterator[Browser]:
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def visit(browser: Browser) -> Iterator[Visit]:
+    """Opens a page in a profile of its own. An error or a load from elsewhere fails the test."""
+    contexts, errors, strays = [], list[Error](), list[str]()
+
+    def open_page(url: str, **options: Any) -> Page:
+        origin = "/".join(url.split("/")[:3]) + "/"
+        context = browser.new_context(**options)
+        contexts.append(context)
+        context.on("weberror", lambda event: errors.append(event.error))
+        context.on("request", lambda sent: strays.extend([sent.url] * (origin not in sent.url)))
+        page = context.new_page()
+        page.on("dialog", lambda dialog: dialog.accept())
+        page.goto(url)
+        return page
+
+    yield open_page
+    for context in contexts:
+        context.close()
+    assert errors == [] and strays == []
+
+
+@pytest.fixture
+def phone(visit: Visit, demo: dict[str, str]) -> Page:
+    size = {"width": 390, "height": 780}
+    return visit(demo["source_url"], viewport=size, device_scale_factor=2)
+
+
+@pytest.fixture
+def desk(visit: Visit, demo: dict[str, str]) -> Page:
+    page = visit(demo["desk_url"])
+    sign_in(page, demo["desk_name"], demo["desk_passphrase"])
+    return page
