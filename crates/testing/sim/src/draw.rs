@@ -10,6 +10,9 @@ use rand::{Rng as _, SeedableRng as _};
 const ROUNDS: u64 = 40;
 const PACKETS_A_ROUND: f64 = 12.0;
 
+/// One more kind here would give every seed another scenario.
+const KINDS: &[FaultKind] = FaultKind::ALL.split_at(FaultKind::Drain as usize + 1).0;
+
 /// The scenario of one seed. The lab runs it too, once it is saved as TOML.
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut Rng::seed_from_u64(seed);
@@ -33,6 +36,7 @@ pub fn draw(seed: u64) -> Scenario {
         duration_s: ROUNDS as f64 * round_s,
         traffic: Traffic {
             phones: 24,
+            real_phones: 0,
             rate: PACKETS_A_ROUND / round_s,
             tip_share: 0.15,
             reply_share: 0.4,
@@ -41,6 +45,7 @@ pub fn draw(seed: u64) -> Scenario {
             tip_bytes: [30, 1500],
             share_connections: false,
         },
+        limits: None,
         spikes: Vec::new(),
         faults,
         params: toml::toml! { relay_loops = 1
@@ -89,7 +94,7 @@ fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -
     let mut blocks: Vec<FaultBlock> = Vec::new();
     for _ in 0..rng.random_range(0..=5) {
         let role = pick(rng, &[Relay, Relay, Relay, Authority, Authority, Mailbox, Newsroom]);
-        let kind = pick(rng, FaultKind::ALL);
+        let kind = pick(rng, KINDS);
         // What is stored on two disks survives the loss of one, and so do an authority's votes.
         let loses_only_copy = kind.loses_disk() && role != Relay;
         let second_loss = blocks.iter().any(|one| one.role == role && one.kind.loses_disk());

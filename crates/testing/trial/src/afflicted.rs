@@ -1,4 +1,5 @@
-//! The faults that need no help from outside a process: partitions, full disks and wrong clocks.
+//! The faults that need no help from outside a process: partitions, blocked ports, full disks and
+//! wrong clocks.
 //!
 //! The driver's wall clock is taken as true. Kills, pauses and lost disks are the driver's job.
 
@@ -59,7 +60,8 @@ impl Afflictions {
         let result = call(&mut Io { now, disk: &mut disk, rng: io.rng, actions: &mut actions });
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
-            Action::Respond { .. } | Action::Call { .. } => self.reaches(None, io.now),
+            Action::Respond { .. } => self.is_open_to_public(io.now),
+            Action::Call { .. } => self.reaches(None, io.now),
             Action::Admit(_) | Action::Reserve(_) | Action::HangUp(_) | Action::Withdraw(_) => true,
         });
         io.actions.append(&mut actions);
@@ -80,6 +82,10 @@ impl Afflictions {
     fn reaches(&self, other: Option<NodeId>, now: Now) -> bool {
         self.active(FaultKind::Partition, now)
             .all(|(_, group)| other.is_some_and(|id| group.contains(&id)))
+    }
+
+    fn is_open_to_public(&self, now: Now) -> bool {
+        self.reaches(None, now) && self.active(FaultKind::BlockPublicPort, now).next().is_none()
     }
 
     /// The seconds that drift has added so far.
@@ -113,7 +119,8 @@ impl<M: Machine> Machine for Afflicted<M> {
             Input::Peer { from: peer, .. }
             | Input::Piece { from: peer, .. }
             | Input::Underway { peer, .. } => self.afflictions.reaches(Some(*peer), io.now),
-            Input::Request { .. } | Input::Reply { .. } => self.afflictions.reaches(None, io.now),
+            Input::Request { .. } => self.afflictions.is_open_to_public(io.now),
+            Input::Reply { .. } => self.afflictions.reaches(None, io.now),
             Input::Ended { .. } => true,
         };
         if arrives {

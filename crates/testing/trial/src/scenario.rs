@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 const MAX_SECONDS: f64 = 604_800.0;
 const MAX_RATE: f64 = 10_000_000.0;
 const MAX_PHONES: f64 = 100_000_000.0;
+/// Each is a machine of its own, and in the lab a process.
+const MAX_REAL_PHONES: u32 = 10_000;
 const MAX_TIP_BYTES: f64 = 65_536.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Scenario {
     pub seed: u64,
     pub duration_s: f64,
     pub network: Sizes,
+    #[serde(default)]
+    pub limits: Option<Limits>,
     pub traffic: Traffic,
     #[serde(default, rename = "spike")]
     pub spikes: Vec<Spike>,
@@ -47,10 +51,26 @@ pub struct Sizes {
     pub epoch_rounds: u64,
 }
 
+/// What the wires between the nodes allow, whatever the nodes do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// What each relay's line carries each way. Without it, lines only delay.
+    pub relay_mbit_s: Option<f64>,
+    /// Charged to that line, each way, for each new connection.
+    #[serde(default = "usual_connection_bytes")]
+    pub connection_bytes: u32,
+    #[serde(default)]
+    pub rtt_ms: f64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Traffic {
     pub phones: u32,
+    /// How many of the phones run alone and as shipped, and keep writing tips.
+    #[serde(default)]
+    pub real_phones: u32,
     pub rate: f64,
     #[serde(default)]
     pub tip_share: f64,
@@ -113,6 +133,10 @@ fn usual_per_epoch() -> u32 {
     10
 }
 
+fn usual_connection_bytes() -> u32 {
+    1000
+}
+
 fn whole() -> f64 {
     1.0
 }
@@ -158,6 +182,10 @@ words! {
         ClockDrift,
         /// A relay signs a drain, stops when it has finished, and starts again.
         Drain,
+        /// Syncs fail and may drop what they held, and the process lives on.
+        SyncFails,
+        /// Nothing from outside reaches a relay's public port.
+        BlockPublicPort,
     }
 }
 
@@ -255,6 +283,8 @@ impl Scenario {
         let mailboxes_left = MAX_MAILBOXES as f64 - f64::from(network.authorities);
         within("network.newsrooms", network.newsrooms, 1.0, mailboxes_left)?;
         within("traffic.phones", traffic.phones, 1.0, MAX_PHONES)?;
+        let most_real = traffic.phones.min(MAX_REAL_PHONES);
+        within("traffic.real_phones", traffic.real_phones, 0.0, most_real.into())?;
         within("traffic.rate", traffic.rate, 0.0, MAX_RATE)?;
         within("traffic.tip_share", traffic.tip_share, 0.0, 1.0)?;
         within("traffic.reply_share", traffic.reply_share, 0.0, 1.0)?;
@@ -262,6 +292,7 @@ impl Scenario {
         within("traffic.source_zipf", traffic.source_zipf, 0.0, 20.0)?;
         within("the first of traffic.tip_bytes", shortest, 0.0, MAX_TIP_BYTES)?;
         within("the second of traffic.tip_bytes", longest, shortest.into(), MAX_TIP_BYTES)?;
+        self.limits.as_ref().map_or(Ok(()), Limits::check)?;
         for (number, spike) in (1..).zip(&self.spikes) {
             within(&format!("at_s of spike {number}"), spike.at_s, 0.0, MAX_SECONDS)?;
             within(&format!("for_s of spike {number}"), spike.for_s, 0.0, MAX_SECONDS)?;
@@ -277,6 +308,15 @@ impl Scenario {
         let blocks = self.adversaries.iter().filter(|block| block.role == role);
         let hostile: f64 = blocks.map(|block| f64::from(block.count)).sum();
         within(&format!("the sum of the {role} adversaries' counts"), hostile, 0.0, nodes.into())
+    }
+}
+
+impl Limits {
+    fn check(&self) -> Result<(), BadScenario> {
+        let mbit_s = |rate| within("limits.relay_mbit_s", rate, 0.1, 100_000.0);
+        self.relay_mbit_s.map_or(Ok(()), mbit_s)?;
+        within("limits.connection_bytes", self.connection_bytes, 0.0, 65_536.0)?;
+        within("limits.rtt_ms", self.rtt_ms, 0.0, 10_000.0)
     }
 }
 
@@ -296,7 +336,9 @@ impl FaultBlock {
         let lacks = match self.kind {
             FaultKind::ClockSkew if self.ms.is_none() => "`ms`, the size of the step",
             FaultKind::ClockDrift if self.ppm.is_none() => "`ppm`, the rate of the drift",
-            FaultKind::Drain if self.role != FaultRole::Relay => "role = \"relay\"",
+            FaultKind::Drain | FaultKind::BlockPublicPort if self.role != FaultRole::Relay => {
+                "role = \"relay\""
+            }
             _ => return Ok(()),
         };
         Err(BadScenario::Conflict(format!("fault {number} is a {} and needs {lacks}", self.kind)))

@@ -17,7 +17,8 @@ pub struct Fault {
     pub kind: FaultKind,
     pub nodes: BTreeSet<Node>,
     pub start: Duration,
-    /// Never later than the scenario's duration. Only a kill or a clock's fault may have no end.
+    /// Never later than the scenario's duration. Only a kill, a blocked port or a clock's
+    /// fault may have no end.
     pub end: Option<Duration>,
     /// For an old disk, when its copy is taken.
     pub copied: Option<Duration>,
@@ -114,7 +115,8 @@ fn end(block: &FaultBlock, start: Duration, duration: Duration) -> Option<Durati
     let given = block.for_s.map(Duration::from_secs_f64);
     let length = match block.kind {
         FaultKind::Kill | FaultKind::ClockSkew | FaultKind::ClockDrift => given?,
-        FaultKind::Pause | FaultKind::FullDisk | FaultKind::Partition => {
+        FaultKind::BlockPublicPort => given?,
+        FaultKind::Pause | FaultKind::FullDisk | FaultKind::SyncFails | FaultKind::Partition => {
             let in_ms = block.ms.map(|ms| Duration::from_secs_f64(ms.abs() / 1000.0));
             given.or(in_ms).unwrap_or(duration)
         }
