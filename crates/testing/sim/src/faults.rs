@@ -19,13 +19,15 @@ pub struct Faults {
 }
 
 /// A node that is down, or whose power is about to fail.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Down {
     /// The faults that still keep it down.
     holds: u32,
     since_ms: u64,
-    /// For a drain, how long it rests.
+    /// For a drain, when its rest ends.
     back_ms: u64,
+    /// Whether a finished drain is all that has befallen it.
+    is_drained: bool,
 }
 
 impl Faults {
@@ -45,7 +47,8 @@ impl Simulation {
     pub fn crash_after(&mut self, node: Node, steps: u64) {
         self.world.crash_after(self.nodes[&node], steps);
         let since_ms = self.now_ms();
-        self.faults.down.entry(node).or_insert(Down { since_ms, ..Down::default() });
+        self.faults.down.entry(node).or_insert(Down { since_ms, ..Down::default() }).is_drained =
+            false;
     }
 
     pub(crate) fn apply_faults(&mut self) {
@@ -108,7 +111,7 @@ impl Simulation {
                 if self.world.status(self.nodes[node])[lanternwire_trial::DRAINED] == true {
                     self.world.kill(self.nodes[node]);
                     let rest = fault.end.unwrap_or(fault.start) - fault.start;
-                    let down = Down { holds: 0, since_ms: now_ms, back_ms: 0 };
+                    let down = Down { holds: 0, since_ms: now_ms, back_ms: 0, is_drained: true };
                     self.faults.down.entry(*node).or_insert(down).back_ms =
                         now_ms + rest.as_millis() as u64;
                 }
@@ -117,7 +120,8 @@ impl Simulation {
     }
 
     fn start(&mut self, node: Node) {
-        let (since_ms, now_ms) = (self.faults.down[&node].since_ms, self.now_ms());
+        let (Down { since_ms, is_drained, .. }, now_ms) = (self.faults.down[&node], self.now_ms());
+        let kind = if is_drained { FaultKind::Drain } else { FaultKind::Restart };
         if let Err(error) = self.world.start(self.nodes[&node]) {
             // A server may refuse to start on a full disk. Its supervisor tries again.
             let time = self.time().unwrap_or_default();
@@ -129,7 +133,7 @@ impl Simulation {
         }
         self.faults.down.remove(&node);
         let outage = |record: &mut lanternwire_trial::Record| {
-            record.outage(node, FaultKind::Restart, since_ms, Some(now_ms));
+            record.outage(node, kind, since_ms, Some(now_ms));
         };
         self.stage.recorder.with(outage);
         self.tap.borrow_mut().restarted(node, self.world.elapsed());

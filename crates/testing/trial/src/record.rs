@@ -6,8 +6,11 @@ use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_evidence::batch_of;
 use lanternwire_machine::Io;
-use lanternwire_protocol::{BatchId, Certified, Digest, Epoch, NodeId, Round, Verdict};
+use lanternwire_protocol::{
+    BatchId, Certified, Digest, Epoch, Evidence, Hop, NodeId, Round, Verdict,
+};
 use rand::Rng as _;
 use sha2::{Digest as _, Sha256};
 
@@ -32,6 +35,8 @@ pub struct Record {
     pub agreement_ms: BTreeMap<(Epoch, u32), u64>,
     /// What each hostile relay says that it did.
     pub cheats: BTreeMap<Node, Cheat>,
+    /// When each honest witness first held a proof against a relay, by relay and witness.
+    pub proofs: BTreeMap<(Node, Node), u64>,
     /// When each fault really began and ended, by node, kind and start.
     pub outages: BTreeMap<(Node, FaultKind, u64), u64>,
     /// By the second, since 1970, in which it was used.
@@ -58,6 +63,20 @@ plain! {
         pub epoch: Epoch,
         pub cascade: u16,
         pub round: Round,
+    }
+
+    /// One piece of evidence that can cut a link or suspend a relay.
+    pub struct Charge {
+        pub batch: BatchKey,
+        pub hop: Hop,
+        pub kind: ChargeKind,
+    }
+
+    pub enum ChargeKind {
+        /// A notice or a refusal, about the link into the hop.
+        Link,
+        Silence,
+        Doubled,
     }
 
     /// Names one showing of a message, so that it can be recorded twice and counted once.
@@ -128,6 +147,9 @@ pub struct Slots {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Named {
     pub tries: u64,
+    /// The rounds in which the first and the last of them had its verdict.
+    pub first: Round,
+    pub last: Round,
     /// Each try's verdict was checked. This one of them is kept, for the checker and the reader.
     pub verdict: Verdict,
 }
@@ -141,6 +163,8 @@ pub struct Document {
     /// The epoch of the offence for which each of those is suspended.
     pub offences: BTreeMap<NodeId, Epoch>,
     pub cuts: BTreeSet<[NodeId; 2]>,
+    /// What the evidence in its basis says against whom.
+    pub charges: BTreeSet<Charge>,
 }
 
 impl Record {
@@ -155,7 +179,10 @@ impl Record {
             held.delivered += new.delivered;
             held.untimed += new.untimed;
         });
-        merge(&mut self.verdicts, other.verdicts, |held, new| held.tries += new.tries);
+        merge(&mut self.verdicts, other.verdicts, |held, new| {
+            held.add(new.tries, new.first, new.last)
+        });
+        merge(&mut self.proofs, other.proofs, |held, new| *held = new.min(*held));
         merge(&mut self.messages, other.messages, Message::merge);
         merge(&mut self.cheats, other.cheats, Cheat::merge);
         merge(&mut self.outages, other.outages, |held, new| *held = new.min(*held));
@@ -219,6 +246,26 @@ impl Message {
         self.sha256 = self.sha256.max(news.sha256);
         self.left |= news.left || news.confirmed;
         self.confirmed |= news.confirmed;
+    }
+}
+
+impl Named {
+    pub fn add(&mut self, tries: u64, first: Round, last: Round) {
+        self.tries += tries;
+        (self.first, self.last) = (self.first.min(first), self.last.max(last));
+    }
+}
+
+impl Charge {
+    pub fn of(evidence: &Evidence) -> Option<Self> {
+        let (hop, kind) = match evidence {
+            Evidence::Notice(one) => (one.body.against()?.max(one.body.hop), ChargeKind::Link),
+            Evidence::Refusal(one) => (one.body.hop, ChargeKind::Link),
+            Evidence::Silence(one) => (one.body.hop, ChargeKind::Silence),
+            Evidence::Doubled(both) => (both[0].body.hop, ChargeKind::Doubled),
+            _ => return None,
+        };
+        Some(Self { batch: batch_of(evidence).into(), hop, kind })
     }
 }
 

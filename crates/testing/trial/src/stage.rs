@@ -183,12 +183,25 @@ impl Stage {
         let (network, identity) = (self.cast.network().clone(), self.identity(node)?);
         let config = lanternwire_witness::Config { network, identity };
         let Some(block) = self.cast.plan.hostile.get(&node) else {
-            return Ok(Box::new(Witness::open(config, io)?));
+            return self.honest_witness(node, Witness::open(config, io)?);
         };
         let behaviour = block.behaviour.to_string().parse()?;
         let plan =
             hostile_witness::Plan { behaviour, rounds: NOT_YET, colluders: self.colluders() };
         self.cued(HostileWitness::open(config, plan, io)?, block, HostileWitness::set_rounds)
+    }
+
+    fn honest_witness(&self, node: Node, witness: Witness) -> Opened {
+        let mut told = BTreeSet::new();
+        self.tend(witness, move |witness, stage, now, _| {
+            // Its wall clock may be one of the run's faults.
+            let time = witness.follower().clock().time(now);
+            let at_ms = stage.cast.network().start_ms + time.as_millis() as u64;
+            let convicted = witness.convictions().filter_map(|one| stage.cast.node(one.relay()));
+            for relay in convicted.filter(|relay| told.insert(*relay)) {
+                stage.recorder.with(|record| *record.proofs.entry((relay, node)).or_insert(at_ms));
+            }
+        })
     }
 
     fn mob(&self, node: Node) -> Opened {

@@ -98,7 +98,7 @@ impl Run<'_> {
         let rosters: BTreeMap<_, _> =
             self.epochs.iter().filter_map(|(epoch, one)| Some((*epoch, verify(one)?))).collect();
         let (mut named, mut unsound) = (BTreeMap::new(), Vec::new());
-        for ((batch, ends), Named { tries, verdict }) in &self.record.verdicts {
+        for ((batch, ends), Named { tries, verdict, .. }) in &self.record.verdicts {
             let roster = rosters.get(&batch.epoch);
             let found = roster.and_then(|roster| Fate::of(network, roster, verdict));
             if found == Some((*batch, Fate::Named(ends.clone()))) {

@@ -1,10 +1,11 @@
 //! Reads every document from every authority's public port, and keeps those that are certified.
 
+use lanternwire_directory::Item;
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Epoch, codec};
 
-use crate::{Backlog, Document, Node, Role, Stage};
+use crate::{Backlog, Charge, Document, Node, Role, Stage};
 
 pub struct Observer {
     stage: Stage,
@@ -50,7 +51,12 @@ impl Observer {
                 let wanted = &mut self.seats[index].wanted;
                 (roster.epoch == *wanted).then(|| *wanted = *wanted + 1)?;
                 let suspended = whole.record.members.iter().filter(|one| one.is_suspended());
+                let charge = |item: &Item| match item {
+                    Item::Evidence(evidence) => Charge::of(evidence),
+                    Item::Descriptor(_) | Item::Change(_) => None,
+                };
                 let document = Document {
+                    charges: whole.record.basis.items.iter().filter_map(charge).collect(),
                     offences: suspended.map(|one| (one.id, one.judged)).collect(),
                     expelled: whole.record.expelled().collect(),
                     suspended: whole.record.suspended().collect(),

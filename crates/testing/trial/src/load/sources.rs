@@ -104,6 +104,10 @@ impl Sources {
         });
     }
 
+    fn round(&self, io: &Io) -> Round {
+        self.stage.cast.round_at(crate::millis(io.now.wall))
+    }
+
     fn take_events(&mut self, io: &mut Io) {
         let events: Vec<_> = self.phones.events().collect();
         if !events.is_empty() {
@@ -113,9 +117,11 @@ impl Sources {
     }
 
     /// What the statements leave open is traced in full.
-    fn take_slices(&mut self, found: Found) {
+    fn take_slices(&mut self, found: Found, io: &Io) {
+        let at = self.round(io);
         for (sent, verdict) in found {
-            let settle = |record: &mut Record| self.accounts.traced(sent, verdict.as_ref(), record);
+            let settle =
+                |record: &mut Record| self.accounts.traced(sent, verdict.as_ref(), at, record);
             if let Some(sent) = self.stage.recorder.with(settle) {
                 self.phones.trace(sent);
             }
@@ -144,7 +150,8 @@ impl Sources {
                 }
             }
             Event::Traced { sent, verdict, .. } => {
-                if let Some(sent) = self.accounts.traced(sent, verdict.as_ref(), record) {
+                let at = self.round(io);
+                if let Some(sent) = self.accounts.traced(sent, verdict.as_ref(), at, record) {
                     self.phones.trace(sent);
                 }
             }
@@ -260,7 +267,7 @@ impl Machine for Sources {
             Input::Ended { call } if Slices::owns(call) => self.slices.reply(call, &[]),
             other => return self.phones.handle(other, io),
         };
-        self.take_slices(found);
+        self.take_slices(found, io);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
@@ -271,14 +278,14 @@ impl Machine for Sources {
                 self.write(tip, io);
             }
         }
-        let round = cast.round_at(crate::millis(io.now.wall));
+        let round = self.round(io);
         if cast.rounds_from(0.0, &cue).is_some_and(|loaded| round >= loaded.end) {
             self.settle(round);
         }
         let wait = self.phones.poll(io);
         self.take_events(io);
         let expired = self.slices.expire(io);
-        self.take_slices(expired);
+        self.take_slices(expired, io);
         self.report(round, io.now.steady);
         wait.min(cast.plan.params.round() / 4)
     }

@@ -55,7 +55,9 @@ impl Accounts {
                 record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
                 return None;
             }
-            Ending::Batch(verdict) if self.settle(&sent, verdict, in_time, record) => return None,
+            Ending::Batch(verdict) if self.settle(&sent, verdict, in_time, at, record) => {
+                return None;
+            }
             Ending::Answered => "traced: answered late",
             Ending::Batch(_) => "traced: no answer, though the batch returned",
             Ending::SliceFailed => "its mailbox was down",
@@ -72,10 +74,11 @@ impl Accounts {
         &mut self,
         sent: Arc<Sent>,
         verdict: Option<&Verdict>,
+        at: Round,
         record: &mut Record,
     ) -> Option<Arc<Sent>> {
         let (made, in_time) = self.traces.remove(&sent.digest(0))?;
-        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, in_time, record))
+        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, in_time, at, record))
             || made >= TRACES
         {
             return None;
@@ -91,6 +94,7 @@ impl Accounts {
         sent: &Sent,
         verdict: &Verdict,
         in_time: bool,
+        at: Round,
         record: &mut Record,
     ) -> bool {
         let batch = BatchKey::from(&sent.batch);
@@ -105,8 +109,8 @@ impl Accounts {
                 tries.untimed += u64::from(!in_time);
             }
             Some((of, Fate::Named(ends))) if *of == batch => {
-                let first = || Named { tries: 0, verdict: verdict.clone() };
-                record.verdicts.entry((batch, ends.clone())).or_insert_with(first).tries += 1;
+                let first = || Named { tries: 0, first: at, last: at, verdict: verdict.clone() };
+                record.verdicts.entry((batch, ends.clone())).or_insert_with(first).add(1, at, at);
             }
             _ => return false,
         }
