@@ -15,7 +15,7 @@ use crate::staff::{self, Keyholes};
 use crate::vault::Vault;
 use crate::{Desk, Error, Login, Member, Setup};
 
-const DATA: &str = "data";
+const DATA: &str = FileDisk::DATA;
 
 pub struct Service {
     home: PathBuf,
@@ -39,11 +39,10 @@ pub fn create(home: &Path, setup: Setup, name: &str, passphrase: &str) -> Result
 
 /// Without a staff file, whatever else is there is from a making that was cut short.
 pub(crate) fn empty_disk(home: &Path) -> Result<FileDisk, Error> {
-    let data = home.join(DATA);
-    if data.join(staff::FILE).try_exists()? {
+    if home.join(DATA).join(staff::FILE).try_exists()? {
         return Err(Error::Exists(home.to_owned()));
     }
-    let mut disk = FileDisk::open(data)?;
+    let mut disk = FileDisk::in_home(home)?;
     let ours = |name: &String| name.starts_with(crate::store::PREFIX);
     disk.list()?.iter().filter(|name| ours(name)).try_for_each(|name| disk.remove(name))?;
     Ok(disk)
@@ -76,7 +75,7 @@ impl Service {
 
     fn unlock(&self, name: &str, passphrase: &str) -> Result<Login, Error> {
         self.lock();
-        let mut disk = FileDisk::open(self.home.join(DATA))?;
+        let mut disk = FileDisk::in_home(&self.home)?;
         let (login, keys) =
             Keyholes::load(&mut disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
         let (vault, serving) = (Vault(keys), self.serving);
@@ -92,6 +91,8 @@ impl Service {
             }
             Ok::<_, Error>(desk)
         };
+        // The canary's phone writes its complaints at every slot.
+        let disk = disk.with_blanks(|name| name.starts_with("complaints"));
         *self.running() = Some(Node::spawn(options, disk, open)?);
         Ok(login)
     }

@@ -1,6 +1,7 @@
 //! The files that people handle: text, settings, keys and the genesis.
 //!
-//! Every error names its file. None quotes a key file's contents.
+//! Every error names its file. None quotes a key file's contents. A written file's time gives only
+//! the day.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
@@ -52,6 +53,12 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&read_text(path)?).map_err(|cause| FileError::new(path, cause))
 }
 
+/// Makes a private folder if there is none, and refuses one that is another user's.
+pub fn claim_folder(path: &Path) -> Result<(), FileError> {
+    lanternwire_store::folder::claim(path)
+        .map_err(|cause| FileError::new(path, format!("can't use this folder: {cause}")))
+}
+
 /// Replaces a file, so that a crash leaves either the old contents or the new.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     put(path, bytes, 0o644, |draft| draft.persist(path))
@@ -75,6 +82,7 @@ fn put(
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         name(draft)?;
+        lanternwire_store::folder::blur(path);
         File::open(folder)?.sync_all()
     };
     write().map_err(|cause: io::Error| match cause.kind() {

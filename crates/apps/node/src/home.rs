@@ -1,14 +1,12 @@
 //! A server's folder: `node.toml`, `identity.key`, `genesis.bin` and `data/`.
 
-use std::fs::DirBuilder;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use lanternwire_crypto::Identity;
 use lanternwire_protocol::{Address, Endpoint, Network};
-use lanternwire_store::FileDisk;
+use lanternwire_store::{FileDisk, folder};
 
 use crate::Options;
 use crate::files::{self, FileError};
@@ -119,7 +117,7 @@ impl Home {
     pub const GENESIS: &str = "genesis.bin";
     /// An authority's share of the threshold key, in the protocol's encoding.
     pub const BEACON: &str = "beacon.key";
-    pub const DATA: &str = "data";
+    pub const DATA: &str = FileDisk::DATA;
 
     /// Makes a home in a folder that holds no other identity. The settings are written last, so
     /// a home that has them is whole.
@@ -131,8 +129,7 @@ impl Home {
     ) -> Result<Self, FileError> {
         let settings_path = path.join(Self::SETTINGS);
         settings.check().map_err(|problem| FileError::new(&settings_path, problem))?;
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-        made.map_err(|cause| FileError::new(path, format!("can't make this folder: {cause}")))?;
+        files::claim_folder(path)?;
         let key_path = path.join(Self::IDENTITY);
         if !files::read_identity(&key_path).is_ok_and(|held| held.id() == identity.id()) {
             files::write_identity(&key_path, identity)?;
@@ -140,6 +137,7 @@ impl Home {
         files::write_genesis(&path.join(Self::GENESIS), network)?;
         let text = toml::to_string(&settings).expect("settings are plain values");
         files::write(&settings_path, text.as_bytes())?;
+        folder::blur(path);
         Ok(Self {
             path: path.into(),
             settings,
@@ -167,7 +165,7 @@ impl Home {
 
     /// Locks the data folder, so that only one process runs this server.
     pub fn disk(&self) -> std::io::Result<FileDisk> {
-        FileDisk::open(self.path.join(Self::DATA))
+        FileDisk::in_home(&self.path)
     }
 
     pub fn options(&self) -> Options {

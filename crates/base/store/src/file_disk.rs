@@ -1,12 +1,18 @@
-//! A real folder as a [`Disk`]: private to its owner, and used by one process at a time.
+//! A real folder as a [`Disk`]: private to its owner, used by one process at a time, and with no
+//! file time that dates a write more finely than the day.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions};
 use std::io::{Error, ErrorKind, Result};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use lanternwire_machine::Disk;
+use nix::errno::Errno;
+use nix::fcntl::{Flock, FlockArg};
+
+use crate::folder;
+use crate::times::{BEAT, Times};
 
 /// Past this many open files, those with nothing left to sync are closed.
 const MAX_OPEN: usize = 16;
@@ -15,41 +21,65 @@ const MAX_OPEN: usize = 16;
 #[derive(Debug)]
 pub struct FileDisk {
     path: PathBuf,
-    /// Holds the lock, and syncs names.
-    folder: File,
+    /// Declared before the lock, so that it has finished when the lock is released.
+    times: Times,
+    /// Holds the lock, and syncs names. The standard library's lock doesn't work on Android.
+    folder: Flock<File>,
     open: BTreeMap<String, File>,
     /// Files stay open until synced, as a write error may be reported only to open handles.
     unsynced: BTreeSet<String>,
-    /// A file may have been created since the folder was last synced.
+    /// A name may have come or gone since the folder was last synced.
     names_unsynced: bool,
+    /// Says which files take no blank.
+    routine: fn(&str) -> bool,
 }
 
 impl FileDisk {
-    /// Opens a folder, creating it if need be. Fails if another process has it open.
+    /// The folder in a server's or a desk's home that holds its data.
+    pub const DATA: &str = "data";
+
+    /// Opens a folder, creating it if need be. Fails if another process has it open, or it
+    /// belongs to another user.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        let explain = |cause: Error| {
-            Error::new(cause.kind(), format!("can't use the folder {}: {cause}", path.display()))
+        let open = || {
+            folder::claim(path)?;
+            File::open(path.join(".."))?.sync_all()?;
+            let locked = Flock::lock(File::open(path)?, FlockArg::LockExclusiveNonblock);
+            let folder = locked.map_err(|(_, cause)| match cause {
+                Errno::EWOULDBLOCK => Error::new(
+                    ErrorKind::ResourceBusy,
+                    "another Lanternwire process is using it; stop that one first",
+                ),
+                cause => cause.into(),
+            })?;
+            // A process killed just after a rename left a snapshot that is about to be acted on.
+            folder.sync_all()?;
+            let times = Times::start(BEAT)?;
+            times.keep(path);
+            let (open, unsynced, names_unsynced) = Default::default();
+            let (path, routine) = (path.to_owned(), |_: &str| true);
+            Ok(Self { path, times, folder, open, unsynced, names_unsynced, routine })
         };
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(explain)?;
-        File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(explain)?;
-        let folder = File::open(path).map_err(explain)?;
-        folder.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => explain(Error::new(
-                ErrorKind::ResourceBusy,
-                "another Lanternwire process is using it; stop that one first",
-            )),
-            TryLockError::Error(cause) => explain(cause),
-        })?;
-        // A process killed just after a rename left a snapshot that is about to be acted on.
-        folder.sync_all().map_err(explain)?;
-        Ok(Self {
-            path: path.to_owned(),
-            folder,
-            open: BTreeMap::new(),
-            unsynced: BTreeSet::new(),
-            names_unsynced: false,
-        })
+        open().map_err(cannot_use(path))
+    }
+
+    /// Opens the [`Self::DATA`] folder of a home, and guards the home's own owner and times too.
+    pub fn in_home(home: &Path) -> Result<Self> {
+        folder::claim(home).map_err(cannot_use(home))?;
+        let disk = Self::open(home.join(Self::DATA))?;
+        disk.times.keep(home);
+        Ok(disk)
+    }
+
+    /// Makes files from blanks, so that their birth times date nothing. This is for a program that
+    /// makes a file because a message came, and not on a schedule of its own. The files for which
+    /// `routine` holds are made on a schedule, and would only use the blanks up.
+    pub fn with_blanks(mut self, routine: fn(&str) -> bool) -> Self {
+        self.routine = routine;
+        self.times.stock_blanks(&self.path);
+        folder::blur(&self.path);
+        self
     }
 
     fn path_of(&self, name: &str) -> Result<PathBuf> {
@@ -64,23 +94,57 @@ impl FileDisk {
             if self.open.len() >= MAX_OPEN {
                 self.open.retain(|name, _| self.unsynced.contains(name));
             }
-            let mut options = OpenOptions::new();
-            options.read(true).write(true).create(create).mode(0o600);
-            self.open.insert(name.to_owned(), options.open(self.path_of(name)?)?);
-            self.names_unsynced |= create;
+            let (path, mut options) = (self.path_of(name)?, OpenOptions::new());
+            if create && !(self.routine)(name) {
+                self.times.use_blank(&path);
+            }
+            let opened = options.read(true).write(true).create(create).mode(0o600).open(path);
+            if create {
+                self.names_changed();
+            }
+            self.open.insert(name.to_owned(), opened?);
         }
         Ok(&self.open[name])
     }
 
-    fn close(&mut self, name: &str) {
+    fn change(
+        &mut self,
+        name: &str,
+        create: bool,
+        change: impl FnOnce(&File) -> Result<()>,
+    ) -> Result<()> {
+        let changed = change(self.file(name, create)?);
+        self.unsynced.insert(name.to_owned());
+        self.times.changed(&self.path.join(name));
+        changed
+    }
+
+    /// Closes a file whose name is about to go.
+    fn forget(&mut self, name: &str) -> Result<PathBuf> {
+        let path = self.path_of(name)?;
         self.open.remove(name);
         self.unsynced.remove(name);
+        self.times.removed(&path);
+        Ok(path)
+    }
+
+    fn names_changed(&mut self) {
+        self.names_unsynced = true;
+        folder::blur(&self.path);
     }
 
     fn sync_names(&mut self) -> Result<()> {
-        self.folder.sync_all()?;
-        self.names_unsynced = false;
+        if self.names_unsynced {
+            self.folder.sync_all()?;
+            self.names_unsynced = false;
+        }
         Ok(())
+    }
+}
+
+fn cannot_use(path: &Path) -> impl FnOnce(Error) -> Error {
+    move |cause| {
+        Error::new(cause.kind(), format!("can't use the folder {}: {cause}", path.display()))
     }
 }
 
@@ -90,6 +154,7 @@ impl Disk for FileDisk {
         for entry in fs::read_dir(&self.path)? {
             names.extend(entry?.file_name().into_string());
         }
+        names.retain(|name| !name.starts_with('.'));
         names.sort();
         Ok(names)
     }
@@ -103,39 +168,40 @@ impl Disk for FileDisk {
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];
+        self.times.reading(&self.path_of(name)?);
         self.file(name, false)?.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.unsynced.insert(name.to_owned());
-        self.file(name, true)?.write_all_at(bytes, offset)
+        self.change(name, true, |file| file.write_all_at(bytes, offset))
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        self.unsynced.insert(name.to_owned());
-        self.file(name, false)?.set_len(len)
+        self.change(name, false, |file| file.set_len(len))
     }
 
     fn sync(&mut self, name: &str) -> Result<()> {
         self.file(name, false)?.sync_data()?;
         self.unsynced.remove(name);
-        if self.names_unsynced { self.sync_names() } else { Ok(()) }
-    }
-
-    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        self.close(from);
-        self.close(to);
-        fs::rename(self.path_of(from)?, self.path_of(to)?)?;
         self.sync_names()
     }
 
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        let (from, to) = (self.forget(from)?, self.forget(to)?);
+        let renamed = fs::rename(from, &to);
+        self.times.changed(&to);
+        self.names_changed();
+        renamed.and_then(|()| self.sync_names())
+    }
+
     fn remove(&mut self, name: &str) -> Result<()> {
-        self.close(name);
-        match fs::remove_file(self.path_of(name)?) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            // Synced, so that a crash can't bring back an old segment or an erased key.
-            other => other.and_then(|()| self.sync_names()),
+        match fs::remove_file(self.forget(name)?) {
+            Ok(()) => self.names_changed(),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
         }
+        // Synced, so that a crash can't bring back an old segment or an erased key.
+        self.sync_names()
     }
 }

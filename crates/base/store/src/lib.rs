@@ -4,10 +4,12 @@
 //! [`MemoryDisk`] in tests and simulations. The formats are in `docs/spec/storage.md`.
 
 mod file_disk;
+pub mod folder;
 mod journal;
 mod memory_disk;
 mod segment;
 pub mod snapshot;
+mod times;
 
 pub use file_disk::FileDisk;
 pub use journal::{Journal, Position};

@@ -8,7 +8,7 @@ use lanternwire_founding::{BeaconShare, Petition};
 use lanternwire_node::{Home, Role, Settings, files};
 use lanternwire_protocol::{Address, Endpoint, Identity, Network, Seat, Signed, codec};
 
-use super::{make_folder, read_value, rng};
+use super::{read_value, rng};
 
 /// `root.key`, `beacon.key`, the genesis, and the newest seat with its online keys.
 pub struct Keys<'a>(pub &'a Path);
@@ -39,7 +39,7 @@ impl Keys<'_> {
     pub fn key(&self, name: &str) -> Result<Identity> {
         let path = self.0.join(format!("{name}.key"));
         if !path.exists() {
-            make_folder(self.0, 0o700)?;
+            files::claim_folder(self.0)?;
             files::write_identity(&path, &Identity::generate(&mut rng()))?;
         }
         Ok(files::read_identity(&path)?)

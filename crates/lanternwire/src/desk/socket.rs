@@ -40,6 +40,7 @@ pub fn listen(home: &Path, service: Arc<Service>) -> Result<()> {
         "{} is already being served; stop that process first",
         home.display()
     );
+    lanternwire_node::files::claim_folder(home)?;
     let path = home.join(SOCKET);
     fs::remove_file(&path).ok();
     let listener = match UnixListener::bind(&path) {
@@ -50,6 +51,7 @@ pub fn listen(home: &Path, service: Arc<Service>) -> Result<()> {
         }
     };
     fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+    [&path, home].into_iter().for_each(lanternwire_store::folder::blur);
     std::thread::spawn(move || {
         listener.incoming().flatten().for_each(|client| drop(answer(client, &service)))
     });

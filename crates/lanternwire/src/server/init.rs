@@ -71,7 +71,6 @@ impl Init {
 
     fn home(&self, network: &Network) -> Result<Home> {
         let path = &self.at.home;
-        At::check_owner(path)?;
         let key_path = path.join(Home::IDENTITY);
         let key_path = self.restore.clone().or(key_path.exists().then_some(key_path));
         let identity = match key_path {

@@ -79,21 +79,6 @@ impl At {
     fn open(&self) -> anyhow::Result<Home> {
         Ok(Home::open(&self.home)?)
     }
-
-    /// Files that another user made here would be closed to the service.
-    fn check_owner(home: &std::path::Path) -> anyhow::Result<()> {
-        use std::os::unix::fs::MetadataExt;
-        let owner = home.metadata().map(|folder| folder.uid().into());
-        match owner.ok().filter(|owner| *owner != nix::unistd::geteuid()) {
-            None => Ok(()),
-            Some(owner) => {
-                let user = nix::unistd::User::from_uid(owner).ok().flatten();
-                let name = user.map_or(format!("'#{owner}'"), |user| user.name);
-                let home = home.display();
-                anyhow::bail!("{home} belongs to another user; put `sudo -u {name}` in front")
-            }
-        }
-    }
 }
 
 fn backup(home: &Home, to: &std::path::Path) -> anyhow::Result<()> {

@@ -28,6 +28,7 @@ impl Process {
         let mut file = File::create(home.join(FILE))?;
         file.write_all(&serde_json::to_vec(&Self { pid: std::process::id(), listening })?)?;
         file.lock()?;
+        [&home.join(FILE), home].into_iter().for_each(lanternwire_store::folder::blur);
         Ok(file)
     }
 

@@ -12,15 +12,14 @@ use lanternwire_protocol::{Epoch, Params, codec};
 use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 
+use super::Process;
 use super::allowance::Allowance;
-use super::{At, Process};
 use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
 const DRAIN_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
 
 pub fn run(home: &Home) -> Result<()> {
-    At::check_owner(&home.path)?;
     let (network, identity) = (home.network.clone(), home.identity.clone());
     match home.settings.role {
         Role::Relay => {

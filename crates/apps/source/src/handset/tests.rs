@@ -74,6 +74,13 @@ fn a_used_vault_is_written_exactly_as_an_unused_one() {
 }
 
 #[test]
+fn a_phone_that_has_never_sent_has_the_complaints_file_of_one_that_has() {
+    let mut unused = Watched::default();
+    unused.start();
+    assert_eq!(unused.disk.list().unwrap(), ["cohorts", "complaints", "vault"]);
+}
+
+#[test]
 fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     let mut disk = Watched::default();
     let mut phone = disk.start();

@@ -120,15 +120,17 @@ impl Phones {
     ) -> Result<Self, lanternwire_store::Error> {
         let mut cohorts: Vec<Cohort> =
             snapshot::load(io.disk, COHORTS_FILE, 1)?.unwrap_or_default();
-        if cohorts.len() != config.phones as usize {
+        let first_start = cohorts.len() != config.phones as usize;
+        if first_start {
             cohorts.resize_with(config.phones as usize, || draw(io.rng));
             snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts)?;
         }
         let view = View::open(config.network.clone(), VIEW_CALLS, io)?;
-        Ok(Self {
+        let mut phones = Self {
             events: view.rosters().cloned().map(Event::Directory).collect(),
             post: Post::open(io.disk)?,
-            unsaved: false,
+            // A folder without the file would show that this phone has never sent anything.
+            unsaved: first_start,
             config,
             view,
             calendar: Calendar::new(cohorts),
@@ -140,7 +142,9 @@ impl Phones {
             awake: Box::new(|_, _| true),
             round: Round(0),
             totals: Totals::default(),
-        })
+        };
+        phones.save_complaints(io);
+        Ok(phones)
     }
 
     /// Decides, as each slot comes due, whether its phone is awake, given [`Phones::is_busy`].

@@ -1,0 +1,42 @@
+//! Folders that are private to one user, and times that give only the day.
+
+use std::fs::DirBuilder;
+use std::io::{Error, ErrorKind, Result};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::Path;
+use std::time::SystemTime;
+
+use nix::sys::stat::{UtimensatFlags, utimensat};
+use nix::sys::time::TimeSpec;
+use nix::unistd::{Uid, User, geteuid};
+
+const DAY: i64 = 24 * 60 * 60;
+
+/// Makes a private folder if there is none, and refuses one that is another user's. What this
+/// process wrote there would be closed to the owner, unless the owner is root.
+pub fn claim(path: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let owner = Uid::from_raw(path.metadata()?.uid());
+    if owner.is_root() || owner == geteuid() {
+        return Ok(());
+    }
+    let name = User::from_uid(owner).ok().flatten().map_or(format!("'#{owner}'"), |user| user.name);
+    let advice = format!("it belongs to another user; run this as them, with `sudo -u {name}`");
+    Err(Error::new(ErrorKind::PermissionDenied, advice))
+}
+
+/// Cuts the time at which a file or folder was written down to its day, in UTC.
+///
+/// The time of reading becomes the coming midnight, because Linux leaves one in the future alone.
+/// A file system that keeps no times has none to hide, so a failure is ignored.
+pub fn blur(path: &Path) {
+    let Ok(file) = path.symlink_metadata() else { return };
+    let midnight = |day: i64| TimeSpec::new((day * DAY) as _, 0);
+    let (read, written) = (midnight(today() + 1), midnight(file.mtime().div_euclid(DAY)));
+    utimensat(nix::fcntl::AT_FDCWD, path, &read, &written, UtimensatFlags::NoFollowSymlink).ok();
+}
+
+/// Days since 1970.
+pub(crate) fn today() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64 / DAY
+}

@@ -1,0 +1,174 @@
+//! Hides the two times of a file that no call can set: its last change and its birth.
+//!
+//! The time of change moves whenever the other times are set. So every file in use is blurred
+//! again on a steady beat and on closing, and it then says only when the program last ran. A birth
+//! is hidden by making the file beforehand, as a blank.
+
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use crate::folder::{self, blur, today};
+
+/// After a power cut, only what was written in the last beat shows its time of change.
+pub const BEAT: Duration = Duration::from_secs(60);
+
+/// More than the files that a busy desk makes in a day. Once they run out, files are born as they
+/// are written, until the next beat.
+const BLANKS: usize = 1024;
+
+const BLANKS_FOLDER: &str = ".blanks";
+
+/// A thread that keeps the beat until this value is dropped.
+#[derive(Debug)]
+pub struct Times {
+    watched: Arc<Mutex<Watched>>,
+    beating: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+#[derive(Debug, Default)]
+struct Watched {
+    /// The day on which each path was last used. Files that others put in the folder aren't here.
+    used: BTreeMap<PathBuf, i64>,
+    blanks: Option<Blanks>,
+}
+
+#[derive(Debug)]
+struct Blanks {
+    folder: PathBuf,
+    /// They are named by the numbers below this.
+    left: usize,
+    day: i64,
+}
+
+impl Times {
+    pub fn start(beat: Duration) -> std::io::Result<Self> {
+        let watched = Arc::<Mutex<Watched>>::default();
+        let (shared, (stop, stopped)) = (watched.clone(), mpsc::channel());
+        let thread = std::thread::Builder::new().name("file times".into()).spawn(move || {
+            while stopped.recv_timeout(beat) == Err(RecvTimeoutError::Timeout) {
+                lock(&shared).blanks.iter_mut().for_each(Blanks::restock);
+                blur_all(&shared);
+            }
+        })?;
+        Ok(Self { watched, beating: Some((stop, thread)) })
+    }
+
+    /// Call this before reading a file.
+    pub fn reading(&self, path: &Path) {
+        let today = today();
+        if lock(&self.watched).used.insert(path.into(), today).is_none_or(|day| day < today) {
+            blur(path);
+        }
+    }
+
+    /// Call this after changing a file, or the names in a folder.
+    pub fn changed(&self, path: &Path) {
+        lock(&self.watched).used.insert(path.into(), today());
+        blur(path);
+    }
+
+    pub fn removed(&self, path: &Path) {
+        lock(&self.watched).used.remove(path);
+    }
+
+    /// Keeps blurring a folder, however long it goes unused.
+    pub fn keep(&self, folder: &Path) {
+        lock(&self.watched).used.insert(folder.into(), i64::MAX);
+        blur(folder);
+    }
+
+    pub fn stock_blanks(&self, within: &Path) {
+        let mut blanks = Blanks { folder: within.join(BLANKS_FOLDER), left: 0, day: 0 };
+        blanks.restock();
+        self.keep(&blanks.folder);
+        lock(&self.watched).blanks = Some(blanks);
+    }
+
+    /// Moves a blank to `path`, if there is one and no file is there.
+    pub fn use_blank(&self, path: &Path) {
+        if let Some(blanks) = &mut lock(&self.watched).blanks
+            && blanks.left > 0
+            && path.try_exists().is_ok_and(|exists| !exists)
+        {
+            blanks.left -= 1;
+            fs::rename(blanks.folder.join(blanks.left.to_string()), path).ok();
+            blur(&blanks.folder);
+        }
+    }
+}
+
+impl Drop for Times {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.beating.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+        if let Some(blanks) = lock(&self.watched).blanks.take() {
+            fs::remove_dir_all(blanks.folder).ok();
+        }
+        blur_all(&self.watched);
+    }
+}
+
+impl Blanks {
+    /// Once a day, or when none is left: never after each use, which would date that use.
+    fn restock(&mut self) {
+        if self.left > 0 && self.day == today() {
+            return;
+        }
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        folder::claim(&self.folder).ok();
+        let make = |number: &usize| {
+            let blank = self.folder.join(number.to_string());
+            options.open(&blank).map(|_| blur(&blank)).is_ok()
+        };
+        self.left += (self.left..BLANKS).take_while(make).count();
+        self.day = today();
+    }
+}
+
+/// A file that was last used on an earlier day gets one more beat, and is then left alone.
+fn blur_all(watched: &Mutex<Watched>) {
+    let paths: Vec<PathBuf> = {
+        let (used, today) = (&mut lock(watched).used, today());
+        let paths = used.keys().cloned().collect();
+        used.retain(|_, day| *day >= today);
+        paths
+    };
+    paths.iter().for_each(|path| blur(path));
+}
+
+fn lock(watched: &Mutex<Watched>) -> MutexGuard<'_, Watched> {
+    watched.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn the_time_of_change_moves_on_with_the_beat_and_blanks_that_ran_out_come_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let times = Times::start(Duration::from_millis(20)).unwrap();
+        times.stock_blanks(folder.path());
+        (0..BLANKS).for_each(|name| times.use_blank(&folder.path().join(name.to_string())));
+        let tip = folder.path().join("0");
+        times.changed(&tip);
+        let changed = || tip.metadata().map(|file| (file.ctime(), file.ctime_nsec())).unwrap();
+        let (written, last) = (changed(), folder.path().join(BLANKS_FOLDER).join("1023"));
+        let moved_on = (0..3000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            changed() > written && last.exists()
+        });
+        assert!(moved_on);
+    }
+}

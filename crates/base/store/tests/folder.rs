@@ -1,0 +1,106 @@
+//! What a real folder shows to somebody who can only list it.
+
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use lanternwire_machine::Disk;
+use lanternwire_store::{FileDisk, Journal, snapshot};
+
+/// The kernel's file clock moves in steps of up to 10 ms, so this keeps two moments apart.
+fn a_moment_between() -> SystemTime {
+    std::thread::sleep(Duration::from_millis(30));
+    let now = SystemTime::now();
+    std::thread::sleep(Duration::from_millis(30));
+    now
+}
+
+fn seen(folder: &Path, names: &[&str]) -> Vec<(String, Metadata)> {
+    names.iter().map(|name| (name.to_string(), folder.join(name).metadata().unwrap())).collect()
+}
+
+#[track_caller]
+fn assert_whole_days(folder: &Path, names: &[&str]) {
+    for (name, file) in seen(folder, names) {
+        let times = [(file.mtime(), file.mtime_nsec()), (file.atime(), file.atime_nsec())];
+        assert_eq!(times.map(|(s, ns)| (s % 86_400, ns)), [(0, 0); 2], "{name}");
+    }
+}
+
+#[test]
+fn no_call_leaves_a_time_of_writing_or_reading_finer_than_the_day() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, log) = (folder.path(), "log-0000000000.log");
+    let disk = &mut FileDisk::open(path).unwrap();
+    assert_whole_days(path, &["."]);
+    snapshot::save(disk, "value", 1, &7u8).unwrap();
+    let mut journal = Journal::<u8>::open_unread(disk, "log", 1).unwrap();
+    let at = journal.append(disk, &1).unwrap();
+    assert_whole_days(path, &[".", "value", log]);
+    journal.sync(disk).unwrap();
+    assert_eq!(journal.read(disk, at).unwrap(), 1);
+    assert_eq!(snapshot::load(disk, "value", 1).unwrap(), Some(7u8));
+    assert_eq!(disk.list().unwrap(), [log, "value"]);
+    assert_whole_days(path, &[".", "value", log]);
+    disk.truncate(log, 20).unwrap();
+    disk.remove("value").unwrap();
+    assert_whole_days(path, &[".", log]);
+}
+
+#[test]
+fn a_file_from_an_earlier_version_is_cut_to_its_day_and_a_strangers_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let day = SystemTime::UNIX_EPOCH + Duration::from_secs(20_000 * 86_400);
+    let moment = day + Duration::from_millis(40_000_123);
+    let files = ["ours", "theirs"].map(|name| fs::File::create(folder.path().join(name)).unwrap());
+    files.iter().for_each(|file| file.set_modified(moment).unwrap());
+    FileDisk::open(folder.path()).unwrap().read("ours", 0, 0).unwrap();
+    assert_whole_days(folder.path(), &["ours"]);
+    assert_eq!(files.map(|file| file.metadata().unwrap().modified().unwrap()), [day, moment]);
+}
+
+#[test]
+fn once_a_folder_is_closed_every_time_of_change_is_that_of_closing() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = FileDisk::open(folder.path()).unwrap();
+    snapshot::save(&mut disk, "tip", 1, &7u8).unwrap();
+    let after_the_tip = a_moment_between();
+    drop(disk);
+    for (name, file) in seen(folder.path(), &[".", "tip"]) {
+        let changed = Duration::new(file.ctime() as u64, file.ctime_nsec() as u32);
+        assert!(SystemTime::UNIX_EPOCH + changed > after_the_tip, "{name}");
+    }
+}
+
+#[test]
+fn a_file_made_from_a_blank_was_born_when_the_folder_was_opened() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = FileDisk::open(folder.path()).unwrap().with_blanks(|name| name != "tips.new");
+    let before_the_tips = a_moment_between();
+    (0..1100).for_each(|_| disk.write("routine", 0, &[]).and(disk.remove("routine")).unwrap());
+    for tips in 1..4u8 {
+        snapshot::save(&mut disk, "tips", 1, &tips).unwrap();
+    }
+    assert_eq!(disk.list().unwrap(), ["tips"]);
+    assert_eq!(snapshot::load(&mut disk, "tips", 1).unwrap(), Some(3u8));
+    let file = folder.path().join("tips").metadata().unwrap();
+    assert_eq!(file.mode() & 0o777, 0o600);
+    // A file system without birth times has none to give away.
+    assert!(file.created().map_or(true, |born| born < before_the_tips));
+    drop(disk);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn root_is_refused_a_folder_that_it_would_lock_the_owner_out_of() {
+    let folder = tempfile::tempdir().unwrap();
+    if std::os::unix::fs::chown(folder.path(), Some(54_321), None).is_err() {
+        return eprintln!("skipped: only root can give a folder away");
+    }
+    for opened in [FileDisk::open(folder.path()), FileDisk::in_home(folder.path())] {
+        let refusal = opened.unwrap_err().to_string();
+        assert!(refusal.contains("sudo -u '#54321'"), "{refusal}");
+    }
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
