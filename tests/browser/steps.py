@@ -26,7 +26,7 @@ def sign_in(desk: Page, name: str, passphrase: str) -> None:
 
 def type_phrase(phone: Page, phrase: str) -> None:
     phone.fill("#phrase", phrase)
-    phone.keyboard.press("Enter")
+    phone.locator("form:has(#phrase) button").click()
 
 
 def words(phone: Page) -> str:

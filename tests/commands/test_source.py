@@ -14,10 +14,12 @@ class Phone:
         self.home, self.passphrase = home, ""
         self.passphrase = self.json("init", "--genesis", demo["genesis"])["passphrase"]
 
-    def run(self, *arguments):
+    def run(self, *arguments, stdin=None):
         command = [PROGRAM, "source", "--home", self.home, "--timeout", "60", *arguments]
         environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": self.passphrase}
-        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+        return subprocess.run(
+            command, env=environment, stdin=stdin, capture_output=True, text=True, check=False
+        )
 
     def json(self, *arguments):
         done = self.run("--json", *arguments)
@@ -48,6 +50,19 @@ def test_a_tip_from_a_utf16_file_stays_exact_inert_and_off_the_disk(demo, phone,
     assert len(phone.json("trace", "1", "--out", tmp_path / "verdict")["receipts"]) == 5
     verify = [PROGRAM, "verify", "--genesis", demo["genesis"], tmp_path / "verdict"]
     subprocess.run(verify, check=True)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16", "utf-16-le", "cp1252"])
+def test_standard_input_is_read_as_a_file_is(demo, phone, tmp_path, encoding):
+    text = "Plain ledger" if encoding == "utf-16-le" else "Café ledger"
+    (tmp_path / "tip.txt").write_bytes(text.encode(encoding))
+    with (tmp_path / "tip.txt").open() as file:
+        sent = phone.run("send", "--to", demo["newsroom"], stdin=file)
+    kept = [thread["messages"][0]["text"] for thread in phone.json("list")]
+    if encoding in ("utf-8-sig", "utf-16"):
+        assert kept == [text]
+    else:
+        assert kept == [] and "standard input" in sent.stderr and "UTF-8" in sent.stderr
 
 
 def test_a_wiped_vault_and_a_wrong_passphrase_give_one_error(demo, phone):

@@ -11,7 +11,11 @@ mod verify;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
+
+#[global_allocator]
+static HEAP: lanternwire_forget::Allocator = lanternwire_forget::Allocator::new();
 
 /// An anonymous tip line on an accountable mix network.
 #[derive(Parser)]
@@ -52,6 +56,10 @@ enum Command {
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
+    lanternwire_forget::forbid_core_dumps().context("can't turn off core dumps")?;
+    if matches!(command, Command::Server(_)) {
+        HEAP.stop_wiping();
+    }
     match command {
         Command::Demo(args) => args.run(),
         Command::Source(args) => args.run(),

@@ -1,10 +1,12 @@
 //! What a person types: passphrases and messages.
 
-use std::io::{IsTerminal, Read as _};
+use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use lanternwire_node::files;
+
+const VARIABLE: &std::ffi::CStr = c"LANTERNWIRE_PASSPHRASE";
 
 /// Never an argument, since other users can list those.
 #[derive(clap::Args)]
@@ -16,22 +18,29 @@ pub struct Passphrase {
 }
 
 impl Passphrase {
-    pub fn read(&self) -> Result<String> {
+    /// The variable is emptied, so that a locked program doesn't hold what would unlock it.
+    fn given(&self) -> Result<Option<String>> {
+        let variable = lanternwire_forget::take_variable(VARIABLE);
         if let Some(path) = &self.passphrase_file {
-            return Ok(files::read_text(path)?.trim_end_matches(['\r', '\n']).to_owned());
+            return Ok(Some(files::read_text(path)?.trim_end_matches(['\r', '\n']).to_owned()));
         }
-        std::env::var("LANTERNWIRE_PASSPHRASE").or_else(|_| {
-            rpassword::prompt_password("Passphrase: ").context(
-                "can't ask for the passphrase; use --passphrase-file or LANTERNWIRE_PASSPHRASE",
-            )
-        })
+        variable.map(String::from_utf8).transpose().context("LANTERNWIRE_PASSPHRASE is not UTF-8")
+    }
+
+    pub fn read(self) -> Result<String> {
+        let advice =
+            "can't ask for the passphrase; use --passphrase-file or LANTERNWIRE_PASSPHRASE";
+        self.given()?.map_or_else(|| rpassword::prompt_password("Passphrase: ").context(advice), Ok)
     }
 
     /// A new passphrase. If it is typed, it is typed twice.
-    pub fn choose(&self) -> Result<String> {
-        let given =
-            self.passphrase_file.is_some() || std::env::var_os("LANTERNWIRE_PASSPHRASE").is_some();
-        if given { self.read() } else { ask_twice("New passphrase: ") }
+    pub fn choose(self) -> Result<String> {
+        self.given()?.map_or_else(|| ask_twice("New passphrase: "), Ok)
+    }
+
+    /// For a program that stays locked until someone signs in.
+    pub fn discard(self) {
+        lanternwire_forget::take_variable(VARIABLE);
     }
 }
 
@@ -55,9 +64,6 @@ pub struct Text {
 }
 
 impl Text {
-    /// Standard input is read up to this, which is far more than any message may hold.
-    const MOST: u64 = 16 << 20;
-
     pub fn read(self) -> Result<String> {
         if let Some(path) = &self.file {
             return Ok(files::read_text(path)?);
@@ -68,7 +74,6 @@ impl Text {
         if std::io::stdin().is_terminal() {
             eprintln!("Type the text, then Ctrl-D on a line of its own.");
         }
-        std::io::read_to_string(std::io::stdin().take(Self::MOST))
-            .context("standard input is not UTF-8 text; save it as a file and use --file")
+        Ok(files::read_standard_input()?)
     }
 }

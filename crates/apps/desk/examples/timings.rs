@@ -184,18 +184,19 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<usize> {
 }
 
 fn pages(service: Arc<Service>) -> Result<()> {
-    let server = lanternwire_web::Server::bind("127.0.0.1:0".parse()?)?;
+    let server = lanternwire_web::Private::bind("127.0.0.1:0".parse()?)?;
     let origin = format!("http://{}", server.address());
-    let routes = lanternwire_desk::web::routes(service, server.address().port());
+    let routes = lanternwire_desk::web::routes(service);
+    let home = server.url().trim_end_matches('/').to_owned();
     std::thread::spawn(move || server.run(routes));
     let agent: ureq::Agent =
         ureq::Agent::config_builder().max_redirects(0).proxy(None).build().into();
-    let post = |path: &str| agent.post(format!("{origin}{path}")).header("origin", &origin);
+    let post = |path: &str| agent.post(format!("{home}{path}")).header("origin", &origin);
     let login = post("/login").send_form([("name", "editor"), ("passphrase", PASSPHRASE)])?;
     let cookie = login.headers()["set-cookie"].to_str()?;
     let get = |path: &str| {
         agent
-            .get(format!("{origin}{path}"))
+            .get(format!("{home}{path}"))
             .header("cookie", cookie)
             .call()?
             .body_mut()

@@ -16,6 +16,7 @@ const TIP: &str = "<script>alert(1)</script> مرحبا 你好 👩‍👩‍�
 
 struct Site {
     origin: String,
+    url: String,
     thread: ThreadId,
     /// Stands for the replicas, and never answers.
     _silent: TcpListener,
@@ -58,10 +59,10 @@ fn site() -> Site {
     service.with(|desk, io| desk.take(&[Event::Tip(tip)], io)).unwrap();
     service.lock();
 
-    let server = lanternwire_web::Server::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let (origin, port) = (format!("http://{}", server.address()), server.address().port());
-    std::thread::spawn(move || server.run(lanternwire_desk::web::routes(service, port)));
-    Site { origin, thread, _silent: silent, _home: home }
+    let server = lanternwire_web::Private::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (origin, url) = (format!("http://{}", server.address()), server.url());
+    std::thread::spawn(move || server.run(lanternwire_desk::web::routes(service)));
+    Site { origin, url, thread, _silent: silent, _home: home }
 }
 
 fn agent() -> ureq::Agent {
@@ -74,6 +75,10 @@ fn agent() -> ureq::Agent {
 }
 
 impl Site {
+    fn at(&self, path: &str) -> String {
+        format!("{}{}", self.url, path.trim_start_matches(['.', '/']))
+    }
+
     fn sign_in(&self, name: &str, passphrase: &str) -> (Browser<'_>, String) {
         let mut browser = Browser { site: self, cookie: String::new() };
         let page = browser.post("/login", &[("name", name), ("passphrase", passphrase)]);
@@ -83,18 +88,11 @@ impl Site {
 
 impl Browser<'_> {
     fn get(&mut self, path: &str) -> String {
-        self.follow(
-            agent()
-                .get(format!("{}{path}", self.site.origin))
-                .header("cookie", &self.cookie)
-                .call()
-                .unwrap(),
-        )
+        self.follow(agent().get(self.site.at(path)).header("cookie", &self.cookie).call().unwrap())
     }
 
     fn post(&mut self, path: &str, form: &[(&str, &str)]) -> String {
-        let request =
-            agent().post(format!("{}{path}", self.site.origin)).header("origin", &self.site.origin);
+        let request = agent().post(self.site.at(path)).header("origin", &self.site.origin);
         self.follow(request.header("cookie", &self.cookie).send_form(form.iter().copied()).unwrap())
     }
 
@@ -156,7 +154,7 @@ fn a_tip_is_exact_and_inert_on_every_page_and_nothing_comes_from_outside() {
     ];
     for page in &pages {
         assert!(page.contains("&lt;script&gt;alert(1)&lt;/script&gt; مرحبا 你好 👩‍👩‍👧"));
-        assert_eq!(page.matches("<script").count(), 1, "the page's own");
+        assert_eq!(page.matches("<script").count(), 2, "the session's and the page's own");
     }
     for text in
         pages.into_iter().chain(["/settings", "/desk.css", "/desk.js"].map(|path| ada.get(path)))

@@ -30,23 +30,40 @@ impl FileError {
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>, FileError> {
+    read_all(path, File::open(path))
+}
+
+fn read_all(name: &Path, input: io::Result<impl Read>) -> Result<Vec<u8>, FileError> {
     let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_FILE + 1).read_to_end(&mut bytes))
-        .map_err(|cause| FileError::new(path, format!("can't read it: {cause}")))?;
+    input
+        .and_then(|input| input.take(MAX_FILE + 1).read_to_end(&mut bytes))
+        .map_err(|cause| FileError::new(name, format!("can't read it: {cause}")))?;
     if bytes.len() as u64 > MAX_FILE {
-        return Err(FileError::new(path, "it is over 64 MiB; check that it is the right file"));
+        return Err(FileError::new(name, "it is over 64 MiB; check that it is the right file"));
     }
     Ok(bytes)
 }
 
 /// Reads UTF-8, or UTF-16 with a byte order mark. The mark is dropped.
 pub fn read_text(path: &Path) -> Result<String, FileError> {
-    let bytes = Zeroizing::new(read(path)?);
-    match encoding_rs::UTF_8.decode(&bytes) {
-        (text, _, false) if !text.contains('\0') => Ok(text.into_owned()),
-        _ => Err(FileError::new(path, "it is not UTF-8 text; save it as UTF-8")),
-    }
+    decode(path, read(path)?)
+}
+
+/// Reads standard input to its end, as [`read_text`] reads a file.
+pub fn read_standard_input() -> Result<String, FileError> {
+    let name = Path::new("standard input");
+    decode(name, read_all(name, Ok(io::stdin()))?)
+}
+
+fn decode(name: &Path, bytes: Vec<u8>) -> Result<String, FileError> {
+    let problem = match encoding_rs::UTF_8.decode(&Zeroizing::new(bytes)) {
+        (text, _, false) if !text.contains('\0') => return Ok(text.into_owned()),
+        (text, ..) if text.contains('\0') => {
+            "it is not plain text, or is UTF-16 with no byte order mark; save it as UTF-8 text"
+        }
+        _ => "it is not UTF-8 text; save it as UTF-8",
+    };
+    Err(FileError::new(name, problem))
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {

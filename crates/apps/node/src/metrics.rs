@@ -6,7 +6,7 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use lanternwire_machine::Machine;
-use lanternwire_web::Server;
+use lanternwire_web::{Server, harden};
 use serde_json::Value;
 use tokio::sync::oneshot;
 
@@ -32,7 +32,7 @@ pub fn serve<M: Machine + 'static>(server: Server, node: Handle<M>) -> std::io::
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let (stop, stopped) = oneshot::channel();
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
-        runtime.spawn(server.serve(routes));
+        runtime.spawn(server.serve(harden(routes)));
         runtime.block_on(stopped).ok();
     })?;
     Ok(Serving { _stop: stop })

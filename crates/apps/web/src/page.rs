@@ -13,8 +13,8 @@ pub fn page(title: &str, assets: &[&str], body: Markup) -> Markup {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 title { (title) }
-                link rel="icon" href="/icon.svg";
-                link rel="stylesheet" href="/base.css";
+                link rel="icon" href="./icon.svg";
+                link rel="stylesheet" href="./base.css";
                 @for path in assets {
                     @if path.ends_with(".js") {
                         script src=(path) defer {}
@@ -26,6 +26,21 @@ pub fn page(title: &str, assets: &[&str], body: Markup) -> Markup {
             body { (body) }
         }
     }
+}
+
+/// A document that leaves the screen when its session ends. It needs [`Sessions::routes`].
+///
+/// Without scripts nothing can empty a page, so a clear frame lies over it and turns opaque. A
+/// control with the class `uncovered` stays in sight, so that a draft can still be handed in.
+///
+/// [`Sessions::routes`]: crate::Sessions::routes
+pub fn signed_in_page(title: &str, assets: &[&str], body: Markup) -> Markup {
+    let body = html! {
+        p #trouble .notice.bad role="alert" hidden {}
+        (body)
+        noscript { iframe #curtain src="./curtain" title="Lock screen" tabindex="-1" {} }
+    };
+    page(title, &[&["./session.js"], assets].concat(), body)
 }
 
 /// A person's text: escaped, with its line breaks, and with its direction kept to itself.

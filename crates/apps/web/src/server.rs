@@ -1,4 +1,4 @@
-//! Serving a private page on loopback, and the headers that every page carries.
+//! Serving on loopback, and the headers that every page carries.
 //!
 //! Loopback alone doesn't keep other sites out, since the user's browser reaches it. The `Host`
 //! check stops DNS rebinding, and the `Origin` check stops cross-site requests.
@@ -14,7 +14,8 @@ use axum::response::{IntoResponse, Response};
 
 use crate::asset;
 
-/// A bound loopback port that is not serving yet.
+/// A bound loopback port that is not serving yet. Any local program can use what it serves, so
+/// a page with secrets is [`Private`](crate::Private).
 pub struct Server {
     listener: TcpListener,
     address: SocketAddr,
@@ -49,20 +50,10 @@ impl Server {
         self.address
     }
 
-    pub fn url(&self) -> String {
-        format!("http://{}/", self.address)
-    }
-
-    /// Serves `routes`, guarded and [hardened](harden), on the caller's Tokio runtime.
+    /// Serves `routes`, guarded, on the caller's Tokio runtime.
     pub async fn serve(self, routes: Router) -> io::Result<()> {
-        let guarded = harden(routes).layer(middleware::from_fn_with_state(self.address, guard));
+        let guarded = routes.layer(middleware::from_fn_with_state(self.address, guard));
         axum::serve(tokio::net::TcpListener::from_std(self.listener)?, guarded).await
-    }
-
-    /// Like [`Server::serve`], on a small runtime of its own. Returns only on an error.
-    pub fn run(self, routes: Router) -> io::Result<()> {
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(2).enable_all().build()?.block_on(self.serve(routes))
     }
 }
 
@@ -76,7 +67,7 @@ pub fn harden(routes: Router) -> Router {
 
 const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; \
                       connect-src 'self'; form-action 'self'; base-uri 'none'; \
-                      frame-ancestors 'none'";
+                      frame-src 'self'; frame-ancestors 'self'";
 
 async fn add_headers(mut response: Response) -> Response {
     for (name, value) in [
@@ -96,7 +87,7 @@ async fn add_headers(mut response: Response) -> Response {
 async fn guard(State(address): State<SocketAddr>, request: Request, next: Next) -> Response {
     let host = field(&request, header::HOST);
     if !names_loopback(host, address) {
-        let advice = format!("This page is served only as http://{address}/\n");
+        let advice = format!("This page is served only at {address}.\n");
         return (StatusCode::MISDIRECTED_REQUEST, advice).into_response();
     }
     let own_origin = field(&request, header::ORIGIN) == format!("http://{host}");

@@ -3,7 +3,8 @@
 //! Each child's standard input is a pipe from the demo, and `--exit-with-stdin` makes it exit when
 //! that closes. So they end with the demo even if it is killed outright.
 
-use std::fs::File;
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -32,7 +33,8 @@ impl Fleet {
             signal_hook::flag::register(signal, interrupted.clone())?;
         }
         let logs = folder.join("logs");
-        std::fs::create_dir_all(&logs)?;
+        // The pages print their secret addresses there.
+        DirBuilder::new().recursive(true).mode(0o700).create(&logs)?;
         Ok(Self { logs, children: Vec::new(), interrupted })
     }
 

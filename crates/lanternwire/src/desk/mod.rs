@@ -189,7 +189,7 @@ impl Args {
                 );
             }
             Command::Serve { listen, unlock } => {
-                return serve(&home, listen, unlock.then_some((name, passphrase)));
+                return serve(&home, listen, unlock.then_some(name), passphrase);
             }
             Command::Backup { file } => (Action::Backup, Some(file)),
             other => (other.action()?, None),
@@ -277,16 +277,18 @@ fn made(home: &Path, json: bool, advice: &str) -> Result<()> {
 fn serve(
     home: &Path,
     listen: SocketAddr,
-    unlock: Option<(Option<String>, Passphrase)>,
+    unlock: Option<Option<String>>,
+    passphrase: Passphrase,
 ) -> Result<()> {
     let (service, server) =
-        (Arc::new(Service::new(home, true)?), lanternwire_web::Server::bind(listen)?);
+        (Arc::new(Service::new(home, true)?), lanternwire_web::Private::bind(listen)?);
     socket::listen(home, service.clone())?;
-    if let Some((name, passphrase)) = unlock {
-        unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?;
+    match unlock {
+        Some(name) => unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?,
+        None => passphrase.discard(),
     }
     println!("{}", server.url());
-    let routes = lanternwire_desk::web::routes(service, server.address().port());
+    let routes = lanternwire_desk::web::routes(service);
     Ok(server.run(routes)?)
 }
 

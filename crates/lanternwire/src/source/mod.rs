@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use lanternwire_node::files;
 use lanternwire_source::{Source, new_passphrase, page};
-use lanternwire_web::Server;
+use lanternwire_web::Private;
 use serde_json::json;
 
 use self::session::{Output, Session};
@@ -106,26 +106,29 @@ impl Args {
         let output = Output { json };
         let locked =
             || anyhow::Ok(Session::new(open(&home)?, output, Duration::from_secs(timeout)));
-        let unlocked = || {
+        let unlocked = |passphrase: Passphrase| {
             let session = locked()?;
             session.source.unlock(passphrase.read()?)?;
             anyhow::Ok(session)
         };
         match command {
             Command::Init { genesis } => init(&home, &genesis, output),
-            Command::Serve { listen } => serve(open(&home)?, listen, output),
+            Command::Serve { listen } => {
+                passphrase.discard();
+                serve(open(&home)?, listen, output)
+            }
             Command::Newsrooms => locked()?.newsrooms(),
-            Command::Send { to, text } => unlocked()?.send(&to, text.read()?),
-            Command::Reply { thread, text } => unlocked()?.reply(thread, text.read()?),
-            Command::List => unlocked()?.list(),
-            Command::Read { thread, wait } => unlocked()?.read(thread, wait),
-            Command::Trace { thread, out } => unlocked()?.trace(thread, out.as_deref()),
+            Command::Send { to, text } => unlocked(passphrase)?.send(&to, text.read()?),
+            Command::Reply { thread, text } => unlocked(passphrase)?.reply(thread, text.read()?),
+            Command::List => unlocked(passphrase)?.list(),
+            Command::Read { thread, wait } => unlocked(passphrase)?.read(thread, wait),
+            Command::Trace { thread, out } => unlocked(passphrase)?.trace(thread, out.as_deref()),
             Command::Phrase { thread } => {
-                let phrase = unlocked()?.source.restore_phrase(thread)?;
+                let phrase = unlocked(passphrase)?.source.restore_phrase(thread)?;
                 output.print(&json!({ "phrase": phrase }), &phrase)
             }
-            Command::Restore { phrase } => unlocked()?.restore(phrase.read()?),
-            Command::Delete { thread } => unlocked()?.delete(thread),
+            Command::Restore { phrase } => unlocked(passphrase)?.restore(phrase.read()?),
+            Command::Delete { thread } => unlocked(passphrase)?.delete(thread),
             Command::Wipe { .. } => {
                 open(&home)?.wipe()?;
                 output.print(&json!({ "wiped": true }), "The vault is erased.")
@@ -160,10 +163,10 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
 }
 
 fn serve(source: Source, listen: SocketAddr, output: Output) -> Result<()> {
-    let server = Server::bind(listen)?;
+    let server = Private::bind(listen)?;
     let url = server.url();
     source.exit_on_signal()?;
     output.print(&json!({ "url": url }), &url)?;
-    let routes = page::routes(Arc::new(source), server.address().port());
+    let routes = page::routes(Arc::new(source));
     Ok(server.run(routes)?)
 }

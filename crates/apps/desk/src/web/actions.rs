@@ -30,8 +30,8 @@ pub(super) async fn login_page() -> Markup {
 
 fn login_form(name: &str, problem: Option<String>) -> Markup {
     let body = html! {
-        form #login.card method="post" action="/login" {
-            .brand { img src="/icon.svg" alt=""; "Lanternwire" }
+        form #login.card method="post" action="./login" {
+            .brand { img src="./icon.svg" alt=""; "Lanternwire" }
             h1 { "Unlock the desk" }
             @if let Some(problem) = &problem { p.notice.bad role="alert" { (problem) } }
             label { "Name" input name="name" value=(name) autofocus[name.is_empty()] autocomplete="username"; }
@@ -39,7 +39,7 @@ fn login_form(name: &str, problem: Option<String>) -> Markup {
             button.primary { "Unlock" }
         }
     };
-    lanternwire_web::page("Desk", &["/desk.css"], body)
+    lanternwire_web::page("Desk", &["./desk.css"], body)
 }
 
 pub(super) async fn login(
@@ -51,7 +51,7 @@ pub(super) async fn login(
     match blocking(move || service.sign_in(&who, &passphrase)).await {
         Ok(login) => {
             let session = Session { login, search: String::new(), flash: None, draft: None };
-            (app.sessions.open(Arc::new(Mutex::new(session))), Redirect::to("/")).into_response()
+            (app.sessions.open(Arc::new(Mutex::new(session))), Redirect::to("./")).into_response()
         }
         Err(error) => {
             let error = if matches!(error, Error::WhoAreYou) { Error::Login } else { error };
@@ -63,7 +63,7 @@ pub(super) async fn login(
 
 pub(super) async fn logout(State(app): State<App>, headers: HeaderMap) -> Redirect {
     app.sessions.close(&headers);
-    Redirect::to("/login")
+    Redirect::to("./login")
 }
 
 pub(super) async fn lock(visit: Visit) -> Result<Redirect, Error> {
@@ -72,7 +72,7 @@ pub(super) async fn lock(visit: Visit) -> Result<Redirect, Error> {
     let service = visit.app.service.clone();
     blocking(move || {
         service.lock();
-        Ok(Redirect::to("/login"))
+        Ok(Redirect::to("./login"))
     })
     .await
 }
@@ -86,7 +86,7 @@ pub(super) async fn search(visit: Visit, Form(Search { words }): Form<Search>) -
     if place.search {
         visit.session().search = words;
     }
-    visit.finish(checked.map(|_| String::new()), &place.link("/"))
+    visit.finish(checked.map(|_| String::new()), &place.link("./"))
 }
 
 pub(super) async fn act(
@@ -140,7 +140,7 @@ pub(super) async fn act(
             (result.map(|()| news.to_owned()), if verb == "unread" { closed } else { place })
         }
     };
-    visit.finish(result, &next.link("/"))
+    visit.finish(result, &next.link("./"))
 }
 
 fn change(verb: &str, text: &str) -> Option<Change> {

@@ -73,7 +73,7 @@ async function fetchPage(address) {
   if (response.redirected) {
     // The session is over, so the tips must leave the screen.
     document.body.replaceChildren();
-    location.replace("/login");
+    location.replace("./login");
   }
   return new DOMParser().parseFromString(await response.text(), "text/html");
 }
@@ -92,7 +92,7 @@ function replace(id, page) {
 
 async function refresh() {
   const desk = one("#desk");
-  const pulse = await fetchPage("/pulse");
+  const pulse = await fetchPage("./pulse");
   ["health", "warnings"].forEach((id) => replace(id, pulse));
   const stale = desk.dataset.version && desk.dataset.version !== one("[data-version]", pulse)?.dataset.version;
   if (!stale || selected().length) return;

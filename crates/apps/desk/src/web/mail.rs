@@ -63,7 +63,7 @@ pub(super) async fn page(
         #desk.reading[thread.is_some()] data-version=(version) {
             (parts::sidebar(&report, &counts, Some(place.folder), session.login.name()))
             section #list aria-label="Threads" {
-                form #search method="post" action="/search" role="search" {
+                form #search method="post" action="./search" role="search" {
                     input type="search" name="words" value=(search) placeholder="Search all threads  ( / )"
                         aria-label="Search" maxlength="200" autocomplete="off" spellcheck="false" data-key="/";
                 }
@@ -73,12 +73,12 @@ pub(super) async fn page(
                 (parts::notices(&report, flash))
                 @match &thread {
                     Some(thread) => (reader::thread(place, thread, &report, draft)),
-                    None => .empty { img src="/icon.svg" alt=""; p.muted { "Choose a thread, or press " kbd { "?" } " for the keys." } },
+                    None => .empty { img src="./icon.svg" alt=""; p.muted { "Choose a thread, or press " kbd { "?" } " for the keys." } },
                 }
             }
         }
     };
-    Ok(lanternwire_web::page("Desk", parts::ASSETS, body))
+    Ok(lanternwire_web::signed_in_page("Desk", parts::ASSETS, body))
 }
 
 /// What the page asks for every few seconds, to learn whether to refresh.
@@ -92,7 +92,7 @@ pub(super) async fn pulse(visit: Visit) -> Result<Markup, Error> {
 
 fn list(place: Place, listing: &Listing, today: Day) -> Markup {
     let (end, at) = (place.offset + listing.threads.len(), |offset| {
-        Place { offset, thread: None, ..place }.link("/")
+        Place { offset, thread: None, ..place }.link("./")
     });
     let tool = |verb, key, name, label| {
         html! {
@@ -101,7 +101,7 @@ fn list(place: Place, listing: &Listing, today: Day) -> Markup {
         }
     };
     html! {
-        form #threads data-live method="post" action=(Place { thread: None, ..place }.link("/act")) {
+        form #threads data-live method="post" action=(Place { thread: None, ..place }.link("./act")) {
             input type="hidden" name="as_of" value=(listing.as_of);
             header {
                 input #all type="checkbox" aria-label="Select this page" data-key="*";
@@ -138,7 +138,7 @@ fn row(place: Place, row: &Row, today: Day) -> Markup {
     html! {
         li.unread[row.unread > 0 && !open].open[open] {
             input type="checkbox" name="thread" value=(row.id) aria-label={ "Select " (row.name) };
-            a href=(Place { thread: Some(row.id), ..place }.link("/")) aria-current=[open.then_some("true")] {
+            a href=(Place { thread: Some(row.id), ..place }.link("./")) aria-current=[open.then_some("true")] {
                 span.top {
                     span.name { (row.name) }
                     @if row.messages > 1 { span.muted { (row.messages) } }

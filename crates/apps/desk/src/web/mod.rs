@@ -50,9 +50,9 @@ struct Visit {
     session: Arc<Mutex<Session>>,
 }
 
-/// `port` keeps apart the cookies of two desks on one machine.
-pub fn routes(service: Arc<Service>, port: u16) -> Router {
-    let sessions = Sessions::new(format!("desk-{port}"), IDLE_LIMIT);
+pub fn routes(service: Arc<Service>) -> Router {
+    let sessions = Sessions::new(IDLE_LIMIT);
+    let shared = sessions.routes();
     Router::new()
         .route("/", get(mail::page))
         .route("/pulse", get(mail::pulse))
@@ -66,6 +66,7 @@ pub fn routes(service: Arc<Service>, port: u16) -> Router {
         .route("/desk.js", asset("text/javascript", include_str!("desk.js")))
         .layer(DefaultBodyLimit::max(MAX_FORM))
         .with_state(Arc::new(Shared { service, sessions }))
+        .merge(shared)
 }
 
 impl FromRequestParts<App> for Visit {
@@ -79,7 +80,7 @@ impl FromRequestParts<App> for Visit {
         } else {
             app.sessions.get(&parts.headers)
         };
-        Ok(Self { app: app.clone(), session: session.ok_or(Redirect::to("/login"))? })
+        Ok(Self { app: app.clone(), session: session.ok_or(Redirect::to("./login"))? })
     }
 }
 
@@ -117,7 +118,7 @@ async fn blocking<R: Send + 'static>(
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         match self {
-            Self::Locked => Redirect::to("/login").into_response(),
+            Self::Locked => Redirect::to("./login").into_response(),
             other => (StatusCode::BAD_REQUEST, parts::sentence(&other)).into_response(),
         }
     }

@@ -4,7 +4,7 @@ use maud::{Markup, PreEscaped, html};
 
 use crate::{CanaryReport, Day, Error, Folder, Report};
 
-pub(super) const ASSETS: &[&str] = &["/desk.css", "/desk.js"];
+pub(super) const ASSETS: &[&str] = &["./desk.css", "./desk.js"];
 
 const SHORTCUTS: [(&str, &str); 19] = [
     ("j k", "Next, previous thread"),
@@ -98,10 +98,10 @@ pub(super) fn sidebar(
 ) -> Markup {
     html! {
         nav #side aria-label="Folders" {
-            .brand { img src="/icon.svg" alt=""; div { "Lanternwire" small.muted dir="auto" { (report.newsroom) } } }
+            .brand { img src="./icon.svg" alt=""; div { "Lanternwire" small.muted dir="auto" { (report.newsroom) } } }
             #folders data-live {
                 @for (key, (folder, (total, unread))) in (1..).zip(Folder::ALL.iter().zip(counts)) {
-                    a.item href={ "/?folder=" (folder.name()) } data-key=(key) aria-current=[(current == Some(*folder)).then_some("page")] {
+                    a.item href={ "./?folder=" (folder.name()) } data-key=(key) aria-current=[(current == Some(*folder)).then_some("page")] {
                         (icon(&folder.name())) span { (title(*folder)) }
                         @if *unread > 0 && matches!(folder, Folder::Inbox | Folder::Live | Folder::Mine) {
                             b.count title="unread" { (number(*unread)) }
@@ -112,9 +112,9 @@ pub(super) fn sidebar(
                 }
             }
             (health(report))
-            a.item href="/settings" aria-current=[current.is_none().then_some("page")] { (icon("settings")) span { "Settings" } }
-            form method="post" action="/logout" { button.item { (icon("out")) span { "Sign out " (me) } } }
-            form method="post" action="/lock" {
+            a.item href="./settings" aria-current=[current.is_none().then_some("page")] { (icon("settings")) span { "Settings" } }
+            form method="post" action="./logout" { button.item { (icon("out")) span { "Sign out " (me) } } }
+            form method="post" action="./lock" {
                 button.item title="Signs everyone out and forgets the keys" { (icon("lock")) span { "Lock the desk" } }
             }
         }

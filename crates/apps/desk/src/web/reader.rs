@@ -13,7 +13,7 @@ pub(super) fn thread(
     report: &Report,
     draft: Option<(ThreadId, &str, String)>,
 ) -> Markup {
-    let action = place.link("/act");
+    let action = place.link("./act");
     let draft = |verb| {
         draft
             .as_ref()
@@ -23,7 +23,7 @@ pub(super) fn thread(
     let id = html! { input type="hidden" name="thread" value=(thread.id); };
     html! {
         header #head {
-            a.back.tool href=(Place { thread: None, ..place }.link("/")) aria-label="Back to the list" { "‹" }
+            a.back.tool href=(Place { thread: None, ..place }.link("./")) aria-label="Back to the list" { "‹" }
             div {
                 h2 { (thread.name) }
                 small.muted {

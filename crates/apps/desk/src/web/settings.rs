@@ -37,7 +37,7 @@ pub(super) async fn page(visit: Visit) -> Result<Markup, Error> {
             }
         }
     };
-    Ok(lanternwire_web::page("Desk", parts::ASSETS, body))
+    Ok(lanternwire_web::signed_in_page("Desk", parts::ASSETS, body))
 }
 
 pub(super) async fn change(visit: Visit, Form(fields): Form<Fields>) -> Response {
@@ -50,7 +50,7 @@ pub(super) async fn change(visit: Visit, Form(fields): Form<Fields>) -> Response
         }
         _ => apply(&visit, fields).await.map(str::to_owned),
     };
-    visit.finish(result, "/settings")
+    visit.finish(result, "./settings")
 }
 
 async fn apply(visit: &Visit, fields: Fields) -> Result<&'static str, Error> {

@@ -33,10 +33,10 @@ struct Page {
 type Shared = State<Arc<Page>>;
 type Reply = Result<Response, SourceError>;
 
-/// The page's routes, for a multi-threaded runtime. `port` keeps its cookie apart from others'.
-pub fn routes(source: Arc<Source>, port: u16) -> Router {
-    let page =
-        Arc::new(Page { source, sessions: Sessions::new(format!("source{port}"), IDLE_LIMIT) });
+/// The page's routes, for a multi-threaded runtime.
+pub fn routes(source: Arc<Source>) -> Router {
+    let page = Arc::new(Page { source, sessions: Sessions::new(IDLE_LIMIT) });
+    let shared = page.sessions.routes();
     let watched = Arc::downgrade(&page);
     std::thread::spawn(move || lock_when_idle(&watched));
     Router::new()
@@ -48,15 +48,16 @@ pub fn routes(source: Arc<Source>, port: u16) -> Router {
         .route("/wipe", get(async || views::wipe()).post(wipe))
         .route("/write", get(compose).post(send))
         .route("/restore", get(async |_: SignedIn| views::restore("", None)).post(restore))
-        .route("/threads/{id}", get(thread).post(reply))
-        .route("/threads/{id}/live", get(live_thread))
-        .route("/threads/{id}/check", post(check))
-        .route("/threads/{id}/phrase", post(phrase))
-        .route("/threads/{id}/trace", post(trace))
-        .route("/threads/{id}/delete", post(delete))
+        .route("/thread-{id}", get(thread).post(reply))
+        .route("/live-{id}", get(live_thread))
+        .route("/check-{id}", post(check))
+        .route("/phrase-{id}", post(phrase))
+        .route("/trace-{id}", post(trace))
+        .route("/delete-{id}", post(delete))
         .route("/source.css", asset("text/css", include_str!("source.css")))
         .route("/source.js", asset("text/javascript", include_str!("source.js")))
         .with_state(page)
+        .merge(shared)
 }
 
 fn lock_when_idle(page: &Weak<Page>) {
@@ -80,7 +81,7 @@ impl FromRequestParts<Arc<Page>> for SignedIn {
     type Rejection = SourceError;
 
     async fn from_request_parts(parts: &mut Parts, page: &Arc<Page>) -> Result<Self, SourceError> {
-        let session = if parts.uri.path().ends_with("/live") {
+        let session = if parts.uri.path().starts_with("/live") {
             page.sessions.peek(&parts.headers)
         } else {
             page.sessions.get(&parts.headers)
@@ -92,7 +93,7 @@ impl FromRequestParts<Arc<Page>> for SignedIn {
 impl IntoResponse for SourceError {
     fn into_response(self) -> Response {
         match self {
-            Self::Locked => Redirect::to("/").into_response(),
+            Self::Locked => Redirect::to("./").into_response(),
             other => refused(views::failure(&other)),
         }
     }
@@ -103,7 +104,7 @@ fn refused(page: Markup) -> Response {
 }
 
 fn to_thread(id: u32) -> Response {
-    Redirect::to(&format!("/threads/{id}")).into_response()
+    Redirect::to(&format!("./thread-{id}")).into_response()
 }
 
 #[derive(Deserialize)]
@@ -141,7 +142,7 @@ async fn live_home(SignedIn(source): SignedIn) -> Result<Markup, SourceError> {
 }
 
 fn sign_in(page: &Page) -> Response {
-    (page.sessions.open(()), Redirect::to("/")).into_response()
+    (page.sessions.open(()), Redirect::to("./")).into_response()
 }
 
 async fn start(State(page): Shared, Form(Typed { phrase, shown }): Form<Typed>) -> Reply {
@@ -165,12 +166,12 @@ async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
 
 async fn lock(State(page): Shared) -> Result<Redirect, SourceError> {
     page.sessions.retain(|()| false);
-    page.source.lock().map(|()| Redirect::to("/"))
+    page.source.lock().map(|()| Redirect::to("./"))
 }
 
 async fn wipe(State(page): Shared) -> Result<Redirect, SourceError> {
     page.sessions.retain(|()| false);
-    page.source.wipe().map(|()| Redirect::to("/"))
+    page.source.wipe().map(|()| Redirect::to("./"))
 }
 
 async fn compose(SignedIn(source): SignedIn) -> Result<Markup, SourceError> {
@@ -229,5 +230,5 @@ async fn trace(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Result<Markup
 }
 
 async fn delete(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Result<Redirect, SourceError> {
-    source.delete(id).map(|()| Redirect::to("/"))
+    source.delete(id).map(|()| Redirect::to("./"))
 }

@@ -28,7 +28,7 @@ async function refresh(part, last) {
   try {
     const response = await fetch(part.dataset.live);
     // The vault has locked, so nothing may stay on the screen.
-    if (response.redirected) return location.replace("/");
+    if (response.redirected) return location.replace("./");
     shown = await response.text();
     // The server escaped every text, and the page's policy runs no inline script.
     if (shown !== last) part.innerHTML = shown;

@@ -18,17 +18,17 @@ fn screen(heading: &str, back: Option<&str>, open: bool, body: Markup) -> Markup
             header {
                 @match back {
                     Some(to) => a.back href=(to) aria-label="Back" { "‹" },
-                    None => img src="/icon.svg" alt="";
+                    None => img src="./icon.svg" alt="";
                 }
                 h1 { bdi { (heading) } }
                 @if open {
-                    form method="post" action="/lock" { button { "Lock" } }
+                    form method="post" action="./lock" { button { "Lock" } }
                 }
             }
             (body)
         }
     };
-    page("Lanternwire", &["/source.css", "/source.js"], content)
+    page("Lanternwire", &["./source.css", "./source.js"], content)
 }
 
 fn alert(error: Option<impl ToString>) -> Markup {
@@ -61,7 +61,7 @@ fn connection(status: &Status) -> Markup {
 }
 
 pub fn failure(error: &SourceError) -> Markup {
-    screen("That didn't work", Some("/"), false, alert(Some(error)))
+    screen("That didn't work", Some("./"), false, alert(Some(error)))
 }
 
 pub fn locked(status: &Status, error: Option<&SourceError>) -> Markup {
@@ -72,13 +72,13 @@ pub fn locked(status: &Status, error: Option<&SourceError>) -> Markup {
              write. Anyone who watches can see that you have Lanternwire, but not that you use it."
         }
         (alert(status.problem.as_ref()))
-        a.button.primary.wide href="/start" { "Get a new passphrase" }
-        form.card method="post" action="/unlock" {
+        a.button.primary.wide href="./start" { "Get a new passphrase" }
+        form.card method="post" action="./unlock" {
             (alert(error))
             (phrase_field("Or enter your six words", "", 2))
             button.wide { "Unlock" }
         }
-        footer { a href="/wipe" { "Wipe this phone" } }
+        footer { a href="./wipe" { "Wipe this phone" } }
     };
     screen("Lanternwire", None, false, body)
 }
@@ -87,7 +87,7 @@ pub fn start(passphrase: &str, error: Option<&str>) -> Markup {
     let body = html! {
         p { "These six words are the only way back to your messages. Nobody can reset them." }
         (words(passphrase))
-        form method="post" action="/start" {
+        form method="post" action="./start" {
             (alert(error))
             input type="hidden" name="shown" value=(passphrase);
             (phrase_field("Type them, to be sure that you have them", "", 2))
@@ -95,23 +95,23 @@ pub fn start(passphrase: &str, error: Option<&str>) -> Markup {
             button.primary.wide { "Use this passphrase" }
         }
     };
-    screen("Your passphrase", Some("/"), false, body)
+    screen("Your passphrase", Some("./"), false, body)
 }
 
 pub fn wipe() -> Markup {
     let body = html! {
         p { "This erases any messages on this phone for good, and stops those not yet sent. \
              Afterwards the phone looks like one that was never used." }
-        form method="post" action="/wipe" { button.danger.wide { "Wipe now" } }
+        form method="post" action="./wipe" { button.danger.wide { "Wipe now" } }
     };
-    screen("Wipe this phone", Some("/"), false, body)
+    screen("Wipe this phone", Some("./"), false, body)
 }
 
 pub fn home(status: &Status, threads: &[Thread]) -> Markup {
     let body = html! {
-        a.button.primary.wide href="/write" { "Write to a newsroom" }
-        div data-live="/live" { (thread_list(status, threads)) }
-        footer { a href="/restore" { "Restore a conversation" } a href="/wipe" { "Wipe this phone" } }
+        a.button.primary.wide href="./write" { "Write to a newsroom" }
+        div data-live="./live" { (thread_list(status, threads)) }
+        footer { a href="./restore" { "Restore a conversation" } a href="./wipe" { "Wipe this phone" } }
     };
     screen("Your messages", None, true, body)
 }
@@ -121,7 +121,7 @@ pub fn thread_list(status: &Status, threads: &[Thread]) -> Markup {
         (connection(status))
         @if threads.is_empty() { p.muted.empty { "You haven't written to anyone yet." } }
         @for thread in threads.iter().rev() {
-            a.card.thread href={ "/threads/" (thread.id) } {
+            a.card.thread href={ "./thread-" (thread.id) } {
                 strong { bdi { (thread.newsroom) } }
                 @if let Some(last) = thread.messages.last() {
                     (badge(last.state))
@@ -166,7 +166,7 @@ pub fn compose(
     let status = source.status()?;
     let body = html! {
         (connection(&status))
-        form method="post" action="/write" {
+        form method="post" action="./write" {
             (alert(error))
             label for="newsroom" { "Newsroom" }
             select #newsroom name="newsroom" required {
@@ -181,7 +181,7 @@ pub fn compose(
         }
         p.muted.small { "Only that newsroom can read it. Leave out details that only you could know." }
     };
-    Ok(screen("New tip", Some("/"), true, body))
+    Ok(screen("New tip", Some("./"), true, body))
 }
 
 pub fn thread(
@@ -191,16 +191,16 @@ pub fn thread(
     error: Option<&SourceError>,
 ) -> Result<Markup, SourceError> {
     let status = source.status()?;
-    let here = format!("/threads/{}", thread.id);
+    let here = format!("./thread-{}", thread.id);
     let action = |verb: &str, label: &str, question: Option<&str>| {
         html! {
-            form method="post" action={ (here) "/" (verb) } data-confirm=[question] {
+            form method="post" action={ "./" (verb) "-" (thread.id) } data-confirm=[question] {
                 button.link { (label) }
             }
         }
     };
     let body = html! {
-        div data-live={ (here) "/live" } aria-live="polite" { (messages(&status, thread)) }
+        div data-live={ "./live-" (thread.id) } aria-live="polite" { (messages(&status, thread)) }
         form method="post" action=(here) {
             (alert(error))
             (editor(source, &status, "Write again", draft, 2))
@@ -212,7 +212,7 @@ pub fn thread(
             (action("delete", "Delete", Some("Delete this conversation from this phone for good?")))
         }
     };
-    Ok(screen(&thread.newsroom, Some("/"), true, body))
+    Ok(screen(&thread.newsroom, Some("./"), true, body))
 }
 
 pub fn messages(status: &Status, thread: &Thread) -> Markup {
@@ -258,19 +258,19 @@ pub fn phrase(id: u32, phrase: &str) -> Markup {
         (words(phrase))
         p.notice.warn { "So can anyone who finds them. Write them down only if you need to." }
     };
-    screen("Restore phrase", Some(&format!("/threads/{id}")), true, body)
+    screen("Restore phrase", Some(&format!("./thread-{id}")), true, body)
 }
 
 pub fn restore(typed: &str, error: Option<&SourceError>) -> Markup {
     let body = html! {
-        form method="post" action="/restore" {
+        form method="post" action="./restore" {
             (alert(error))
             (phrase_field("The conversation's 15 words", typed, 4))
             button.primary.wide { "Restore" }
         }
         p.muted.small { "Replies that have not expired will come again. What you wrote will not." }
     };
-    screen("Restore", Some("/"), true, body)
+    screen("Restore", Some("./"), true, body)
 }
 
 pub fn trace(id: u32, trace: &Trace) -> Markup {
@@ -290,5 +290,5 @@ pub fn trace(id: u32, trace: &Trace) -> Markup {
         }
         p.muted.small { "Your last packet went in " (trace.batch) ". This phone checked each signature." }
     };
-    screen("Receipts", Some(&format!("/threads/{id}")), true, body)
+    screen("Receipts", Some(&format!("./thread-{id}")), true, body)
 }
