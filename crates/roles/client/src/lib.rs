@@ -30,3 +30,4 @@ pub use cohort::{Cohort, Order};
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId, TryId};
 pub use mail::{Mail, PACE};
 pub use phones::{Config, Phones};
+pub use view::{SURVEY_ROUNDS, SURVEYED};

@@ -24,11 +24,11 @@ const KEYS_FILE: &str = "keys";
 const VERSION: u16 = 1;
 
 /// Relays asked for the time at once, and for a directory or keys in turn.
-const SURVEYED: usize = 7;
+pub const SURVEYED: usize = 7;
 const FETCHED_FROM: usize = 4;
 
 /// A clock that drifts by 200 parts a million is a twentieth of a round out after this many.
-const SURVEY_ROUNDS: u64 = 250;
+pub const SURVEY_ROUNDS: u64 = 250;
 
 /// The least time for which a server is waited for, however short the rounds are.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);

@@ -105,13 +105,19 @@ fn open(
 
 fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
     let listen = |port| SocketAddr::from((setup.layout.listen, port));
-    let is_crowd = matches!(node.role, Role::Phones | Role::Mob);
+    let is_crowd = cast.plan.is_crowd(node);
     Options {
         identity: cast.identity(node).cloned(),
         peers: cast.endpoint(node).map(|endpoint| listen(endpoint.peers.port)),
         public: cast.public(node).map(|address| listen(address.port)),
-        share_calls: node.role == Role::Phones && cast.plan.scenario.traffic.share_connections,
-        spread_sources: if is_crowd { SOURCE_ADDRESSES } else { 0 },
+        share_calls: is_crowd
+            && node.role == Role::Phones
+            && cast.plan.scenario.traffic.share_connections,
+        spread_sources: if matches!(node.role, Role::Phones | Role::Mob) {
+            SOURCE_ADDRESSES
+        } else {
+            0
+        },
         ..Options::new(&cast.plan.params)
     }
 }

@@ -146,7 +146,7 @@ pub fn announce(plan: &Plan, hosts: usize, settling_ms: u64) {
 }
 
 pub fn summarise(out: &Path, report: &Report) {
-    let Report { packets, messages, sanctions, cost, .. } = report;
+    let Report { packets, carriage, messages, sanctions, cost, .. } = report;
     let (waits, cpu) = (packets.wait_rounds, cost.cpu_us_per_packet);
     println!(
         "packets    {} offered, {:.3}% confirmed; waits in rounds: p50 {}, p99 {}, max {}",
@@ -163,6 +163,16 @@ pub fn summarise(out: &Path, report: &Report) {
         packets.named,
         packets.wrongly_named,
         packets.silent_losses,
+    );
+    println!(
+        "carriage   {:.2} uploads a packet; batches of {} (p5 {}); {:.1} cascades carrying{}",
+        carriage.uploads_per_packet,
+        carriage.batch_packets.p50,
+        carriage.batch_packets.p5,
+        carriage.carrying_cascades,
+        carriage.tip_slots.map_or(String::new(), |slots| {
+            format!("; slots a fragment: p50 {}, p99 {}", rounds(slots.p50), rounds(slots.p99))
+        }),
     );
     println!(
         "messages   {} confirmed, {} shown ({} twice); {:.3}% of those sent whole arrived",

@@ -170,6 +170,7 @@ fn costs(Report { cost, agreement_ms, counts, .. }: &Report) -> Markup {
         ("Phone, µs a packet", cpu.phone),
         ("Entry, bytes sent a packet", cost.entry_bytes_per_packet),
         ("Middle relay, bytes sent a packet", cost.relay_bytes_per_packet),
+        ("Exit, bytes sent a packet", cost.bytes_per_packet.exit),
         ("Largest relay, MiB", cost.relay_peak_mib),
         ("Slowest agreement, ms", agreement_ms.iter().max().map_or(0.0, |ms| *ms as f64)),
     ];

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_protocol::{NodeId, Round};
 use lanternwire_trial::{Backlog, Histogram, Phase, Role, Run, Tries};
 
-/// The least time between two reports.
-const PERIOD_MS: u64 = 10_000;
+/// The usual time between two reports.
+pub const PERIOD_MS: u64 = 10_000;
 
 /// A round's receipts have reached the hub this many rounds after its start.
 const LAG_ROUNDS: u64 = 2;
@@ -15,23 +15,32 @@ const LAG_ROUNDS: u64 = 2;
 /// Running totals, by name.
 type Totals = BTreeMap<String, u64>;
 
-#[derive(Default)]
 pub struct Progress {
+    period_ms: u64,
     /// When the last report was made, and the totals then.
     last_ms: u64,
     totals: Totals,
 }
 
 impl Progress {
-    /// A report, if one is due. They are whole rounds apart, because phones send in bursts.
+    pub fn every(period_ms: u64) -> Self {
+        Self { period_ms, last_ms: 0, totals: Totals::new() }
+    }
+
+    /// Reports are whole rounds apart, because phones send in bursts.
+    pub fn is_due(&self, round_ms: u64, zero_ms: u64, now_ms: u64) -> bool {
+        let period_ms = self.period_ms.next_multiple_of(round_ms);
+        let periods = |ms: u64| ms.saturating_sub(zero_ms) / period_ms;
+        periods(now_ms) != periods(self.last_ms)
+    }
+
+    /// A report, if one is due.
     pub fn report(&mut self, run: &Run, phase: Phase, now_ms: u64) -> Option<String> {
         let round_ms = run.cast.plan.params.round_ms;
-        let period_ms = PERIOD_MS.next_multiple_of(round_ms);
-        let last_ms = self.last_ms.max(run.zero_ms);
-        let periods = |ms: u64| ms.saturating_sub(run.zero_ms) / period_ms;
-        if periods(now_ms) == periods(last_ms) {
+        if !self.is_due(round_ms, run.zero_ms, now_ms) {
             return None;
         }
+        let last_ms = self.last_ms.max(run.zero_ms);
         let before = std::mem::replace(&mut self.totals, totals(run));
         let more = |name: &str| self.totals[name] - before.get(name).unwrap_or(&0);
         let rate = |name| more(name) * 1000 / (now_ms - last_ms);
@@ -47,7 +56,7 @@ impl Progress {
                 format!("{phase:?}").to_lowercase(),
                 rate("offered"),
                 rate("confirmed"),
-                waits(run, round - period_ms / round_ms, round),
+                waits(run, round - self.period_ms.div_ceil(round_ms), round),
             ),
             format!(
                 "tries     +{} accepted, +{} delivered, +{} named; in all, {} wrongly named and {} \

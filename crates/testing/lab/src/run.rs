@@ -11,7 +11,7 @@ use lanternwire_trial::{Cast, Conductor, FaultKind, Phase, Plan, Record, Run, Sc
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::hub::Hub;
-use crate::progress::Progress;
+use crate::progress::{PERIOD_MS, Progress};
 use crate::setup::{Bulletin, Folder, Setup, make_folder, remove_folder};
 use crate::supervisor::Supervisor;
 use crate::uplink::Uplink;
@@ -184,7 +184,7 @@ fn ship(mut uplink: Uplink, mut tapes: tape::Reader, tell: &mpsc::Sender<News>) 
 
 /// Moves the run on until it is over, and says on the terminal how it goes.
 fn conduct(hub: &Hub) -> Result<()> {
-    let (mut phase, mut progress) = (Phase::Starting, Progress::default());
+    let (mut phase, mut progress) = (Phase::Starting, Progress::every(PERIOD_MS));
     while phase != Phase::Over {
         let bulletin = hub.conduct()?;
         if let Some(zero_ms) = bulletin.zero_ms.filter(|_| phase == Phase::Starting) {

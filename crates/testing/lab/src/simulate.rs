@@ -1,12 +1,21 @@
 //! The `simulate` command: scenarios in the deterministic simulator.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Write as _;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context as _, Result};
 use lanternwire_sim::{Simulation, draw, run_seeds, threads};
 use lanternwire_trial::Scenario;
+
+use crate::output;
+use crate::progress::{PERIOD_MS, Progress};
+use crate::setup::make_folder;
+
+/// A long run reports its progress, and logs each node's status, this often during its load.
+const MOST_REPORTS: u64 = 100;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -17,6 +26,9 @@ pub struct Args {
     /// Runs the scenario that this seed draws, and prints it and its report
     #[arg(long, group = "what")]
     seed: Option<u64>,
+    /// Writes the files that `run` does into this folder, in place of printing the report
+    #[arg(long, value_name = "DIR", conflicts_with = "seeds")]
+    out: Option<PathBuf>,
     /// Runs this many drawn scenarios, and prints the seeds that fail
     #[arg(long, value_name = "COUNT", group = "what")]
     seeds: Option<u32>,
@@ -34,15 +46,26 @@ impl Args {
         let passed = match (&self.scenario, self.seed, self.seeds) {
             (Some(path), ..) => {
                 let scenario = Scenario::parse(&lanternwire_node::files::read_text(path)?);
-                one(scenario.with_context(|| format!("can't run {}", path.display()))?)?
+                self.one(scenario.with_context(|| format!("can't run {}", path.display()))?)?
             }
             (_, Some(seed), _) => {
                 eprintln!("{}", toml::to_string(&draw(seed))?);
-                one(draw(seed))?
+                self.one(draw(seed))?
             }
             (.., count) => self.many(count.unwrap_or_default().into()),
         };
         Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    fn one(&self, scenario: Scenario) -> Result<bool> {
+        let mut simulation = Simulation::new(scenario)?;
+        if let Some(out) = &self.out {
+            return into_folder(simulation, out);
+        }
+        let report = simulation.finish();
+        println!("{}", serde_json::to_string_pretty(&report)?);
+        report.broken.iter().for_each(|broken| eprintln!("broken: {broken}"));
+        Ok(report.passed())
     }
 
     fn many(&self, count: u64) -> bool {
@@ -61,9 +84,38 @@ impl Args {
     }
 }
 
-fn one(scenario: Scenario) -> Result<bool> {
-    let report = Simulation::new(scenario)?.finish();
-    println!("{}", serde_json::to_string_pretty(&report)?);
-    report.broken.iter().for_each(|broken| eprintln!("broken: {broken}"));
+fn into_folder(mut simulation: Simulation, out: &Path) -> Result<bool> {
+    let (cast, logs) = (simulation.stage.cast.clone(), out.join("logs"));
+    make_folder(&logs)?;
+    output::clear(out)?;
+    lanternwire_node::files::write_genesis(&out.join("genesis"), cast.network())?;
+    let period_ms = PERIOD_MS.max(cast.plan.duration().as_millis() as u64 / MOST_REPORTS);
+    let mut progress = Progress::every(period_ms);
+    while simulation.step() {
+        let Some(time) = simulation.time() else { continue };
+        let (phase, now_ms) = (simulation.phase(), simulation.now_ms());
+        if progress.is_due(cast.plan.params.round_ms, now_ms - time.as_millis() as u64, now_ms) {
+            let lines = simulation.read(|run| progress.report(run, phase, now_ms));
+            eprintln!("{}", lines.unwrap_or_default());
+            log_statuses(&simulation, &logs)?;
+        }
+    }
+    let report = simulation.finish();
+    log_statuses(&simulation, &logs)?;
+    simulation.read(|run| output::write(out, run, &report))?;
+    output::summarise(out, &report);
     Ok(report.passed())
+}
+
+fn log_statuses(simulation: &Simulation, logs: &Path) -> Result<()> {
+    let seconds = simulation.time().unwrap_or_default().as_secs();
+    for node in simulation.cast().plan.nodes() {
+        let path = logs.join(format!("{node}.log"));
+        let line =
+            format!("{seconds} s status: {}\n", simulation.world.status(simulation.node(node)));
+        let log = File::options().create(true).append(true).open(&path);
+        log.and_then(|mut log| log.write_all(line.as_bytes()))
+            .with_context(|| format!("can't write {}", path.display()))?;
+    }
+    Ok(())
 }

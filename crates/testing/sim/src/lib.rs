@@ -159,10 +159,7 @@ impl Simulation {
                 self.world.run_for(self.cast().plan.params.round());
             }
         }
-        let zero_ms = self.conductor.zero_ms().unwrap_or(START_MS);
-        let stage = &self.stage;
-        let mut report =
-            stage.recorder.with(|record| Run::new(&stage.cast, record, zero_ms).check());
+        let mut report = self.read(|run| run.check());
         if self.phase == Phase::Starting {
             report.broken.push("no epoch with cascades began".to_owned());
         }
@@ -170,6 +167,16 @@ impl Simulation {
         report.broken.extend(self.tap.borrow().findings());
         report.broken.extend(self.progress(&report));
         report
+    }
+
+    /// Reads the record as it stands.
+    pub fn read<T>(&self, read: impl FnOnce(&Run) -> T) -> T {
+        let zero_ms = self.conductor.zero_ms().unwrap_or(START_MS);
+        self.stage.recorder.with(|record| read(&Run::new(self.cast(), record, zero_ms)))
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase
     }
 
     /// With every fault healed, what was sent must arrive, unless expulsions have left no cascade.

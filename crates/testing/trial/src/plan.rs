@@ -30,7 +30,7 @@ const LANES_IN_A_BATCH: f64 = 4.0;
 pub struct Plan {
     pub scenario: Scenario,
     pub params: Params,
-    /// How many machines share the honest phones.
+    /// How many machines share the crowd of honest phones. Each real phone is one more.
     pub phone_nodes: u32,
     /// Each hostile node's block in the scenario. A hostile authority's witness is here too.
     pub hostile: BTreeMap<Node, Adversary>,
@@ -70,7 +70,7 @@ impl Plan {
             Role::Authority | Role::Witness => sizes.authorities,
             Role::Mailbox => sizes.newsrooms * REPLICAS,
             Role::Desk => sizes.newsrooms,
-            Role::Phones => self.phone_nodes,
+            Role::Phones => self.phone_nodes + self.scenario.traffic.real_phones,
             Role::Mob => self.hostile.keys().filter(|node| node.role == Role::Mob).count() as u32,
             Role::Observer => 1,
         }
@@ -86,6 +86,16 @@ impl Plan {
 
     pub fn is_honest(&self, node: Node) -> bool {
         !self.hostile.contains_key(&node)
+    }
+
+    /// Whether a node is one phone, which runs as shipped.
+    pub fn is_real_phone(&self, node: Node) -> bool {
+        node.role == Role::Phones && node.index >= self.phone_nodes
+    }
+
+    /// Whether a node stands for many phones, each with an address and a processor of its own.
+    pub fn is_crowd(&self, node: Node) -> bool {
+        matches!(node.role, Role::Phones | Role::Mob) && !self.is_real_phone(node)
     }
 
     pub fn faults_of(&self, node: Node) -> impl Iterator<Item = &Fault> + Clone {
@@ -105,6 +115,11 @@ impl Plan {
     /// How many phones must be awake to give a rate. There may be too few to give it.
     pub fn awake_for(&self, rate: f64) -> u32 {
         ((rate * self.slot_period().as_secs_f64()).round() as u32).min(self.scenario.traffic.phones)
+    }
+
+    /// How many of those are of the crowd. The real phones are always awake.
+    pub fn crowd_for(&self, rate: f64) -> u32 {
+        self.awake_for(rate).saturating_sub(self.scenario.traffic.real_phones)
     }
 
     fn draw_hostile(&self) -> BTreeMap<Node, Adversary> {

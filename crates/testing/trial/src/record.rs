@@ -23,6 +23,13 @@ pub struct Record {
     pub slots: BTreeMap<Round, Slots>,
     /// Tries, by the batch that they were meant for.
     pub batches: BTreeMap<BatchKey, Tries>,
+    /// Batches whose answers an honest witness got.
+    pub returned: BTreeSet<BatchKey>,
+    /// Calls in which a phone sent a whole packet.
+    pub uploads: u64,
+    /// The tips that real phones wrote and, for each that was stored, its slots for 100 fragments.
+    pub real_tips: u64,
+    pub tip_slots: Histogram,
     /// Accepted tries that were not delivered, by the ends of the link that their verdicts name.
     pub verdicts: BTreeMap<(BatchKey, Vec<NodeId>), Named>,
     pub messages: BTreeMap<MessageId, Message>,
@@ -99,8 +106,6 @@ plain! {
 
     #[derive(Default)]
     pub struct Tries {
-        /// All packets in the entry's signed input, witnesses' loops included.
-        pub size: u64,
         pub accepted: u64,
         /// Accepted, and shown to have reached a mailbox.
         pub delivered: u64,
@@ -174,7 +179,6 @@ impl Record {
             held.waits.merge(&new.waits);
         });
         merge(&mut self.batches, other.batches, |held, new| {
-            held.size = held.size.max(new.size);
             held.accepted += new.accepted;
             held.delivered += new.delivered;
             held.untimed += new.untimed;
@@ -194,6 +198,10 @@ impl Record {
         merge(&mut self.peak_kib, other.peak_kib, |held, new| *held = new.max(*held));
         merge(&mut self.backlog, other.backlog, |held, new| *held = new.max(*held));
         merge(&mut self.counts, other.counts, |held, new| *held += new);
+        self.returned.extend(other.returned);
+        self.uploads += other.uploads;
+        self.real_tips += other.real_tips;
+        self.tip_slots.merge(&other.tip_slots);
         self.shown.extend(other.shown);
         self.documents.extend(other.documents);
         self.served.extend(other.served);

@@ -17,7 +17,7 @@ use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 use serde_json::Value;
 
-use crate::load::{Desk, Observer, Sources};
+use crate::load::{Desk, Observer, Returns, Sources};
 use crate::{Adversary, Afflictions, Behaviour, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
 
 /// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
@@ -193,15 +193,21 @@ impl Stage {
 
     fn honest_witness(&self, node: Node, witness: Witness) -> Opened {
         let mut told = BTreeSet::new();
-        self.tend(witness, move |witness, stage, now, _| {
-            // Its wall clock may be one of the run's faults.
-            let time = witness.follower().clock().time(now);
-            let at_ms = stage.cast.network().start_ms + time.as_millis() as u64;
-            let convicted = witness.convictions().filter_map(|one| stage.cast.node(one.relay()));
-            for relay in convicted.filter(|relay| told.insert(*relay)) {
-                stage.recorder.with(|record| *record.proofs.entry((relay, node)).or_insert(at_ms));
-            }
-        })
+        self.tend(
+            Returns(witness, self.recorder.clone()),
+            move |Returns(witness, _), stage, now, _| {
+                // Its wall clock may be one of the run's faults.
+                let time = witness.follower().clock().time(now);
+                let at_ms = stage.cast.network().start_ms + time.as_millis() as u64;
+                let convicted =
+                    witness.convictions().filter_map(|one| stage.cast.node(one.relay()));
+                for relay in convicted.filter(|relay| told.insert(*relay)) {
+                    stage
+                        .recorder
+                        .with(|record| *record.proofs.entry((relay, node)).or_insert(at_ms));
+                }
+            },
+        )
     }
 
     fn mob(&self, node: Node) -> Opened {

@@ -1,5 +1,6 @@
 //! What the packets cost. A relay's seconds are charged to the position that it held in them, so
-//! the figures cover the whole process: sockets, disk, pings and epoch changes.
+//! the figures cover the whole process: sockets, disk, pings and epoch changes. All of it is
+//! shared among the phones' packets, so loops and decoys count as cost.
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use crate::{BatchKey, Node, Role, Usage};
 #[derive(Clone, Debug, Serialize)]
 pub struct Cost {
     pub cpu_us_per_packet: Cpu,
+    pub bytes_per_packet: Sent,
     pub relay_bytes_per_packet: f64,
     pub entry_bytes_per_packet: f64,
     pub relay_peak_mib: f64,
@@ -24,6 +26,13 @@ pub struct Cpu {
     pub exit: f64,
     pub mailbox: f64,
     pub phone: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Sent {
+    pub entry: f64,
+    pub middle: f64,
+    pub exit: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,8 +48,7 @@ impl Run<'_> {
         let [entry, middle, exit] = self.relay_accounts(&loaded);
         let batches =
             self.record.batches.iter().filter(|(batch, _)| batch.round < self.last_round());
-        let (size, accepted) =
-            batches.fold((0, 0), |sum, (_, tries)| (sum.0 + tries.size, sum.1 + tries.accepted));
+        let accepted: u64 = batches.map(|(_, tries)| tries.accepted).sum();
         let whole_role = |role, packets: f64| {
             let mut account = Account { packets, ..Account::default() };
             plan.nodes_of(role).for_each(|node| self.charge(&mut account, node, &loaded));
@@ -55,11 +63,16 @@ impl Run<'_> {
                 entry: entry.cpu(),
                 middle: middle.cpu(),
                 exit: exit.cpu(),
-                mailbox: whole_role(Role::Mailbox, size as f64 * to_newsrooms),
+                mailbox: whole_role(Role::Mailbox, accepted as f64 * to_newsrooms),
                 phone: whole_role(Role::Phones, accepted as f64),
             },
-            relay_bytes_per_packet: middle.each(middle.used.bytes_sent),
-            entry_bytes_per_packet: entry.each(entry.used.bytes_sent),
+            bytes_per_packet: Sent {
+                entry: entry.bytes(),
+                middle: middle.bytes(),
+                exit: exit.bytes(),
+            },
+            relay_bytes_per_packet: middle.bytes(),
+            entry_bytes_per_packet: entry.bytes(),
             relay_peak_mib: peaks.map(|(_, kib)| *kib).max().unwrap_or(0) as f64 / 1024.0,
         }
     }
@@ -95,7 +108,7 @@ impl Run<'_> {
             for (cascade, relays) in (0..).zip(&directory.cascades) {
                 let at = |round| BatchKey { epoch: *epoch, cascade, round };
                 let batches = self.record.batches.range(at(directory.starts)..at(ends));
-                let packets: u64 = batches.map(|(_, tries)| tries.size).sum();
+                let packets: u64 = batches.map(|(_, tries)| tries.accepted).sum();
                 for (hop, relay) in relays.iter().enumerate() {
                     let node =
                         self.cast.node(relay.id).filter(|node| self.cast.plan.is_honest(*node));
@@ -125,6 +138,10 @@ impl Run<'_> {
 impl Account {
     fn each(&self, total: u64) -> f64 {
         if self.packets > 0.0 { total as f64 / self.packets } else { 0.0 }
+    }
+
+    fn bytes(&self) -> f64 {
+        self.each(self.used.bytes_sent)
     }
 
     fn cpu(&self) -> f64 {

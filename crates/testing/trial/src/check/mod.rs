@@ -3,6 +3,7 @@
 //! It takes a hostile relay's word only for what that relay did. Deliveries, verdicts and
 //! sanctions come from checked signatures.
 
+mod carriage;
 mod cost;
 mod excuse;
 mod messages;
@@ -15,7 +16,8 @@ use std::time::Duration;
 use lanternwire_protocol::{BatchId, Cascade, Epoch, Round};
 use serde::Serialize;
 
-pub use cost::{Cost, Cpu};
+pub use carriage::{Carriage, Company, TipSlots};
+pub use cost::{Cost, Cpu, Sent};
 pub use messages::Messages;
 pub use packets::{NEVER, Packets, Sample, Waits};
 pub use sanctions::{Caught, Sanction, Sanctions};
@@ -36,6 +38,8 @@ pub struct Report {
     pub notes: Vec<String>,
     #[serde(flatten)]
     pub packets: Packets,
+    #[serde(flatten)]
+    pub carriage: Carriage,
     #[serde(flatten)]
     pub messages: Messages,
     #[serde(flatten)]
@@ -80,6 +84,7 @@ impl<'a> Run<'a> {
             name: scenario.name.clone(),
             seed: scenario.seed,
             packets: self.packets(&series, &mut findings),
+            carriage: self.carriage(),
             messages: self.messages(&mut findings),
             sanctions: self.sanctions(&mut findings),
             cost: self.cost(),

@@ -2,7 +2,10 @@
 //! public documents. Each wraps the product's own code, and records what a user of it would see.
 
 mod desk;
+mod fetches;
 mod observer;
+mod real;
+mod returns;
 mod slices;
 mod sources;
 mod tries;
@@ -10,4 +13,5 @@ mod writing;
 
 pub use desk::Desk;
 pub use observer::Observer;
+pub use returns::Returns;
 pub use sources::Sources;

@@ -1,5 +1,5 @@
 //! A share of a run's phones, on the real client. The load is open-loop: slots and tips come when
-//! the plan says, however the network fares.
+//! the plan says, however the network fares. A real phone is a share of one, with nothing changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -7,12 +7,15 @@ use std::ops::Range;
 use lanternwire_client::{
     self as client, Cohort, Ending, Event, PhoneId, Phones, Slot, State, ThreadId,
 };
-use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::Round;
+use lanternwire_protocol::packet::packet_len;
 
+use super::fetches::Fetches;
+use super::real::Writer;
 use super::slices::{Found, Slices};
 use super::tries::Accounts;
-use super::writing::{self, Tip, Tips};
+use super::writing::{self, Tips};
 use crate::{Backlog, Message, MessageId, Node, Plan, Record, Showing, Stage};
 
 /// A source writes no tip while this many messages, or this many bytes, wait in its phone.
@@ -32,7 +35,7 @@ pub struct Sources {
     phones: Phones,
     accounts: Accounts,
     slices: Slices,
-    tips: Tips,
+    part: Part,
     threads: BTreeMap<(PhoneId, u32), ThreadId>,
     /// The number and length of each tip that is not yet stored whole.
     unstored: BTreeMap<client::MessageId, (u64, usize)>,
@@ -44,32 +47,40 @@ pub struct Sources {
     tries: u64,
 }
 
+enum Part {
+    Crowd(Box<Tips>, Fetches),
+    Real(Writer),
+}
+
 impl Sources {
     pub fn open(stage: Stage, node: Node, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
         let (plan, network) = (&stage.cast.plan, stage.cast.network());
-        let config = client::Config {
-            phones: own_share(plan, node, plan.scenario.traffic.phones),
-            backoff_slots: 1,
-            outbox: OUTBOX,
-            threads: plan.scenario.network.newsrooms as usize,
-            ..client::Config::new(network.clone())
-        };
-        let mut phones = Phones::open_drawing(
-            config,
-            |rng| {
+        let shipped = client::Config::new(network.clone());
+        let (mut phones, part) = if plan.is_real_phone(node) {
+            (Phones::open(shipped, io)?, Part::Real(Writer::new(plan, node)))
+        } else {
+            let config = client::Config {
+                phones: own_phones(plan, node),
+                backoff_slots: 1,
+                outbox: OUTBOX,
+                threads: plan.scenario.network.newsrooms as usize,
+                ..shipped
+            };
+            let draw = |rng: &mut _| {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
                 Cohort { lane: own_lane(lane, lanes, node.index, plan.phone_nodes), phase }
-            },
-            io,
-        )?;
+            };
+            let part = Part::Crowd(Box::new(Tips::new(plan)), Fetches::default());
+            (Phones::open_drawing(config, draw, io)?, part)
+        };
         phones.set_awake(wakefulness(stage.clone(), node));
         Ok(Self {
             node,
             phones,
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
-            tips: Tips::new(plan),
+            part,
             threads: BTreeMap::new(),
             unstored: BTreeMap::new(),
             owed: BTreeSet::new(),
@@ -80,28 +91,64 @@ impl Sources {
         })
     }
 
-    fn write(&mut self, Tip { number, source, newsroom, .. }: Tip, io: &mut Io) {
+    fn write_due(&mut self, io: &mut Io) {
+        let Stage { cast, cue, recorder, .. } = self.stage.clone();
+        let (plan, Some(time)) = (&cast.plan, cue.time(io.now.wall)) else { return };
+        while let Part::Crowd(tips, _) = &mut self.part
+            && let Some(tip) = tips.due(plan, time.as_secs_f64())
+        {
+            if tip.source % plan.phone_nodes == self.node.index {
+                self.write(tip.number, PhoneId(tip.source / plan.phone_nodes), tip.newsroom, io);
+            }
+        }
+        if let Part::Real(writer) = &self.part
+            && let Some(number) = writer.due().filter(|_| time < plan.duration())
+            && self.phones.card(cast.mailbox(writer.newsroom)).is_ok()
+            && self.write(number, PhoneId(0), writer.newsroom, io)
+            && let Part::Real(writer) = &mut self.part
+        {
+            recorder.with(|record| writer.wrote(io.now.steady, record));
+        }
+    }
+
+    /// Returns whether the phone took the tip.
+    fn write(&mut self, number: u64, phone: PhoneId, newsroom: u32, io: &mut Io) -> bool {
         let Stage { cast, recorder, .. } = &self.stage;
-        let phone = PhoneId(source / cast.plan.phone_nodes);
         let first = client::MessageId { phone, thread: ThreadId(0), number: 0 };
         let waiting = self.unstored.range(first..).take_while(|(id, _)| id.phone == phone);
         let (count, bytes) = waiting.fold((0, 0), |sum, (_, (_, len))| (sum.0 + 1, sum.1 + len));
-        if count >= OUTBOX || bytes >= OUTBOX_BYTES {
-            return recorder.with(|record| record.count("tips unwritten: outbox full", 1));
+        if matches!(self.part, Part::Crowd(..)) && (count >= OUTBOX || bytes >= OUTBOX_BYTES) {
+            recorder.with(|record| record.count("tips unwritten: outbox full", 1));
+            return false;
         }
         let text = writing::text(&cast.plan, MessageId::Tip(number));
         let written = match self.threads.get(&(phone, newsroom)) {
             Some(thread) => self.phones.follow_up(phone, *thread, &text, io),
             None => self.phones.send_tip(phone, cast.mailbox(newsroom), &text, io),
         };
-        recorder.with(|record| match written {
+        recorder.with(|record| match &written {
             Ok(id) => {
                 self.threads.insert((phone, newsroom), id.thread);
-                self.unstored.insert(id, (number, text.len()));
+                self.unstored.insert(*id, (number, text.len()));
                 record.note(MessageId::Tip(number), Message::of(&text));
             }
             Err(refused) => record.count(&format!("tips unwritten: {refused}"), 1),
         });
+        written.is_ok()
+    }
+
+    /// Lets the phones act, and counts the packets that they send. One counts from its call,
+    /// whether or not the connection is ever made.
+    fn drive<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
+        let (before, whole) = (io.actions.len(), packet_len(&self.stage.cast.plan.params, 0));
+        let done = act(&mut self.phones, io);
+        let is_upload =
+            |one: &&_| matches!(one, Action::Call { bytes, .. } if bytes.len() >= whole);
+        let uploads = io.actions[before..].iter().filter(is_upload).count() as u64;
+        if uploads > 0 {
+            self.stage.recorder.with(|record| record.uploads += uploads);
+        }
+        done
     }
 
     fn round(&self, io: &Io) -> Round {
@@ -129,16 +176,25 @@ impl Sources {
     }
 
     fn take(&mut self, event: Event, record: &mut Record, io: &mut Io) {
+        match (&mut self.part, &event, self.phones.roster()) {
+            (Part::Real(writer), ..) => {
+                writer.see(&event, &self.stage.cast.plan, io.now.steady, record);
+            }
+            (Part::Crowd(_, fetches), Event::Offered(slot), Some(roster)) => {
+                if let calls @ 1.. = fetches.at(*slot, roster, io) {
+                    record.count("fetches for the crowd", calls);
+                }
+            }
+            _ => {}
+        }
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
             Event::Offered(slot) => record.slots.entry(slot.round).or_default().offered += 1,
             Event::Confirmed { slot, wait } => {
                 record.slots.entry(slot.round).or_default().waits.add(wait.as_millis() as u32);
             }
-            Event::Accepted { sent, acceptance, .. } => {
-                let tries = record.batches.entry((&sent.batch).into()).or_default();
-                tries.accepted += 1;
-                tries.size = acceptance.receipt.body.input.count.into();
+            Event::Accepted { sent, .. } => {
+                record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
             Event::Ended { sent, ending, at, .. } => {
                 let Some(sent) = self.accounts.ended(sent, &ending, at, record) else { return };
@@ -191,8 +247,7 @@ impl Sources {
         let writers = self.unstored.keys().map(|id| id.phone);
         let mut phones: BTreeSet<_> = writers.chain(self.owed.iter().map(|one| one.0)).collect();
         if self.phones.complaints() > 0 {
-            let plan = &self.stage.cast.plan;
-            let all = (0..own_share(plan, self.node, plan.scenario.traffic.phones)).map(PhoneId);
+            let all = (0..own_phones(&self.stage.cast.plan, self.node)).map(PhoneId);
             phones.extend(all.filter(|phone| self.phones.is_busy(*phone)));
         }
         phones.into_iter().for_each(|phone| self.phones.hurry(phone));
@@ -221,8 +276,16 @@ impl Sources {
     }
 }
 
-/// How many of the first `count` phones belong to a node. Ranks are dealt out in turn.
+fn own_phones(plan: &Plan, node: Node) -> u32 {
+    let traffic = &plan.scenario.traffic;
+    own_share(plan, node, traffic.phones - traffic.real_phones)
+}
+
+/// How many of the crowd's first `count` phones belong to a node. Ranks are dealt out in turn.
 fn own_share(plan: &Plan, node: Node, count: u32) -> u32 {
+    if plan.is_real_phone(node) {
+        return 1;
+    }
     count.saturating_sub(node.index).div_ceil(plan.phone_nodes)
 }
 
@@ -244,7 +307,7 @@ fn wakefulness(
         if round != Some(slot.round) {
             let plan = &cast.plan;
             let Some(Range { start, end }) = cast.rounds_from(0.0, &cue) else { return false };
-            let own = |rate| own_share(plan, node, plan.awake_for(rate));
+            let own = |rate| own_share(plan, node, plan.crowd_for(rate));
             let seconds = plan.params.rounds((slot.round - start.0).0).as_secs_f64();
             let at_peak = u64::from(own(plan.scenario.peak_rate())) / plan.params.slot_rounds;
             round = Some(slot.round);
@@ -263,27 +326,26 @@ fn wakefulness(
 impl Machine for Sources {
     fn handle(&mut self, input: Input, io: &mut Io) {
         let found = match input {
+            Input::Reply { call, .. } | Input::Ended { call } if Fetches::owns(call) => return,
             Input::Reply { call, bytes } if Slices::owns(call) => self.slices.reply(call, &bytes),
             Input::Ended { call } if Slices::owns(call) => self.slices.reply(call, &[]),
-            other => return self.phones.handle(other, io),
+            other => return self.drive(io, |phones, io| phones.handle(other, io)),
         };
         self.take_slices(found, io);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let Stage { cast, cue, .. } = self.stage.clone();
-        let seconds = cue.time(io.now.wall).map_or(-1.0, |time| time.as_secs_f64());
-        while let Some(tip) = self.tips.due(&cast.plan, seconds) {
-            if tip.source % cast.plan.phone_nodes == self.node.index {
-                self.write(tip, io);
-            }
-        }
+        self.write_due(io);
         let round = self.round(io);
         if cast.rounds_from(0.0, &cue).is_some_and(|loaded| round >= loaded.end) {
             self.settle(round);
         }
-        let wait = self.phones.poll(io);
+        let wait = self.drive(io, Phones::poll);
         self.take_events(io);
+        if let Part::Crowd(_, fetches) = &mut self.part {
+            fetches.expire(io);
+        }
         let expired = self.slices.expire(io);
         self.take_slices(expired, io);
         self.report(round, io.now.steady);

@@ -13,7 +13,7 @@ const LONGEST_REPLY: u32 = 1000;
 /// Scripts of one to four bytes a character, and what a careless page or terminal would act on.
 const FILLER: &str = "The ledger for March is missing. Überweisung; счёт; 帳簿; 🕯 <b>\"&\\\n";
 
-/// A whole run's tips in the order of their times. Each process of phones draws all and keeps its
+/// The crowd's tips in the order of their times. Each process of phones draws all and keeps its
 /// own.
 pub struct Tips {
     rng: Rng,
@@ -56,24 +56,29 @@ impl Tips {
     /// Draws arrivals at the peak rate, and thins them to the rate of their moment.
     fn draw(&mut self, plan: &Plan) {
         let (scenario, rng) = (&plan.scenario, &mut self.rng);
-        let (peak, mut at_s) = (plan.awake_for(scenario.peak_rate()), self.next.at_s);
+        let (peak, mut at_s) = (plan.crowd_for(scenario.peak_rate()), self.next.at_s);
         let peak_rate = f64::from(peak) / plan.slot_period().as_secs_f64() * self.per_packet;
         let awake = loop {
             let gap: f64 = Exp1.sample(rng);
             at_s += gap / peak_rate;
-            let awake = plan.awake_for(scenario.rate_at(at_s));
+            let awake = plan.crowd_for(scenario.rate_at(at_s));
             if at_s >= scenario.duration_s || rng.random_range(0..peak) < awake {
                 break awake;
             }
         };
-        let mut rank = |count: u32, exponent| {
-            let zipf = Zipf::new(f64::from(count.max(1)), exponent).expect("exponents are checked");
-            (zipf.sample(rng) as u32).clamp(1, count.max(1)) - 1
-        };
-        let source = rank(awake, scenario.traffic.source_zipf);
-        let newsroom = rank(plan.count(Role::Desk), scenario.traffic.newsroom_zipf);
+        let source = rank(awake, scenario.traffic.source_zipf, rng);
+        let newsroom = newsroom(plan, rng);
         self.next = Tip { number: self.next.number + 1, at_s, source, newsroom };
     }
+}
+
+pub fn newsroom(plan: &Plan, rng: &mut Rng) -> u32 {
+    rank(plan.count(Role::Desk), plan.scenario.traffic.newsroom_zipf, rng)
+}
+
+fn rank(count: u32, exponent: f64, rng: &mut Rng) -> u32 {
+    let zipf = Zipf::new(f64::from(count.max(1)), exponent).expect("exponents are checked");
+    (zipf.sample(rng) as u32).clamp(1, count.max(1)) - 1
 }
 
 pub fn gets_reply(plan: &Plan, tip: u64) -> bool {

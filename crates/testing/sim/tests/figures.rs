@@ -1,0 +1,97 @@
+//! The report's figures on how packets travel, in runs where the right answer is known.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lanternwire_machine::Duration;
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::Request;
+use lanternwire_sim::Simulation;
+use lanternwire_trial::{NEVER, Role};
+use lanternwire_world::{Fate, Via};
+
+fn four_cascades(duration_s: u32, traffic: &str, more: &str) -> Simulation {
+    Simulation::of(&format!(
+        r#"name = "figures"
+        seed = 1
+        duration_s = {duration_s}
+        network = {{ relays = 20, authorities = 1, newsrooms = 1, round_ms = 1000, epoch_rounds = 20 }}
+        traffic = {{ {traffic} }}
+        params = {{ witness_loops = 1, relay_loops = 0 }}
+        {more}"#
+    ))
+}
+
+#[test]
+fn a_healthy_network_takes_one_upload_a_packet_and_batches_hold_a_lane_each() {
+    let report = four_cascades(10, "phones = 200, rate = 200", "").finish();
+    assert_eq!(report.broken, [""; 0]);
+    let carriage = report.carriage;
+    assert_eq!((carriage.uploads_per_packet, carriage.carrying_cascades), (1.0, 4.0));
+    assert!((40..=60).contains(&carriage.batch_packets.p50), "{carriage:?}");
+    assert!(carriage.tip_slots.is_none());
+}
+
+#[test]
+fn cascades_that_no_phone_happens_to_use_still_count_as_carrying() {
+    let report = four_cascades(20, "phones = 12, rate = 1", "").finish();
+    assert_eq!(report.carriage.carrying_cascades, 4.0);
+}
+
+#[test]
+fn blocked_public_ports_carry_nothing_and_cost_uploads_until_they_open() {
+    let fault = r#"fault = [{ at_s = 0, for_s = 5, kind = "block_public_port", role = "relay", count = 20 }]"#;
+    let report = four_cascades(15, "phones = 20, rate = 20", fault).finish();
+    let wait = |at: usize| report.series[at].wait_rounds.p50;
+    assert!(wait(0) > 4.0 && wait(14) < 2.0, "{:?}", report.series);
+    assert!(report.carriage.carrying_cascades <= 4.0 * 10.0 / 15.0, "{:?}", report.carriage);
+    assert!(report.carriage.uploads_per_packet > 1.2, "{:?}", report.carriage);
+}
+
+#[test]
+fn real_phones_keep_writing_and_take_about_a_slot_a_fragment() {
+    let traffic = "phones = 16, real_phones = 6, rate = 4, tip_bytes = [3000, 3000]";
+    let report = four_cascades(80, traffic, "").finish();
+    assert_eq!((report.packets.offered, &report.broken[..]), (320, &[][..]));
+    assert!(report.messages.messages_shown > 12, "{:?}", report.messages);
+    let slots = report.carriage.tip_slots.unwrap();
+    assert!(1.0 <= slots.p50 && slots.p50 < 2.0 && slots.p99 < 5.0, "{slots:?}");
+}
+
+#[test]
+fn a_real_phones_tip_that_is_never_stored_counts_as_never() {
+    let fault = r#"fault = [{ at_s = 1, kind = "kill", role = "relay", count = 20 }]"#;
+    let traffic = "phones = 4, real_phones = 4, rate = 1, tip_bytes = [3000, 3000]";
+    assert_eq!(four_cascades(5, traffic, fault).finish().carriage.tip_slots.unwrap().p50, NEVER);
+}
+
+/// If the client comes to fetch differently, so must the crowd.
+#[test]
+fn a_phone_of_the_crowd_causes_the_fetches_that_a_real_one_makes() {
+    let mut simulation = four_cascades(500, "phones = 24, real_phones = 12, rate = 2", "");
+    simulation.run_to(Duration::from_secs(30));
+    let crowd: lanternwire_world::Node = simulation.node(Role::Phones.node(0)).into();
+    let phones = simulation.cast().plan.nodes_of(Role::Phones);
+    let phones = Vec::from_iter(phones.map(|node| simulation.node(node).0));
+    let counts = Rc::new(RefCell::new(BTreeMap::<_, [f64; 2]>::new()));
+    let seen = counts.clone();
+    simulation.watch(move |passing| {
+        if matches!(passing.via, Via::Request(_)) && phones.contains(&passing.from) {
+            let kind = match codec::decode(passing.bytes).unwrap() {
+                Request::Directory(_) => "directory",
+                Request::Status => "time",
+                _ => "other",
+            };
+            seen.borrow_mut().entry(kind).or_default()[usize::from(passing.from == crowd)] += 1.0;
+        }
+        Fate::Pass
+    });
+    simulation.run_to(Duration::from_secs(280));
+    let counts = counts.borrow();
+    assert_eq!(counts.len(), 3);
+    assert!(
+        counts.values().all(|[real, crowd]| (0.8..1.25).contains(&(crowd / real))),
+        "{counts:?}"
+    );
+}

@@ -1,0 +1,78 @@
+//! How the packets travelled: in how many uploads, in what company, and through how many cascades.
+//! These figures break no promise.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+
+use super::{NEVER, Run};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Carriage {
+    pub uploads_per_packet: f64,
+    pub batch_packets: Company,
+    pub carrying_cascades: f64,
+    /// `None` if no real phone wrote a tip.
+    pub tip_slots: Option<TipSlots>,
+}
+
+/// How many phones' packets a packet's batch held.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Company {
+    pub p5: u64,
+    pub p50: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct TipSlots {
+    pub p50: f64,
+    pub p99: f64,
+}
+
+impl Run<'_> {
+    pub(super) fn carriage(&self) -> Carriage {
+        let (record, loaded) = (self.record, self.cast.round_at(self.zero_ms)..self.last_round());
+        let [offered, later] = [true, false].map(|under_load| {
+            let slots = record.slots.iter().filter(|one| (*one.0 < loaded.end) == under_load);
+            slots.map(|(_, slots)| slots.offered).sum::<u64>()
+        });
+        let batches = record.batches.iter().filter(|(batch, _)| loaded.contains(&batch.round));
+        let mut sizes = Vec::from_iter(batches.clone().map(|(_, tries)| tries.accepted));
+        sizes.sort_unstable();
+        let answered =
+            batches.filter(|(_, tries)| tries.delivered > tries.untimed).map(|one| one.0);
+        let returned = record.returned.iter().filter(|batch| loaded.contains(&batch.round));
+        let carried =
+            BTreeSet::from_iter(answered.chain(returned).map(|one| (one.round, one.cascade)));
+        let [p50, p99] = [0.5, 0.99].map(|at| {
+            let slots = record.tip_slots.quantile(at, record.real_tips);
+            slots.map_or(NEVER, |hundredths| f64::from(hundredths) / 100.0)
+        });
+        Carriage {
+            // Each packet of the settling is let off one upload.
+            uploads_per_packet: record.uploads.saturating_sub(later) as f64 / offered.max(1) as f64,
+            batch_packets: Company { p5: by_packet(&sizes, 5), p50: by_packet(&sizes, 50) },
+            carrying_cascades: carried.len() as f64 / (loaded.end.0 - loaded.start.0).max(1) as f64,
+            tip_slots: (record.real_tips > 0).then_some(TipSlots { p50, p99 }),
+        }
+    }
+}
+
+/// A percentile of sorted sizes, in which each counts as often as it is large.
+fn by_packet(sizes: &[u64], percent: u64) -> u64 {
+    let (rank, mut seen) = ((sizes.iter().sum::<u64>() * percent).div_ceil(100), 0);
+    let reaches = |size: &u64| {
+        seen += size;
+        seen >= rank
+    };
+    sizes.iter().copied().find(reaches).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn many_small_batches_do_not_outweigh_the_one_that_holds_most_packets() {
+        let sizes = [2, 2, 2, 2, 2, 90];
+        assert_eq!([5, 10, 11, 50].map(|at| super::by_packet(&sizes, at)), [2, 2, 90, 90]);
+    }
+}

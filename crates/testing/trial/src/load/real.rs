@@ -1,0 +1,57 @@
+//! The source who holds a real phone. It writes to one newsroom, and begins each tip when the last
+//! is stored or has failed.
+
+use lanternwire_client::{Event, State};
+use lanternwire_machine::Steady;
+use lanternwire_message::SealedTip;
+
+use super::writing;
+use crate::{MessageId, Node, Plan, Record};
+
+pub struct Writer {
+    pub newsroom: u32,
+    /// The number of its latest tip. The crowd's tips have lower numbers.
+    number: u64,
+    open: Option<Open>,
+}
+
+/// The tip that is on its way.
+struct Open {
+    written: Steady,
+    slots: u32,
+}
+
+impl Writer {
+    pub fn new(plan: &Plan, node: Node) -> Self {
+        let newsroom = writing::newsroom(plan, &mut plan.rng(&format!("newsroom of {node}")));
+        Self { newsroom, number: u64::from(node.index + 1) << 40, open: None }
+    }
+
+    /// The number of the tip to write now, if there is one.
+    pub fn due(&self) -> Option<u64> {
+        self.open.is_none().then_some(self.number + 1)
+    }
+
+    pub fn wrote(&mut self, now: Steady, record: &mut Record) {
+        self.number += 1;
+        self.open = Some(Open { written: now, slots: 0 });
+        record.real_tips += 1;
+    }
+
+    pub fn see(&mut self, event: &Event, plan: &Plan, now: Steady, record: &mut Record) {
+        let Some(open) = &mut self.open else { return };
+        match event {
+            Event::Offered(_) => open.slots += 1,
+            Event::Message { state: State::Stored, .. } => {
+                // A slot that the phone missed counts, and so does an extra one while settling.
+                let passed = (now - open.written).div_duration_f64(plan.slot_period()).round();
+                let text = writing::text(plan, MessageId::Tip(self.number));
+                let fragments = SealedTip::fragments_for(&plan.params, text.len()) as f64;
+                record.tip_slots.add((100.0 * passed.max(open.slots.into()) / fragments) as u32);
+                self.open = None;
+            }
+            Event::Message { state: State::Failed, .. } => self.open = None,
+            _ => {}
+        }
+    }
+}
