@@ -30,7 +30,7 @@ GUARDS = [
         "the sync before a receipt",
         [
             (
-                "roles/relay/src/ledger.rs",
+                "rules/signer/src/ledger.rs",
                 "journal.append(disk, &record)?;\n        journal.sync(disk)?;",
                 "journal.append(disk, &record)?;",
             )
@@ -42,7 +42,7 @@ GUARDS = [
         "the mix key check",
         [
             (
-                "roles/relay/src/keys.rs",
+                "rules/signer/src/keys.rs",
                 ".filter(|secret| secret.public() == listed).cloned()",
                 ".cloned().or(Some(MixSecret::from_bytes(listed.0)))",
             ),

@@ -1,4 +1,4 @@
-//! The packets that a flight holds in case someone asks for them again.
+//! The packets that a relay holds in case someone asks for them again.
 //!
 //! Stalled batches and failed slices are held for up to 16 rounds. Past [`MEMORY_BYTES`] they wait
 //! on the disk, so that a relay's memory doesn't grow with its neighbours' troubles.
@@ -6,11 +6,11 @@
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::BatchId;
 
-use crate::flight::Flight;
+use crate::held::HeldBatch;
 use crate::node::Cx;
-use crate::post::Post;
+use crate::placement::Placement;
 
-/// The most that a post keeps in memory for batches that it has stopped waiting for.
+/// The most that a placement keeps in memory for batches that it has stopped waiting for.
 const MEMORY_BYTES: usize = 8 << 20;
 
 /// An encoded batch or slice.
@@ -39,7 +39,7 @@ impl Cargo {
     }
 }
 
-impl Flight {
+impl HeldBatch {
     fn cargo(&self) -> impl Iterator<Item = &[u8]> {
         self.onward.iter().chain(self.parcels.iter().map(|one| &one.message)).map(Cargo::in_memory)
     }
@@ -63,12 +63,12 @@ impl Flight {
     }
 }
 
-impl Post {
+impl Placement {
     /// Writes at most one file a call, since each is synced.
     pub fn mind_cargo(&mut self, cx: &mut Cx) {
-        let idle = |flight: &Flight| if flight.is_waiting() { 0 } else { flight.cargo_len() };
-        if !cx.node.disk_failed && self.flights.values().map(idle).sum::<usize>() > MEMORY_BYTES {
-            self.flights.values_mut().max_by_key(|one| idle(one)).and_then(|one| one.stow(cx));
+        let idle = |held: &HeldBatch| if held.is_waiting() { 0 } else { held.cargo_len() };
+        if !cx.node.disk_failed && self.batches.values().map(idle).sum::<usize>() > MEMORY_BYTES {
+            self.batches.values_mut().max_by_key(|one| idle(one)).and_then(|one| one.stow(cx));
         }
     }
 }

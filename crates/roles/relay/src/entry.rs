@@ -5,25 +5,27 @@
 //! because no earlier hop has a copy.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as Slot;
 
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_evidence::{Chain, List};
+use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration, Origin, RequestId};
-use lanternwire_protocol::packet::{packet_len, peel_all};
+use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Answered, Decline, Message, Response};
 use lanternwire_protocol::{
-    Acceptance, Digest, Evidence, Hop, Params, Reason, Receipt, Return, Round, Signed, Verdict,
+    Acceptance, Digest, Evidence, Hop, Reason, Receipt, Return, Round, Schedule, Signed, Verdict,
     codec,
 };
+use lanternwire_signer::Input;
 
 use crate::forward::Arrival;
-use crate::intake::{Declined, Held, Intake, MAX_WAITERS};
+use crate::held::BatchState;
+use crate::intake::{Declined, Intake, Kept, MAX_WAITERS};
 use crate::knock::Knocker;
 use crate::node::Cx;
-use crate::post::Post;
+use crate::placement::Placement;
 use crate::recall::Recall;
 use crate::throttle::Throttle;
-use crate::timers::COLLECT_ROUNDS;
 
 /// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
 const CATCH_UP_ROUNDS: u64 = 2;
@@ -36,7 +38,7 @@ pub struct Caller {
     pub crowded: bool,
 }
 
-/// The part of a post that only an entry uses.
+/// The part of a placement that only an entry uses.
 pub struct Entry {
     /// The oldest round whose batch is not closed.
     pub next: Round,
@@ -82,9 +84,9 @@ impl Entry {
     }
 }
 
-impl Post {
+impl Placement {
     pub fn submit(&mut self, caller: Caller, round: Round, packet: Bytes, cx: &mut Cx) {
-        let (params, layer) = (self.place.roster.params, self.layer(round));
+        let params = self.place.roster.params;
         let checks = [
             (!self.runs(round), Decline::WrongEpoch),
             (self.place.hop != Hop::ENTRY || !self.gate.admits(round), Decline::Closed),
@@ -93,12 +95,17 @@ impl Post {
             (cx.node.disk_failed || self.in_flight() >= params.max_in_flight.into(), Decline::Busy),
         ];
         let why = checks.into_iter().find_map(|(holds, why)| holds.then_some(why));
-        let (None, Some(secret)) = (why, &self.secret) else {
-            return cx.decline(caller.request, why.unwrap_or(Decline::Closed));
-        };
+        if let Some(why) = why {
+            return cx.decline(caller.request, why);
+        }
         let limit = self.entry.throttle.limit(&params);
-        let intake = self.entry.intakes.entry(round);
-        let intake = intake.or_insert_with(|| Intake::new(layer, secret.clone(), limit));
+        let intake = match self.entry.intakes.entry(round) {
+            Slot::Occupied(held) => held.into_mut(),
+            Slot::Vacant(slot) => match cx.node.signer.pile(self.place.layer(round)) {
+                Some(pile) => slot.insert(Intake::new(pile, limit)),
+                None => return cx.decline(caller.request, Decline::Closed),
+            },
+        };
         let mut declined = Declined::new();
         match intake.take(packet, caller.origin, &mut declined) {
             Some(digest) => self.collect(caller, round, digest, cx),
@@ -121,7 +128,7 @@ impl Post {
                 None => cx.decline(caller.request, Decline::Unknown),
             };
         }
-        let audience = self.flights.get_mut(&round).and_then(|flight| flight.audience.as_mut());
+        let audience = self.batches.get_mut(&round).and_then(|held| held.audience.as_mut());
         let found =
             audience.and_then(|one| Some((one.inputs.leaves().binary_search(&packet).ok()?, one)));
         let Some((at, audience)) = found else {
@@ -134,7 +141,7 @@ impl Post {
 
     /// Ends a request that can't be held, and says when to come back.
     fn recall(&self, request: RequestId, round: Round, place: u32, cx: &mut Cx) {
-        let oldest = self.flights.iter().find(|(_, one)| one.is_waiting()).map(|(round, _)| *round);
+        let oldest = self.batches.iter().find(|(_, one)| one.is_waiting()).map(|(round, _)| *round);
         let now = cx.node.follower.clock().time(cx.io.now);
         let wait = self.entry.recall.wait((round, place), oldest, &self.place.roster.params, now);
         let wait_ms = u32::try_from(wait.as_millis()).unwrap_or(u32::MAX);
@@ -188,16 +195,18 @@ impl Post {
         }
         let mut declined = Declined::new();
         let intake = self.entry.intakes.remove(&round);
-        let mut held = intake.map(|intake| intake.close(&mut declined)).unwrap_or_default();
+        let (held, input) = intake.map(|intake| intake.close(&mut declined)).unzip();
+        let mut held = held.unwrap_or_default();
+        let input = input.or_else(|| Some(cx.node.signer.pile(self.place.layer(round))?.close()));
         turn_down(declined, cx);
-        let waiters = |(at, held): (usize, &mut Held)| {
+        let waiters = |(at, held): (usize, &mut Kept)| {
             std::mem::take(&mut held.waiters).into_iter().map(move |request| (at, request))
         };
         let waiting: Vec<_> = held.iter_mut().enumerate().flat_map(waiters).collect();
-        match self.accept(round, held, probe, cx) {
+        match self.accept(round, (held, input), probe, cx) {
             Ok(()) => {
                 self.entry.knocker.sending = !probe;
-                let audience = self.flights.get_mut(&round).and_then(|one| one.audience.as_mut());
+                let audience = self.batches.get_mut(&round).and_then(|one| one.audience.as_mut());
                 let audience = audience.expect("an accepted batch has its audience");
                 for (at, request) in waiting {
                     let joined = audience.join(at, request, false, cx);
@@ -214,7 +223,7 @@ impl Post {
     fn accept(
         &mut self,
         round: Round,
-        held: Vec<Held>,
+        (held, input): (Vec<Kept>, Option<Input>),
         probe: bool,
         cx: &mut Cx,
     ) -> Result<(), Reason> {
@@ -227,50 +236,37 @@ impl Post {
                 cx.node.packets.save(&batch, held.iter().map(|one| &one.packet[..]), cx.io.disk);
             cx.node.stored(saved).ok_or(Reason::DiskFull)?;
         }
-        let (digests, peeled) = held.into_iter().map(|one| (one.digest, one.peeled)).unzip();
+        drop(held);
+        self.start(input.ok_or(Reason::NoMixKey)?, probe, cx)
+    }
+
+    fn start(&mut self, input: Input, probe: bool, cx: &mut Cx) -> Result<(), Reason> {
+        let batch = input.layer().batch;
         let chain = Chain::new(&self.place.roster, batch).map_err(|_| Reason::Invalid)?;
-        let inputs = Tree::new(digests);
-        self.pass_on(
-            Arrival {
-                chain,
-                input: Some(List::of_tree(&inputs)),
-                peeled,
-                probe,
-                spent: Bytes::new(),
-            },
-            cx,
-        )?;
-        self.seat(round, inputs, cx);
+        let inputs = self.pass_on(Arrival { chain, input, probe, spent: Bytes::new() }, cx)?;
+        self.seat(batch.round, inputs, cx);
         Ok(())
     }
 
     /// After a restart, sends on the packets that were accepted before it.
     pub fn resend_accepted(&mut self, round: Round, cx: &mut Cx) -> Option<()> {
         let (batch, len) = (self.place.batch(round), packet_len(&self.place.roster.params, 0));
-        let stored = cx.node.packets.load(&batch, cx.io.disk)?;
-        let input = List::of_packets(0, &stored, len)?;
-        let inputs = Tree::new(input.digests().to_vec());
-        let packets: Vec<&[u8]> = stored.chunks(len).collect();
-        let peeled = peel_all(&self.layer(round), self.secret.as_ref()?, &packets);
-        let chain = Chain::new(&self.place.roster, batch).ok()?;
-        self.pass_on(
-            Arrival { chain, input: Some(input), peeled, probe: true, spent: Bytes::new() },
-            cx,
-        )
-        .ok()?;
-        self.seat(round, inputs, cx);
-        Some(())
+        let stored = Bytes::from(cx.node.packets.load(&batch, cx.io.disk)?);
+        let mut pile = cx.node.signer.pile(self.place.layer(round))?;
+        stored.chunks(len).for_each(|packet| _ = pile.add(stored.slice_ref(packet)));
+        self.start(pile.close(), true, cx).ok()
     }
 
     fn seat(&mut self, round: Round, inputs: Tree, cx: &mut Cx) {
-        let flight = self.flights.get_mut(&round).expect("the batch was just passed on");
-        let receipt = flight.chain.receipt(Hop::ENTRY).expect("the entry has signed").clone();
-        let held = vec![0; inputs.leaves().len()];
-        self.entry.throttle.sent(round, held.len(), cx.io.now.awake);
-        let (served, unserved, waiting) = (vec![false; held.len()], held.len(), Vec::new());
-        let audience = Audience { receipt, inputs, waiting, held, served, unserved, ending: None };
-        let audience = flight.audience.insert(audience);
-        if let Some(verdict) = &flight.stalled {
+        let held = self.batches.get_mut(&round).expect("the batch was just passed on");
+        let receipt = held.chain.receipt(Hop::ENTRY).expect("the entry has signed").clone();
+        let open = vec![0; inputs.leaves().len()];
+        self.entry.throttle.sent(round, open.len(), cx.io.now.awake);
+        let (served, unserved, waiting) = (vec![false; open.len()], open.len(), Vec::new());
+        let audience =
+            Audience { receipt, inputs, waiting, held: open, served, unserved, ending: None };
+        let audience = held.audience.insert(audience);
+        if let BatchState::Stalled(verdict) = &held.state {
             audience.fail(verdict, cx);
         }
     }
@@ -331,8 +327,8 @@ impl Audience {
     /// The last round in which the answers are held. Phones that have yet to collect may be
     /// finding the port full.
     pub fn held_until(&self, returned: Round) -> Round {
-        let awaited = if self.unserved > 0 { Params::DELIVERY_ROUNDS } else { 0 };
-        (returned + COLLECT_ROUNDS).max(self.receipt.body.batch.round + awaited)
+        let awaited = if self.unserved > 0 { Schedule::DELIVERY_ROUNDS } else { 0 };
+        (returned + Schedule::COLLECT_ROUNDS).max(self.receipt.body.batch.round + awaited)
     }
 }
 
@@ -354,7 +350,7 @@ impl Ending {
 }
 
 fn reply(request: RequestId, bytes: Bytes, last: bool, cx: &mut Cx) {
-    cx.node.totals.at(Hop::ENTRY).bytes += bytes.len() as u64;
+    *cx.node.totals.at(Hop::ENTRY).bytes += bytes.len() as u64;
     if last { cx.io.finish(request, bytes) } else { cx.io.respond(request, bytes) }
 }
 

@@ -8,19 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lanternwire_crypto::merkle::{Commitment, Tree};
-use lanternwire_evidence::{Chain, List, slices};
+use lanternwire_evidence::{Chain, slices};
 use lanternwire_machine::{Bytes, Duration, NodeId};
-use lanternwire_protocol::packet::{answer_digest, answer_len};
+use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Digest, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, bulk,
+    BatchId, Delivery, HOPS, Hop, MailboxId, Owed, Round, Signed, Slice, bulk,
 };
+use lanternwire_signer::AnswerSet;
 
 use crate::back::Gathered;
 use crate::cargo::Cargo;
 use crate::node::{Cx, Place};
-use crate::post::Post;
-use crate::timers::{self, Due};
+use crate::placement::Placement;
+use crate::timers::Due;
 
 /// What an exit has learnt about the mailboxes.
 #[derive(Default)]
@@ -38,7 +39,7 @@ pub struct Parcel {
     run: Range<usize>,
     /// The replica that was asked last.
     replica: usize,
-    delivered: Option<(Signed<Delivery>, Bytes, List)>,
+    delivered: Option<(Signed<Delivery>, AnswerSet)>,
 }
 
 impl Mailboxes {
@@ -81,7 +82,7 @@ impl Parcel {
     }
 }
 
-impl Post {
+impl Placement {
     /// Takes a mailbox's answers, from a replica or by way of a witness.
     pub fn take_delivery(
         &mut self,
@@ -92,11 +93,11 @@ impl Post {
     ) {
         let (roster, Delivery { batch, mailbox, .. }) = (&self.place.roster, delivery.body.clone());
         let replica = roster.replicas(mailbox).iter().position(|replica| replica.id == from);
-        let Some(flight) = self.flights.get_mut(&batch.round) else { return };
+        let Some(held) = self.batches.get_mut(&batch.round) else { return };
         let open = |one: &&mut Parcel| one.mailbox == mailbox && one.delivered.is_none();
-        let Some(parcel) = flight.parcels.iter_mut().find(open) else { return };
+        let Some(parcel) = held.parcels.iter_mut().find(open) else { return };
         let (Some(receipt), Some(output)) =
-            (flight.chain.receipt(Hop::EXIT), flight.chain.packets(HOPS))
+            (held.chain.receipt(Hop::EXIT), held.chain.packets(HOPS))
         else {
             return;
         };
@@ -105,43 +106,45 @@ impl Post {
             && answers.len() == parcel.run.len() * len
             && delivery.body.receipt == receipt.digest()
             && delivery.body.packets == Commitment::of(&output[parcel.run.clone()]);
-        let list = fits.then(|| List::of_answers(&answers, len)).flatten();
-        let Some(list) = list.filter(|list| {
-            list.commitment() == delivery.body.answers && roster.check_delivery(&delivery).is_ok()
+        let set = fits.then(|| AnswerSet::new(answers, len)).flatten();
+        let Some(set) = set.filter(|set| {
+            set.list().commitment() == delivery.body.answers
+                && roster.check_delivery(&delivery).is_ok()
         }) else {
             cx.node.totals.bad_messages += 1;
             return;
         };
-        parcel.delivered = Some((delivery, answers, list));
+        parcel.delivered = Some((delivery, set));
         if let Some(replica) = replica {
             self.mailboxes.preferred.insert(mailbox, replica);
             self.mailboxes.down.remove(&mailbox);
         }
         // A slice that was given up on is kept even now: witnesses will ask for it.
-        if flight.wiring.is_some() && flight.parcels.iter().all(|one| one.delivered.is_some()) {
+        if held.pending.is_some() && held.parcels.iter().all(|one| one.delivered.is_some()) {
             self.gather(batch.round, cx);
         }
     }
 
     pub fn mind_parcels(&mut self, round: Round, cx: &mut Cx) -> Duration {
-        let Some(flight) = self.flights.get_mut(&round) else { return Duration::MAX };
+        let Some(held) = self.batches.get_mut(&round) else { return Duration::MAX };
         let params = self.place.roster.params;
-        let mut missing = flight.parcels.iter().filter(|parcel| parcel.delivered.is_none());
+        let mut missing = held.parcels.iter().filter(|parcel| parcel.delivered.is_none());
         // A mailbox's work grows with its slice, and a second copy would only add to it.
         let largest = missing.clone().map(|one| one.message.in_memory().len()).max();
-        let work = timers::transit(&params, largest.unwrap_or(0)) / 3;
-        let gap = timers::nudge(&params) + work;
+        let work = params.schedule().slice_work(largest.unwrap_or(0));
+        let gap = params.schedule().nudge() + work;
         let patience = match missing.clone().next() {
             None => Duration::ZERO,
             Some(_) if missing.all(|one| self.mailboxes.down.contains(&one.mailbox)) => gap,
-            Some(_) => timers::patience(&params, 0) + work,
+            Some(_) => params.schedule().patience(0) + work,
         };
-        match flight.watch.read(cx.io.now.awake, gap, patience) {
+        let Some(wait) = held.wait() else { return Duration::MAX };
+        match wait.watch.read(cx.io.now.awake, gap, patience) {
             Due::Wait(wait) => return wait,
             Due::Nudge => {
-                for parcel in flight.parcels.iter_mut().filter(|one| one.delivered.is_none()) {
+                for parcel in held.parcels.iter_mut().filter(|one| one.delivered.is_none()) {
                     parcel.replica += 1;
-                    parcel.send(&self.place, flight.chain.batch(), cx);
+                    parcel.send(&self.place, held.chain.batch(), cx);
                 }
             }
             Due::Expired => self.gather(round, cx),
@@ -151,22 +154,17 @@ impl Post {
 
     /// Returns the batch, with blank answers and a notice for each slice that is still missing.
     fn gather(&mut self, round: Round, cx: &mut Cx) {
-        let Some(flight) = self.flights.get_mut(&round) else { return };
-        let blank = vec![0; answer_len(&self.place.roster.params, HOPS)];
-        let count = flight.parcels.last().map_or(0, |last| last.run.end);
-        let mut answers = Vec::with_capacity(count * blank.len());
-        let mut digests: Vec<Digest> = Vec::with_capacity(count);
-        let (mut deliveries, mut failed) = (Vec::new(), Vec::new());
-        flight.parcels.retain_mut(|parcel| match parcel.delivered.take() {
-            Some((delivery, bytes, list)) => {
-                answers.extend_from_slice(&bytes);
-                digests.extend_from_slice(list.digests());
+        let Some(held) = self.batches.get_mut(&round) else { return };
+        let len = answer_len(&self.place.roster.params, HOPS);
+        let (mut parts, mut deliveries, mut failed) = (Vec::new(), Vec::new(), Vec::new());
+        held.parcels.retain_mut(|parcel| match parcel.delivered.take() {
+            Some((delivery, answers)) => {
+                parts.push(answers);
                 deliveries.push(delivery);
                 false
             }
             None => {
-                answers.resize(parcel.run.end * blank.len(), 0);
-                digests.resize(parcel.run.end, answer_digest(&blank));
+                parts.push(AnswerSet::blank(parcel.run.len(), len));
                 failed.push(parcel.mailbox);
                 true
             }
@@ -175,7 +173,7 @@ impl Post {
             self.mailboxes.down.insert(*mailbox);
             self.file(round, Owed::Slice(*mailbox), cx);
         }
-        let gathered = Gathered { deliveries, failed, answers: List::new(digests) };
+        let (answers, gathered) = (AnswerSet::join(&parts, len), Gathered { deliveries, failed });
         self.send_back(round, &answers, Some(gathered), cx);
     }
 }

@@ -5,35 +5,31 @@ use std::collections::BTreeMap;
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::{BadTrail, Chain, List, accused};
 use lanternwire_machine::{Bytes, Duration, NodeId};
-use lanternwire_protocol::packet::{Layer, Peeled, packet_len, peel_all};
+use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Signed, bulk, codec,
+    Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Schedule, Signed, bulk, codec,
 };
+use lanternwire_signer::{Input, Output};
 
 use crate::cargo::Cargo;
-use crate::flight::{Flight, is_overdue};
 use crate::gate::Cause;
-use crate::ledger::Record;
+use crate::held::{HeldBatch, is_overdue};
 use crate::loops::Loops;
-use crate::mix::{Load, Mixed};
 use crate::node::Cx;
-use crate::post::Post;
-use crate::timers::{self, HOLD_ROUNDS};
+use crate::placement::Placement;
 
-/// A peeled batch, and what came with it.
+/// A checked batch, and what came with it.
 pub struct Arrival {
     /// The earlier hops' receipts. Empty at the entry.
     pub chain: Chain,
-    /// At the entry, the list that no earlier receipt vouches for.
-    pub input: Option<List>,
-    pub peeled: Vec<Option<Peeled>>,
+    pub input: Input,
     pub probe: bool,
     /// The packets as they came. The output is a little shorter, and takes their memory.
     pub spent: Bytes,
 }
 
-impl Post {
+impl Placement {
     pub fn take_batch(&mut self, from: NodeId, batch: Batch, cx: &mut Cx) {
         let link = self.place.hop.index();
         let Some(id) = batch.receipts.first().map(|first| first.body.batch) else { return };
@@ -41,15 +37,15 @@ impl Post {
         if batch.receipts.len() != link || !is_current(round, cx) {
             return;
         }
-        if let Some(flight) = self.flights.get(&round) {
-            let fork = batch.receipts.iter().try_for_each(|one| flight.chain.compare_receipt(one));
+        if let Some(held) = self.batches.get(&round) {
+            let fork = batch.receipts.iter().try_for_each(|one| held.chain.compare_receipt(one));
             self.report(fork, cx);
             return self.produce_held(from, round, Owed::Receipt, cx);
         }
         let page = cx.page(&id);
         // Only a batch that a restart interrupted is mixed twice.
         let interrupted = |signed: &Signed<Receipt>| {
-            signed.body.boot != cx.node.boot
+            signed.body.boot != cx.node.signer.boot()
                 && page.returned.is_none()
                 && self.is_in_time(round, cx)
         };
@@ -60,8 +56,24 @@ impl Post {
             (None, None) => {}
         }
         let neighbour = self.place.previous() == Some(from);
-        let (chain, peeled) = self.finish_early(round, &batch).unzip();
-        let chain = match chain.map_or_else(|| Chain::take_batch(&self.place.roster, &batch), Ok) {
+        let (roster, len) = (&self.place.roster, packet_len(&self.place.roster.params, link));
+        let mut input = self.early.finish(round, &batch).or_else(|| {
+            let mut pile = cx.node.signer.pile(self.place.layer(round))?;
+            let fits = batch.packets.len() / len <= roster.params.max_packets(link);
+            let packets = batch.packets.chunks(len).filter(|_| fits);
+            packets.for_each(|packet| _ = pile.add(batch.packets.slice_ref(packet)));
+            Some(pile.close())
+        });
+        let checked = match &input {
+            Some(input) => {
+                let whole = input.tree().leaves().len() * len == batch.packets.len();
+                Chain::take_listed_batch(roster, &batch, || {
+                    whole.then(|| List::of_tree(input.tree()))
+                })
+            }
+            None => Chain::take_batch(roster, &batch),
+        };
+        let chain = match checked {
             Ok(chain) => chain,
             // A refusal cuts the link to the previous hop, so only that hop can earn one with junk.
             Err(bad) if !neighbour => return self.report(Err(bad), cx),
@@ -70,18 +82,14 @@ impl Post {
         };
         self.expect_after(round, batch.probe || !neighbour);
         let reason = page.receipt.is_none().then(|| self.objection(round, cx)).flatten();
-        let (None, Some(secret)) = (reason, &self.secret) else {
+        let (None, Some(input)) = (reason, input.take()) else {
             return self.refuse(round, reason.unwrap_or(Reason::NoMixKey), cx);
         };
-        let len = packet_len(&self.place.roster.params, link);
-        let peel =
-            || peel_all(&self.layer(round), secret, &Vec::from_iter(batch.packets.chunks(len)));
-        let (peeled, probe) = (peeled.unwrap_or_else(peel), batch.probe);
+        let probe = batch.probe;
         drop((batch.receipts, batch.lists));
         // An exit's slices each need memory of their own.
         let spent = self.place.next().and(Some(batch.packets)).unwrap_or_default();
-        if let Err(reason) = self.pass_on(Arrival { chain, input: None, peeled, probe, spent }, cx)
-        {
+        if let Err(reason) = self.pass_on(Arrival { chain, input, probe, spent }, cx) {
             self.refuse(round, reason, cx);
         }
         // An entry that is still sending hasn't heard, or has chosen not to.
@@ -104,7 +112,7 @@ impl Post {
             round >= closure.from + link.saturating_sub(is_entry.into()) as u64
         });
         let reasons = [
-            (self.secret.is_none(), Reason::NoMixKey),
+            (!self.has_key, Reason::NoMixKey),
             (cx.node.began_before_start(round), Reason::Restarted),
             (!self.is_in_time(round, cx), Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
@@ -115,79 +123,63 @@ impl Post {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.flights.values().filter(|flight| flight.is_waiting()).count()
+        self.batches.values().filter(|held| held.is_waiting()).count()
     }
 
     /// Every hop counts the entry's packets, and has no more batches out than the hop before it.
     /// So no hop allows a batch more time than those upstream do.
     fn transit(&self, new: &Chain) -> Duration {
-        let ahead = self.flights.values().filter(|one| one.is_waiting()).map(|one| &one.chain);
+        let ahead = self.batches.values().filter(|one| one.is_waiting()).map(|one| &one.chain);
         let packets: usize =
             ahead.chain([new]).filter_map(|one| one.packets(0)).map(<[_]>::len).sum();
         let params = &self.place.roster.params;
-        timers::transit(params, packets * packet_len(params, 0))
+        params.schedule().transit(packets * packet_len(params, 0))
     }
 
     pub fn is_in_time(&self, round: Round, cx: &Cx) -> bool {
-        cx.round <= self.place.roster.params.last_round(round, self.place.hop.index())
+        cx.round <= Schedule::last_round(round, self.place.hop.index())
     }
 
     /// Mixes a batch, makes its receipt durable, and sends both on.
-    pub fn pass_on(&mut self, arrival: Arrival, cx: &mut Cx) -> Result<(), Reason> {
-        let Arrival { mut chain, input, peeled, probe, spent } = arrival;
-        let (place, batch) = (&self.place, *chain.batch());
-        let (hop, params) = (place.hop, &place.roster.params);
-        let secret = self.secret.as_ref().ok_or(Reason::NoMixKey)?;
-        let (inputs, taken) = match (&input, chain.receipts().last(), chain.packets(hop.index())) {
-            (Some(list), ..) => (list.digests(), list.commitment()),
-            (None, Some(last), Some(digests)) => (digests, last.body.output),
-            _ => return Err(Reason::Invalid),
+    /// Gives the tree of its input.
+    pub fn pass_on(&mut self, arrival: Arrival, cx: &mut Cx) -> Result<Tree, Reason> {
+        let Arrival { mut chain, input, probe, spent } = arrival;
+        let (place, batch, hop) = (&self.place, *chain.batch(), self.place.hop);
+        let (node, mut loops) = (&mut *cx.node, Loops::default());
+        let add = |rng: &mut _| {
+            let added;
+            (loops, added) = Loops::derive(place, batch, node.follower.keys(), rng);
+            added
         };
-        let count = inputs.len() as u64;
-        let (loops, added) = Loops::derive(place, secret, (batch, taken), cx.node.follower.keys());
-        let load = Load { params, batch, hop, inputs, peeled, added };
-        let Mixed { digests, packets, wiring } = cx.mixer.mix(load);
-        let tree = Tree::new(digests);
-
-        let earlier = cx.page(&batch).receipt;
-        let Layer { mix_key, mailboxes, .. } = self.layer(batch.round);
-        let boot = earlier.as_ref().map_or(cx.node.boot, |signed| signed.body.boot);
-        let output = tree.commitment();
-        let body = Receipt { batch, hop, boot, mix_key, mailboxes, input: taken, output };
-        let (receipt, new) = match earlier {
-            Some(signed) if signed.body == body => (signed, false),
-            Some(_) => return Err(Reason::Restarted),
-            None => (Signed::new(body, &cx.node.identity), true),
-        };
-        let pushed = match input {
-            Some(input) => chain.start(receipt.clone(), input, List::of_tree(&tree)),
-            None => chain.push_receipt(receipt.clone(), List::of_tree(&tree)),
+        let mixed = node.signer.mix(input, add, cx.io.disk);
+        let Output { receipt, input, output: tree, packets, pending } = cx.signed(mixed)?;
+        let pushed = match hop {
+            Hop::ENTRY => chain.start(receipt.clone(), List::of_tree(&input), List::of_tree(&tree)),
+            _ => chain.push_receipt(receipt.clone(), List::of_tree(&tree)),
         };
         pushed.map_err(|_| Reason::Invalid)?;
-        if new && !cx.commit(Record::Receipt(receipt)) {
-            return Err(Reason::DiskFull);
-        }
 
-        let mut flight =
-            Flight::new(chain, new.then_some(wiring), loops, cx.node.totals.at(hop).batches);
-        flight.transit = self.transit(&flight.chain);
+        let count = input.leaves().len() as u64;
+        let order = (*cx.node.totals.at(hop).batches, self.transit(&chain));
+        let mut held = HeldBatch::new(chain, pending, loops, order);
         if let Some(previous) = place.previous() {
-            let progress = Message::Progress(flight.chain.progress_from(hop));
+            let progress = Message::Progress(held.chain.progress_from(hop));
             place.carry(previous, codec::encode(&progress), cx);
         }
         if let Some(next) = place.next() {
-            let onward = Message::Batch(flight.chain.batch_from(hop, Bytes::new(), probe));
+            let onward = Message::Batch(held.chain.batch_from(hop, Bytes::new(), probe));
             let onward = bulk::encode_over(spent, &onward, &packets);
             place.carry(next, onward.clone(), cx);
-            flight.onward = Some(Cargo::Memory(onward));
+            held.onward = Some(Cargo::Memory(onward));
         } else {
-            flight.parcels = self.mailboxes.post(place, &flight.chain, &tree, &packets, cx);
+            held.parcels = self.mailboxes.post(place, &held.chain, &tree, &packets, cx);
         }
         let totals = cx.node.totals.at(hop);
-        (totals.packets, totals.batches) = (totals.packets + count, totals.batches + 1);
-        self.flights.insert(batch.round, flight);
+        *totals.packets += count;
+        *totals.batches += 1;
+        self.batches.insert(batch.round, held);
         self.weigh_stalls(batch.round, cx);
-        Ok(())
+        Ok(input)
     }
 }
 
@@ -196,7 +188,7 @@ impl Post {
 /// a restarted relay believes has not begun.
 pub fn is_current(round: Round, cx: &Cx) -> bool {
     let left = cx.node.follower.clock().until(round + 1, cx.io.now);
-    left <= cx.params().round() / 2 && cx.round <= round + 2 * HOLD_ROUNDS
+    left <= cx.params().round() / 2 && cx.round <= round + Schedule::RECENT_ROUNDS
 }
 
 /// After a start, settles each batch that the journal shows as taken and not returned. The
@@ -205,11 +197,11 @@ pub fn is_current(round: Round, cx: &Cx) -> bool {
 ///
 /// If it had already waited out the batch's time, it files the notice that it was about to. A
 /// refusal would name the link before it, and hide the relay that kept the answers.
-pub fn recover(posts: &mut BTreeMap<Epoch, Post>, cx: &mut Cx) {
-    for batch in cx.node.ledger.unreturned() {
+pub fn recover(placements: &mut BTreeMap<Epoch, Placement>, cx: &mut Cx) {
+    for batch in cx.node.signer.ledger().unreturned() {
         let Some(place) = cx.node.place(&batch) else { continue };
         let settled = cx.page(&batch).stalls().any(|(hop, _)| hop >= place.hop);
-        let Some(post) = posts.get_mut(&batch.epoch) else {
+        let Some(placement) = placements.get_mut(&batch.epoch) else {
             if !settled {
                 place.refusal(batch.round, Reason::Restarted, cx);
             }
@@ -219,12 +211,13 @@ pub fn recover(posts: &mut BTreeMap<Epoch, Post>, cx: &mut Cx) {
             place.next().is_some() && is_overdue(batch.round, cx) && cx.node.trails.holds(&batch);
         match (settled, waited_out) {
             (true, _) => {}
-            (false, true) => post.file(batch.round, Owed::Return, cx),
-            (false, false) => post.refuse(batch.round, Reason::Restarted, cx),
+            (false, true) => placement.file(batch.round, Owed::Return, cx),
+            (false, false) => placement.refuse(batch.round, Reason::Restarted, cx),
         }
-        if post.is_in_time(batch.round, cx) && place.hop == Hop::ENTRY {
-            post.resend_accepted(batch.round, cx);
-        } else if let Some(previous) = place.previous().filter(|_| post.is_in_time(batch.round, cx))
+        if placement.is_in_time(batch.round, cx) && place.hop == Hop::ENTRY {
+            placement.resend_accepted(batch.round, cx);
+        } else if let Some(previous) =
+            place.previous().filter(|_| placement.is_in_time(batch.round, cx))
         {
             cx.send(previous, &Message::Produce(batch, Owed::Batch));
         }

@@ -1,9 +1,9 @@
 //! Whether a cascade takes new packets, and when a closed one may be tried again.
 
-use lanternwire_protocol::Round;
 use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Round, Schedule};
 
-use crate::timers::{HOLD_ROUNDS, MAX_BACKOFF_ROUNDS};
+use crate::timers::MAX_BACKOFF_ROUNDS;
 
 pub struct Gate {
     pub closure: Option<Closure>,
@@ -59,7 +59,9 @@ impl Gate {
         if !self.would_close(cause, about) {
             return false;
         }
-        if self.closure.is_none() && self.opened.is_some_and(|opened| now > opened + HOLD_ROUNDS) {
+        if self.closure.is_none()
+            && self.opened.is_some_and(|opened| now > opened + Schedule::HOLD_ROUNDS)
+        {
             self.relapses = 0;
         }
         let (from, backoff) = match cause {

@@ -6,11 +6,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use lanternwire_crypto::MixSecret;
 use lanternwire_machine::{Bytes, Origin, RequestId};
 use lanternwire_protocol::Digest;
-use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
 use lanternwire_protocol::wire::Decline;
+use lanternwire_signer::{Input, Pile};
 
 /// Packets are peeled in runs of this many, which is what the batched key exchange needs.
 const RUN: usize = 64;
@@ -19,13 +18,11 @@ const RUN: usize = 64;
 pub const MAX_WAITERS: usize = 3;
 
 pub struct Intake {
-    layer: Layer,
-    secret: MixSecret,
+    pile: Pile,
     capacity: usize,
     /// In order of arrival, with a gap where a packet was turned away.
-    slots: Vec<Option<Held>>,
+    slots: Vec<Option<Kept>>,
     gaps: Vec<usize>,
-    unpeeled: Vec<usize>,
     by_digest: HashMap<Digest, usize>,
     by_origin: HashMap<Origin, Vec<usize>>,
     /// The origins that hold more than one packet, by how many.
@@ -34,10 +31,9 @@ pub struct Intake {
     pub recalled: u32,
 }
 
-pub struct Held {
+pub struct Kept {
     pub digest: Digest,
     pub packet: Bytes,
-    pub peeled: Option<Peeled>,
     pub waiters: Vec<RequestId>,
     origin: Origin,
 }
@@ -46,14 +42,12 @@ pub struct Held {
 pub type Declined = Vec<(RequestId, Decline)>;
 
 impl Intake {
-    pub fn new(layer: Layer, secret: MixSecret, capacity: usize) -> Self {
+    pub fn new(pile: Pile, capacity: usize) -> Self {
         Self {
-            layer,
-            secret,
+            pile,
             capacity,
             slots: Vec::new(),
             gaps: Vec::new(),
-            unpeeled: Vec::new(),
             by_digest: HashMap::new(),
             by_origin: HashMap::new(),
             heavy: BTreeSet::new(),
@@ -63,23 +57,24 @@ impl Intake {
 
     /// Takes a packet, unless the batch is full and its origin has its share. Returns its digest.
     pub fn take(&mut self, packet: Bytes, origin: Origin, out: &mut Declined) -> Option<Digest> {
-        if self.unpeeled.len() >= RUN {
+        if self.pile.unpeeled() >= RUN {
             self.peel(out);
         }
-        let digest = packet_digest(0, &packet);
-        if self.by_digest.contains_key(&digest) {
-            return Some(digest);
+        let is_full = self.by_digest.len() >= self.capacity;
+        let victim = is_full.then(|| self.victim(origin)).flatten();
+        let is_new = |digest: &Digest| !self.by_digest.contains_key(digest);
+        let has_room = !is_full || victim.is_some();
+        let digest = self.pile.add_if(packet.clone(), |digest| has_room && is_new(digest));
+        if !is_new(&digest) || !has_room {
+            return (!is_new(&digest)).then_some(digest);
         }
-        if self.by_digest.len() >= self.capacity {
-            self.make_room(origin, out)?;
-        }
+        victim.into_iter().for_each(|slot| self.turn_away(slot, Decline::Busy, out));
         let slot = self.gaps.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() - 1
         });
-        self.slots[slot] = Some(Held { digest, packet, peeled: None, waiters: Vec::new(), origin });
+        self.slots[slot] = Some(Kept { digest, packet, waiters: Vec::new(), origin });
         self.by_digest.insert(digest, slot);
-        self.unpeeled.push(slot);
         self.share(origin, |slots| slots.push(slot));
         Some(digest)
     }
@@ -90,11 +85,13 @@ impl Intake {
     }
 
     /// The packets that peeled, in the order of their digests.
-    pub fn close(mut self, out: &mut Declined) -> Vec<Held> {
+    pub fn close(mut self, out: &mut Declined) -> (Vec<Kept>, Input) {
         self.peel(out);
+        self.pile.retain(|digest| self.by_digest.contains_key(digest));
         let mut order: Vec<(Digest, usize)> = self.by_digest.into_iter().collect();
         order.sort_unstable();
-        order.into_iter().filter_map(|(_, slot)| self.slots[slot].take()).collect()
+        let held = order.into_iter().filter_map(|(_, slot)| self.slots[slot].take()).collect();
+        (held, self.pile.close())
     }
 
     /// Gives up the round.
@@ -103,25 +100,20 @@ impl Intake {
         out.extend(waiters.map(|request| (request, why)));
     }
 
-    fn make_room(&mut self, newcomer: Origin, out: &mut Declined) -> Option<()> {
+    /// The packet that makes room for a newcomer's.
+    fn victim(&self, newcomer: Origin) -> Option<usize> {
         let held = self.by_origin.get(&newcomer).map_or(0, Vec::len);
         let (_, heaviest) = self.heavy.last().filter(|(most, _)| *most > held + 1)?;
-        let newest = *self.by_origin.get(heaviest)?.last()?;
-        self.unpeeled.retain(|slot| *slot != newest);
-        self.turn_away(newest, Decline::Busy, out);
-        Some(())
+        self.by_origin.get(heaviest)?.last().copied()
     }
 
     fn peel(&mut self, out: &mut Declined) {
-        let run = std::mem::take(&mut self.unpeeled);
-        let packets = run.iter().filter_map(|slot| Some(&self.slots[*slot].as_ref()?.packet[..]));
-        let results = peel_all(&self.layer, &self.secret, &packets.collect::<Vec<_>>());
-        assert_eq!(results.len(), run.len(), "every unpeeled slot holds a packet");
-        for (slot, peeled) in run.into_iter().zip(results) {
-            match (peeled, &mut self.slots[slot]) {
-                (Some(peeled), Some(held)) => held.peeled = Some(peeled),
-                _ => self.turn_away(slot, Decline::Invalid, out),
-            }
+        let invalid = self.pile.peel().iter().filter(|one| !one.has_peeled());
+        let slots: Vec<_> =
+            invalid.filter_map(|one| self.by_digest.get(&one.digest()).copied()).collect();
+        slots.into_iter().for_each(|slot| self.turn_away(slot, Decline::Invalid, out));
+        if self.pile.count() > self.capacity + self.capacity / 8 + RUN {
+            self.pile.retain(|digest| self.by_digest.contains_key(digest));
         }
     }
 

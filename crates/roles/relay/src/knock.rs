@@ -10,9 +10,8 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Hop, Round, codec};
 
 use crate::node::Cx;
-use crate::post::Post;
+use crate::placement::Placement;
 use crate::stall::Expected;
-use crate::timers;
 
 /// What neighbours say to each other inside [`Message::Private`]. New variants go at the end.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -44,14 +43,14 @@ impl Signal {
     }
 }
 
-impl Post {
+impl Placement {
     pub fn mind_knock(&mut self, cx: &mut Cx) -> Duration {
         let (round, now) = (cx.round.max(self.place.roster.starts), cx.io.now.steady);
         if self.gate.opened.is_some() && self.gate.closure.is_none() || !self.runs(round) {
             return Duration::MAX;
         }
         if now >= self.entry.knocker.next_knock {
-            self.entry.knocker.next_knock = now + timers::nudge(&cx.params());
+            self.entry.knocker.next_knock = now + cx.params().schedule().nudge();
             if self.may_open(round, cx) {
                 Signal::Knock(self.place.batch(round)).send(self.place.next(), cx);
             }
@@ -112,7 +111,7 @@ impl Post {
             overdue
                 || 3 * node.follower.closed(roster.epoch, cx.io.now).len() >= roster.cascades.len()
         };
-        self.secret.is_some()
+        self.has_key
             && !node.draining
             && !node.disk_failed
             && !node.began_before_start(round)

@@ -1,12 +1,11 @@
 //! The relay: it peels, shuffles, signs, forwards, and carries answers back. Its rules are in
 //! `docs/spec/rounds.md` and its timers in `docs/timers.md`.
 //!
-//! A [`Relay`] holds a `Post` for each epoch in which it is placed, and a post holds a `Flight`
-//! for each batch that it has taken. These invariants keep an honest relay from being expelled:
+//! A [`Relay`] has a `Placement` for each epoch in which it is placed, and a placement holds each
+//! batch that it has taken. Nothing here can get the relay expelled: [`lanternwire_signer`] has the
+//! keys, and that argument. This crate keeps it from being blamed, and from blaming:
 //!
-//! - A receipt or a return is synced before it leaves.
-//! - It signs at most one receipt and one return for a batch, and only for rounds that began
-//!   after this process started.
+//! - It signs only for rounds that began after this process started.
 //! - It blames a neighbour only by its own awake clock, and never because someone asked it to.
 
 mod back;
@@ -15,23 +14,18 @@ mod early;
 mod entry;
 mod exit;
 mod files;
-mod flight;
 mod forward;
 mod gate;
+mod held;
 mod intake;
-mod keys;
 mod knock;
-mod ledger;
 mod lookup;
 mod loops;
-mod mix;
 mod node;
-mod post;
+mod placement;
 mod produce;
 mod queries;
 mod recall;
-#[cfg(test)]
-mod samples;
 mod stall;
 mod status;
 mod throttle;
@@ -40,21 +34,21 @@ mod timers;
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::{accused, batch_of};
-use lanternwire_machine::{Bytes, Duration, Input, Io, Machine, NodeId, Now};
+use lanternwire_machine::{Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
-    BatchId, Descriptor, Endpoint, Epoch, Evidence, Identity, Network, Round, Signed, bulk, codec,
+    BatchId, Endpoint, Epoch, Evidence, Identity, Network, Params, Round, Schedule, bulk, codec,
 };
 
 pub use knock::Signal;
-pub use mix::{Honest, Load, Mixed, Mixer, Wiring};
+pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
+pub use status::{CascadeState, CascadeStatus, Status, Totals};
 
 use crate::entry::Caller;
-use crate::keys::MixKeys;
 use crate::node::{Cx, Node, Place};
-use crate::post::Post;
+use crate::placement::Placement;
 use crate::queries::Queries;
-use crate::timers::{HOLD_ROUNDS, SOON};
+use crate::timers::SOON;
 
 /// A server may send one message for each millisecond of a round, and at least this many.
 const LEAST_MESSAGES: u64 = 512;
@@ -81,13 +75,11 @@ pub enum Error {
 
 /// A relay's state machine.
 pub struct Relay<M = Honest> {
-    node: Node,
-    mixer: M,
-    keys: MixKeys,
-    posts: BTreeMap<Epoch, Post>,
+    node: Node<M>,
+    placements: BTreeMap<Epoch, Placement>,
     queries: Queries,
     /// How much of its share of this round each server has used.
-    spent: BTreeMap<NodeId, u64>,
+    allowance: Allowance<NodeId>,
     /// The epoch for which a descriptor is on offer.
     offered: Option<Epoch>,
     /// The round of the last chores. `None` until the clock has settled.
@@ -101,15 +93,13 @@ impl Relay {
     }
 }
 
-impl<M: Mixer> Relay<M> {
+impl<M: Mixer + 'static> Relay<M> {
     pub fn with_mixer(config: Config, mixer: M, io: &mut Io) -> Result<Self, Error> {
         Ok(Self {
-            keys: MixKeys::open(io.disk)?,
-            node: Node::open(config, io)?,
-            mixer,
-            posts: BTreeMap::new(),
+            allowance: Allowance::new(share(&config.network.params)),
+            node: Node::open(config, mixer, io)?,
+            placements: BTreeMap::new(),
             queries: Queries::default(),
-            spent: BTreeMap::new(),
             offered: None,
             tidied: None,
             now: io.now,
@@ -117,11 +107,11 @@ impl<M: Mixer> Relay<M> {
     }
 
     pub fn mixer(&self) -> &M {
-        &self.mixer
+        self.node.signer.mixer()
     }
 
     pub fn mixer_mut(&mut self) -> &mut M {
-        &mut self.mixer
+        self.node.signer.mixer_mut()
     }
 
     /// The clock, directories and keys as this relay knows them.
@@ -149,14 +139,13 @@ impl<M: Mixer> Relay<M> {
         self.node.draining
             && self.offered.is_none()
             && !reporting.contains(&round)
-            && self.posts.values().all(|post| post.is_drained(round))
+            && self.placements.values().all(|placement| placement.is_drained(round))
     }
 
     /// Gives each server a share of this relay's time in each round. Otherwise a hostile one could
     /// keep it checking signatures until an honest neighbour blamed it for being late.
     fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
-        let share = self.node.follower.network().params.round_ms.max(LEAST_MESSAGES);
-        if self.spent.get(&from).is_some_and(|spent| *spent >= share) {
+        if !self.allowance.has_room(&from) {
             self.node.totals.ignored_messages += 1;
             return;
         }
@@ -167,32 +156,36 @@ impl<M: Mixer> Relay<M> {
             Ok(message) => self.take_message(from, message, io),
             Err(_) => self.node.totals.bad_messages += 1,
         }
+        let share = share(&self.node.follower.network().params);
         let cost = if self.node.totals.bad_messages > bad { share / BAD_MESSAGES } else { 1 };
-        *self.spent.entry(from).or_default() += cost;
+        self.allowance.charge(from, cost);
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
         let Some(message) = self.node.follower.handle(from, message, io) else {
             return self.follow(io);
         };
-        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
-        let posts = &mut self.posts;
+        let cx = &mut Cx::new(&mut self.node, io);
+        let placements = &mut self.placements;
         match message {
-            Message::Produce(batch, owed) => produce::serve(posts, from, &batch, owed, cx),
-            Message::WantTrail(batch) => self.queries.ask(posts, from, batch, true, cx),
-            Message::WantStatements(batch) => self.queries.ask(posts, from, batch, false, cx),
+            Message::Produce(batch, owed) => produce::serve(placements, from, &batch, owed, cx),
+            Message::WantTrail(batch) => self.queries.ask(placements, from, batch, true, cx),
+            Message::WantStatements(batch) => self.queries.ask(placements, from, batch, false, cx),
             Message::Trail(trail) => drop(self.queries.lookup.take_copy(from, *trail, cx)),
             // A liar closes every cascade that it sits in, whichever epoch it lied in.
             Message::Evidence(Evidence::Proof(proof)) => {
                 let liar = accused(&proof).0;
-                let shared = posts.values_mut().filter(|post| post.place.has(liar));
-                shared
-                    .for_each(|post| post.take_evidence(from, Evidence::Proof(proof.clone()), cx));
+                let shared = placements.values_mut().filter(|placement| placement.place.has(liar));
+                shared.for_each(|placement| {
+                    placement.take_evidence(from, Evidence::Proof(proof.clone()), cx)
+                });
             }
             message => {
                 let Some(batch) = subject(&message) else { return };
-                match posts.get_mut(&batch.epoch) {
-                    Some(post) if post.place.carries(&batch) => post.take(from, message, cx),
+                match placements.get_mut(&batch.epoch) {
+                    Some(placement) if placement.place.carries(&batch) => {
+                        placement.take(from, message, cx)
+                    }
                     Some(_) => {}
                     None => cx.node.follower.ask(from, batch.epoch, cx.io),
                 }
@@ -201,16 +194,18 @@ impl<M: Mixer> Relay<M> {
     }
 
     fn take_request(&mut self, caller: Caller, request: Request, io: &mut Io) {
-        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        let cx = &mut Cx::new(&mut self.node, io);
         let (Request::Submit { epoch, round, .. } | Request::Collect { epoch, round, .. }) =
             request
         else {
-            return self.queries.request(&self.posts, caller, request, cx);
+            return self.queries.request(&self.placements, caller, request, cx);
         };
-        match (self.posts.get_mut(&epoch), request) {
-            (Some(post), Request::Submit { packet, .. }) => post.submit(caller, round, packet, cx),
-            (Some(post), Request::Collect { packet, .. }) => {
-                post.collect(caller, round, packet, cx)
+        match (self.placements.get_mut(&epoch), request) {
+            (Some(placement), Request::Submit { packet, .. }) => {
+                placement.submit(caller, round, packet, cx)
+            }
+            (Some(placement), Request::Collect { packet, .. }) => {
+                placement.collect(caller, round, packet, cx)
             }
             _ if cx.node.follower.running(round).epoch == epoch => {
                 cx.decline(caller.request, Decline::Closed);
@@ -219,24 +214,23 @@ impl<M: Mixer> Relay<M> {
         }
     }
 
-    /// Takes up a post in each new directory that has one for this relay.
+    /// Takes up a placement in each new directory that has one for this relay.
     fn follow(&mut self, io: &mut Io) {
         if !self.node.follower.clock().is_settled(io.now) || !self.node.follower.take_moved() {
             return;
         }
-        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        let cx = &mut Cx::new(&mut self.node, io);
         let rosters: Vec<_> = cx.node.follower.rosters().cloned().collect();
         for (index, roster) in rosters.iter().enumerate() {
             let ends = rosters.get(index + 1).map(|next| next.starts);
-            let Some(place) = Place::of(roster, cx.node.identity.id()) else { continue };
-            if !self.posts.contains_key(&roster.epoch)
-                && ends.is_none_or(|ends| cx.round < ends + HOLD_ROUNDS)
+            let Some(place) = Place::of(roster, cx.node.signer.id()) else { continue };
+            if !self.placements.contains_key(&roster.epoch)
+                && ends.is_none_or(|ends| cx.round < ends + Schedule::HOLD_ROUNDS)
             {
-                let secret = self.keys.secret(roster.epoch, place.entry().mix_key);
-                self.posts.insert(roster.epoch, Post::new(place, secret, cx));
+                self.placements.insert(roster.epoch, Placement::new(place, cx));
             }
-            if let (Some(post), Some(ends)) = (self.posts.get_mut(&roster.epoch), ends) {
-                post.end_at(ends, cx);
+            if let (Some(placement), Some(ends)) = (self.placements.get_mut(&roster.epoch), ends) {
+                placement.end_at(ends, cx);
             }
         }
     }
@@ -249,34 +243,41 @@ impl<M: Mixer> Relay<M> {
         if self.offered == wanted {
             return;
         }
-        let mix_key = wanted.and_then(|epoch| node.stored(self.keys.offer(epoch, io)));
-        let descriptor = mix_key.map(|mix_key| {
-            let (network, issued) = (node.follower.network().id(), node.follower.round(io.now));
-            let endpoint = node.endpoint.clone();
-            Signed::new(Descriptor { network, epoch, issued, mix_key, endpoint }, &node.identity)
+        let (network, round) = (node.follower.network().id(), node.follower.round(io.now));
+        let descriptor = wanted.and_then(|epoch| {
+            let offered = node.signer.offer((network, epoch, round), node.endpoint.clone(), io);
+            node.stored(offered)
         });
-        self.offered = mix_key.and(wanted);
+        self.offered = descriptor.as_ref().and(wanted);
         node.follower.offer(descriptor, io);
     }
 
-    /// Once a round: retires drained posts, erases their keys, and deletes what has expired.
+    /// Once a round: retires drained placements, erases their keys, and deletes what has expired.
     fn tidy(&mut self, io: &mut Io) {
-        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
+        let cx = &mut Cx::new(&mut self.node, io);
         match self.tidied.replace(cx.round) {
-            None => forward::recover(&mut self.posts, cx),
+            None => forward::recover(&mut self.placements, cx),
             Some(last) if last == cx.round => return,
             Some(_) => {}
         }
-        self.spent.clear();
-        self.posts.retain(|_, post| !post.is_over(cx.round));
+        self.allowance.renew();
+        self.queries.lane.renew();
+        self.placements.retain(|_, placement| !placement.is_over(cx.round));
         let newest = cx.node.follower.newest().epoch;
         // A relay that slept through a directory gets the newest first, and then the one before.
         let awaited = |epoch| epoch + 1 == newest && cx.node.follower.roster(epoch).is_none();
-        let needed = |epoch| epoch > newest || awaited(epoch) || self.posts.contains_key(&epoch);
-        let erased = self.keys.erase(needed, cx.io.disk);
+        let awaited = awaited(newest - 1).then_some(newest - 1);
+        let needed = |epoch| {
+            epoch > newest || awaited == Some(epoch) || self.placements.contains_key(&epoch)
+        };
+        let erased = cx.node.signer.erase_keys(needed, cx.io.disk);
         cx.node.stored(erased);
         cx.node.tidy(cx.round, cx.io.disk);
     }
+}
+
+fn share(params: &Params) -> u64 {
+    params.round_ms.max(LEAST_MESSAGES)
 }
 
 /// The batch that a message claims to be about.
@@ -298,27 +299,27 @@ pub fn subject(message: &Message) -> Option<BatchId> {
     })
 }
 
-impl<M: Mixer> Machine for Relay<M> {
+impl<M: Mixer + 'static> Machine for Relay<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
             Input::Peer { from, bytes } => self.take_bytes(from, bytes, io),
             Input::Request { request, origin, crowded, bytes } => match codec::decode(&bytes) {
                 Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
-                Err(_) => {
-                    Cx::new(&mut self.node, &mut self.mixer, io).decline(request, Decline::Invalid)
-                }
+                Err(_) => Cx::new(&mut self.node, io).decline(request, Decline::Invalid),
             },
             Input::Underway { peer, leaving, head } => {
                 let Some(batch) = bulk::batch_of(&head) else { return };
-                if let Some(post) = self.posts.get_mut(&batch.epoch) {
-                    post.take_underway(peer, leaving, batch.round, io.now.awake);
+                if let Some(placement) = self.placements.get_mut(&batch.epoch) {
+                    placement.take_underway(peer, leaving, batch.round, io.now.awake);
                 }
             }
             Input::Piece { from, at, len, bytes } => {
-                let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
-                self.posts
-                    .values_mut()
-                    .for_each(|post| post.take_piece(from, (at, len), &bytes, cx));
+                let cx = &mut Cx::new(&mut self.node, io);
+                for placement in
+                    self.placements.values_mut().filter(|one| one.place.previous() == Some(from))
+                {
+                    placement.early.take_piece(&placement.place, (at, len), &bytes, cx);
+                }
             }
             Input::Reply { .. } | Input::Ended { .. } => {}
         }
@@ -333,14 +334,14 @@ impl<M: Mixer> Machine for Relay<M> {
             self.offer(io);
         }
         let mut wait = self.node.follower.poll(io);
-        let cx = &mut Cx::new(&mut self.node, &mut self.mixer, io);
-        for post in self.posts.values_mut() {
-            wait = wait.min(post.poll(cx));
+        let cx = &mut Cx::new(&mut self.node, io);
+        for placement in self.placements.values_mut() {
+            wait = wait.min(placement.poll(cx));
         }
-        wait.min(self.queries.serve(&self.posts, cx)).max(SOON)
+        wait.min(self.queries.serve(&self.placements, cx)).max(SOON)
     }
 
     fn status(&self) -> serde_json::Value {
-        self.describe()
+        serde_json::to_value(self.describe()).expect("a status is plain data")
     }
 }

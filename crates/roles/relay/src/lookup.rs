@@ -9,11 +9,11 @@ use lanternwire_evidence::{Chain, check_verdict};
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{BatchId, Epoch, Hop, Round, Trail, Verdict, codec};
+use lanternwire_signer::Record;
 
-use crate::flight::Flight;
-use crate::ledger::Record;
+use crate::held::HeldBatch;
 use crate::node::Cx;
-use crate::post::Post;
+use crate::placement::Placement;
 
 /// What a visit to the disk is charged, in bytes, besides those that it yields.
 const DISK_COST: usize = 32 << 10;
@@ -25,7 +25,7 @@ const FETCH_ROUNDS: u64 = 4;
 /// The batches whose statements are kept until the round ends, once they have been read.
 const MAX_READ: usize = 64;
 
-pub type Posts = BTreeMap<Epoch, Post>;
+pub type Placements = BTreeMap<Epoch, Placement>;
 
 #[derive(Default)]
 pub struct Lookup {
@@ -59,19 +59,19 @@ impl Lookup {
     /// A batch's trail without its lists. Adds what reading it took to `cost`.
     pub fn statements(
         &mut self,
-        posts: &Posts,
+        placements: &Placements,
         batch: &BatchId,
         cost: &mut usize,
         cx: &mut Cx,
     ) -> Result<Trail, Decline> {
-        if let Some(flight) = flight(posts, batch) {
-            return Ok(without_lists(flight.chain.trail()));
+        if let Some(held) = in_hand(placements, batch) {
+            return Ok(without_lists(held.chain.trail()));
         }
         self.read.retain(|_, (round, _)| *round == cx.round);
         if let Some((_, held)) = self.read.get(batch) {
             return Ok(held.clone());
         }
-        let whole = self.trail_or_fetch(posts, batch, cx).ok_or(self.missing(batch, cx))?;
+        let whole = self.trail_or_fetch(placements, batch, cx).ok_or(self.missing(batch, cx))?;
         *cost += borsh::object_length(&whole).unwrap_or(0) / READ_DISCOUNT;
         let bare = without_lists(&whole);
         if self.read.len() < MAX_READ {
@@ -82,14 +82,14 @@ impl Lookup {
 
     pub fn verdict(
         &mut self,
-        posts: &Posts,
+        placements: &Placements,
         batch: &BatchId,
         cost: &mut usize,
         cx: &mut Cx,
     ) -> Result<Verdict, Decline> {
-        if let Some(flight) = flight(posts, batch) {
-            let coming = if flight.is_waiting() { Decline::Pending } else { Decline::Unknown };
-            return flight.verdict().ok_or(coming);
+        if let Some(held) = in_hand(placements, batch) {
+            let coming = if held.is_waiting() { Decline::Pending } else { Decline::Unknown };
+            return held.verdict().ok_or(coming);
         }
         let page = cx.page(batch);
         if let (Some(receipt), Some(returned)) = (&page.receipt, &page.returned)
@@ -98,7 +98,8 @@ impl Lookup {
             return Ok(Verdict::Returned(Box::new((receipt.clone(), returned.clone()))));
         }
         let own = page.receipt.iter().filter(|one| one.body.hop == Hop::ENTRY).cloned().collect();
-        let receipts = self.statements(posts, batch, cost, cx).map_or(own, |trail| trail.receipts);
+        let receipts =
+            self.statements(placements, batch, cost, cx).map_or(own, |trail| trail.receipts);
         let follower = &cx.node.follower;
         let roster = follower.roster_of(batch).ok_or(Decline::Unknown)?;
         let stalled =
@@ -108,8 +109,13 @@ impl Lookup {
     }
 
     /// A batch's trail. If a restart may have lost it, the neighbours are asked for theirs.
-    pub fn trail_or_fetch(&mut self, posts: &Posts, batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
-        let held = trail(posts, batch, cx);
+    pub fn trail_or_fetch(
+        &mut self,
+        placements: &Placements,
+        batch: &BatchId,
+        cx: &mut Cx,
+    ) -> Option<Trail> {
+        let held = trail(placements, batch, cx);
         self.fetching.retain(|_, asked| cx.round <= *asked + FETCH_ROUNDS);
         if held.is_none()
             && cx.node.began_before_start(batch.round)
@@ -132,12 +138,12 @@ impl Lookup {
     }
 }
 
-pub fn flight<'a>(posts: &'a Posts, batch: &BatchId) -> Option<&'a Flight> {
-    posts.get(&batch.epoch)?.flights.get(&batch.round).filter(|one| one.chain.batch() == batch)
+pub fn in_hand<'a>(placements: &'a Placements, batch: &BatchId) -> Option<&'a HeldBatch> {
+    placements.get(&batch.epoch)?.batches.get(&batch.round).filter(|one| one.chain.batch() == batch)
 }
 
-pub fn trail(posts: &Posts, batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
-    flight(posts, batch).map(|one| one.chain.trail().clone()).or_else(|| stored(batch, cx))
+pub fn trail(placements: &Placements, batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
+    in_hand(placements, batch).map(|one| one.chain.trail().clone()).or_else(|| stored(batch, cx))
 }
 
 fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
@@ -146,9 +152,9 @@ fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
 }
 
 /// The charge for the visits to the disk that a question about this batch needs.
-pub fn visits(posts: &Posts, batch: &BatchId, cx: &Cx) -> usize {
-    let volume = if cx.node.ledger.is_at_hand(batch) { 0 } else { 8 * DISK_COST };
-    if flight(posts, batch).is_some() { 0 } else { DISK_COST + volume }
+pub fn visits(placements: &Placements, batch: &BatchId, cx: &Cx) -> usize {
+    let volume = if cx.node.signer.ledger().is_at_hand(batch) { 0 } else { 8 * DISK_COST };
+    if in_hand(placements, batch).is_some() { 0 } else { DISK_COST + volume }
 }
 
 pub fn without_lists(trail: &Trail) -> Trail {

@@ -1,32 +1,28 @@
 //! A relay's own loops: noise in the batch, and a test of every hop after this one.
 //!
-//! They are derived from the mix secret and the input, so a relay that is given the same batch
+//! The signer gives the same randomness for the same input, so a relay that is given the same batch
 //! after a restart makes the same output.
 
-use lanternwire_crypto::merkle::Commitment;
-use lanternwire_crypto::{MixSecret, Rng};
+use lanternwire_crypto::Rng;
 use lanternwire_evidence::{Chain, Examined, examine};
 use lanternwire_protocol::packet::{Route, Sent, answer_len, build_all};
-use lanternwire_protocol::{BatchId, Digest, Hop, KeyRing, Proof, codec};
-use rand::SeedableRng;
+use lanternwire_protocol::{BatchId, Hop, KeyRing, Proof};
 use rand::seq::IndexedRandom;
 
 use crate::node::Place;
 
+#[derive(Default)]
 pub struct Loops(Vec<Sent>);
 
 impl Loops {
     /// The loops for one batch, and their packets.
     pub fn derive(
         place: &Place,
-        secret: &MixSecret,
-        (batch, input): (BatchId, Commitment),
+        batch: BatchId,
         ring: &KeyRing,
+        rng: &mut Rng,
     ) -> (Self, Vec<Vec<u8>>) {
         let (roster, params) = (&place.roster, &place.roster.params);
-        let about = codec::bare(&(batch, input));
-        let rng =
-            &mut Rng::from_seed(Digest::of("lanternwire/1/loops", &[secret.as_bytes(), &about]).0);
         let period = params.key_period(batch.round);
         let keyed = roster.mailbox_ids().filter_map(|id| Some((id, ring.key(id, period)?)));
         let keyed: Vec<_> = keyed.collect();

@@ -1,30 +1,26 @@
-//! What all of a relay's posts share: its identity, its view of the network, and its disk.
+//! What all of a relay's placements share: its identity, its view of the network, and its disk.
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Bytes, Disk, Io, NodeId, RequestId};
+use lanternwire_protocol::packet::Layer;
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    BatchId, BootId, Cascade, Endpoint, Evidence, Hop, Identity, Params, Reason, Refusal,
-    RelayEntry, Roster, Round, Signed, codec,
+    BatchId, Cascade, Endpoint, Evidence, Hop, Params, Reason, Refusal, RelayEntry, Roster, Round,
+    Schedule, Signed, codec,
 };
+use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
-use rand::Rng as _;
 
 use crate::files::BatchFiles;
-use crate::ledger::{Ledger, Page, Record};
 use crate::status::Totals;
-use crate::timers::HOLD_ROUNDS;
-use crate::{Config, Error, Mixer};
+use crate::{Config, Error};
 
 /// The file that tests whether a failed disk takes writes again, and its size.
 const ROOM: (&str, usize) = ("room", 64 << 10);
 
-pub struct Node {
-    pub identity: Identity,
+pub struct Node<M: ?Sized = dyn Mixer> {
     pub endpoint: Endpoint,
-    pub boot: BootId,
     pub follower: Follower,
-    pub ledger: Ledger,
     pub trails: BatchFiles,
     /// An entry's accepted packets, until their batch returns.
     pub packets: BatchFiles,
@@ -33,12 +29,12 @@ pub struct Node {
     pub totals: Totals,
     pub draining: bool,
     pub disk_failed: bool,
+    pub signer: Signer<M>,
 }
 
 /// All that one call may use.
 pub struct Cx<'a, 'b> {
     pub node: &'a mut Node,
-    pub mixer: &'a mut dyn Mixer,
     pub io: &'a mut Io<'b>,
     pub round: Round,
 }
@@ -51,25 +47,25 @@ pub struct Place {
     pub hop: Hop,
 }
 
-impl Node {
-    pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
+impl<M: Mixer> Node<M> {
+    pub fn open(config: Config, mixer: M, io: &mut Io) -> Result<Self, Error> {
         let Config { network, identity, endpoint } = config;
-        let files = io.disk.list()?;
+        let (files, me) = (io.disk.list()?, identity.id());
         Ok(Self {
-            ledger: Ledger::open(&network.params, &files, io.disk)?,
+            signer: Signer::open(identity, network.params, mixer, &files, io)?,
             trails: BatchFiles::open("trail", &files),
             packets: BatchFiles::open("packets", &files),
             cargo: BatchFiles::open("cargo", &files),
-            follower: Follower::open(network, identity.id(), io),
-            boot: BootId(io.rng.random()),
+            follower: Follower::open(network, me, io),
             totals: Totals::default(),
             draining: false,
             disk_failed: false,
-            identity,
             endpoint,
         })
     }
+}
 
+impl<M: Mixer + ?Sized> Node<M> {
     /// Whether an earlier run of this relay may have signed for this round. The disk may be an
     /// old copy, so its silence on the matter proves nothing.
     pub fn began_before_start(&self, round: Round) -> bool {
@@ -92,13 +88,13 @@ impl Node {
         // A wall clock that nobody has confirmed could be years ahead.
         if self.follower.clock().is_locked() || !self.began_before_start(round - params.list_rounds)
         {
-            let expired = (self.packets.expire(round - HOLD_ROUNDS, disk))
-                .and(self.cargo.expire(round - HOLD_ROUNDS, disk))
+            let expired = (self.packets.expire(round - Schedule::HOLD_ROUNDS, disk))
+                .and(self.cargo.expire(round - Schedule::HOLD_ROUNDS, disk))
                 .and(self.trails.expire(round - params.list_rounds, disk))
-                .and(self.ledger.expire(round - params.keep_rounds, disk));
+                .and(self.signer.ledger_mut().expire(round - params.keep_rounds, disk));
             self.stored(expired);
         }
-        let flushed = self.ledger.flush(disk);
+        let flushed = self.signer.ledger_mut().flush(disk);
         if self.stored(flushed).is_some()
             && self.disk_failed
             && snapshot::save(disk, ROOM.0, 1, &vec![0u8; ROOM.1]).is_ok()
@@ -111,14 +107,13 @@ impl Node {
 
     /// This relay's place in the cascade that carries `batch`.
     pub fn place(&self, batch: &BatchId) -> Option<Place> {
-        Place::of(self.follower.roster_of(batch)?, self.identity.id())
-            .filter(|at| at.carries(batch))
+        Place::of(self.follower.roster_of(batch)?, self.signer.id()).filter(|at| at.carries(batch))
     }
 }
 
 impl<'a, 'b> Cx<'a, 'b> {
-    pub fn new(node: &'a mut Node, mixer: &'a mut dyn Mixer, io: &'a mut Io<'b>) -> Self {
-        Self { round: node.follower.round(io.now), node, mixer, io }
+    pub fn new(node: &'a mut Node, io: &'a mut Io<'b>) -> Self {
+        Self { round: node.follower.round(io.now), node, io }
     }
 
     pub fn params(&self) -> Params {
@@ -130,18 +125,20 @@ impl<'a, 'b> Cx<'a, 'b> {
     }
 
     pub fn page(&mut self, batch: &BatchId) -> Page {
-        self.node.ledger.page(batch, self.io.disk)
+        self.node.signer.ledger_mut().page(batch, self.io.disk)
     }
 
-    /// Syncs a receipt or a return. If this fails, the statement must never leave.
-    #[must_use]
-    pub fn commit(&mut self, record: Record) -> bool {
-        let committed = self.node.ledger.commit(record, self.io.disk);
-        self.node.stored(committed).is_some()
+    /// What the signer gave, or else the reason with which to refuse the batch.
+    pub fn signed<T>(&mut self, result: Result<T, Unsigned>) -> Result<T, Reason> {
+        match result {
+            Err(Unsigned::Already) => Err(Reason::Restarted),
+            Err(Unsigned::Misfit) => Err(Reason::Invalid),
+            other => self.node.stored(other).ok_or(Reason::DiskFull),
+        }
     }
 
     pub fn note(&mut self, record: Record) {
-        let noted = self.node.ledger.note(record, self.io.disk);
+        let noted = self.node.signer.ledger_mut().note(record, self.io.disk);
         self.node.stored(noted);
     }
 
@@ -173,6 +170,11 @@ impl Place {
         *batch == self.batch(batch.round) && batch.round >= self.roster.starts
     }
 
+    pub fn layer(&self, round: Round) -> Layer {
+        let (mix_key, mailboxes) = (self.entry().mix_key, self.roster.mailbox_count());
+        Layer { batch: self.batch(round), hop: self.hop, mix_key, mailboxes }
+    }
+
     pub fn relays(&self) -> &Cascade {
         &self.roster.cascades[usize::from(self.cascade)]
     }
@@ -196,7 +198,7 @@ impl Place {
 
     /// Sends a batch's own traffic, which counts towards this position's bytes.
     pub fn carry(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
-        cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
+        *cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
         cx.io.send(to, bytes);
     }
 
@@ -216,7 +218,7 @@ impl Place {
         if let Some(refusal) = cx.page(&batch).refusal(self.hop) {
             return refusal.clone();
         }
-        let refusal = Signed::new(Refusal { batch, hop: self.hop, reason }, &cx.node.identity);
+        let refusal = cx.node.signer.sign(Refusal { batch, hop: self.hop, reason });
         cx.node.totals.refusals += 1;
         cx.note(Record::Refusal(refusal.clone()));
         self.announce(&Message::Evidence(Evidence::Refusal(refusal.clone())), cx);

@@ -8,17 +8,19 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Owed, Reason, Round, Trail, codec};
+use lanternwire_protocol::{
+    BatchId, Epoch, Evidence, Hop, Owed, Reason, Round, Schedule, Trail, codec,
+};
 
 use crate::cargo::Cargo;
 use crate::forward::is_current;
+use crate::held::BatchState;
 use crate::knock::Signal;
 use crate::node::{Cx, Place};
-use crate::post::Post;
-use crate::timers::HOLD_ROUNDS;
+use crate::placement::Placement;
 
 pub fn serve(
-    posts: &mut BTreeMap<Epoch, Post>,
+    placements: &mut BTreeMap<Epoch, Placement>,
     from: NodeId,
     batch: &BatchId,
     owed: Owed,
@@ -40,20 +42,24 @@ pub fn serve(
         return;
     }
     // Anything older is a matter for `WantStatements`, which waits its turn for the disk.
-    if cx.round > batch.round + 2 * HOLD_ROUNDS && !cx.node.ledger.is_at_hand(batch) {
+    if cx.round > batch.round + Schedule::RECENT_ROUNDS
+        && !cx.node.signer.ledger().is_at_hand(batch)
+    {
         return;
     }
     cx.page(batch).evidence().for_each(|evidence| cx.show(from, evidence));
-    let mut post = posts.get_mut(&batch.epoch);
-    if let Some(post) = post.as_mut().filter(|post| post.flights.contains_key(&batch.round)) {
-        return post.produce_held(from, batch.round, owed, cx);
+    let mut placement = placements.get_mut(&batch.epoch);
+    if let Some(placement) =
+        placement.as_mut().filter(|placement| placement.batches.contains_key(&batch.round))
+    {
+        return placement.produce_held(from, batch.round, owed, cx);
     }
-    let next_to_close = post.as_ref().map(|post| post.entry.next);
+    let next_to_close = placement.as_ref().map(|placement| placement.entry.next);
     if produce_recorded(&place, from, batch, owed, next_to_close, cx).is_err() {
         let restarted = cx.node.began_before_start(batch.round);
         let reason = if restarted { Reason::Restarted } else { Reason::DiskFull };
-        match post {
-            Some(post) => post.refuse(batch.round, reason, cx),
+        match placement {
+            Some(placement) => placement.refuse(batch.round, reason, cx),
             None => drop(place.refusal(batch.round, reason, cx)),
         }
     }
@@ -98,7 +104,10 @@ fn produce_recorded(
     // full disk took the trail that shows the next hop's receipt. A witness reports a relay that
     // gives neither these nor a refusal.
     let lost = match owed {
-        Owed::Slice(mailbox) => forgotten && returned.body.failed.contains(&mailbox),
+        Owed::Slice(mailbox) => {
+            let had_expired = cx.node.began_before_start(Schedule::last_held(batch.round) + 1);
+            forgotten && !had_expired && returned.body.failed.contains(&mailbox)
+        }
         Owed::Batch => witness && place.next().is_some() && is_trail_lost(batch, cx),
         Owed::Receipt | Owed::Return => forgotten && !witness,
     };
@@ -111,45 +120,46 @@ fn is_trail_lost(batch: &BatchId, cx: &mut Cx) -> bool {
 }
 
 /// A sign of life for a witness.
-fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+pub fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
     cx.send(to, &Message::Trail(Box::new(Trail { batch: *batch, ..Trail::default() })));
 }
 
-impl Post {
+impl Placement {
     /// Sends what is owed for a batch in memory, or the statement that shows it is no longer owed.
     pub fn produce_held(&mut self, to: NodeId, round: Round, owed: Owed, cx: &mut Cx) {
         let (place, hop) = (&self.place, self.place.hop);
-        let Some(flight) = self.flights.get_mut(&round) else { return };
+        let Some(held) = self.batches.get_mut(&round) else { return };
         if matches!(owed, Owed::Receipt | Owed::Return) {
             // Answers can't be checked without every receipt, and each new one restarts a watch.
-            let known = flight.chain.receipts().len();
-            if flight.may_resend(to, Owed::Receipt, known, cx) {
-                let progress = Message::Progress(flight.chain.progress_from(hop));
+            let known = held.chain.receipts().len();
+            if held.may_resend(to, Owed::Receipt, known, cx) {
+                let progress = Message::Progress(held.chain.progress_from(hop));
                 place.carry(to, codec::encode(&progress), cx);
             }
         }
-        let chain = &flight.chain;
+        let chain = &held.chain;
         let receipt = |hop| chain.receipt(hop).map(|one| Evidence::Receipt(Box::new(one.clone())));
         let (goods, word) = match owed {
             // A witness has no use for a batch that has crossed the link.
             Owed::Batch => match hop.next().and_then(receipt) {
                 Some(word) if cx.is_witness(to) => (None, Some(word)),
-                word => (flight.onward.clone(), word),
+                word => (held.onward.clone(), word),
             },
             Owed::Receipt => (None, receipt(hop)),
             Owed::Return => {
                 let returned =
                     chain.returned(hop).map(|one| Evidence::Return(Box::new(one.clone())));
-                (flight.answers.clone().map(Cargo::Memory), returned)
+                let BatchState::Returned(_, answers) = &held.state else { return };
+                (answers.clone().map(Cargo::Memory), returned)
             }
             Owed::Slice(mailbox) => {
-                let parcel = flight.parcels.iter().find(|parcel| parcel.mailbox == mailbox);
+                let parcel = held.parcels.iter().find(|parcel| parcel.mailbox == mailbox);
                 let signed = chain.delivery(mailbox).cloned().map(Box::new).map(Evidence::Delivery);
                 (parcel.map(|parcel| parcel.message.clone()), signed)
             }
         };
         match (goods, word) {
-            (Some(cargo), _) if flight.may_resend(to, owed, 0, cx) => {
+            (Some(cargo), _) if held.may_resend(to, owed, 0, cx) => {
                 if let Some(bytes) = cargo.fetch(&place.batch(round), cx) {
                     place.carry(to, bytes, cx);
                 }

@@ -2,24 +2,28 @@
 //!
 //! The public has an allowance of bytes for each kind of answer, in which origins take turns, so
 //! that trails of megabytes hold up no directory and no verdict. Each witness and neighbour has its
-//! own, so neither the public nor a hostile witness can delay an honest one.
+//! own, so neither the public nor a hostile witness can delay an honest one. A question about
+//! statements has a lane of its own, and is answered from the ledger at once.
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, RequestId, Steady};
+use lanternwire_machine::{
+    Allowance, Bytes, Duration, FairQueue, Metered, NodeId, Origin, Rate, RequestId, Steady,
+};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Params, Trail, codec};
+use lanternwire_protocol::{BatchId, Evidence, Params, Schedule, Trail, codec};
 
 use crate::entry::Caller;
-use crate::lookup::{Lookup, Posts, flight, trail, visits, without_lists};
+use crate::lookup::{Lookup, Placements, in_hand, trail, visits, without_lists};
 use crate::node::Cx;
+use crate::produce::no_record;
 
 /// Requests that may wait: in all, and from one asker.
 const PUBLIC_QUEUE: (usize, usize) = (4096, 256);
 const PEER_QUEUE: (usize, usize) = (4096, 64);
 /// Bytes a second, and the most that may be saved up is a second's worth.
-const PUBLIC_RATE: u64 = 16 << 20;
-const PEER_RATE: u64 = Params::ANSWER_RATE;
+const PUBLIC_RATE: Rate = Rate::new(16 << 20, Duration::from_secs(1));
+const PEER_RATE: Rate = Rate::new(Params::ANSWER_RATE, Duration::from_secs(1));
 /// One call serves no more than this before batches get their turn.
 const BYTES_A_CALL: usize = 1 << 20;
 /// How soon a queue that is out of allowance is looked at again.
@@ -32,61 +36,50 @@ const TRAILS: usize = 2;
 
 pub struct Queries {
     pub lookup: Lookup,
-    public: [Counter; 3],
+    /// Each with the time after which its caller may have left, and an answer would be wasted.
+    public: [Metered<Origin, (RequestId, Request, Steady)>; 3],
     /// Each with whether it wants the lists.
     peers: FairQueue<NodeId, (BatchId, bool)>,
-    peers_spent: BTreeMap<NodeId, Allowance>,
-}
-
-/// One kind of public request.
-struct Counter {
-    /// Each with the time after which its caller may have left, and an answer would be wasted.
-    queue: FairQueue<Origin, (RequestId, Request, Steady)>,
-    spent: Allowance,
-}
-
-/// The time at which all that has been served will have been paid for.
-#[derive(Clone, Copy, Default)]
-struct Allowance(Steady);
-
-impl Allowance {
-    fn has_room(self, now: Steady) -> bool {
-        self.0 - now < Duration::from_secs(1)
-    }
-
-    fn spend(&mut self, bytes: usize, rate: u64, now: Steady) {
-        self.0 = self.0.max(now) + Duration::from_micros(bytes as u64 * 1_000_000 / rate);
-    }
+    peer_rates: BTreeMap<NodeId, Rate>,
+    /// Visits to the disk for statements, which no other question uses up.
+    pub lane: Allowance<NodeId>,
 }
 
 impl Default for Queries {
     fn default() -> Self {
-        let counter = |_| Counter {
+        let counter = |_| Metered {
             queue: FairQueue::new(PUBLIC_QUEUE.0, PUBLIC_QUEUE.1),
-            spent: Allowance::default(),
+            rate: PUBLIC_RATE,
         };
         Self {
             lookup: Lookup::default(),
             public: std::array::from_fn(counter),
             peers: FairQueue::new(PEER_QUEUE.0, PEER_QUEUE.1),
-            peers_spent: BTreeMap::new(),
+            peer_rates: BTreeMap::new(),
+            lane: Allowance::new(2 * Schedule::OLD_QUESTIONS),
         }
     }
 }
 
 impl Queries {
-    pub fn request(&mut self, posts: &Posts, caller: Caller, request: Request, cx: &mut Cx) {
+    pub fn request(
+        &mut self,
+        placements: &Placements,
+        caller: Caller,
+        request: Request,
+        cx: &mut Cx,
+    ) {
         let kind = match &request {
             Request::Status => None,
             Request::Verdict(batch) | Request::Statements(batch) => {
-                flight(posts, batch).is_none().then_some(STATEMENTS)
+                in_hand(placements, batch).is_none().then_some(STATEMENTS)
             }
             Request::Directory(_) | Request::Keys => Some(DOCUMENTS),
             Request::Trail(_) => Some(TRAILS),
             _ => return cx.decline(caller.request, Decline::Invalid),
         };
         let Some(counter) = kind.map(|kind| &mut self.public[kind]) else {
-            answer_public(&mut self.lookup, posts, caller.request, &request, cx);
+            answer_public(&mut self.lookup, placements, caller.request, &request, cx);
             return;
         };
         let now = cx.io.now.steady;
@@ -95,41 +88,52 @@ impl Queries {
             if let Some((shed, ..)) = counter.queue.push(caller.origin, waiting) {
                 cx.decline(shed, Decline::Busy);
             }
-        } else if counter.queue.is_empty() && counter.spent.has_room(now) {
-            let cost = answer_public(&mut self.lookup, posts, caller.request, &request, cx);
-            counter.spent.spend(cost, PUBLIC_RATE, now);
+        } else if counter.queue.is_empty() && counter.rate.has_room(now) {
+            let cost = answer_public(&mut self.lookup, placements, caller.request, &request, cx);
+            counter.rate.spend(cost, now);
         } else {
             cx.decline(caller.request, Decline::Busy);
         }
     }
 
     /// Takes a witness's question, or that of a relay in the batch's cascade.
-    pub fn ask(&mut self, posts: &Posts, from: NodeId, batch: BatchId, lists: bool, cx: &mut Cx) {
+    pub fn ask(
+        &mut self,
+        placements: &Placements,
+        from: NodeId,
+        batch: BatchId,
+        lists: bool,
+        cx: &mut Cx,
+    ) {
         if !cx.is_witness(from) && !cx.node.place(&batch).is_some_and(|place| place.has(from)) {
             return;
         }
-        if !lists && flight(posts, &batch).is_some() {
-            self.answer_peer(posts, from, &batch, false, cx);
-        } else if !self.peers.holds(&from, &(batch, lists)) {
-            self.peers.push(from, (batch, lists));
-            // Its trail may wait behind large ones for longer than a witness's patience lasts.
-            if !lists && cx.node.ledger.is_at_hand(&batch) {
-                show_own(from, &batch, cx);
+        if !lists && in_hand(placements, &batch).is_some() {
+            self.answer_peer(placements, from, &batch, false, cx);
+            return;
+        }
+        if !lists && (cx.node.signer.ledger().is_at_hand(&batch) || self.lane.take(from, 1)) {
+            // What can clear the relay goes at once, since its trail may wait behind large ones.
+            if !show_own(from, &batch, cx) {
+                no_record(from, &batch, cx);
             }
+        }
+        if !self.peers.holds(&from, &(batch, lists)) {
+            self.peers.push(from, (batch, lists));
         }
     }
 
-    pub fn serve(&mut self, posts: &Posts, cx: &mut Cx) -> Duration {
+    pub fn serve(&mut self, placements: &Placements, cx: &mut Cx) -> Duration {
         let (now, mut served) = (cx.io.now.steady, 0);
-        self.peers_spent.retain(|_, spent| spent.0 > now);
+        self.peer_rates.retain(|_, rate| !rate.is_repaid(now));
         while served < BYTES_A_CALL {
             let has_room =
-                |id: &NodeId| self.peers_spent.get(id).is_none_or(|one| one.has_room(now));
+                |id: &NodeId| self.peer_rates.get(id).is_none_or(|one| one.has_room(now));
             if let Some((from, (batch, lists))) = self.peers.pop(has_room) {
-                let cost = self.answer_peer(posts, from, &batch, lists, cx);
-                self.peers_spent.entry(from).or_default().spend(cost, PEER_RATE, now);
+                let cost = self.answer_peer(placements, from, &batch, lists, cx);
+                self.peer_rates.entry(from).or_insert(PEER_RATE).spend(cost, now);
                 served += cost;
-            } else if let Some(cost) = self.serve_public(posts, cx) {
+            } else if let Some(cost) = self.serve_public(placements, cx) {
                 served += cost;
             } else {
                 return if self.waiting() == 0 { Duration::MAX } else { RETRY };
@@ -139,17 +143,16 @@ impl Queries {
     }
 
     /// Takes one request from the first queue that may be served, and returns what it cost.
-    fn serve_public(&mut self, posts: &Posts, cx: &mut Cx) -> Option<usize> {
+    fn serve_public(&mut self, placements: &Placements, cx: &mut Cx) -> Option<usize> {
         let now = cx.io.now.steady;
-        let ready = |one: &&mut Counter| !one.queue.is_empty() && one.spent.has_room(now);
-        let counter = self.public.iter_mut().find(ready)?;
-        let (_, (id, request, until)) = counter.queue.pop(|_| true)?;
+        let counter = self.public.iter_mut().find(|one| one.wait(now).is_zero())?;
+        let (id, request, until) = counter.pop(now)?;
         if now > until {
             cx.decline(id, Decline::Busy);
             return Some(0);
         }
-        let cost = answer_public(&mut self.lookup, posts, id, &request, cx);
-        counter.spent.spend(cost, PUBLIC_RATE, now);
+        let cost = answer_public(&mut self.lookup, placements, id, &request, cx);
+        counter.rate.spend(cost, now);
         Some(cost)
     }
 
@@ -160,23 +163,23 @@ impl Queries {
     /// Returns what the answer cost.
     fn answer_peer(
         &mut self,
-        posts: &Posts,
+        placements: &Placements,
         to: NodeId,
         batch: &BatchId,
         lists: bool,
         cx: &mut Cx,
     ) -> usize {
-        let mut cost = visits(posts, batch, cx);
-        match flight(posts, batch) {
+        let mut cost = visits(placements, batch, cx);
+        match in_hand(placements, batch) {
             Some(_) => cx.page(batch).evidence().for_each(|evidence| cx.show(to, evidence)),
-            None => show_own(to, batch, cx),
+            None => _ = show_own(to, batch, cx),
         }
-        let trail = match flight(posts, batch) {
-            Some(flight) if !lists => Some(without_lists(flight.chain.trail())),
-            _ if cx.is_witness(to) => self.lookup.trail_or_fetch(posts, batch, cx),
-            _ => trail(posts, batch, cx),
+        let trail = match in_hand(placements, batch) {
+            Some(held) if !lists => Some(without_lists(held.chain.trail())),
+            _ if cx.is_witness(to) => self.lookup.trail_or_fetch(placements, batch, cx),
+            _ => trail(placements, batch, cx),
         };
-        if flight(posts, batch).is_none() {
+        if in_hand(placements, batch).is_none() {
             cost += trail.as_ref().and_then(|one| borsh::object_length(one).ok()).unwrap_or(0);
         }
         let trail = trail.unwrap_or(Trail { batch: *batch, ..Trail::default() });
@@ -191,27 +194,30 @@ impl Queries {
 /// Returns what the answer cost.
 fn answer_public(
     lookup: &mut Lookup,
-    posts: &Posts,
+    placements: &Placements,
     id: RequestId,
     request: &Request,
     cx: &mut Cx,
 ) -> usize {
     let mut cost = match request {
         Request::Verdict(batch) | Request::Trail(batch) | Request::Statements(batch) => {
-            visits(posts, batch, cx)
+            visits(placements, batch, cx)
         }
         _ => 0,
     };
     let encode = |trail| codec::encode(&Response::Trail(Box::new(trail)));
     let answer: Result<Bytes, Decline> = match request {
         Request::Verdict(batch) => {
-            let verdict = lookup.verdict(posts, batch, &mut cost, cx);
+            let verdict = lookup.verdict(placements, batch, &mut cost, cx);
             verdict.map(|one| codec::encode(&Response::Verdict(one)))
         }
-        Request::Trail(batch) => {
-            lookup.trail_or_fetch(posts, batch, cx).map(encode).ok_or(lookup.missing(batch, cx))
+        Request::Trail(batch) => lookup
+            .trail_or_fetch(placements, batch, cx)
+            .map(encode)
+            .ok_or(lookup.missing(batch, cx)),
+        Request::Statements(batch) => {
+            lookup.statements(placements, batch, &mut cost, cx).map(encode)
         }
-        Request::Statements(batch) => lookup.statements(posts, batch, &mut cost, cx).map(encode),
         other => cx.node.follower.answer(other, cx.io.now).ok_or(Decline::Invalid),
     };
     cost += answer.as_ref().map_or(0, Bytes::len);
@@ -222,11 +228,13 @@ fn answer_public(
     cost
 }
 
-/// Shows what the ledger holds of a batch, which needs no trail.
-fn show_own(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+/// Shows what the ledger holds of a batch, which needs no trail. False if that is nothing.
+fn show_own(to: NodeId, batch: &BatchId, cx: &mut Cx) -> bool {
     let page = cx.page(batch);
+    let any = page.receipt.is_some() || page.evidence().next().is_some();
     page.evidence().for_each(|evidence| cx.show(to, evidence));
     let receipt = page.receipt.map(Box::new).map(Evidence::Receipt);
     let returned = page.returned.map(Box::new).map(Evidence::Return);
     receipt.into_iter().chain(returned).for_each(|own| cx.show(to, own));
+    any
 }

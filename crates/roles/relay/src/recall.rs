@@ -6,13 +6,10 @@
 use std::collections::VecDeque;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::{Params, Round};
+use lanternwire_protocol::{Params, Round, Schedule};
 
 /// The batches whose journeys count.
 const RECENT: usize = 2;
-/// The longest journey that is planned for. With a round of spreading, that is as long as a phone
-/// will wait for its first visit.
-const LONGEST_ROUNDS: u64 = 3;
 /// The time between one phone's visit and the next one's, until they fill a round.
 const GAP: Duration = Duration::from_micros(125);
 
@@ -40,7 +37,8 @@ impl Recall {
     ) -> Duration {
         let so_far = oldest.map(|oldest| now.saturating_sub(end(oldest, params)));
         let slowest = self.journeys.iter().copied().chain(so_far).max().unwrap_or(params.round());
-        let due = end(round, params) + (slowest * 5 / 4).min(params.rounds(LONGEST_ROUNDS));
+        let due =
+            end(round, params) + (slowest * 5 / 4).min(params.rounds(Schedule::JOURNEY_ROUNDS));
         let turn = (GAP * place).as_micros() % params.round().as_micros();
         // A phone makes few visits, so they thin out as a batch gets later.
         let least = (now.saturating_sub(end(round, params)) / 3).max(params.round() / 4);

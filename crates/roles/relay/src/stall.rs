@@ -8,15 +8,16 @@ use lanternwire_machine::{Awake, Duration, NodeId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Drain, Evidence, HOPS, Hop, Notice, Owed, Reason, Receipt, Round, Signed,
+    Drain, Evidence, Hop, Notice, Owed, Reason, Receipt, Round, Schedule, Signed,
 };
+use lanternwire_signer::Record;
 
 use crate::forward::is_current;
 use crate::gate::Cause;
-use crate::ledger::Record;
+use crate::held::BatchState;
 use crate::node::Cx;
-use crate::post::Post;
-use crate::timers::{self, DRAIN_ROUNDS, Due, GRACE_ROUNDS, HOLD_ROUNDS, Watch};
+use crate::placement::Placement;
+use crate::timers::{Due, GRACE_ROUNDS, Watch};
 
 /// The second hop's wait for a round's batch. No relay stands before the entry to notice that it
 /// has stopped.
@@ -44,7 +45,7 @@ impl Expected {
     }
 }
 
-impl Post {
+impl Placement {
     /// Moves the second hop's wait on. A later batch doesn't make up for one that was skipped.
     pub fn expect_after(&mut self, round: Round, last: bool) {
         let waits_for_other = |one: &Expected| one.running && one.round != round;
@@ -54,7 +55,7 @@ impl Post {
             return;
         }
         let round =
-            self.flights.last_key_value().map_or(round, |(newest, _)| round.max(*newest)) + 1;
+            self.batches.last_key_value().map_or(round, |(newest, _)| round.max(*newest)) + 1;
         self.expected = (!last).then(|| Expected::of(round));
     }
 
@@ -88,7 +89,7 @@ impl Post {
             self.expected = None;
             return Duration::MAX;
         };
-        let patience = timers::patience(&params, 1);
+        let patience = params.schedule().patience(1);
         match expected.watch.read(cx.io.now.awake, params.round() / 2, patience) {
             Due::Wait(wait) => return wait,
             Due::Nudge => {
@@ -111,38 +112,39 @@ impl Post {
             let expected = self.expected.as_mut().filter(|_| self.place.previous() == Some(peer));
             expected
                 .into_iter()
-                .for_each(|one| one.watch.defer(now, timers::transit(params, largest)));
+                .for_each(|one| one.watch.defer(now, params.schedule().transit(largest)));
         } else if self.place.next().is_none_or(|next| next == peer)
-            && let Some(sent) = self.flights.get(&round).map(|moving| moving.sent)
+            && let Some(sent) = self.batches.get(&round).map(|moving| moving.sent)
         {
-            for flight in self.flights.values_mut() {
-                if flight.sent >= sent && flight.chain.receipts().len() == hop.index() + 1 {
-                    flight.watch.defer(now, flight.transit);
+            for held in self.batches.values_mut() {
+                if held.sent >= sent
+                    && held.chain.receipts().len() == hop.index() + 1
+                    && let Some(wait) = held.wait()
+                {
+                    wait.watch.defer(now, wait.transit);
                 }
             }
         }
     }
 
-    pub fn mind_flight(&mut self, round: Round, cx: &mut Cx) -> Duration {
-        let Some(flight) = self.flights.get_mut(&round) else { return Duration::MAX };
-        flight.mind_overdue(cx);
-        let wait = flight.mind_trail(cx);
-        if !flight.is_waiting() {
-            return wait;
-        }
+    pub fn mind_batch(&mut self, round: Round, cx: &mut Cx) -> Duration {
+        let Some(held) = self.batches.get_mut(&round) else { return Duration::MAX };
+        held.mind_overdue(cx);
+        let wait = held.mind_trail(cx);
+        let BatchState::Forwarded(waiting) = &mut held.state else { return wait };
         let Some(next) = self.place.next() else { return self.mind_parcels(round, cx) };
         let params = cx.params();
-        let distance = flight.chain.receipts().len() - 1 - self.place.hop.index();
+        let distance = held.chain.receipts().len() - 1 - self.place.hop.index();
         let (owed, gap) = match distance {
-            0 => (Owed::Receipt, timers::nudge(&params)),
-            _ => (Owed::Return, timers::nudge(&params) * 3 + flight.transit),
+            0 => (Owed::Receipt, params.schedule().nudge()),
+            _ => (Owed::Return, params.schedule().nudge() * 3 + waiting.transit),
         };
-        let patience =
-            timers::patience(&params, distance) + timers::unseen(flight.transit, distance);
-        let mut due = flight.watch.read(cx.io.now.awake, gap, patience);
-        if cx.round > params.last_round(round, HOPS) {
-            let most = timers::patience(&params, Hop::EXIT.index() - self.place.hop.index());
-            due = due.min(flight.overtime.read(cx.io.now.awake, most, most));
+        let patience = params.schedule().patience(distance)
+            + params.schedule().unseen(waiting.transit, distance);
+        let mut due = waiting.watch.read(cx.io.now.awake, gap, patience);
+        if cx.round > Schedule::last_wait(round) {
+            let most = params.schedule().patience(Hop::EXIT.index() - self.place.hop.index());
+            due = due.min(waiting.overtime.read(cx.io.now.awake, most, most));
         }
         match due {
             Due::Wait(wait) => return wait,
@@ -155,7 +157,7 @@ impl Post {
     /// Signs a notice. One for a slice concerns only the witnesses.
     pub fn file(&mut self, round: Round, missing: Owed, cx: &mut Cx) {
         let body = Notice { batch: self.place.batch(round), hop: self.place.hop, missing };
-        let notice = Signed::new(body, &cx.node.identity);
+        let notice = cx.node.signer.sign(body);
         cx.note(Record::Notice(notice.clone()));
         let message = Message::Evidence(Evidence::Notice(notice));
         if let Owed::Slice(_) = missing {
@@ -202,7 +204,7 @@ impl Post {
         }
         let Some(cause) = cause_of(&evidence) else { return self.compare(&evidence, cx) };
         let ahead = batch.round > self.place.roster.starts.max(cx.round) + 1;
-        let recent = !ahead && cx.round <= batch.round + 2 * HOLD_ROUNDS;
+        let recent = !ahead && cx.round <= batch.round + Schedule::RECENT_ROUNDS;
         let closes = (cause == Cause::Lie || !ahead) && self.gate.would_close(cause, batch.round);
         let record = match &evidence {
             Evidence::Notice(one) if recent => {
@@ -247,7 +249,7 @@ impl Post {
     pub fn take_drain(&mut self, from: NodeId, drain: Signed<Drain>, cx: &mut Cx) {
         let round = drain.body.batch.round;
         if (self.place.has(from) || cx.is_witness(from))
-            && round <= self.place.roster.starts.max(cx.round + DRAIN_ROUNDS + 1)
+            && round <= self.place.roster.starts.max(cx.round + Schedule::DRAIN_ROUNDS + 1)
             && self.gate.would_close(Cause::Drain, round)
             && self.place.roster.check(&drain).is_ok()
         {
@@ -257,22 +259,22 @@ impl Post {
 
     /// Ends the wait for a batch if a notice or a refusal now accounts for it.
     pub fn weigh_stalls(&mut self, round: Round, cx: &mut Cx) {
-        let Some(flight) = self.flights.get_mut(&round).filter(|one| one.is_waiting()) else {
+        let Some(held) = self.batches.get_mut(&round).filter(|one| one.is_waiting()) else {
             return;
         };
-        let page = cx.page(flight.chain.batch());
+        let page = cx.page(held.chain.batch());
         let (network, roster) = (cx.node.follower.network(), &self.place.roster);
         let onward = page.stalls().filter(|(hop, _)| *hop >= self.place.hop);
-        let mut verdicts = onward.map(|(_, stall)| flight.chain.stalled(stall));
+        let mut verdicts = onward.map(|(_, stall)| held.chain.stalled(stall));
         let Some(verdict) = verdicts.find(|one| check_verdict(network, roster, one).is_ok()) else {
             return;
         };
-        if let Some(audience) = &mut flight.audience {
+        if let Some(audience) = &mut held.audience {
             audience.fail(&verdict, cx);
             self.entry.throttle.heard(round, &roster.params, cx.io.now.awake);
         }
-        flight.stalled = Some(verdict);
-        flight.save_soon(cx);
+        held.state = BatchState::Stalled(verdict);
+        held.save_soon(cx);
         self.examine_loops(round, &[], cx);
     }
 
@@ -280,23 +282,23 @@ impl Post {
     /// two neighbours different receipts would otherwise only look slow.
     fn show_filer(&self, notice: &Signed<Notice>, cx: &mut Cx) {
         let named = notice.body.against().filter(|named| *named < self.place.hop);
-        let flight = self.flights.get(&notice.body.batch.round);
-        if let Some(receipt) = named.zip(flight).and_then(|(hop, one)| one.chain.receipt(hop)) {
+        let held = self.batches.get(&notice.body.batch.round);
+        if let Some(receipt) = named.zip(held).and_then(|(hop, one)| one.chain.receipt(hop)) {
             cx.show(notice.signer, Evidence::Receipt(Box::new(receipt.clone())));
         }
     }
 
     /// Sets a receipt or a return that came alone against the ones that are held.
     fn compare(&mut self, evidence: &Evidence, cx: &mut Cx) {
-        let Some(flight) = self.flights.get(&batch_of(evidence).round) else {
+        let Some(held) = self.batches.get(&batch_of(evidence).round) else {
             if let Evidence::Receipt(receipt) = evidence {
                 self.expect_signed(receipt, cx);
             }
             return;
         };
         let compared = match evidence {
-            Evidence::Receipt(one) => flight.chain.compare_receipt(one),
-            Evidence::Return(one) => flight.chain.compare_return(one),
+            Evidence::Receipt(one) => held.chain.compare_receipt(one),
+            Evidence::Return(one) => held.chain.compare_return(one),
             _ => Ok(()),
         };
         self.report(compared, cx);

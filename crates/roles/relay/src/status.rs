@@ -2,18 +2,78 @@
 
 use lanternwire_evidence::accused;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Evidence, Hop, Owed, Reason, Round, Standing};
-use serde_json::{Value, json};
+use lanternwire_protocol::{
+    Epoch, Evidence, Hop, MailboxId, NodeId, Owed, Reason, Round, Standing,
+};
+use serde::{Deserialize, Serialize};
 
-use crate::post::Post;
+use crate::placement::Placement;
 use crate::{Mixer, Relay};
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "role", rename = "relay")]
+pub struct Status {
+    pub id: NodeId,
+    pub round: Round,
+    pub epoch: Epoch,
+    pub newest_epoch: Epoch,
+    pub witnesses_heard: usize,
+    pub clock_locked: bool,
+    pub wall_error_ms: i64,
+    /// `unknown`, `good`, `suspended` or `expelled`.
+    pub standing: String,
+    pub advice: String,
+    pub draining: bool,
+    pub drained: bool,
+    pub disk_failed: bool,
+    pub cascades: Vec<CascadeStatus>,
+    pub mix_keys: usize,
+    pub batches_held: usize,
+    pub batches_in_flight: usize,
+    pub trails_stored: usize,
+    pub queries_waiting: usize,
+    #[serde(flatten)]
+    pub totals: Totals,
+}
+
+/// One of the relay's places, running or to come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CascadeStatus {
+    pub epoch: Epoch,
+    pub starts: Round,
+    pub cascade: u16,
+    /// From 1.
+    pub hop: usize,
+    pub relays: Vec<NodeId>,
+    pub previous: Option<NodeId>,
+    pub next: Option<NodeId>,
+    pub state: CascadeState,
+    pub why: Option<String>,
+    pub mailboxes_down: Vec<MailboxId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CascadeState {
+    Upcoming,
+    Opening,
+    Open,
+    Closed,
+}
+
 /// Counts since this process started.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
-    entry: Work,
-    middle: Work,
-    exit: Work,
+    pub entry_batches: u64,
+    pub entry_packets: u64,
+    /// Sent for batches, both ways, before framing and TLS.
+    pub entry_bytes: u64,
+    pub middle_batches: u64,
+    pub middle_packets: u64,
+    pub middle_bytes: u64,
+    pub exit_batches: u64,
+    pub exit_packets: u64,
+    pub exit_bytes: u64,
     pub declined: u64,
     pub recalled: u64,
     pub notices: u64,
@@ -26,83 +86,68 @@ pub struct Totals {
     pub ignored_messages: u64,
 }
 
-/// The work done in one position.
-#[derive(Default)]
-pub struct Work {
-    pub batches: u64,
-    pub packets: u64,
-    /// Sent for batches, both ways, before framing and TLS.
-    pub bytes: u64,
+/// The totals of one position.
+pub(crate) struct Work<'a> {
+    pub batches: &'a mut u64,
+    pub packets: &'a mut u64,
+    pub bytes: &'a mut u64,
 }
 
 impl Totals {
-    pub fn at(&mut self, hop: Hop) -> &mut Work {
-        match hop {
-            Hop::ENTRY => &mut self.entry,
-            Hop::EXIT => &mut self.exit,
-            _ => &mut self.middle,
-        }
+    pub(crate) fn at(&mut self, hop: Hop) -> Work<'_> {
+        let (batches, packets, bytes) = match hop {
+            Hop::ENTRY => (&mut self.entry_batches, &mut self.entry_packets, &mut self.entry_bytes),
+            Hop::EXIT => (&mut self.exit_batches, &mut self.exit_packets, &mut self.exit_bytes),
+            _ => (&mut self.middle_batches, &mut self.middle_packets, &mut self.middle_bytes),
+        };
+        Work { batches, packets, bytes }
     }
 }
 
-impl<M: Mixer> Relay<M> {
-    pub(crate) fn describe(&self) -> Value {
+impl<M: Mixer + 'static> Relay<M> {
+    pub fn describe(&self) -> Status {
         let (node, now) = (&self.node, self.now);
         let (follower, totals) = (&node.follower, &node.totals);
         let round = follower.round(now);
         let standing = follower.standing(now);
-        let current = self.posts.values().filter(|post| post.ends.is_none_or(|ends| round < ends));
-        let flights = self.posts.values().flat_map(|post| post.flights.values());
-        let mut status = json!({
-            "role": "relay",
-            "id": node.identity.id(),
-            "round": round,
-            "epoch": follower.running(round).epoch,
-            "newest_epoch": follower.newest().epoch,
-            "witnesses_heard": follower.pongs(now).count(),
-            "clock_locked": follower.clock().is_locked(),
-            "wall_error_ms": follower.clock().wall_error_ms(now),
-            "standing": match standing {
+        let current = self
+            .placements
+            .values()
+            .filter(|placement| placement.ends.is_none_or(|ends| round < ends));
+        let batches = self.placements.values().flat_map(|placement| placement.batches.values());
+        Status {
+            id: node.signer.id(),
+            round,
+            epoch: follower.running(round).epoch,
+            newest_epoch: follower.newest().epoch,
+            witnesses_heard: follower.pongs(now).count(),
+            clock_locked: follower.clock().is_locked(),
+            wall_error_ms: follower.clock().wall_error_ms(now),
+            standing: match standing {
                 Standing::Unknown => "unknown",
                 Standing::Good => "good",
                 Standing::Suspended { .. } => "suspended",
                 Standing::Expelled { .. } => "expelled",
-            },
-            "advice": self.advice(standing, round),
-            "draining": node.draining,
-            "drained": self.is_drained(),
-            "disk_failed": node.disk_failed,
-            "cascades": current.map(|post| post.describe(round)).collect::<Vec<_>>(),
-            "mix_keys": self.keys.count(),
-            "batches_held": flights.clone().count(),
-            "batches_in_flight": flights.filter(|flight| flight.is_waiting()).count(),
-            "trails_stored": node.trails.count(),
-            "queries_waiting": self.queries.waiting(),
-            "declined": totals.declined,
-            "recalled": totals.recalled,
-            "notices": totals.notices,
-            "refusals": totals.refusals,
-            "proofs": totals.proofs,
-            "failed_slices": totals.failed_slices,
-            "resends": totals.resends,
-            "peeled_early": totals.peeled_early,
-            "bad_messages": totals.bad_messages,
-            "ignored_messages": totals.ignored_messages,
-        });
-        for (name, work) in
-            [("entry", &totals.entry), ("middle", &totals.middle), ("exit", &totals.exit)]
-        {
-            status[format!("{name}_batches")] = work.batches.into();
-            status[format!("{name}_packets")] = work.packets.into();
-            status[format!("{name}_bytes")] = work.bytes.into();
+            }
+            .into(),
+            advice: self.advice(standing, round),
+            draining: node.draining,
+            drained: self.is_drained(),
+            disk_failed: node.disk_failed,
+            cascades: current.map(|placement| placement.describe(round)).collect(),
+            mix_keys: node.signer.key_count(),
+            batches_held: batches.clone().count(),
+            batches_in_flight: batches.filter(|held| held.is_waiting()).count(),
+            trails_stored: node.trails.count(),
+            queries_waiting: self.queries.waiting(),
+            totals: totals.clone(),
         }
-        status
     }
 
     /// The one thing that the volunteer most needs to know, and what to do about it.
     fn advice(&self, standing: Standing, round: Round) -> String {
         let node = &self.node;
-        let post = self.posts.values().find(|post| post.runs(round));
+        let placement = self.placements.values().find(|placement| placement.runs(round));
         match standing {
             Standing::Expelled { epoch } => format!(
                 "Expelled in epoch {epoch} for a signed lie; any witness's status page has the \
@@ -126,38 +171,38 @@ impl<M: Mixer> Relay<M> {
             }
             _ if self.is_drained() => "Drained: it is safe to stop.".into(),
             _ if node.draining => "Draining: wait a few rounds before stopping it.".into(),
-            _ if post.is_some_and(|post| post.secret.is_none()) => {
+            _ if placement.is_some_and(|placement| !placement.has_key) => {
                 "This epoch's mix key was lost with the disk. Leave it running: it is back in the \
                  next epoch."
                     .into()
             }
-            _ if post.is_none() => "Waiting for a place in a cascade. Nothing to do.".into(),
+            _ if placement.is_none() => "Waiting for a place in a cascade. Nothing to do.".into(),
             _ => "Nothing to do.".into(),
         }
     }
 }
 
-impl Post {
-    fn describe(&self, now: Round) -> Value {
+impl Placement {
+    fn describe(&self, now: Round) -> CascadeStatus {
         let (place, round) = (&self.place, now.max(self.place.roster.starts));
         let state = match () {
-            () if self.gate.is_closed(round) => "closed",
-            () if round > now => "upcoming",
-            () if self.gate.opened.is_some() || !self.flights.is_empty() => "open",
-            () => "opening",
+            () if self.gate.is_closed(round) => CascadeState::Closed,
+            () if round > now => CascadeState::Upcoming,
+            () if self.gate.opened.is_some() || !self.batches.is_empty() => CascadeState::Open,
+            () => CascadeState::Opening,
         };
-        json!({
-            "epoch": place.roster.epoch,
-            "starts": place.roster.starts,
-            "cascade": place.cascade,
-            "hop": place.hop.index() + 1,
-            "relays": place.relays().iter().map(|relay| relay.id).collect::<Vec<_>>(),
-            "previous": place.previous(),
-            "next": place.next(),
-            "state": state,
-            "why": self.gate.closure.as_ref().map(|_| self.why_closed()),
-            "mailboxes_down": self.mailboxes.down,
-        })
+        CascadeStatus {
+            epoch: place.roster.epoch,
+            starts: place.roster.starts,
+            cascade: place.cascade,
+            hop: place.hop.index() + 1,
+            relays: place.relays().iter().map(|relay| relay.id).collect(),
+            previous: place.previous(),
+            next: place.next(),
+            state,
+            why: self.gate.closure.as_ref().map(|_| self.why_closed()),
+            mailboxes_down: self.mailboxes.down.iter().copied().collect(),
+        }
     }
 
     pub fn why_closed(&self) -> String {

@@ -1,41 +1,16 @@
-//! Every timer of a relay. `docs/timers.md` has the same table, with the reasons.
+//! The timers that no other role depends on. The rest are in `Schedule`.
 
 use lanternwire_machine::{Awake, Duration};
-use lanternwire_protocol::Params;
-pub use lanternwire_protocol::bulk::transit;
 
-/// A batch that hasn't returned is held, packets and all, until this many rounds after its own.
-pub const HOLD_ROUNDS: u64 = 16;
 /// The most rounds for which answers are held after their return, in case they must be sent again.
 pub const RESEND_ROUNDS: u64 = 6;
-/// An entry holds answers for this many rounds after their return, for phones to collect.
-pub const COLLECT_ROUNDS: u64 = 3;
 /// A new cascade may take this many rounds to answer a knock before the entry probes it.
 pub const GRACE_ROUNDS: u64 = 4;
-/// A drain takes effect this many rounds after the one in which it is signed.
-pub const DRAIN_ROUNDS: u64 = 2;
 /// The longest that a cascade which keeps failing stays closed before it is tried again.
 pub const MAX_BACKOFF_ROUNDS: u64 = 64;
 
 /// The shortest wait that a relay asks its driver for.
 pub const SOON: Duration = Duration::from_millis(1);
-
-/// The gap between reminders, and between one replica and the next.
-pub fn nudge(params: &Params) -> Duration {
-    params.round() / 4
-}
-
-/// How long a hop waits when the newest receipt that it holds is `distance` hops beyond its own.
-/// The hop nearest to a stall has the least patience, so its notice stops every other timer.
-pub fn patience(params: &Params, distance: usize) -> Duration {
-    params.rounds(1 + distance as u64)
-}
-
-/// What a hop adds to its patience for links that it can't see: the batch's `transit` over one,
-/// and a third of that for its answers over each.
-pub fn unseen(transit: Duration, distance: usize) -> Duration {
-    if distance == 0 { Duration::ZERO } else { transit + transit * distance as u32 / 3 }
-}
 
 /// Times a wait that may end in blame, on the clock that leaves out this node's own pauses.
 #[derive(Clone, Copy, Debug, Default)]

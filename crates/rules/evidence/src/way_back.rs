@@ -30,15 +30,20 @@ impl Chain {
     /// them. It fails with [`BadTrail::Gap`] until all five receipts are held. Answers that differ
     /// from those already taken fail too, so success means that they are this chain's.
     pub fn take_answers(&mut self, answers: &Answers) -> Result<Hop, BadTrail> {
-        let sender = answers.back.returns.last().ok_or(BadTrail::Misplaced)?.body.hop;
-        let link = sender.index();
+        let link = answers.back.returns.last().ok_or(BadTrail::Misplaced)?.body.hop.index();
         let list = List::of_answers(&answers.answers, answer_len(&self.roster.params, link));
-        let list = list.ok_or(BadTrail::List(link))?;
-        if answers.back.lists.len() != answers.back.returns.len() {
+        self.take_listed_answers(answers.back.clone(), list.ok_or(BadTrail::List(link))?)
+    }
+
+    /// The same, for a receiver that has hashed the answers.
+    pub fn take_listed_answers(&mut self, back: WayBack, list: List) -> Result<Hop, BadTrail> {
+        let sender = back.returns.last().ok_or(BadTrail::Misplaced)?.body.hop;
+        let link = sender.index();
+        if back.lists.len() != back.returns.len() {
             return Err(BadTrail::List(link));
         }
         let held = std::mem::take(&mut self.trail.back);
-        let checked = self.take_way_back(answers.back.clone(), Some(list));
+        let checked = self.take_way_back(back, Some(list));
         let new = std::mem::replace(&mut self.trail.back, held);
         checked?;
         new.returns.iter().try_for_each(|one| self.compare_return(one))?;

@@ -36,6 +36,9 @@ impl Schedule {
     pub const ASKING_ROUNDS: u64 = 8;
     /// A witness takes a relay to answer at once about a batch of up to this many rounds ago.
     pub const PROMPT_ROUNDS: u64 = 24;
+    /// The questions about older batches that a witness puts to one relay in a round. A relay
+    /// answers twice as many at once, from its ledger, whatever else it is asked.
+    pub const OLD_QUESTIONS: u64 = 128;
 
     /// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
     /// rounds that it is given. A hop that reads slowly on purpose gains no more than that.

@@ -1,6 +1,4 @@
-//! Signed statements. Decoding gives a claim, [`Signed`]; checking gives a fact, [`Verified`].
-
-use std::ops::Deref;
+//! Signed statements. Decoding gives a claim, and its body is believed only through a check.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Identity, NodeId, Signature};
@@ -29,10 +27,6 @@ pub struct Signed<T> {
     pub body: T,
     pub signature: Signature,
 }
-
-/// A statement whose signature has been checked, or that this process signed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Verified<T>(Signed<T>);
 
 /// Why a statement was not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,35 +62,8 @@ impl<T: Statement> Signed<T> {
         }
         self.check()
     }
-
-    pub fn verify(self, want: NodeId) -> Result<Verified<T>, BadSignature> {
-        self.check_from(want)?;
-        Ok(Verified(self))
-    }
 }
 
 fn digest<T: Statement>(signer: &NodeId, body: &T) -> Digest {
     Digest::of(T::LABEL, &[&signer.0, &codec::bare(body)])
-}
-
-impl<T: Statement> Verified<T> {
-    pub fn sign(body: T, identity: &Identity) -> Self {
-        Self(Signed::new(body, identity))
-    }
-
-    pub fn signed(&self) -> &Signed<T> {
-        &self.0
-    }
-
-    pub fn into_signed(self) -> Signed<T> {
-        self.0
-    }
-}
-
-impl<T> Deref for Verified<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.0.body
-    }
 }

@@ -5,8 +5,8 @@
 mod network;
 
 use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
-use lanternwire_protocol::codec;
-use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::{BatchId, Evidence, codec};
 use lanternwire_trial::Node;
 
 use network::{Net, ROUND};
@@ -52,4 +52,30 @@ fn nothing_is_spent_on_a_caller_that_has_waited_over_a_round() {
     });
     let is_busy = |one: &&Response| matches!(one, Response::Declined(Decline::Busy, _));
     assert_eq!(responses.unwrap().iter().filter(is_busy).count() as u64, FLOOD);
+}
+
+#[test]
+fn a_witness_that_has_asked_for_many_trails_still_gets_statements_at_once() {
+    let mut net = Net::start("");
+    let (entry, batch) = (net.sim.cast().node(net.id(0)).unwrap(), net.batch());
+    let from = net.sim.cast().network().seats[0].body.witness;
+    net.run(10);
+    let answers = net.sim.world.with(net.sim.node(entry), |relay, io| {
+        let trails = (1..200).map(|back| BatchId { round: batch.round + back, ..batch });
+        let unknown = BatchId { round: batch.round + 500, ..batch };
+        let statements = [batch, unknown].map(Message::WantStatements);
+        for question in trails.map(Message::WantTrail).chain(statements) {
+            relay.handle(Input::Peer { from, bytes: codec::encode(&question) }, io);
+        }
+        let message = |action| match action {
+            Action::Send { bytes, .. } => codec::decode::<Message>(&bytes).ok(),
+            _ => None,
+        };
+        Vec::from_iter(io.actions.drain(..).filter_map(message))
+    });
+    use {
+        Evidence::*,
+        Message::{Evidence as Shown, Trail},
+    };
+    assert!(matches!(answers.unwrap()[..], [Shown(Receipt(_)), Shown(Return(_)), Trail(_)]));
 }

@@ -57,3 +57,9 @@ fn cascades_whose_relays_lost_their_disks_all_come_back() {
     assert!(least <= 6);
     assert_eq!(last, 8);
 }
+
+#[test]
+fn drains_while_a_mailbox_is_down_cut_no_link() {
+    let report = Simulation::of(include_str!("../../../../scenarios/drain-cuts.toml")).finish();
+    assert!(report.passed() && report.sanctions.cuts.is_empty(), "{report:#?}");
+}

@@ -49,7 +49,11 @@ pub enum Record {
 
 impl Ledger {
     /// Reads the newest two volumes, so that a damaged one stops the start and not a round.
-    pub fn open(params: &Params, files: &[String], disk: &mut dyn Disk) -> Result<Self, Error> {
+    pub(crate) fn open(
+        params: &Params,
+        files: &[String],
+        disk: &mut dyn Disk,
+    ) -> Result<Self, Error> {
         let mut ledger = Self {
             span: params.list_rounds.min(MAX_VOLUME_ROUNDS),
             on_disk: files.iter().filter_map(|file| volume_of(file)).collect(),
@@ -61,7 +65,7 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// A volume that can't be read has no pages, and [`Ledger::commit`] can't add to it.
+    /// A volume that can't be read has no pages, and nothing more is signed into it.
     pub fn page(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Page {
         let number = batch.round.0 / self.span;
         let exists = self.on_disk.contains(&number) || self.open.contains_key(&number);
@@ -76,17 +80,8 @@ impl Ledger {
     }
 
     /// Makes a record durable. Only then does it show on its page, from which it may be sent.
-    ///
-    /// # Panics
-    /// At a batch's second receipt or return. Stopping is safer than a fork.
-    pub fn commit(&mut self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
+    pub(crate) fn commit(&mut self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
         let number = record.batch().round.0 / self.span;
-        let held = self.volume(number, disk)?.pages.get(&record.batch());
-        let second = held.is_some_and(|page| match record {
-            Record::Receipt(_) => page.receipt.is_some(),
-            _ => page.returned.is_some(),
-        });
-        assert!(!second, "a relay signs one receipt and one return for a batch");
         let journal = self.journal(number, disk)?;
         journal.append(disk, &record)?;
         journal.sync(disk)?;

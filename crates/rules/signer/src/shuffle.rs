@@ -6,7 +6,8 @@
 use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digest};
 use lanternwire_protocol::{BatchId, Digest, Hop, Params};
 
-/// The step that a relay's receipt and return vouch for. The provided methods are the protocol.
+/// The step that a relay's receipt and return vouch for. The provided methods are the protocol,
+/// and only the test harness's hostile relays have any others.
 pub trait Mixer {
     fn mix(&mut self, load: Load) -> Mixed {
         load.shuffle()

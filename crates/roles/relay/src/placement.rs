@@ -1,28 +1,28 @@
-//! A relay's work in one epoch's cascade. Two posts run side by side at a boundary.
+//! A relay's work in one epoch's cascade. Two placements run side by side at a boundary.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_crypto::MixSecret;
 use lanternwire_machine::{Duration, NodeId};
-use lanternwire_protocol::packet::Layer;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Digest, Drain, HOPS, Hop, Params, Reason, Round, Signed, codec};
+use lanternwire_protocol::{
+    Digest, Drain, HOPS, Hop, Params, Reason, Round, Schedule, Signed, codec,
+};
 
 use crate::early::Early;
 use crate::entry::Entry;
 use crate::exit::Mailboxes;
-use crate::flight::Flight;
 use crate::gate::{Cause, Gate};
+use crate::held::HeldBatch;
 use crate::node::{Cx, Place};
 use crate::stall::Expected;
-use crate::timers::{DRAIN_ROUNDS, GRACE_ROUNDS, HOLD_ROUNDS};
+use crate::timers::GRACE_ROUNDS;
 
-pub struct Post {
+pub struct Placement {
     pub place: Place,
-    /// `None` if the key that the directory lists was lost.
-    pub secret: Option<MixSecret>,
+    /// False if the key that the directory lists was lost.
+    pub has_key: bool,
     pub gate: Gate,
-    pub flights: BTreeMap<Round, Flight>,
+    pub batches: BTreeMap<Round, HeldBatch>,
     /// The first round that belongs to the next epoch, once that is known.
     pub ends: Option<Round>,
     pub entry: Entry,
@@ -37,54 +37,45 @@ pub struct Post {
     repeated: Round,
 }
 
-impl Post {
-    pub fn new(place: Place, secret: Option<MixSecret>, cx: &mut Cx) -> Self {
+impl Placement {
+    pub fn new(place: Place, cx: &mut Cx) -> Self {
         let first = place.roster.starts.max(cx.round);
         // A relay that restarted in the epoch doesn't know who has drained, so it blames nobody
         // for a cascade that is standing still.
         let fresh = !cx.node.began_before_start(place.roster.starts);
         let second = place.hop.previous() == Some(Hop::ENTRY);
-        let mut post = Self {
+        let mut placement = Self {
             entry: Entry::new(first, fresh.then_some(first + GRACE_ROUNDS)),
             expected: (fresh && second).then(|| Expected::after_knock(first)),
             early: Early::default(),
             gate: Gate::new(),
-            flights: BTreeMap::new(),
+            batches: BTreeMap::new(),
             ends: None,
             mailboxes: Mailboxes::default(),
             drain: None,
             accused: BTreeSet::new(),
             repeated: cx.round,
+            has_key: cx.node.signer.pile(place.layer(first)).is_some(),
             place,
-            secret,
         };
-        let epoch = post.place.roster.epoch;
+        let epoch = placement.place.roster.epoch;
         if cx.node.follower.running(first).epoch != epoch {
-            return post;
+            return placement;
         }
-        if post.secret.is_none() {
+        if !placement.has_key {
             tracing::warn!("the mix key of epoch {epoch} is lost; the relay is back in the next");
-            post.refuse(first, Reason::NoMixKey, cx);
-        } else if post.place.hop != Hop::ENTRY && cx.node.began_before_start(first) {
+            placement.refuse(first, Reason::NoMixKey, cx);
+        } else if placement.place.hop != Hop::ENTRY && cx.node.began_before_start(first) {
             // It must refuse the round in which it started. If the entry hears of that before it
             // closes the batch, a quick restart costs no link.
-            let drain = Message::Drain(Box::new(post.sign_drain(first, cx)));
-            cx.send(post.place.relays()[0].id, &drain);
+            let drain = Message::Drain(Box::new(placement.sign_drain(first, cx)));
+            cx.send(placement.place.relays()[0].id, &drain);
         }
-        post
+        placement
     }
 
     fn sign_drain(&self, from: Round, cx: &Cx) -> Signed<Drain> {
-        Signed::new(Drain { batch: self.place.batch(from), hop: self.place.hop }, &cx.node.identity)
-    }
-
-    pub fn layer(&self, round: Round) -> Layer {
-        Layer {
-            batch: self.place.batch(round),
-            hop: self.place.hop,
-            mix_key: self.place.entry().mix_key,
-            mailboxes: self.place.roster.mailbox_count(),
-        }
+        cx.node.signer.sign(Drain { batch: self.place.batch(from), hop: self.place.hop })
     }
 
     /// Takes a message about one of this cascade's batches. Witnesses may stand in for either
@@ -125,7 +116,8 @@ impl Post {
 
     /// Whether nothing more can arrive, so that the mix key may be erased.
     pub fn is_over(&self, round: Round) -> bool {
-        self.flights.is_empty() && self.ends.is_some_and(|ends| round >= ends + HOLD_ROUNDS)
+        self.batches.is_empty()
+            && self.ends.is_some_and(|ends| round >= ends + Schedule::HOLD_ROUNDS)
     }
 
     /// Whether the relay could stop now and owe nobody anything.
@@ -137,10 +129,11 @@ impl Post {
         // The last batch has passed, or it is too late for it, or there never was one.
         let (last, roster) = (stops - 1, &self.place.roster);
         let quiet = round > stops
-            && (self.flights.contains_key(&last) || self.place.hop == Hop::ENTRY)
-            || round > roster.params.last_round(last, self.place.hop.index())
+            && (self.batches.contains_key(&last) || self.place.hop == Hop::ENTRY)
+            || round > Schedule::last_round(last, self.place.hop.index())
             || round < last && stops == roster.starts;
-        quiet && self.flights.values().all(Flight::is_settled)
+        // Witnesses may ask for a failed slice for as long as it is held.
+        quiet && self.batches.values().all(|held| held.is_settled() && held.parcels.is_empty())
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Duration {
@@ -150,13 +143,13 @@ impl Post {
         }
         // Watches come before the entry's work, so that a new one starts at the next call.
         let mut wait = self.mind_expected(cx);
-        for round in self.flights.keys().copied().collect::<Vec<_>>() {
-            wait = wait.min(self.mind_flight(round, cx));
+        for round in self.batches.keys().copied().collect::<Vec<_>>() {
+            wait = wait.min(self.mind_batch(round, cx));
         }
-        let newest = self.flights.last_key_value().map_or(cx.round, |(round, _)| *round);
-        self.flights.retain(|_, flight| flight.is_held(cx.round, newest));
+        let newest = self.batches.last_key_value().map_or(cx.round, |(round, _)| *round);
+        self.batches.retain(|_, held| held.is_held(cx.round, newest));
         self.mind_cargo(cx);
-        self.mind_early(cx);
+        self.early.tidy(&self.place, cx.round);
         if self.place.hop == Hop::ENTRY {
             wait = wait.min(self.mind_entry(cx));
         }
@@ -167,7 +160,8 @@ impl Post {
         if !cx.node.draining {
             self.drain = None;
         } else if self.drain.is_none() {
-            let drain = self.sign_drain(self.place.roster.starts.max(cx.round + DRAIN_ROUNDS), cx);
+            let drain = self
+                .sign_drain(self.place.roster.starts.max(cx.round + Schedule::DRAIN_ROUNDS), cx);
             self.drain = Some(drain.clone());
             self.repeat(cx);
             self.take_drain(drain.signer, drain, cx);

@@ -4,77 +4,96 @@ use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
-use lanternwire_protocol::{HOPS, Owed, Round, Verdict, codec};
+use lanternwire_protocol::{Owed, Round, Schedule, Verdict, codec};
+use lanternwire_signer::Pending;
 
 use crate::cargo::Cargo;
 use crate::entry::Audience;
 use crate::exit::Parcel;
 use crate::loops::Loops;
-use crate::mix::Wiring;
 use crate::node::Cx;
-use crate::timers::{self, HOLD_ROUNDS, RESEND_ROUNDS, Watch};
+use crate::timers::{RESEND_ROUNDS, Watch};
 
 /// How often one peer is sent the same packets again, and the same answers or lists. Packets are
 /// held only while a batch is stuck, and failing to show them can suspend.
 const RESENDS: (u8, u8) = (8, 3);
 
-pub struct Flight {
+pub struct HeldBatch {
     pub chain: Chain,
-    /// Taken when the answers are sealed, which is why there is only ever one set. A flight that
+    /// Taken when the answers are sealed, which is why there is only ever one set. A batch that
     /// was rebuilt after a restart never has it.
-    pub wiring: Option<Wiring>,
+    pub pending: Option<Pending>,
     pub loops: Loops,
     /// The encoded batch for the next relay, until the one after has signed for it or it returns.
     pub onward: Option<Cargo>,
     /// At the exit, the slices that no mailbox has signed for, or all of them until it returns.
     pub parcels: Vec<Parcel>,
-    /// The encoded answers for the previous relay.
-    pub answers: Option<Bytes>,
     /// At the entry, the phones.
     pub audience: Option<Audience>,
-    /// The wait for whatever comes next from downstream.
-    pub watch: Watch,
-    /// How long it may take to cross a link, behind the batches that were sent before it.
-    pub transit: Duration,
-    /// The wait once the batch's time is up, which no news starts again.
-    pub overtime: Watch,
-    /// Whether its receipts so far are being saved because it has waited into its last round.
-    pub overdue: bool,
     /// Its place in the order in which this relay sent batches on.
     pub sent: u64,
-    /// Why the wait ended without answers.
-    pub stalled: Option<Verdict>,
-    pub returned_in: Option<Round>,
+    pub state: BatchState,
     /// When the trail is next to be written.
     save_at: Option<Steady>,
     resent: BTreeMap<(NodeId, Owed, usize), (u8, Steady)>,
 }
 
-impl Flight {
-    pub fn new(chain: Chain, wiring: Option<Wiring>, loops: Loops, sent: u64) -> Self {
+pub enum BatchState {
+    /// Sent on, with neither its answers back nor a word against it.
+    Forwarded(Wait),
+    /// A notice or a refusal has ended the wait. The answers may still come.
+    Stalled(Verdict),
+    /// With the round of its return, and the encoded answers for the previous relay.
+    Returned(Round, Option<Bytes>),
+}
+
+/// The wait for whatever comes next from downstream.
+#[derive(Default)]
+pub struct Wait {
+    pub watch: Watch,
+    /// How long the batch may take to cross a link, behind those that were sent before it.
+    pub transit: Duration,
+    /// The wait once the batch's time is up, which no news starts again.
+    pub overtime: Watch,
+    /// Whether its receipts so far are being saved because it has waited into its last round.
+    pub overdue: bool,
+}
+
+impl HeldBatch {
+    pub fn new(
+        chain: Chain,
+        pending: Option<Pending>,
+        loops: Loops,
+        (sent, transit): (u64, Duration),
+    ) -> Self {
         Self {
             chain,
-            wiring,
+            pending,
             loops,
             onward: None,
             parcels: Vec::new(),
-            answers: None,
             audience: None,
-            watch: Watch::default(),
-            transit: Duration::ZERO,
-            overtime: Watch::default(),
-            overdue: false,
             sent,
-            stalled: None,
-            returned_in: None,
+            state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),
             save_at: None,
             resent: BTreeMap::new(),
         }
     }
 
-    /// Whether it has neither returned nor ended in a notice or a refusal.
     pub fn is_waiting(&self) -> bool {
-        self.returned_in.is_none() && self.stalled.is_none()
+        matches!(self.state, BatchState::Forwarded(_))
+    }
+
+    pub fn wait(&mut self) -> Option<&mut Wait> {
+        if let BatchState::Forwarded(wait) = &mut self.state { Some(wait) } else { None }
+    }
+
+    pub fn stall(&self) -> Option<&Verdict> {
+        if let BatchState::Stalled(verdict) = &self.state { Some(verdict) } else { None }
+    }
+
+    pub fn returned_in(&self) -> Option<Round> {
+        if let BatchState::Returned(round, _) = self.state { Some(round) } else { None }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -83,30 +102,31 @@ impl Flight {
 
     /// `newest` is the round of the last batch that this hop took.
     pub fn is_held(&self, now: Round, newest: Round) -> bool {
-        let until = match self.returned_in.filter(|_| self.parcels.is_empty()) {
+        let until = match self.returned_in().filter(|_| self.parcels.is_empty()) {
             Some(returned) if let Some(audience) = &self.audience => audience.held_until(returned),
             // Batches still come, so the previous hop could have asked again by now.
             Some(returned) if newest > returned => returned + 1,
             Some(returned) => returned + RESEND_ROUNDS,
-            None => self.chain.batch().round + HOLD_ROUNDS,
+            None => Schedule::last_held(self.chain.batch().round),
         };
         now <= until || !self.is_settled()
     }
 
     pub fn verdict(&self) -> Option<Verdict> {
-        self.chain.verdict().or_else(|| self.stalled.clone())
+        self.chain.verdict().or_else(|| self.stall().cloned())
     }
 
     /// Has the trail written a little later, so that its sync holds up no answer.
     pub fn save_soon(&mut self, cx: &Cx) {
-        self.save_at.get_or_insert(cx.io.now.steady + timers::nudge(&cx.params()));
+        self.save_at.get_or_insert(cx.io.now.steady + cx.params().schedule().nudge());
     }
 
     /// Has the trail written once if the wait lasts into the batch's last round. That tells a
     /// later start that the answers were missing before it, and not lost through it.
     pub fn mind_overdue(&mut self, cx: &Cx) {
-        if self.is_waiting() && !self.overdue && is_overdue(self.chain.batch().round, cx) {
-            self.overdue = true;
+        if is_overdue(self.chain.batch().round, cx)
+            && self.wait().is_some_and(|wait| !std::mem::replace(&mut wait.overdue, true))
+        {
             self.save_soon(cx);
         }
     }
@@ -119,7 +139,7 @@ impl Flight {
                 let (batch, bytes) = (self.chain.batch(), codec::encode(self.chain.trail()));
                 let saved = cx.node.trails.save(batch, [&bytes[..]], cx.io.disk);
                 cx.node.stored(saved);
-                if self.returned_in.is_some() {
+                if self.returned_in().is_some() {
                     cx.node.packets.remove(batch, cx.io.disk);
                 }
                 self.save_at = None;
@@ -133,7 +153,7 @@ impl Flight {
     /// request is a few bytes and a batch is megabytes.
     pub fn may_resend(&mut self, to: NodeId, what: Owed, version: usize, cx: &mut Cx) -> bool {
         let (params, now) = (cx.params(), cx.io.now.steady);
-        let gap = if cx.is_witness(to) { params.round() } else { timers::nudge(&params) / 2 };
+        let gap = if cx.is_witness(to) { params.round() } else { params.schedule().nudge() / 2 };
         let most = if matches!(what, Owed::Batch | Owed::Slice(_)) { RESENDS.0 } else { RESENDS.1 };
         let (count, next) = self.resent.entry((to, what, version)).or_default();
         let allowed = *count < most && now >= *next;
@@ -147,5 +167,5 @@ impl Flight {
 
 /// Whether the last round in which a batch may be delivered has begun.
 pub fn is_overdue(round: Round, cx: &Cx) -> bool {
-    cx.round >= cx.params().last_round(round, HOPS)
+    cx.round >= Schedule::last_wait(round)
 }

@@ -1,0 +1,257 @@
+//! The only holder of a relay's signing key, boot id, mix keys, shuffle and ledger.
+//!
+//! # Why no honest relay is expelled
+//!
+//! Only [`lanternwire_evidence::judge`] expels, and only for one of three things in a relay's own
+//! receipts and returns. [`Signer::mix`] and [`Signer::seal`] alone sign those, and rule out each
+//! of the three whatever the rest of the relay, its clock, its disk or any peer does:
+//!
+//! | Lie | Why it can't be signed |
+//! | --- | --- |
+//! | Omission | A receipt's input is hashed by a [`Pile`] from the very bytes that it peels, under the context and the key that the receipt names. The shuffle keeps all that peeled. The judge runs the same `peel` |
+//! | Garbling | A return's `answers_in` is hashed by an [`AnswerSet`] from the very bytes that are sealed. The sealing follows the shuffle of the receipt that the return names, since one [`Pending`] holds both |
+//! | Fork | The boot id is drawn at [`Signer::open`], so only this value can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`] |
+//!
+//! Its other statements have other labels, and the judge reads none of them.
+//!
+//! # What survives a crash
+//!
+//! A receipt or a return leaves only as a [`Durable`], which is made after its sync. Notices and
+//! refusals are safe to lose, and leave at once: a relay whose disk has failed must still refuse.
+
+mod answers;
+mod keys;
+mod ledger;
+mod once;
+mod pile;
+#[cfg(test)]
+mod samples;
+mod shuffle;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Deref;
+
+use lanternwire_crypto::Rng;
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_machine::{Bytes, Disk, Io};
+use lanternwire_protocol::packet::{Layer, answer_len};
+use lanternwire_protocol::{
+    BootId, Descriptor, Digest, Drain, Endpoint, Epoch, Identity, MailboxId, NodeId, Notice,
+    Params, Receipt, Refusal, Return, Round, Signed, Statement,
+};
+use rand::Rng as _;
+
+pub use answers::AnswerSet;
+use keys::MixKeys;
+pub use ledger::{Ledger, Page, Record};
+use once::Once;
+pub use pile::{Input, Opened, Pile};
+pub use shuffle::{Honest, Load, Mixed, Mixer, Wiring};
+
+/// Signs for one relay, from one start of its process to the next.
+pub struct Signer<M: ?Sized = Honest> {
+    identity: Identity,
+    boot: BootId,
+    params: Params,
+    keys: MixKeys,
+    ledger: Ledger,
+    receipts: Once,
+    mixer: M,
+}
+
+/// A statement that is on the disk.
+#[derive(Debug)]
+pub struct Durable<T>(Signed<T>);
+
+/// A mixed batch.
+pub struct Output {
+    pub receipt: Durable<Receipt>,
+    pub input: Tree,
+    pub output: Tree,
+    /// In the order of `output`.
+    pub packets: Vec<Vec<u8>>,
+    /// `None` if the receipt is from before a restart, which may have lost a return for it.
+    pub pending: Option<Pending>,
+}
+
+/// The right to seal one batch's answers, once. A second set that differed in one place would also
+/// show the neighbours which input belongs to that output.
+pub struct Pending {
+    receipt: Signed<Receipt>,
+    wiring: Wiring,
+}
+
+/// A batch's answers, sealed for the previous hop.
+pub struct Sealed {
+    pub returned: Durable<Return>,
+    pub answers: Bytes,
+    pub tree: Tree,
+}
+
+/// Why nothing was signed.
+#[derive(Debug, thiserror::Error)]
+pub enum Unsigned {
+    #[error("the relay has signed, or may have signed, something else for this batch")]
+    Already,
+    #[error("the answers don't fit the batch")]
+    Misfit,
+    #[error(transparent)]
+    Disk(#[from] lanternwire_store::Error),
+}
+
+/// A statement that can convict nobody, so that the relay may have any signed.
+pub trait Harmless: Statement + sealed::Sealed {}
+
+mod sealed {
+    pub trait Sealed {}
+}
+
+macro_rules! harmless {
+    ($($name:ty),*) => { $(impl sealed::Sealed for $name {} impl Harmless for $name {})* };
+}
+harmless!(Notice, Refusal, Drain);
+
+impl<M> Signer<M> {
+    /// `files` are the disk's.
+    pub fn open(
+        identity: Identity,
+        params: Params,
+        mixer: M,
+        files: &[String],
+        io: &mut Io,
+    ) -> Result<Self, lanternwire_store::Error> {
+        Ok(Self {
+            keys: MixKeys::open(io.disk)?,
+            ledger: Ledger::open(&params, files, io.disk)?,
+            boot: BootId(io.rng.random()),
+            receipts: Once::default(),
+            identity,
+            params,
+            mixer,
+        })
+    }
+}
+
+impl<M: Mixer + ?Sized> Signer<M> {
+    /// An empty pile for a layer, unless the key that it names was lost.
+    pub fn pile(&self, layer: Layer) -> Option<Pile> {
+        Some(Pile::new(layer, self.keys.secret(layer.batch.epoch, layer.mix_key)?))
+    }
+
+    /// Peels and shuffles a batch, and signs and syncs its receipt. `add` makes the relay's own
+    /// packets from randomness that the same batch always gives, and that no other relay knows.
+    ///
+    /// A batch that was signed for before gets that receipt again, if it mixes to the same.
+    pub fn mix(
+        &mut self,
+        input: Input,
+        add: impl FnOnce(&mut Rng) -> Vec<Vec<u8>>,
+        disk: &mut dyn Disk,
+    ) -> Result<Output, Unsigned> {
+        let added = add(&mut input.own_randomness());
+        let (Layer { batch, hop, mix_key, mailboxes }, input, peeled) = input.peel();
+        let load = Load { params: &self.params, batch, hop, inputs: input.leaves(), peeled, added };
+        let Mixed { digests, packets, wiring } = self.mixer.mix(load);
+        let output = Tree::new(digests);
+
+        let (boot, taken, made) = (self.boot, input.commitment(), output.commitment());
+        let body = Receipt { batch, hop, boot, mix_key, mailboxes, input: taken, output: made };
+        let (receipt, pending) = match self.ledger.page(&batch, disk).receipt {
+            Some(earlier) if earlier.body == (Receipt { boot: earlier.body.boot, ..body }) => {
+                (earlier, None)
+            }
+            None if self.receipts.admit(batch) => {
+                let receipt = Signed::new(body, &self.identity);
+                self.ledger.commit(Record::Receipt(receipt.clone()), disk)?;
+                (receipt.clone(), Some(Pending { receipt, wiring }))
+            }
+            _ => return Err(Unsigned::Already),
+        };
+        Ok(Output { receipt: Durable(receipt), input, output, packets, pending })
+    }
+
+    /// Seals the answers to a batch's output, and signs and syncs its return. The judge reads
+    /// neither `onward` nor `failed`.
+    pub fn seal(
+        &mut self,
+        Pending { receipt, wiring }: Pending,
+        taken: &AnswerSet,
+        (onward, failed): (Digest, Vec<MailboxId>),
+        disk: &mut dyn Disk,
+    ) -> Result<Sealed, Unsigned> {
+        let Receipt { batch, hop, boot, output, .. } = receipt.body;
+        let length = |link| answer_len(&self.params, link);
+        if !taken.has_shape(output.count as usize, length(hop.index() + 1)) {
+            return Err(Unsigned::Misfit);
+        }
+        let answers = Bytes::from(self.mixer.unmix(&batch, &wiring, taken.bytes()));
+        let tree = Tree::new(answers::digests(&answers, length(hop.index())));
+        let (answers_in, answers_out) = (taken.list().commitment(), tree.commitment());
+        let receipt = receipt.digest();
+        let body = Return { batch, hop, boot, receipt, onward, failed, answers_in, answers_out };
+        let returned = Signed::new(body, &self.identity);
+        self.ledger.commit(Record::Return(returned.clone()), disk)?;
+        Ok(Sealed { returned: Durable(returned), answers, tree })
+    }
+
+    pub fn sign<T: Harmless>(&self, body: T) -> Signed<T> {
+        Signed::new(body, &self.identity)
+    }
+
+    /// Offers a mix key for `epoch`, which is made and synced if there is none yet.
+    pub fn offer(
+        &mut self,
+        (network, epoch, issued): (Digest, Epoch, Round),
+        endpoint: Endpoint,
+        io: &mut Io,
+    ) -> Result<Signed<Descriptor>, lanternwire_store::Error> {
+        let mix_key = self.keys.offer(epoch, io)?;
+        Ok(Signed::new(Descriptor { network, epoch, issued, mix_key, endpoint }, &self.identity))
+    }
+
+    /// Erases every mix key that `needed` turns down. If that fails, the next call tries again.
+    pub fn erase_keys(
+        &mut self,
+        needed: impl Fn(Epoch) -> bool,
+        disk: &mut dyn Disk,
+    ) -> Result<(), lanternwire_store::Error> {
+        self.keys.erase(needed, disk)
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.keys.count()
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.identity.id()
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.boot
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    pub fn mixer(&self) -> &M {
+        &self.mixer
+    }
+
+    pub fn mixer_mut(&mut self) -> &mut M {
+        &mut self.mixer
+    }
+}
+
+impl<T> Deref for Durable<T> {
+    type Target = Signed<T>;
+
+    fn deref(&self) -> &Signed<T> {
+        &self.0
+    }
+}

@@ -1,0 +1,125 @@
+//! A batch's packets, from their arrival until they are mixed.
+//!
+//! Invariant: a packet's digest and what it peeled to come from the same bytes, and stay together.
+
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_crypto::{MixSecret, Rng};
+use lanternwire_machine::Bytes;
+use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
+use lanternwire_protocol::{Digest, codec};
+use rand::SeedableRng;
+
+/// Packets for one layer of one batch, in any order. They can be peeled while more arrive.
+pub struct Pile {
+    layer: Layer,
+    secret: MixSecret,
+    opened: Vec<Opened>,
+    sealed: Vec<(Digest, Bytes)>,
+}
+
+/// A packet that has been through `peel`.
+pub struct Opened {
+    digest: Digest,
+    peeled: Option<Peeled>,
+}
+
+/// A pile that takes no more, and the tree of its digests in rising order.
+pub struct Input {
+    pile: Pile,
+    tree: Tree,
+}
+
+impl Pile {
+    pub(crate) fn new(layer: Layer, secret: MixSecret) -> Self {
+        Self { layer, secret, opened: Vec::new(), sealed: Vec::new() }
+    }
+
+    pub fn layer(&self) -> &Layer {
+        &self.layer
+    }
+
+    pub fn add(&mut self, packet: Bytes) -> Digest {
+        self.add_if(packet, |_| true)
+    }
+
+    /// Adds a packet if its digest is `wanted`.
+    pub fn add_if(&mut self, packet: Bytes, wanted: impl FnOnce(&Digest) -> bool) -> Digest {
+        let digest = packet_digest(self.layer.hop.index(), &packet);
+        if wanted(&digest) {
+            self.sealed.push((digest, packet));
+        }
+        digest
+    }
+
+    /// How many have been added since the last [`Self::peel`].
+    pub fn unpeeled(&self) -> usize {
+        self.sealed.len()
+    }
+
+    pub fn count(&self) -> usize {
+        self.opened.len() + self.sealed.len()
+    }
+
+    /// Peels those, and gives them. It is fastest with 64 or more.
+    pub fn peel(&mut self) -> &[Opened] {
+        let (sealed, first) = (std::mem::take(&mut self.sealed), self.opened.len());
+        if !sealed.is_empty() {
+            let packets: Vec<&[u8]> = sealed.iter().map(|(_, packet)| &packet[..]).collect();
+            let results = peel_all(&self.layer, &self.secret, &packets);
+            assert_eq!(results.len(), sealed.len(), "every packet has its result");
+            let opened = sealed.iter().zip(results);
+            self.opened.extend(opened.map(|(&(digest, _), peeled)| Opened { digest, peeled }));
+        }
+        &self.opened[first..]
+    }
+
+    /// Takes packets out again. No receipt will name them.
+    pub fn retain(&mut self, mut wanted: impl FnMut(&Digest) -> bool) {
+        self.opened.retain(|one| wanted(&one.digest));
+        self.sealed.retain(|(digest, _)| wanted(digest));
+    }
+
+    /// Peels nothing, so that a batch can be checked against its receipts before it costs more.
+    pub fn close(self) -> Input {
+        let opened = self.opened.iter().map(|one| one.digest);
+        let mut digests: Vec<_> = opened.chain(self.sealed.iter().map(|one| one.0)).collect();
+        digests.sort_unstable();
+        digests.dedup();
+        Input { tree: Tree::new(digests), pile: self }
+    }
+}
+
+impl Opened {
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn has_peeled(&self) -> bool {
+        self.peeled.is_some()
+    }
+}
+
+impl Input {
+    pub fn layer(&self) -> &Layer {
+        &self.pile.layer
+    }
+
+    pub fn tree(&self) -> &Tree {
+        &self.tree
+    }
+
+    pub(crate) fn own_randomness(&self) -> Rng {
+        let about = codec::bare(&(self.pile.layer.batch, self.tree.commitment()));
+        Rng::from_seed(Digest::of("lanternwire/1/loops", &[self.pile.secret.as_bytes(), &about]).0)
+    }
+
+    /// What each of the tree's leaves peels to.
+    pub(crate) fn peel(mut self) -> (Layer, Tree, Vec<Option<Peeled>>) {
+        self.pile.peel();
+        let Pile { layer, mut opened, .. } = self.pile;
+        opened.sort_unstable_by_key(|one| one.digest);
+        opened.dedup_by_key(|one| one.digest);
+        assert!(opened.iter().map(|one| &one.digest).eq(self.tree.leaves()), "it is one list");
+        (layer, self.tree, opened.into_iter().map(|one| one.peeled).collect())
+    }
+}

@@ -1,0 +1,73 @@
+//! Each way in which the rest of a relay might try to make the signer lie.
+
+use lanternwire_machine::{DiskChange, Now, WatchedDisk};
+use lanternwire_protocol::{BatchId, Hop};
+use lanternwire_store::MemoryDisk;
+use rand::SeedableRng;
+
+use super::*;
+
+fn open(disk: &mut dyn Disk, seed: u64) -> (Signer, Layer) {
+    let (rng, actions) = (&mut Rng::seed_from_u64(seed), &mut Vec::new());
+    let (files, identity) = (disk.list().unwrap(), Identity::from_seed([1; 32]));
+    let io = &mut Io { now: Now::default(), disk, rng, actions };
+    let mut signer = Signer::open(identity, Params::default(), Honest, &files, io).unwrap();
+    let mix_key = signer.keys.offer(Epoch(0), io).unwrap();
+    (signer, Layer { batch: BatchId::default(), hop: Hop::ENTRY, mix_key, mailboxes: 1 })
+}
+
+/// Mixes packets that don't peel, and adds one of its own.
+fn mix(
+    signer: &mut Signer,
+    layer: Layer,
+    packets: &[u8],
+    disk: &mut dyn Disk,
+) -> Result<Output, Unsigned> {
+    let mut pile = signer.pile(layer).unwrap();
+    packets.iter().for_each(|byte| _ = pile.add(vec![*byte; 100].into()));
+    signer.mix(pile.close(), |rng| vec![rng.random::<[u8; 32]>().into()], disk)
+}
+
+#[test]
+fn a_failed_sync_releases_no_receipt_and_no_second_one_is_signed() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer) = open(disk, 1);
+    let fails = |_: &str, change| match change {
+        DiskChange::Sync => Err(std::io::Error::other("no")),
+        _ => Ok(()),
+    };
+    let first = mix(&mut signer, layer, &[1], &mut WatchedDisk::new(disk, fails));
+    assert!(matches!(first, Err(Unsigned::Disk(_))));
+    assert!(matches!(mix(&mut signer, layer, &[2], disk), Err(Unsigned::Already)));
+}
+
+#[test]
+fn after_a_restart_the_same_batch_gets_the_old_receipt_and_no_right_to_seal() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer) = open(disk, 1);
+    let first = mix(&mut signer, layer, &[1, 2], disk).unwrap();
+    let (mut restarted, _) = open(disk, 2);
+    let again = mix(&mut restarted, layer, &[2, 1, 2], disk).unwrap();
+    assert_eq!(*again.receipt, *first.receipt);
+    assert!(first.pending.is_some() && again.pending.is_none());
+    assert!(matches!(mix(&mut restarted, layer, &[3], disk), Err(Unsigned::Already)));
+}
+
+#[test]
+fn answers_of_another_number_or_length_are_not_sealed() {
+    let each = answer_len(&Params::default(), 1);
+    for (count, each, is_sealed) in [(1, each, true), (2, each, false), (1, each + 1, false)] {
+        let disk = &mut MemoryDisk::new();
+        let (mut signer, layer) = open(disk, 1);
+        let pending = mix(&mut signer, layer, &[1], disk).unwrap().pending.unwrap();
+        let sealed = signer.seal(pending, &AnswerSet::blank(count, each), Default::default(), disk);
+        assert_eq!(sealed.is_ok(), is_sealed);
+    }
+}
+
+#[test]
+fn a_layer_that_names_another_key_gets_no_pile() {
+    let (signer, layer) = open(&mut MemoryDisk::new(), 1);
+    let mix_key = lanternwire_crypto::MixSecret::from_bytes([9; 32]).public();
+    assert!(signer.pile(Layer { mix_key, ..layer }).is_none());
+}
