@@ -360,7 +360,7 @@ impl Machine for Desk {
         let round = self.inbox.summary().round;
         if let Some(round) = round {
             self.today = self.day_of(round);
-            self.apply_retention();
+            self.apply_retention(io.now.wall);
         }
         if self.inbox.is_idle() {
             self.note_idle();

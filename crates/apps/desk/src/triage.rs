@@ -153,10 +153,13 @@ impl Desk {
         self.delete(login, &doomed, io)
     }
 
-    pub(crate) fn apply_retention(&mut self) {
-        if self.swept.replace(self.today) != Some(self.today) {
+    /// Deleting can't be undone, so the witnesses and this machine must both say that it is time.
+    pub(crate) fn apply_retention(&mut self, wall: lanternwire_machine::Wall) {
+        let confirmed = self.day_of(self.inbox.confirmed().round());
+        let today = confirmed.min(crate::Day::of(wall.0.as_millis() as u64));
+        if self.swept.replace(today) != Some(today) {
             let due = |thread: &&Thread| {
-                thread.deleted_on(self.settings.retention_days).is_some_and(|day| day <= self.today)
+                thread.deleted_on(self.settings.retention_days).is_some_and(|day| day <= today)
             };
             let doomed: Vec<ThreadId> =
                 self.store.all().filter(due).map(|thread| thread.id).collect();

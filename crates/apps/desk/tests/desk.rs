@@ -1,113 +1,14 @@
 //! The whole desk, store and all, against real replicas in a simulated world.
 
-#[path = "../../../roles/inbox/tests/rig/mod.rs"]
-mod rig;
+mod office;
 
 use lanternwire_desk::*;
-use lanternwire_machine::{Disk, Duration, Io, Now};
+use lanternwire_machine::Disk;
 use lanternwire_protocol::{NewsroomCard, Params};
 use lanternwire_store::MemoryDisk;
-use lanternwire_world::{Handle, Place};
 
-use rig::{MAILBOX, Rig, files};
-
-const PASSPHRASE: &str = "lantern wire harbour heron";
-const DAY: Duration = Duration::from_secs(86_400);
-
-struct Office {
-    rig: Rig,
-    desk: Handle<Desk>,
-    ada: Login,
-}
-
-fn on_disk<T>(disk: &mut MemoryDisk, rig: &mut Rig, work: impl FnOnce(&mut Io) -> T) -> T {
-    work(&mut Io { now: Now::default(), disk, rng: &mut rig.rng, actions: &mut Vec::new() })
-}
-
-fn office() -> Office {
-    let mut rig = Rig::new(Params::default());
-    let keys = DeskKeys::generate(&rig.root(), &mut rig.rng);
-    let setup =
-        Setup { network: rig.coalition.network.clone(), directory: None, keys, work_bits: 8 };
-    let mut disk = MemoryDisk::new();
-    let ada = on_disk(&mut disk, &mut rig, |io| {
-        Desk::create(setup, Member::new("Ada", PASSPHRASE, true).unwrap(), io).unwrap();
-        Desk::unlock("Ada", PASSPHRASE, io).unwrap().1
-    });
-    let mut made = Some(files(&mut disk));
-    let desk = rig.world.add(Place::server(rig.root().id()), move |io| {
-        for (name, bytes) in made.take().into_iter().flatten() {
-            io.disk.write(&name, 0, &bytes).and_then(|()| io.disk.sync(&name)).unwrap();
-        }
-        Desk::unlock("ada", PASSPHRASE, io).map(|(desk, _)| desk)
-    });
-    rig.run(4);
-    Office { rig, desk, ada }
-}
-
-impl Office {
-    fn with<T>(&mut self, work: impl FnOnce(&mut Desk, &Login, &mut Io) -> T) -> T {
-        self.rig.world.with(self.desk, |desk, io| work(desk, &self.ada, io)).unwrap()
-    }
-
-    fn list(&mut self, folder: Folder, search: &str) -> Listing {
-        self.with(|desk, ada, _| {
-            desk.list(ada, &Query { folder, search: search.into(), offset: 0, limit: 50 })
-        })
-        .unwrap()
-    }
-
-    fn previews(&mut self, folder: Folder, search: &str) -> Vec<String> {
-        self.list(folder, search).threads.into_iter().map(|row| row.preview).collect()
-    }
-
-    fn tip(&mut self, text: &str) -> (lanternwire_message::Conversation, ThreadId) {
-        let conversation = self.rig.tip(0, text);
-        self.rig.run(2);
-        let thread = conversation.thread();
-        (conversation, thread)
-    }
-
-    fn states(&mut self, thread: ThreadId) -> Vec<State> {
-        self.with(|desk, ada, _| desk.thread(ada, thread))
-            .unwrap()
-            .messages
-            .iter()
-            .map(|one| one.state)
-            .collect()
-    }
-
-    fn change(&mut self, thread: ThreadId, change: Change) {
-        self.with(|desk, ada, io| desk.change(ada, &[thread], change, io)).unwrap();
-    }
-
-    fn restart(&mut self) {
-        self.rig.world.crash(self.desk);
-        self.rig.world.start(self.desk).unwrap();
-    }
-
-    fn restore(&mut self, backup: &[u8]) {
-        let mut disk = MemoryDisk::new();
-        Desk::unpack(backup, &mut disk).unwrap();
-        self.rig.restart_on(self.desk, disk);
-        self.rig.run(4);
-    }
-
-    fn opens(
-        &mut self,
-        mut disk: MemoryDisk,
-        name: &str,
-        passphrase: &str,
-    ) -> Result<Login, Error> {
-        on_disk(&mut disk, &mut self.rig, |io| {
-            Desk::unlock(name, passphrase, io).map(|(_, login)| login)
-        })
-    }
-
-    fn disk(&mut self) -> MemoryDisk {
-        self.rig.world.disk(self.desk).clone()
-    }
-}
+use office::rig::{MAILBOX, Rig, files};
+use office::{DAY, Office, PASSPHRASE, office, on_disk};
 
 #[test]
 fn a_source_hears_that_a_tip_was_read_only_once_someone_opens_it_and_each_state_is_true() {

@@ -234,7 +234,7 @@ impl Mail {
     pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
-        let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls));
+        let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, cx.round));
         // Nothing came before a conversation's first fragment, so there is no gap to hide.
         let opens = |id: &ThreadId, purpose: &Purpose| {
             self.threads[id].resend.misses == 0
@@ -265,9 +265,10 @@ impl Mail {
 
     /// Gives up on tips that have expired, and queues again those left unread for an era.
     fn age(&mut self, cx: &mut Context) {
+        let confirmed = cx.view.confirmed.round();
         for (id, thread) in &mut self.threads {
             for (number, kept) in &mut thread.kept {
-                if cx.round >= kept.tip.send_by {
+                if confirmed >= kept.tip.send_by {
                     kept.unconfirmed.clear();
                     kept.tip.bytes = Vec::new();
                     if kept.state < State::Stored {
@@ -312,8 +313,10 @@ impl Thread {
         &self,
         id: ThreadId,
         polling: bool,
+        now: Round,
     ) -> impl Iterator<Item = (Round, ThreadId, Purpose)> {
-        let fragments = self.kept.iter().flat_map(move |(&number, kept)| {
+        let in_time = self.kept.iter().filter(move |(_, kept)| now < kept.tip.send_by);
+        let fragments = in_time.flat_map(move |(&number, kept)| {
             kept.unconfirmed.iter().map(move |(&index, &due)| {
                 (due.max(self.resend.due), id, Purpose::Fragment { thread: id, number, index })
             })

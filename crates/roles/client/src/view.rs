@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, CallId, Duration, Io, Rng, Steady};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
@@ -36,6 +37,10 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 pub struct View {
     pub network: Network,
     pub clock: Option<Clock>,
+    /// The time to give anything up by, since the clock is only the word of a few relays: the
+    /// newest directory's date, and what has passed since it was taken.
+    pub confirmed: Confirmed,
+    directory_taken: Steady,
     pub keys: KeyRing,
     /// The newest directory last, after the one before it if that is known.
     rosters: VecDeque<Roster>,
@@ -97,6 +102,8 @@ impl View {
         Ok(Self {
             network,
             clock: None,
+            confirmed: Confirmed::default(),
+            directory_taken: io.now.steady,
             keys: KeyRing::default(),
             rosters,
             reachable: (None, Vec::new()),
@@ -255,7 +262,7 @@ impl View {
         }
         self.rosters.retain(|held| held.epoch + 1 == roster.epoch);
         self.rosters.push_back(roster.clone());
-        self.reachable.0 = None;
+        (self.reachable.0, self.directory_taken) = (None, io.now.steady);
         (self.directory.wanted, self.directory.misses) = (false, 0);
         self.errands.finish(Need::Directory, io);
         let held: Vec<_> = self.rosters.iter().map(Roster::certified).collect();
@@ -288,6 +295,8 @@ impl View {
     pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
         let params = *self.params();
         let now = io.now.steady;
+        let since = (now - self.directory_taken).as_millis() as u64 / params.round_ms;
+        self.confirmed = Confirmed::by_directory(self.newest()).later(since);
         self.time.wanted |= self.sleep.jumped(io.now, &params) || self.clock.is_none();
         self.survey_time(io);
         self.directory.wanted |= self.newest().cascades.is_empty();

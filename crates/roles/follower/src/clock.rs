@@ -1,14 +1,12 @@
 //! The round clock: a monotonic clock, steered by the median of the witnesses' times.
 //!
-//! The wall clock is read once, at the start, so a step in it moves no round. A witness that starts
-//! takes the time from those that kept running before it trusts that reading. No reading is ever
-//! evidence.
+//! A step in the wall clock moves no round. A server that starts goes by its wall clock only as
+//! [`crate::wall`] allows. No reading is ever evidence.
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Disk, Duration, Io, NodeId, Now, Steady};
+use lanternwire_machine::{Duration, NodeId, Now, Steady};
 use lanternwire_protocol::{Network, Round};
-use lanternwire_store::snapshot;
 
 /// The clock corrects itself by at most this fraction of the time that passes.
 const SLEW: i64 = 8;
@@ -17,7 +15,9 @@ const OWN_SLEW: i64 = 2000;
 /// A sample counts for this many rounds.
 const FRESH_ROUNDS: i64 = 4;
 /// A server waits this many rounds after a start to be told the time.
-const SETTLE_ROUNDS: i64 = 2;
+pub(crate) const SETTLE_ROUNDS: u64 = 2;
+/// A change in the time is great if it is over this many microseconds: a day.
+pub(crate) const GREAT_LEAP: i64 = 86_400_000_000;
 /// Samples agree if they are this many microseconds from their median, or a round if that is more.
 const AGREEMENT: i64 = 5_000_000;
 
@@ -41,18 +41,25 @@ pub struct RoundClock {
     reminders: BTreeMap<NodeId, i64>,
     /// Whether most of the placed relays have agreed on the time.
     reminded: bool,
+    /// Whether the wall clock has been believed, for want of better.
+    believed: bool,
 }
 
 /// The time that a witness tells. While it is within a round of the network's it depends on no
 /// other witness, so that liars can't lead the median away a little each round.
-#[derive(Clone, Debug)]
-pub struct OwnTime {
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OwnTime {
     offset: i64,
     read: i64,
 }
 
-fn micros(time: Duration) -> i64 {
+pub(crate) fn micros(time: Duration) -> i64 {
     i64::try_from(time.as_micros()).unwrap_or(i64::MAX).min(i64::MAX / 4)
+}
+
+/// Time since 1970 by the wall clock, less the steady clock.
+pub(crate) fn wall_offset(now: Now) -> i64 {
+    micros(now.wall.0) - micros(now.steady.0)
 }
 
 fn duration(micros: i64) -> Duration {
@@ -68,11 +75,11 @@ fn median(offsets: impl Iterator<Item = i64>, within: i64) -> (i64, usize) {
 }
 
 impl RoundClock {
-    pub fn new(network: &Network, now: Now) -> Self {
+    pub(crate) fn new(network: &Network, now: Now) -> Self {
         Self {
             start: micros(Duration::from_millis(network.start_ms)),
             round: micros(network.params.round()),
-            offset: micros(now.wall.0) - micros(now.steady.0),
+            offset: wall_offset(now),
             floor: 0,
             steered: None,
             booted: micros(now.steady.0),
@@ -80,6 +87,7 @@ impl RoundClock {
             samples: BTreeMap::new(),
             reminders: BTreeMap::new(),
             reminded: false,
+            believed: false,
         }
     }
 
@@ -99,8 +107,7 @@ impl RoundClock {
 
     /// How long it is until `round` begins. Zero once it has.
     pub fn until(&self, round: Round, now: Now) -> Duration {
-        let begins = i64::try_from(round.0).unwrap_or(i64::MAX).saturating_mul(self.round);
-        duration(begins.saturating_add(self.start) - self.reading(micros(now.steady.0)))
+        duration(self.start + self.span(round.0) - self.reading(micros(now.steady.0)))
     }
 
     /// The round in which this process started, by the clock as it is now set.
@@ -113,9 +120,37 @@ impl RoundClock {
         self.steered.is_some()
     }
 
-    /// Whether it is locked, or has waited two rounds for that and runs on the wall clock's word.
-    pub fn is_settled(&self, now: Now) -> bool {
-        self.is_locked() || micros(now.steady.0) - self.booted >= SETTLE_ROUNDS * self.round
+    /// Whether a server may work by it: it is locked, or runs on the word of relays or of a wall
+    /// clock that has been believed. Nothing is erased on that word.
+    pub fn is_settled(&self, _: Now) -> bool {
+        self.is_told() || self.believed
+    }
+
+    /// Whether witnesses or relays have set it.
+    pub(crate) fn is_told(&self) -> bool {
+        self.is_locked() || self.reminded
+    }
+
+    /// Sets a clock that isn't settled. It then is, if the offset has been `believed`.
+    pub(crate) fn set(&mut self, offset: i64, believed: bool) {
+        (self.offset, self.believed) = (offset, believed);
+    }
+
+    /// The offset at which `round` would be beginning now.
+    pub(crate) fn offset_of(&self, round: Round, now: Now) -> i64 {
+        self.start + self.span(round.0) - micros(now.steady.0)
+    }
+
+    pub(crate) fn uptime(&self, now: Now) -> i64 {
+        micros(now.steady.0) - self.booted
+    }
+
+    pub(crate) fn span(&self, rounds: u64) -> i64 {
+        i64::try_from(rounds).unwrap_or(i64::MAX).saturating_mul(self.round).min(i64::MAX / 4)
+    }
+
+    pub(crate) fn rounds_in(&self, micros: i64) -> u64 {
+        (micros / self.round).unsigned_abs()
     }
 
     /// How far the wall clock is ahead of the network's time, in milliseconds.
@@ -136,7 +171,7 @@ impl RoundClock {
         if self.samples.len() >= self.majority {
             let offsets = self.samples.values().map(|sample| sample.0);
             let (median, agreeing) = median(offsets, self.round.max(AGREEMENT));
-            self.steer(median, agreeing >= self.majority, at);
+            self.steer(median, agreeing >= self.majority, now);
         }
     }
 
@@ -160,11 +195,14 @@ impl RoundClock {
 
     /// It steps only when a majority of all seats agree: the median of the first few to answer
     /// may be a wrong clock's, and there is no stepping back.
-    fn steer(&mut self, target: i64, agreed: bool, at: i64) {
-        let error = target - self.offset;
+    fn steer(&mut self, target: i64, agreed: bool, now: Now) {
+        let (error, at) = (target - self.offset, micros(now.steady.0));
+        let is_great = |change: i64| change.abs() > GREAT_LEAP;
         match self.steered {
             None if !agreed => return,
             None => self.offset = target,
+            // Neither of this server's own clocks bears the witnesses out.
+            Some(_) if is_great(error) && is_great(target - wall_offset(now)) => return,
             // The steady clock stood still, as it does in a suspended virtual machine.
             Some(_) if agreed && error > 2 * self.round => self.offset = target,
             Some(last) => {
@@ -186,22 +224,19 @@ impl RoundClock {
 }
 
 impl OwnTime {
-    pub fn new(now: Now) -> Self {
-        Self { offset: micros(now.wall.0) - micros(now.steady.0), read: micros(now.steady.0) }
-    }
-
-    /// Microseconds since 1970, or `None` while the running network may yet correct the wall clock.
-    pub fn tell(&mut self, clock: &RoundClock, is_running: bool, now: Now) -> Option<u64> {
-        let waited = (micros(now.steady.0) - clock.booted) / clock.round;
-        if clock.is_locked() || clock.reminded {
+    /// Microseconds since 1970: the running network's time, or else that of a `believed` wall clock.
+    pub(crate) fn tell(
+        &mut self,
+        clock: &RoundClock,
+        believed: Option<i64>,
+        now: Now,
+    ) -> Option<u64> {
+        if clock.is_told() {
             if (clock.offset - self.offset).abs() > clock.round {
-                self.offset = clock.offset;
+                *self = Self { offset: clock.offset, read: micros(now.steady.0) };
             }
-        } else if waited >= 2 * SETTLE_ROUNDS {
-            // The witnesses disagree and nobody remembers. Setting their wall clocks must end that.
-            *self = Self::new(now);
-        } else if waited < SETTLE_ROUNDS && is_running {
-            return None;
+        } else {
+            *self = Self { offset: believed?, read: micros(now.steady.0) };
         }
         Some(self.read(now))
     }
@@ -210,36 +245,7 @@ impl OwnTime {
         let steady = micros(now.steady.0);
         let most = (steady - self.read) / OWN_SLEW;
         self.read += most * OWN_SLEW;
-        self.offset += (micros(now.wall.0) - steady - self.offset).clamp(-most, most);
+        self.offset += (wall_offset(now) - self.offset).clamp(-most, most);
         (steady + self.offset).max(0).unsigned_abs()
-    }
-}
-
-/// How far the wall clock was ahead when last compared with the network's time. It outlives the
-/// process, so that a wrong wall clock doesn't move rounds even if every witness restarts at once.
-pub struct WallError(i64);
-
-impl WallError {
-    const FILE: &str = "wall-error";
-    const VERSION: u16 = 1;
-
-    pub fn load(disk: &mut dyn Disk) -> Self {
-        Self(snapshot::load(disk, Self::FILE, Self::VERSION).ok().flatten().unwrap_or(0))
-    }
-
-    pub fn correct(&self, mut now: Now) -> Now {
-        now.wall.0 = duration(micros(now.wall.0).saturating_sub(self.0.saturating_mul(1000)));
-        now
-    }
-
-    /// Writes only when the error has moved by a quarter of a round.
-    pub fn keep(&mut self, clock: &RoundClock, io: &mut Io) {
-        let error = clock.wall_error_ms(io.now);
-        if clock.is_locked()
-            && error.abs_diff(self.0) > (clock.round / 4000).unsigned_abs()
-            && snapshot::save(io.disk, Self::FILE, Self::VERSION, &error).is_ok()
-        {
-            self.0 = error;
-        }
     }
 }

@@ -7,6 +7,7 @@ use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
 use rand::seq::IteratorRandom;
 
+use crate::clock::micros;
 use crate::{Follower, Heard};
 
 /// Directories and key rings that one peer may send or ask for between two pings. The rest are
@@ -107,11 +108,14 @@ impl Follower {
         self.shelf.save(io.disk);
         self.keys.save(io.disk);
 
-        let sent = u64::try_from(now.steady.0.as_micros()).unwrap_or(u64::MAX);
-        let ping = Ping { sent, time: self.clock.tell(now), descriptor: self.descriptor.clone() };
+        let [sent, wall] = [now.steady.0, now.wall.0].map(|time| micros(time).unsigned_abs());
+        let ping =
+            Ping { sent, wall, time: self.clock.tell(now), descriptor: self.descriptor.clone() };
         self.tell_witnesses(&Message::Ping(Box::new(ping)), io);
         let seat = self.newest().witnesses().position(|id| id == self.me);
-        if let Some((seat, time)) = seat.zip(self.own_time(now)) {
+        if let Some(seat) = seat
+            && let Some(time) = self.own_time(now)
+        {
             self.clock.hear(seat, now.steady, time, now);
         }
         self.hand_over_published(io);

@@ -5,26 +5,33 @@
 //! no witness in reach it goes on with what it holds.
 
 mod clock;
+mod confirmed;
 mod exchange;
 mod keys;
 mod shelf;
+mod wall;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Action, Bytes, Duration, Io, NodeId, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
-    BatchId, Bundle, Descriptor, Digest, Epoch, HOPS, KeyRing, Network, Roster, Round, Signed,
-    Standing, codec,
+    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Signed, Standing,
+    codec,
 };
 
-use clock::WallError;
-pub use clock::{OwnTime, RoundClock};
+use clock::OwnTime;
+pub use clock::RoundClock;
+pub use confirmed::Confirmed;
 use keys::Keys;
 use shelf::Shelf;
+use wall::{Asker, WallClock};
 
 /// A witness's word counts for this many rounds.
 const FRESH_ROUNDS: u64 = 3;
+
+/// A server that has had no time to work by for this many rounds says so.
+const WARNING_ROUNDS: u64 = 8;
 
 /// The epochs that can have batches under way: the next, the running one and the one before.
 const LIVE_EPOCHS: usize = 3;
@@ -34,7 +41,9 @@ pub struct Follower {
     me: NodeId,
     clock: RoundClock,
     own_time: OwnTime,
-    wall_error: WallError,
+    wall: WallClock,
+    /// Whether the log has said that the wall clock is refused.
+    warned: bool,
     shelf: Shelf,
     keys: Keys,
     descriptor: Option<Signed<Descriptor>>,
@@ -61,17 +70,20 @@ struct Heard {
 }
 
 impl Follower {
-    /// Reads the files `directory-*`, `key-ring` and `wall-error`, and admits the servers that they list.
+    /// Reads the files `directory-*`, `key-ring`, `last-time` and `wall-error`, and admits the
+    /// servers that they list.
     pub fn open(network: Network, me: NodeId, io: &mut Io) -> Self {
-        let wall_error = WallError::load(io.disk);
-        let clock = RoundClock::new(&network, wall_error.correct(io.now));
         let shelf = Shelf::open(&network, io.disk);
+        let wall = WallClock::open(shelf.newest(), io.disk);
+        let mut clock = RoundClock::new(&network, io.now);
+        clock.set(wall.first_offset(&clock, shelf.newest(), io.now), false);
         let round = clock.round(io.now);
         let follower = Self {
             keys: Keys::open(io.disk, shelf.newest(), round),
             period: network.params.key_period(round),
-            own_time: OwnTime::new(wall_error.correct(io.now)),
-            wall_error,
+            own_time: OwnTime::default(),
+            wall,
+            warned: false,
             descriptor: None,
             others: Vec::new(),
             heard: BTreeMap::new(),
@@ -97,8 +109,14 @@ impl Follower {
         &self.clock
     }
 
+    /// The round to work by, once the clock [is settled](RoundClock::is_settled).
     pub fn round(&self, now: Now) -> Round {
         self.clock.round(now)
+    }
+
+    /// The time to erase and expire by.
+    pub fn confirmed(&self, now: Now) -> Confirmed {
+        self.wall.confirmed(&self.clock, self.newest(), now)
     }
 
     /// The newest directory, which may not have started yet.
@@ -210,8 +228,12 @@ impl Follower {
 
     /// A witness's reply to a ping, less `closed` and `standing`.
     pub fn pong(&mut self, from: NodeId, ping: &Ping, now: Now) -> Pong {
-        if let Some(time) = ping.time.filter(|_| self.newest().place_of(from).is_some()) {
-            self.clock.remind(from, self.newest().cascades.len() * HOPS, time, now);
+        let is_placed = !self.clock.is_locked() && self.last_placed().contains(&from);
+        if let Some(time) = ping.time.filter(|_| is_placed) {
+            self.clock.remind(from, self.last_placed().len(), time, now);
+        }
+        if is_placed {
+            self.wall.hear_relay(from, ping.wall, now);
         }
         let (epoch, keys) = (self.newest().epoch, self.keys.digest);
         Pong { sent: ping.sent, time: self.own_time(now), epoch, keys, ..Pong::default() }
@@ -233,6 +255,7 @@ impl Follower {
     /// The encoded response to `Status`, `Directory` or `Keys`, and `None` for any other request.
     pub fn answer(&mut self, request: &Request, now: Now) -> Option<Bytes> {
         Some(match request {
+            Request::Status if !self.clock.is_settled(now) => self.decline(Decline::Busy, now),
             Request::Status => codec::encode(&Response::Status(self.status(now))),
             Request::Directory(epoch) => {
                 let held = self.shelf.response(epoch.unwrap_or(self.newest().epoch));
@@ -245,17 +268,47 @@ impl Follower {
 
     /// Pings and fetches. Returns the time until it next has work, or the next round begins.
     pub fn poll(&mut self, io: &mut Io) -> Duration {
+        self.settle(io.now);
         if io.now.steady >= self.next_ping {
             self.ping(io);
         }
         self.fetch_keys(io);
-        self.wall_error.keep(&self.clock, io);
+        self.wall.keep(&self.clock, self.shelf.newest(), io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);
         next_round.min(self.next_ping - io.now.steady)
     }
 
+    /// Goes by the wall clock, if nobody has told the time and it has earned that.
+    fn settle(&mut self, now: Now) {
+        if self.clock.is_settled(now) {
+            return;
+        }
+        if let Some(offset) = self.wall.believe(Asker::Server, &self.clock, self.newest(), now) {
+            self.clock.set(offset, true);
+        } else if self.clock.uptime(now) > self.clock.span(WARNING_ROUNDS)
+            && !std::mem::replace(&mut self.warned, true)
+        {
+            tracing::warn!(
+                ahead_s = self.clock.wall_error_ms(now) / 1000,
+                "waiting for witnesses to tell the time, since this machine's clock is far from \
+                 the last that they confirmed; check its date"
+            );
+        }
+    }
+
     fn own_time(&mut self, now: Now) -> Option<u64> {
-        self.own_time.tell(&self.clock, !self.shelf.newest().cascades.is_empty(), now)
+        let believe = || {
+            let asker = Asker::Witness { placed: self.last_placed().len() };
+            self.wall.believe(asker, &self.clock, self.newest(), now)
+        };
+        let believed = (!self.clock.is_told()).then(believe).flatten();
+        self.own_time.tell(&self.clock, believed, now)
+    }
+
+    /// The relays of the newest directory that has any.
+    fn last_placed(&self) -> BTreeSet<NodeId> {
+        let roster = self.rosters().rfind(|roster| !roster.cascades.is_empty());
+        roster.iter().flat_map(|one| one.cascades.iter().flatten()).map(|relay| relay.id).collect()
     }
 
     fn admit(&self, io: &mut Io) {

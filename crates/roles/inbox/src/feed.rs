@@ -23,8 +23,10 @@ pub(crate) struct Feed {
     pub(crate) wanted: VecDeque<TipKey>,
     /// Whether all that the replica held, after its own catch-up, has been listed.
     pub(crate) listed: bool,
-    /// Its round, and when it said so.
-    pub(crate) heard: Option<(Round, Steady)>,
+    /// Its round, if it has one, and when it last listed.
+    pub(crate) heard: Option<(Option<Round>, Steady)>,
+    /// The last round that it says witnesses have confirmed.
+    pub(crate) confirmed: Round,
     pub(crate) periods: Vec<u64>,
     pub(crate) card: Option<Signed<NewsroomCard>>,
     /// Whether `periods` and `card` have been reported since they were last acted on.
@@ -54,6 +56,7 @@ impl Feed {
             wanted: VecDeque::new(),
             listed: false,
             heard: None,
+            confirmed: Round(0),
             periods: Vec::new(),
             card: None,
             reported: false,
@@ -100,6 +103,7 @@ impl Feed {
         now: Steady,
     ) {
         (self.cursor, self.heard) = (listing.next, Some((listing.now, now)));
+        self.confirmed = listing.confirmed;
         (self.periods, self.card, self.reported) = (listing.periods, listing.card, true);
         self.listed |= listing.caught_up && !listing.more;
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {

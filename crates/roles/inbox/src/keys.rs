@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Identity, MixKey, MixSecret, Rng, Secret};
+use lanternwire_follower::Confirmed;
 use lanternwire_message::MessageId;
 use lanternwire_protocol::Round;
 use rand::Rng as _;
@@ -83,10 +84,10 @@ impl DeskKeys {
         }
     }
 
-    /// Erases the keys that lapsed before `round`, but never the newest. Says whether any went.
-    pub(crate) fn erase(&mut self, round: Round) -> bool {
+    /// Erases the keys that lapsed over `rounds` ago, but never the newest. Says whether any went.
+    pub(crate) fn erase(&mut self, now: Confirmed, rounds: u64) -> bool {
         let older = &self.reading[..self.reading.len() - 1];
-        let lapsed = older.iter().take_while(|key| key.lapses < round).count();
+        let lapsed = older.iter().take_while(|key| key.lapses < now.ago(rounds)).count();
         self.reading.drain(..lapsed).count() > 0
     }
 

@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, NodeId};
 use lanternwire_mailbox::talk::Cursor;
 use lanternwire_message::{Era, MessageId};
+use lanternwire_protocol::Params;
 use lanternwire_store::{Error, Journal};
 
 pub(crate) struct Ledger {
@@ -81,8 +83,10 @@ impl Ledger {
         &mut self,
         disk: &mut dyn Disk,
         cursors: BTreeMap<NodeId, Cursor>,
-        now: Era,
+        params: &Params,
+        now: Confirmed,
     ) -> Result<(), Error> {
+        let now = Era::of(params, now.round());
         if self.expired < Some(now) {
             self.names.retain(|_, era| !era.has_expired(now));
             self.segments.retain(|_, era| !era.has_expired(now));

@@ -15,6 +15,7 @@ mod sync;
 
 use std::collections::BTreeSet;
 
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Peer, Steady};
 use lanternwire_mailbox::talk::Talk;
 use lanternwire_message::{
@@ -68,6 +69,7 @@ pub struct Inbox {
     may_show: bool,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
+    confirmed: Confirmed,
     status: Status,
 }
 
@@ -165,6 +167,7 @@ impl Inbox {
             post_due: false,
             may_show: false,
             offered: false,
+            confirmed: Confirmed::default(),
             ledger,
             config,
         })
@@ -230,6 +233,11 @@ impl Inbox {
 
     pub fn set_work_bits(&mut self, bits: u8) {
         (self.config.work_bits, self.publisher.compared) = (bits, false);
+    }
+
+    /// The time to erase by: what witnesses have confirmed to two replicas.
+    pub fn confirmed(&self) -> Confirmed {
+        self.confirmed
     }
 
     pub fn keys(&self) -> &DeskKeys {

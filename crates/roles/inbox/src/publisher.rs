@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::Io;
 use lanternwire_mailbox::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_mailbox::talk::{Talk, copies};
@@ -36,7 +37,7 @@ impl Publisher {
 
     /// Signs a new card if one is due: each lasts two `keep_rounds`, and is replaced after one.
     /// Returns whether the desk's keys changed.
-    pub(crate) fn renew(&mut self, config: &mut Config, now: Round) -> bool {
+    pub(crate) fn renew(&mut self, config: &mut Config, now: Round, confirmed: Confirmed) -> bool {
         let keep = config.network.params.keep_rounds;
         let compared = std::mem::replace(&mut self.compared, true);
         let good = self.card.as_ref().is_some_and(|Signed { body, .. }| {
@@ -46,7 +47,7 @@ impl Publisher {
         });
         if good && !std::mem::take(&mut self.rotate) {
             // A tip may be written as a card lapses, and read a lifetime later.
-            return config.keys.erase(now - keep - keep / 6);
+            return config.keys.erase(confirmed, keep + keep / 6);
         }
         let (lapses, held) = (now + 2 * keep, self.card.as_ref().map(|card| &card.body));
         let serial =

@@ -1,5 +1,6 @@
 //! The inbox's round of work: telling the time, catching up, fetching and opening tips.
 
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_mailbox::intake::SLICE_ROUNDS;
 use lanternwire_mailbox::record::{Body, Key, Record};
@@ -80,8 +81,7 @@ impl Inbox {
         let (network, mailbox) = (config.network.id(), config.mailbox);
         let marked = |mark| self.ledger.has(Name::Mark(config.keys.mark(mark, id)));
         // A tip expires here a little before its mark does on any replica.
-        let soon =
-            Era::of(&config.network.params, self.status.round.unwrap_or_default() + SLICE_ROUNDS);
+        let soon = Era::of(&config.network.params, self.confirmed.round() + SLICE_ROUNDS);
         let tip = config.keys.secrets().find_map(|key| Tip::open(key, &network, mailbox, sealed));
         let tip = tip.filter(|tip| !tip.written.has_expired(soon));
         self.status.tips_unreadable += u64::from(tip.is_none());
@@ -109,7 +109,7 @@ impl Inbox {
         let params = self.config.network.params;
         self.tell_time(io.now.steady);
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
-            if self.publisher.renew(&mut self.config, round) {
+            if self.publisher.renew(&mut self.config, round, self.confirmed) {
                 self.events.push(Event::KeysChanged);
             }
             if self.feeds.iter().any(|feed| feed.reported) {
@@ -129,14 +129,16 @@ impl Inbox {
     }
 
     /// The desk has no witnesses to ask. It takes the second latest of its replicas' rounds, so
-    /// that one broken replica can't make everything expire.
+    /// that one broken replica can't move it ahead.
     fn tell_time(&mut self, now: Steady) {
         let params = &self.config.network.params;
         let heard = self.feeds.iter().filter_map(|feed| feed.heard);
         self.status.replicas_up =
             heard.clone().filter(|(_, at)| now - *at < params.rounds(UP_ROUNDS)).count();
         let mut rounds: Vec<Round> = heard
-            .map(|(round, at)| round + (now - at).as_millis() as u64 / params.round_ms)
+            .filter_map(|(round, at)| {
+                Some(round? + (now - at).as_millis() as u64 / params.round_ms)
+            })
             .collect();
         rounds.sort_unstable();
         self.status.round = rounds
@@ -144,6 +146,8 @@ impl Inbox {
             .checked_sub(copies(self.feeds.len()))
             .and_then(|index| rounds.get(index))
             .copied();
+        let confirmed = self.feeds.iter().map(|feed| feed.confirmed);
+        self.confirmed = Confirmed::by_servers(confirmed, copies(self.feeds.len()));
     }
 
     /// Any two replicas have every mark that was synced. The third gets a round more to answer,
@@ -169,7 +173,8 @@ impl Inbox {
     fn save(&mut self, io: &mut Io) {
         if self.unshown.0.is_empty() && !self.post_due {
             let cursors = self.feeds.iter().map(|feed| (feed.replica, feed.fetched)).collect();
-            let result = self.ledger.save(io.disk, cursors, self.era());
+            let result =
+                self.ledger.save(io.disk, cursors, &self.config.network.params, self.confirmed);
             let was_failing = std::mem::replace(&mut self.status.disk_failing, result.is_err());
             if let (false, Err(error)) = (was_failing, result) {
                 tracing::error!(%error, "the desk can't record how far it has read");

@@ -2,6 +2,7 @@
 //!
 //! Each pass lists a peer's keys from a cursor, then fetches the missing records. The fetch is
 //! made even when nothing is missing. A cursor moves only once its records are synced here.
+//! No cursor outlives either end's process, so whatever a disk has lost is missed and fetched.
 
 use lanternwire_machine::{Io, NodeId, Steady};
 use lanternwire_protocol::{Digest, Params};
@@ -21,6 +22,9 @@ pub(crate) struct CatchUp {
     pub(crate) peer: NodeId,
     /// Whether a pass has reached the end of the peer's records since this replica started.
     pub(crate) done: bool,
+    /// Whether the peer had itself caught up by the end of the last pass.
+    pub(crate) is_whole: bool,
+    copied: Cursor,
     /// The request that is out.
     asked: u64,
     due: Steady,
@@ -32,11 +36,21 @@ struct Page {
     missing: Vec<Key>,
     next: Cursor,
     more: bool,
+    caught_up: bool,
 }
 
 impl CatchUp {
     pub(crate) fn new(peer: NodeId, now: Steady) -> Self {
-        Self { peer, done: false, asked: 0, due: now, heard: now, page: None }
+        Self {
+            peer,
+            done: false,
+            is_whole: false,
+            copied: Cursor::default(),
+            asked: 0,
+            due: now,
+            heard: now,
+            page: None,
+        }
     }
 
     pub(crate) fn is_silent(&self, params: &Params, now: Steady) -> bool {
@@ -44,13 +58,7 @@ impl CatchUp {
     }
 
     /// Sends the next request, or the last one again, and returns when to be called next.
-    pub(crate) fn poll(
-        &mut self,
-        params: &Params,
-        shelf: &mut Shelf,
-        keys: &Digest,
-        io: &mut Io,
-    ) -> Steady {
+    pub(crate) fn poll(&mut self, params: &Params, keys: &Digest, io: &mut Io) -> Steady {
         if io.now.steady >= self.due {
             // A repeat keeps its id, so that a slow answer to the first still counts.
             if self.asked == 0 {
@@ -62,7 +70,7 @@ impl CatchUp {
                     id,
                     wanted: page.missing.iter().take(MAX_WANTED).copied().collect(),
                 },
-                None => Talk::List { id, after: *shelf.copied(self.peer), keys: Some(*keys) },
+                None => Talk::List { id, after: self.copied, keys: Some(*keys) },
             };
             io.send(self.peer, request.encode(params, 1));
             self.due = io.now.steady + params.round() / if self.page.is_some() { 1 } else { 4 };
@@ -74,8 +82,12 @@ impl CatchUp {
         if listing.id == self.asked && self.page.is_none() {
             let missing =
                 listing.rows.into_iter().map(|(key, _)| key).filter(|key| !shelf.holds(key));
-            self.page =
-                Some(Page { missing: missing.collect(), next: listing.next, more: listing.more });
+            self.page = Some(Page {
+                missing: missing.collect(),
+                next: listing.next,
+                more: listing.more,
+                caught_up: listing.caught_up,
+            });
             (self.asked, self.due, self.heard) = (0, now, now);
         }
     }
@@ -89,7 +101,7 @@ impl CatchUp {
         &mut self,
         (id, answered): (u64, u32),
         params: &Params,
-        shelf: &mut Shelf,
+        shelf: &Shelf,
         now: Steady,
     ) {
         let Some(page) = self.page.as_mut().filter(|_| id == self.asked) else { return };
@@ -97,9 +109,9 @@ impl CatchUp {
         page.missing.retain(|key| !shelf.holds(key));
         (self.asked, self.due, self.heard) = (0, now, now);
         if let Some(page) = self.page.take_if(|page| page.missing.is_empty()) {
-            *shelf.copied(self.peer) = page.next;
+            self.copied = page.next;
             if !page.more {
-                self.done = true;
+                (self.done, self.is_whole) = (true, page.caught_up);
                 self.due = now + params.rounds(PASS_ROUNDS);
             }
         }

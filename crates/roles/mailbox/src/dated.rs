@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{HybridSecret, Rng, Secret};
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{
     Digest, Identity, MailboxId, MailboxKey, Network, NodeId, Params, Round, Signed, codec,
@@ -66,7 +67,13 @@ impl DatedKeys {
 
     /// For a mailbox that signs its own keys, as a witness's does: makes this period's and the
     /// next's, and erases old ones. Returns whether there is anything new to publish.
-    pub fn roll(&mut self, owner: &Identity, now: Round, io: &mut Io) -> bool {
+    pub fn roll(
+        &mut self,
+        owner: &Identity,
+        now: Round,
+        confirmed: Confirmed,
+        io: &mut Io,
+    ) -> bool {
         let period = self.network.params.key_period(now);
         let mut changed = false;
         for period in period..=period + 1 {
@@ -76,15 +83,21 @@ impl DatedKeys {
                 changed = true;
             }
         }
-        self.erase(now);
+        self.erase(confirmed);
         self.save(io);
         changed
     }
 
     /// Takes the keys that `owner` signed for periods still to come.
-    pub(crate) fn merge(&mut self, keys: Vec<DatedKey>, owner: NodeId, now: Round) {
+    pub(crate) fn merge(
+        &mut self,
+        keys: Vec<DatedKey>,
+        owner: NodeId,
+        now: Round,
+        confirmed: Confirmed,
+    ) {
         let params = &self.network.params;
-        let wanted = oldest_period(params, now)..=params.key_period(now) + 2 * PERIODS_AHEAD;
+        let wanted = oldest_period(params, confirmed)..=params.key_period(now) + 2 * PERIODS_AHEAD;
         for key in keys.into_iter().take(KEYS_A_PERIOD * 2 * PERIODS_AHEAD as usize) {
             let body = &key.signed.body;
             let held = self.held.get(&body.period).map_or(&[][..], Vec::as_slice);
@@ -111,7 +124,7 @@ impl DatedKeys {
         }
     }
 
-    pub(crate) fn erase(&mut self, now: Round) {
+    pub(crate) fn erase(&mut self, now: Confirmed) {
         let (before, oldest) = (self.held.len(), oldest_period(&self.network.params, now));
         self.held.retain(|period, _| *period >= oldest);
         self.unsaved |= self.held.len() != before;
@@ -122,6 +135,10 @@ impl DatedKeys {
         if self.unsaved {
             self.unsaved = snapshot::save(io.disk, FILE, 1, &self.all()).is_err();
         }
+    }
+
+    pub(crate) fn is_unsaved(&self) -> bool {
+        self.unsaved
     }
 
     /// The public halves, for `Follower::publish`.
@@ -153,6 +170,6 @@ impl DatedKeys {
     }
 }
 
-fn oldest_period(params: &Params, now: Round) -> u64 {
-    params.key_period(now - SLICE_ROUNDS)
+fn oldest_period(params: &Params, now: Confirmed) -> u64 {
+    params.key_period(now.ago(SLICE_ROUNDS))
 }

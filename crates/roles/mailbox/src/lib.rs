@@ -5,7 +5,8 @@
 //! catch-up suffice. Invariants:
 //! - No delivery leaves until two replicas have synced the slice's fragments.
 //! - A slice with a few tips costs the same writes, syncs and messages as one with none.
-//! - After any start, no slice is answered until a peer has been caught up with.
+//! - After any start or any loss, it compares all that it holds with its peers before it answers.
+//! - Nothing is erased but by a [`Confirmed`] time.
 
 pub mod backlog;
 mod catch_up;
@@ -17,13 +18,14 @@ mod receipts;
 pub mod record;
 mod shelf;
 mod slices;
+mod status;
 mod tags;
 pub mod talk;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_follower::Follower;
-use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer};
+use lanternwire_follower::{Confirmed, Follower};
+use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
 use lanternwire_message::{Era, period};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
@@ -41,6 +43,7 @@ use intake::{Intake, SLICE_ROUNDS};
 use receipts::Receipts;
 use record::{Body, Key, Record};
 use shelf::Shelf;
+pub use status::Status;
 use talk::Talk;
 
 /// The rounds between checkpoints, after which nothing on disk dates a tip within its era.
@@ -59,6 +62,8 @@ pub struct Mailbox {
     identity: Identity,
     /// Empty until a directory names this replica, as for a newsroom that joins after the genesis.
     replica: Option<Replica>,
+    /// Why the store would not open, and when to try again.
+    unopened: Option<(Error, Steady)>,
 }
 
 struct Replica {
@@ -82,6 +87,8 @@ struct Replica {
     next_checkpoint: Round,
     /// The era and the tag period in which expiry last ran.
     expired: (Option<Era>, Option<u64>),
+    confirmed: Confirmed,
+    disk: DiskHealth,
     totals: Totals,
 }
 
@@ -105,28 +112,34 @@ struct Totals {
     packets: u64,
     slices: u64,
     refused_slices: u64,
-    disk_failing: bool,
+}
+
+/// Whether the last write and the last checkpoint failed. One can work while the other doesn't.
+#[derive(Default)]
+struct DiskHealth {
+    write_failed: bool,
+    checkpoint_failed: bool,
 }
 
 impl Mailbox {
     pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
         let follower = Follower::open(network, identity.id(), io);
-        let mut mailbox = Self { follower, identity, replica: None };
+        let mut mailbox = Self { follower, identity, replica: None, unopened: None };
         mailbox.find_place(io)?;
         Ok(mailbox)
     }
 
     /// Whether it has caught up and holds a key for the present.
     pub fn is_ready(&self) -> bool {
-        self.replica.as_ref().is_some_and(|one| {
-            one.may_answer() && one.keys.secrets(one.totals.round).next().is_some()
-        })
+        self.report().ready
     }
 
     fn find_place(&mut self, io: &mut Io) -> Result<(), Error> {
-        if !self.follower.take_moved() {
+        let retry = self.unopened.take_if(|(_, due)| io.now.steady >= *due).is_some();
+        if !self.follower.take_moved() && !retry {
             return Ok(());
         }
+        self.unopened = None;
         let roster = self.follower.newest().clone();
         // When a newsroom replaces a replica, the others start afresh from their disks.
         if !self.replica.as_ref().is_some_and(|replica| replica.is_listed_in(&roster)) {
@@ -173,32 +186,14 @@ impl Machine for Mailbox {
         let wait = self.follower.poll(io);
         if let Err(error) = self.find_place(io) {
             tracing::error!(%error, "the mailbox can't open its store");
+            let pause = self.follower.network().params.rounds(CHECKPOINT_ROUNDS);
+            self.unopened = Some((error, io.now.steady + pause));
         }
         self.replica.as_mut().map_or(wait, |replica| wait.min(replica.poll(&self.follower, io)))
     }
 
     fn status(&self) -> serde_json::Value {
-        let Some(replica) = &self.replica else {
-            return serde_json::json!({ "role": "mailbox", "ready": false, "problem": "no directory lists this replica yet" });
-        };
-        let Totals { round, packets, slices, refused_slices, disk_failing } = replica.totals;
-        // The number of records is left out: read each round, it would date every tip.
-        serde_json::json!({
-            "role": "mailbox",
-            "mailbox": replica.mailbox,
-            "round": round,
-            "epoch": self.follower.newest().epoch,
-            "ready": self.is_ready(),
-            "caught_up": replica.caught_up,
-            "disk_failing": disk_failing,
-            "key_periods": replica.keys.periods().len(),
-            "packets": packets,
-            "slices": slices,
-            "refused_slices": refused_slices + replica.backlog.refused,
-            "lapsed_slices": replica.backlog.lapsed,
-            "slices_waiting": replica.backlog.waiting(),
-            "open_commits": replica.commits.len(),
-        })
+        serde_json::to_value(self.report()).expect("a status is plain data")
     }
 }
 
@@ -235,6 +230,8 @@ impl Replica {
             unwritten_marks: BTreeMap::new(),
             next_checkpoint: round + CHECKPOINT_ROUNDS,
             expired: (None, None),
+            confirmed: follower.confirmed(io.now),
+            disk: DiskHealth::default(),
             totals: Totals::default(),
         }))
     }
@@ -274,18 +271,26 @@ impl Replica {
     }
 
     fn may_answer(&self) -> bool {
-        self.peers.is_empty() || self.peers.iter().any(|peer| peer.done)
+        self.caught_up || self.peers.iter().any(|peer| peer.done && peer.is_whole)
+    }
+
+    fn keep_time(&mut self, follower: &Follower, io: &Io) {
+        (self.totals.round, self.confirmed) = (follower.round(io.now), follower.confirmed(io.now));
     }
 
     fn poll(&mut self, follower: &Follower, io: &mut Io) -> Duration {
         let (now, params) = (io.now.steady, self.params);
-        self.totals.round = follower.round(io.now);
+        self.keep_time(follower, io);
         self.flush(io);
-        self.caught_up |= self.may_answer()
+        if self.shelf.take_lost() {
+            self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
+            self.caught_up = false;
+        }
+        self.caught_up |= (self.peers.is_empty() || self.peers.iter().any(|peer| peer.done))
             && self.peers.iter().all(|peer| peer.done || peer.is_silent(&params, now));
         let mut wait = params.round() / 4;
         for peer in &mut self.peers {
-            wait = wait.min(peer.poll(&params, &mut self.shelf, &self.keys_digest, io) - now);
+            wait = wait.min(peer.poll(&params, &self.keys_digest, io) - now);
         }
         for slice in
             self.commits.retry(params.round() / 2, params.rounds(Params::DELIVERY_ROUNDS), io)
@@ -295,7 +300,7 @@ impl Replica {
         let more = self.open_slices(follower, io);
         let writing = !self.write.waiting.is_empty();
         if !writing || self.shelf.ring_is_full() {
-            self.keep_house(follower, io);
+            self.keep_house(io);
         }
         // Returning before the write lets the copies leave, so the peers sync while this one does.
         if writing || more { Duration::ZERO } else { wait }
@@ -311,7 +316,7 @@ impl Replica {
         let marks: Vec<Record> = marks.cloned().collect();
         records.extend(self.unwritten_marks.values().cloned());
         let result = self.shelf.write(io.disk, records, len);
-        if !self.note(result) {
+        if !note(&mut self.disk.write_failed, result) {
             let room = MAX_UNWRITTEN.saturating_sub(self.unwritten_marks.len());
             self.unwritten_marks
                 .extend(marks.into_iter().take(room).map(|mark| (mark.key(), mark)));
@@ -326,7 +331,7 @@ impl Replica {
                     self.peers[peer].stored(
                         (id, answered),
                         &self.params,
-                        &mut self.shelf,
+                        &self.shelf,
                         io.now.steady,
                     );
                 }
@@ -334,40 +339,41 @@ impl Replica {
         }
     }
 
-    fn keep_house(&mut self, follower: &Follower, io: &mut Io) {
-        let round = self.totals.round;
-        let (era, oldest_period) = (Era::of(&self.params, round), period(round - SLICE_ROUNDS));
-        // Erasing can't be undone, so it waits until most witnesses have had their say on the time.
-        let timed = 2 * follower.pongs(io.now).count() > follower.network().seats.len();
-        if timed && self.expired.0 != Some(era) && self.shelf.expire(io.disk, era).is_ok() {
+    fn keep_house(&mut self, io: &mut Io) {
+        let (round, confirmed) = (self.totals.round, self.confirmed);
+        let era = Era::of(&self.params, confirmed.round());
+        if self.expired.0 != Some(era)
+            && self.shelf.expire(io.disk, &self.params, confirmed).is_ok()
+        {
             self.expired.0 = Some(era);
         }
-        if timed && self.expired.1.replace(oldest_period) != Some(oldest_period) {
+        let oldest_period = period(confirmed.ago(SLICE_ROUNDS));
+        if self.expired.1.replace(oldest_period) != Some(oldest_period) {
             self.shelf.tags().advance(oldest_period);
         }
         let due = round.0.abs_diff(self.next_checkpoint.0) > CHECKPOINT_ROUNDS
             || round >= self.next_checkpoint;
-        if due || (self.shelf.ring_is_full() && !self.totals.disk_failing) {
+        if due || (self.shelf.ring_is_full() && !self.disk.checkpoint_failed) {
             self.next_checkpoint = round + CHECKPOINT_ROUNDS;
-            if timed {
-                self.keys.erase(round);
-            }
+            self.keys.erase(confirmed);
             self.keys.save(io);
-            let tidied = self.receipts.tidy(io.disk, &self.params, round);
-            let result = self.shelf.checkpoint(io.disk, era).and(tidied);
-            self.note(result);
+            let tidied = self.receipts.tidy(io.disk, &self.params, confirmed);
+            let result = self.shelf.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
+            note(&mut self.disk.checkpoint_failed, result);
         }
     }
+}
 
-    /// Logs a failing disk once, not once a write. Returns whether the step worked.
-    fn note(&mut self, result: Result<(), Error>) -> bool {
-        let was_failing = std::mem::replace(&mut self.totals.disk_failing, result.is_err());
-        match &result {
-            Err(error) if !was_failing => {
-                tracing::error!(%error, "the mailbox confirms nothing that it can't store")
-            }
-            _ => {}
-        }
-        result.is_ok()
+impl DiskHealth {
+    fn is_failing(&self) -> bool {
+        self.write_failed || self.checkpoint_failed
     }
+}
+
+/// Logs a failing disk once, not once a write. Returns whether the step worked.
+fn note(failed: &mut bool, result: Result<(), Error>) -> bool {
+    if let (false, Err(error)) = (std::mem::replace(failed, result.is_err()), &result) {
+        tracing::error!(%error, "the mailbox confirms nothing that it can't store");
+    }
+    result.is_ok()
 }

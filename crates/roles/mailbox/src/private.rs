@@ -4,6 +4,7 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
 use lanternwire_message::Era;
 use lanternwire_protocol::{NewsroomCard, Signed};
+use lanternwire_store::Error;
 
 use crate::dated::DatedKey;
 use crate::record::{Key, Record};
@@ -25,7 +26,7 @@ impl Replica {
         if peer.is_none() && !self.desks().any(|desk| desk == from) {
             return;
         }
-        self.totals.round = follower.round(io.now);
+        self.keep_time(follower, io);
         let params = self.params;
         match (Talk::decode(private), peer) {
             (Some(Talk::Put { id, records }), _) => {
@@ -41,28 +42,27 @@ impl Replica {
                 let (mut rows, next, more) = self.shelf.list(after, peer.is_none());
                 let unwritten = self.unwritten_marks.iter().filter(|_| peer.is_none());
                 rows.extend(unwritten.map(|(key, mark)| (*key, mark.era)));
-                let (caught_up, now) = (self.caught_up, self.totals.round);
+                let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
+                let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
                 let (periods, card) = (self.keys.periods(), self.card.clone());
-                let listing = Listing { id, rows, next, more, caught_up, now, periods, card };
+                let listing =
+                    Listing { id, rows, next, more, caught_up, now, confirmed, periods, card };
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
             }
             (Some(Talk::Listing(listing)), Some(peer)) => {
                 self.peers[peer].listed(*listing, &self.shelf, io.now.steady)
             }
             (Some(Talk::Fetch { id, wanted }), _) => {
-                let fetched = self.fetch(id, wanted, peer.is_none(), io);
-                io.send(from, fetched.encode(&params, 2));
+                // After a failed read it says nothing, and is asked again.
+                if let Ok(fetched) = self.fetch(id, wanted, peer.is_none(), io) {
+                    io.send(from, fetched.encode(&params, 2));
+                }
             }
             (Some(Talk::Fetched { id, answered, records }), Some(peer))
                 if self.peers[peer].expects(id) =>
             {
                 if records.is_empty() {
-                    self.peers[peer].stored(
-                        (id, answered),
-                        &params,
-                        &mut self.shelf,
-                        io.now.steady,
-                    );
+                    self.peers[peer].stored((id, answered), &params, &self.shelf, io.now.steady);
                 } else {
                     self.stage(records, private.len(), Waiter::Fetch { peer, id, answered });
                 }
@@ -75,10 +75,12 @@ impl Replica {
     /// Adds records to the next write, which grows by the size of the message that carried them.
     pub(crate) fn stage(&mut self, mut records: Vec<Record>, len: usize, waiter: Waiter) {
         let (era, offered) = (Era::of(&self.params, self.totals.round), records.len());
-        records.retain(|record| record.is_acceptable(&self.params, era));
-        // A put that lost a record here, say to a wrong clock, must not be called synced.
+        records.retain(|record| record.is_acceptable(&self.params, self.confirmed));
+        // A put that lost a record here must not be called synced.
         let whole = records.len() == offered || matches!(waiter, Waiter::Fetch { .. });
-        if whole && self.write.len < MAX_STAGED {
+        // What is dated well ahead is offered again, by when one of the two clocks may be right.
+        let timely = records.iter().all(|record| record.era <= era.plus(1));
+        if whole && timely && self.write.len < MAX_STAGED {
             self.write.records.append(&mut records);
             // On disk each record also has its number, which the margin covers for a few.
             self.write.len += len + len / 64;
@@ -86,7 +88,13 @@ impl Replica {
         }
     }
 
-    fn fetch(&self, id: u64, wanted: Vec<Key>, for_desk: bool, io: &mut Io) -> Talk {
+    fn fetch(
+        &mut self,
+        id: u64,
+        wanted: Vec<Key>,
+        for_desk: bool,
+        io: &mut Io,
+    ) -> Result<Talk, Error> {
         let (mut records, mut bytes, mut answered) = (Vec::new(), 0, 0);
         for key in wanted.into_iter().take(MAX_WANTED) {
             let keys = match key {
@@ -95,7 +103,8 @@ impl Replica {
                 }
                 _ => vec![key],
             };
-            for record in keys.iter().filter_map(|key| self.shelf.read(io.disk, key)) {
+            for key in keys {
+                let Some(record) = self.shelf.read(io.disk, &key)? else { continue };
                 bytes += borsh::object_length(&record).expect("records always encode");
                 records.push(record);
             }
@@ -104,7 +113,7 @@ impl Replica {
                 break;
             }
         }
-        Talk::Fetched { id, answered, records }
+        Ok(Talk::Fetched { id, answered, records })
     }
 
     fn take_keys(
@@ -121,7 +130,7 @@ impl Replica {
                 && Some(rank(card)) > self.card.as_ref().map(rank)
                 && card.check_from(self.root).is_ok()
         });
-        self.keys.merge(dated, self.root, self.totals.round);
+        self.keys.merge(dated, self.root, self.totals.round, self.confirmed);
         self.keys.save(io);
         self.card = card.or(self.card.take());
         self.publish(follower, io);

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::Disk;
 use lanternwire_protocol::{BatchId, Evidence, Params, Proof, Receipt, Round, Signed};
 use lanternwire_store::{Error, Journal};
@@ -62,16 +63,16 @@ impl Receipts {
         &mut self,
         disk: &mut dyn Disk,
         params: &Params,
-        now: Round,
+        now: Confirmed,
     ) -> Result<(), Error> {
-        self.live.retain(|batch, _| batch.round + SLICE_ROUNDS >= now);
-        let old = self.segments.iter().rfind(|(_, first)| **first + params.list_rounds < now);
+        self.live.retain(|batch, _| batch.round >= now.ago(SLICE_ROUNDS));
+        let old = self.segments.iter().rfind(|(_, first)| **first < now.ago(params.list_rounds));
         if let Some((&needed, _)) = old {
             self.segments.retain(|segment, _| *segment >= needed);
             self.journal.drop_before(disk, needed)?;
         }
         match self.segments.get(&self.journal.end().segment) {
-            Some(first) if *first + params.list_rounds / 2 < now => {
+            Some(first) if *first < now.ago(params.list_rounds / 2) => {
                 self.journal.roll(disk).map(drop)
             }
             _ => self.journal.sync(disk),

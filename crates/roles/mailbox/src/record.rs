@@ -2,6 +2,7 @@
 //! route or round it came by.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_follower::Confirmed;
 use lanternwire_message::{Era, Fragment, MAX_WHOLE, MessageId, Parcel, period};
 use lanternwire_protocol::Params;
 
@@ -55,9 +56,9 @@ impl Record {
         }
     }
 
-    /// Whether it is within every bound, and its time has come and not passed.
-    pub(crate) fn is_acceptable(&self, params: &Params, now: Era) -> bool {
-        self.era.is_live(now)
+    /// Whether it is within every bound, and has not expired.
+    pub(crate) fn is_acceptable(&self, params: &Params, now: Confirmed) -> bool {
+        !self.era.has_expired(Era::of(params, now.round()))
             && match &self.body {
                 Body::Fragment(Fragment { piece, .. }) => {
                     let room = Fragment::room_in(params);

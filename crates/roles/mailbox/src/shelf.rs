@@ -7,8 +7,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, NodeId};
 use lanternwire_message::Era;
+use lanternwire_protocol::Params;
 use lanternwire_store::{Error, Journal, Position};
 
 use crate::record::{Body, Key, Record, TipKey};
@@ -19,14 +21,15 @@ use crate::talk::{Cursor, MAX_ROWS};
 const RING_BYTES: u64 = 16 << 20;
 const SEGMENT_BYTES: u64 = 256 << 20;
 
-/// The starts that are remembered. A cursor from an earlier one lists everything again.
-const MAX_RUNS: usize = 64;
-
 pub(crate) struct Shelf {
     recent: Journal<Block>,
     kept: Journal<Entry>,
     set: Set,
-    state: State,
+    /// Names this order of storing: see [`Cursor`].
+    run: u64,
+    /// The next record's number.
+    next: u64,
+    lost: bool,
     /// The records in `recent`, with their numbers. Those from `synced` on are not yet durable.
     fresh: Vec<(u64, Record)>,
     synced: usize,
@@ -36,8 +39,8 @@ pub(crate) struct Shelf {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Block {
-    /// The run that wrote it, and the first number of that run.
-    run: Cursor,
+    /// Unused. It keeps the layout of version 1.
+    reserved: [u8; 16],
     records: Vec<(u64, Record)>,
     padding: Vec<u8>,
 }
@@ -48,13 +51,11 @@ enum Entry {
     State(State),
 }
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct State {
     next: u64,
-    /// Each start that this disk has seen, with its first number. The last is the present one.
-    runs: Vec<Cursor>,
-    /// How far each peer has been copied. It is stored after the copies, so it is true of any disk.
-    peers: BTreeMap<NodeId, Cursor>,
+    /// Written empty. They keep the layout of version 1.
+    reserved: (Vec<Cursor>, BTreeMap<NodeId, Cursor>),
 }
 
 /// The index of all synced records.
@@ -99,8 +100,8 @@ impl Set {
         self.rows.push(Row { number, key, era: record.era, for_desk });
     }
 
-    fn expire(&mut self, now: Era) {
-        for Row { key, .. } in self.rows.extract_if(.., |row| row.era.has_expired(now)) {
+    fn forget(&mut self, gone: impl Fn(&Row) -> bool) {
+        for Row { key, .. } in self.rows.extract_if(.., |row| gone(row)) {
             self.places.remove(&key);
             if let Key::Fragment { tip, .. } = key
                 && let Some(held @ 2..) = self.fragments.remove(&tip)
@@ -128,9 +129,6 @@ impl Shelf {
             Entry::State(stored) => state = stored,
         })?;
         let recent = Journal::open(disk, "recent", 1, |_, block: Block| {
-            if !state.runs.contains(&block.run) {
-                state.runs.push(block.run);
-            }
             for (number, record) in block.records {
                 if number >= state.next {
                     set.add(number, &record, Place::Fresh(fresh.len()));
@@ -139,9 +137,8 @@ impl Shelf {
                 }
             }
         })?;
-        state.runs.push(Cursor { run, next: state.next });
-        state.runs.drain(..state.runs.len().saturating_sub(MAX_RUNS));
-        Ok(Self { recent, kept, set, state, synced: fresh.len(), fresh, segments })
+        let (next, synced) = (state.next, fresh.len());
+        Ok(Self { recent, kept, set, run, next, lost: false, synced, fresh, segments })
     }
 
     /// Writes the records that are new, padded to `len` bytes, and syncs.
@@ -152,12 +149,13 @@ impl Shelf {
         len: usize,
     ) -> Result<(), Error> {
         let new = records.into_iter().filter(|record| !self.holds(&record.key()));
-        let records: Vec<(u64, Record)> = (self.state.next..).zip(new).collect();
+        let records: Vec<(u64, Record)> = (self.next..).zip(new).collect();
         let used = borsh::object_length(&records).expect("records always encode");
-        let block = Block { run: self.run(), records, padding: vec![0; len.saturating_sub(used)] };
+        let block =
+            Block { reserved: [0; 16], records, padding: vec![0; len.saturating_sub(used)] };
         self.recent.append(disk, &block)?;
         // Should the sync fail, the journal makes these durable with the next that succeeds.
-        self.state.next += block.records.len() as u64;
+        self.next += block.records.len() as u64;
         self.fresh.extend(block.records);
         self.sync(disk)
     }
@@ -187,7 +185,7 @@ impl Shelf {
         for (number, record) in &self.fresh {
             moved.push(self.kept.append(disk, &Entry::Record(*number, record.clone()))?);
         }
-        self.kept.append(disk, &Entry::State(self.state.clone()))?;
+        self.kept.append(disk, &Entry::State(State { next: self.next, ..State::default() }))?;
         self.kept.sync(disk)?;
         let newest = self.segments.entry(self.kept.end().segment).or_insert(now);
         for ((_, record), at) in self.fresh.drain(..).zip(moved) {
@@ -202,8 +200,14 @@ impl Shelf {
     }
 
     /// Forgets what has expired, and deletes the segments that hold nothing else.
-    pub(crate) fn expire(&mut self, disk: &mut dyn Disk, now: Era) -> Result<(), Error> {
-        self.set.expire(now);
+    pub(crate) fn expire(
+        &mut self,
+        disk: &mut dyn Disk,
+        params: &Params,
+        now: Confirmed,
+    ) -> Result<(), Error> {
+        let now = Era::of(params, now.round());
+        self.set.forget(|row| row.era.has_expired(now));
         self.segments.retain(|_, newest| !newest.has_expired(now));
         self.kept.drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))
     }
@@ -212,34 +216,38 @@ impl Shelf {
         self.set.places.contains_key(key)
     }
 
-    pub(crate) fn read(&self, disk: &mut dyn Disk, key: &Key) -> Option<Record> {
-        match *self.set.places.get(key)? {
-            Place::Fresh(index) => Some(self.fresh[index].1.clone()),
-            Place::Kept(at) => match self.kept.read(disk, at) {
-                Ok(Entry::Record(_, record)) => Some(record),
-                _ => None,
-            },
+    /// A record that proves damaged is forgotten, so that it is fetched again.
+    pub(crate) fn read(&mut self, disk: &mut dyn Disk, key: &Key) -> Result<Option<Record>, Error> {
+        let entry = match self.set.places.get(key) {
+            None => return Ok(None),
+            Some(Place::Fresh(index)) => return Ok(Some(self.fresh[*index].1.clone())),
+            Some(Place::Kept(at)) => self.kept.read(disk, *at),
+        };
+        match entry {
+            Ok(Entry::Record(_, record)) => Ok(Some(record)),
+            Ok(Entry::State(_)) | Err(Error::Damaged { .. }) => {
+                self.set.forget(|row| row.key == *key);
+                (self.run, self.lost) = (self.run.wrapping_add(1), true);
+                Ok(None)
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Whether a record has been forgotten since this was last asked.
+    pub(crate) fn take_lost(&mut self) -> bool {
+        std::mem::take(&mut self.lost)
     }
 
     /// The rows from `after` on, where they end, and whether more follow.
     pub(crate) fn list(&self, after: Cursor, for_desk: bool) -> (Vec<(Key, Era)>, Cursor, bool) {
-        let runs = &self.state.runs;
-        let from = runs.iter().position(|run| run.run == after.run).map_or(0, |index| {
-            // An old disk may have lost the end of that run, and given its numbers out again.
-            runs.get(index + 1).map_or(after.next, |following| after.next.min(following.next))
-        });
+        let from = if after.run == self.run { after.next } else { 0 };
         let rest = &self.set.rows[self.set.rows.partition_point(|row| row.number < from)..];
         let page = &rest[..rest.len().min(MAX_ROWS)];
         let rows =
             page.iter().filter(|row| row.for_desk || !for_desk).map(|row| (row.key, row.era));
-        let next =
-            Cursor { run: self.run().run, next: page.last().map_or(from, |row| row.number + 1) };
+        let next = Cursor { run: self.run, next: page.last().map_or(from, |row| row.number + 1) };
         (rows.collect(), next, page.len() < rest.len())
-    }
-
-    pub(crate) fn copied(&mut self, peer: NodeId) -> &mut Cursor {
-        self.state.peers.entry(peer).or_default()
     }
 
     pub(crate) fn tags(&mut self) -> &mut Tags {
@@ -248,9 +256,5 @@ impl Shelf {
 
     pub(crate) fn len(&self) -> usize {
         self.set.rows.len()
-    }
-
-    fn run(&self) -> Cursor {
-        *self.state.runs.last().expect("opening adds a run")
     }
 }

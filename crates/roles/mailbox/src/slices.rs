@@ -46,7 +46,9 @@ impl Replica {
             let answer = |payload, io: &mut Io| match payload {
                 Payload::Tip(fragment) => {
                     let record = Record { era, body: Body::Fragment(fragment) };
-                    if self.shelf.len() >= MAX_RECORDS || !record.is_acceptable(&params, era) {
+                    if self.shelf.len() >= MAX_RECORDS
+                        || !record.is_acceptable(&params, self.confirmed)
+                    {
                         return Answer::Nothing;
                     }
                     // A duplicate is copied too: nothing says that its first copy reached a peer.
@@ -104,7 +106,7 @@ fn parcel(
     let (which, key, index) = poll
         .wants()
         .find_map(|(which, tag, index)| Some((which, shelf.tags().find(period, tag)?, index)))?;
-    let Body::Parcel { parcel, .. } = shelf.read(io.disk, &key)?.body else { return None };
+    let Body::Parcel { parcel, .. } = shelf.read(io.disk, &key).ok()??.body else { return None };
     // A phone that was part way through another parcel may ask past the end of this one.
     let fragment = parcel.fragment(params, index).or_else(|| parcel.fragment(params, 0))?;
     Some(Answer::Parcel { which, fragment })

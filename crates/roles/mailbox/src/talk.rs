@@ -56,8 +56,8 @@ pub enum Talk {
     Opened(Vec<(u16, Round)>),
 }
 
-/// A place in one replica's order of storing. The run is drawn at each start, so a cursor into
-/// a history that an old or empty disk has lost is recognised, and the listing starts again.
+/// A place in one replica's order of storing. The run changes at each start and each loss, and a
+/// cursor from another run lists everything again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     pub run: u64,
@@ -73,7 +73,9 @@ pub struct Listing {
     pub more: bool,
     /// Whether the replica has caught up with its peers since it started.
     pub caught_up: bool,
-    pub now: Round,
+    /// The round that it works by, if it has one, and the last that witnesses have confirmed.
+    pub now: Option<Round>,
+    pub confirmed: Round,
     /// The periods for which it holds a key, and the newest card.
     pub periods: Vec<u64>,
     pub card: Option<Signed<NewsroomCard>>,

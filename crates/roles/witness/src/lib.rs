@@ -153,8 +153,8 @@ impl Witness {
             None => DatedKeys::open(follower.network(), MailboxId(seat as u16), io)?,
         };
         let keys = self.keys.insert(keys);
-        // A wall clock that is days ahead would erase the keys that phones are using.
-        if self.settled && keys.roll(identity, self.round, io) || first {
+        let confirmed = follower.confirmed(io.now);
+        if self.settled && keys.roll(identity, self.round, confirmed, io) || first {
             follower.publish(Bundle { keys: keys.signed(), cards: Vec::new() }, io);
         }
         Ok(())
@@ -178,7 +178,8 @@ impl Witness {
         if round.0.is_multiple_of(REVIEW_ROUNDS) {
             self.review_charges(io);
         }
-        let stored = self.roll_keys(io).and(self.verdicts.tidy(round, io.disk));
+        let confirmed = self.station.follower.confirmed(io.now);
+        let stored = self.roll_keys(io).and(self.verdicts.tidy(confirmed, io.disk));
         if let (Err(error), false) = (&stored, self.totals.disk_failing) {
             tracing::warn!("{error}");
         }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_follower::Confirmed;
 use lanternwire_machine::Disk;
 use lanternwire_protocol::{BatchId, Params, Receipt, Round, Signed, Verdict};
 use lanternwire_store::{Error, Journal, Position};
@@ -64,7 +65,7 @@ impl Verdicts {
     }
 
     /// Syncs, and forgets what has grown old. Call it once a round.
-    pub fn tidy(&mut self, now: Round, disk: &mut dyn Disk) -> Result<(), Error> {
+    pub fn tidy(&mut self, now: Confirmed, disk: &mut dyn Disk) -> Result<(), Error> {
         self.returned.tidy(now, disk).and(self.failed.tidy(now, disk))
     }
 }
@@ -106,8 +107,8 @@ impl Shelf {
         }
     }
 
-    fn tidy(&mut self, now: Round, disk: &mut dyn Disk) -> Result<(), Error> {
-        let old = self.begun.is_some_and(|(_, round)| now >= round + self.segment_rounds);
+    fn tidy(&mut self, now: Confirmed, disk: &mut dyn Disk) -> Result<(), Error> {
+        let old = self.begun.is_some_and(|(_, round)| now.ago(self.segment_rounds - 1) > round);
         if !old && self.journal.end().offset < SEGMENT_BYTES {
             return self.journal.sync(disk);
         }
@@ -142,7 +143,7 @@ mod tests {
                 verdicts = Verdicts::open(&params, disk).unwrap();
             }
             verdicts.put(&batch(round), verdict.clone(), Round(round), disk);
-            verdicts.tidy(Round(round), disk).unwrap();
+            verdicts.tidy(Confirmed::by_servers([Round(round)], 1), disk).unwrap();
             assert!(verdicts.get(&batch(round.saturating_sub(40)), disk).is_some(), "{round}");
             assert!(verdicts.len() <= 55 && disk.list().unwrap().len() <= 6, "{round}");
         }

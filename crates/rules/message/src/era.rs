@@ -39,9 +39,4 @@ impl Era {
     pub fn has_expired(self, now: Self) -> bool {
         self.plus(Self::LIFE) <= now
     }
-
-    /// Whether something made in this era is good in `now`. Its maker's clock may be a little ahead.
-    pub fn is_live(self, now: Self) -> bool {
-        !self.has_expired(now) && self <= now.plus(1)
-    }
 }

@@ -54,6 +54,8 @@ pub struct Ping {
     pub sent: u64,
     /// The network's time in microseconds since 1970, if witnesses have agreed on it to the sender.
     pub time: Option<u64>,
+    /// The same by its wall clock. It can bear out a witness's, after the whole network was off.
+    pub wall: u64,
     /// A relay's offer for the next epoch. A relay that leaves it out asks not to be placed.
     pub descriptor: Option<Signed<Descriptor>>,
 }

@@ -1,8 +1,10 @@
-//! Wall clocks that step by an hour, on more seats than could be outvoted.
+//! Wall clocks that are wrong by an hour or a year, on more seats than could be outvoted.
 
 use lanternwire_sim::Simulation;
+use lanternwire_trial::Role;
 
 const HOURS: [i64; 2] = [3_600_000, -3_600_000];
+const YEARS: [i64; 2] = [365 * 86_400_000, -365 * 86_400_000];
 
 /// Also checks that the network has kept the true time.
 fn survives(faults: &str) {
@@ -16,11 +18,18 @@ traffic = {{ phones = 24, rate = 40, tip_share = 0.3, reply_share = 0.3, tip_byt
 fault = [{faults}]
 "#
     ));
+    while simulation.step() {
+        let round = simulation.cast().round_at(simulation.now_ms()).0;
+        for node in simulation.cast().plan.nodes().filter(|node| node.role == Role::Relay) {
+            let status = simulation.world.status(simulation.node(node));
+            assert!(status["round"].as_u64() <= Some(round + 1), "{round}: {status}");
+        }
+    }
     let report = simulation.finish();
     assert!(report.passed(), "{:#?}", report.broken);
     let cast = simulation.cast();
     let round = cast.round_at(simulation.now_ms()).0;
-    for relay in cast.plan.nodes().filter(|node| node.role == lanternwire_trial::Role::Relay) {
+    for relay in cast.plan.nodes().filter(|node| node.role == Role::Relay) {
         let status = simulation.world.status(simulation.node(relay));
         assert!(status["round"].as_u64().unwrap().abs_diff(round) <= 1, "{round}: {status}");
         assert!(status["epoch"].as_u64().unwrap() >= round / 15 - 1, "{round}: {status}");
@@ -52,5 +61,28 @@ fn witnesses_that_restart_on_a_wrong_hour_take_the_time_from_the_relays() {
             survives(&format!("{kill}, {}", skew(4, 3.5, 3.0, ms)));
             survives(&format!("{kill}, {}", skew(4, 1.0, 2.5, ms)));
         }
+    }
+}
+
+fn kill(role: &str, count: u32, at_s: f64, for_s: f64) -> String {
+    format!(
+        r#"{{ kind = "kill", role = "{role}", count = {count}, at_s = {at_s}, for_s = {for_s} }}"#
+    )
+}
+
+#[test]
+fn witnesses_that_all_start_on_a_wrong_clock_while_no_relay_remembers_move_no_round() {
+    for ms in [HOURS, YEARS].concat() {
+        let kills = [kill("authority", 4, 3.0, 1.0), kill("relay", 15, 3.0, 1.0)].join(", ");
+        survives(&format!("{kills}, {}", skew(4, 3.5, 3.0, ms)));
+        survives(&format!("{kills}, {}", skew(4, 1.0, 2.5, ms)));
+    }
+}
+
+#[test]
+fn relays_that_start_on_a_wrong_year_while_witnesses_are_away_move_no_round() {
+    for ms in YEARS {
+        let kills = [kill("authority", 4, 3.0, 4.0), kill("relay", 15, 3.5, 0.5)].join(", ");
+        survives(&format!("{kills}, {}", skew(15, 3.0, 6.0, ms).replace("authority", "relay")));
     }
 }

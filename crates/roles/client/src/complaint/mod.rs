@@ -114,7 +114,8 @@ impl Complaints {
         self.review(cx.view.newest(), &cx.view.network.params);
         while !self.out {
             let case = self.queue.front_mut()?;
-            let forgotten = cx.round > case.complaint.batch.round + case.setting.params.list_rounds;
+            let forgotten =
+                cx.view.confirmed.ago(case.setting.params.list_rounds) > case.complaint.batch.round;
             match case.witnesses.last().filter(|_| !forgotten) {
                 Some(_) if case.patience.pause > 0 => {
                     case.patience.pause -= 1;

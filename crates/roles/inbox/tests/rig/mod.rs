@@ -1,5 +1,5 @@
 //! One newsroom in a simulated world: three real replicas and a desk, with stand-ins for the
-//! witness and the exit, so that a test decides each slice and who is offered it.
+//! witness and the relays, so that a test decides each slice and who is offered it.
 #![allow(dead_code, reason = "each test file uses its own part")]
 
 use std::convert::Infallible;
@@ -28,9 +28,13 @@ pub struct Rig {
     pub replicas: Vec<Handle<Mailbox>>,
     pub witness: Handle<StandIn>,
     pub exit: Handle<StandIn>,
+    /// The exit and enough of its cascade to be a majority.
+    pub relays: [Handle<StandIn>; 3],
     pub rng: Rng,
     /// Each slice gets a batch of its own, so that no two receipts are a fork.
     next_cascade: u16,
+    /// The time by which every wall clock has been put forward, since a world lasts only weeks.
+    pub skipped: Duration,
 }
 
 /// Follows the network, answers pings, and keeps whatever else it hears.
@@ -94,8 +98,9 @@ impl Rig {
         let mut rng = Rng::seed_from_u64(1);
         let coalition = Coalition::generate(Spec::named(params, 1, HOPS, 2), &mut rng).unwrap();
         let (mut world, roster) = (World::new(1, 0), first_epoch(&coalition));
-        let [witness, exit] = [coalition.authorities[0].witness.id(), coalition.relays[4].id()]
-            .map(|id| {
+        let relay = |hop: usize| coalition.relays[hop].id();
+        let [witness, exit, relays @ ..] =
+            [coalition.authorities[0].witness.id(), relay(4), relay(3), relay(2)].map(|id| {
                 let (network, roster) = (coalition.network.clone(), roster.clone());
                 world.add(Place::server(id), move |io| {
                     let mut follower = Follower::open(network.clone(), id, io);
@@ -105,7 +110,20 @@ impl Rig {
             });
         let replica = |identity| add_replica(&mut world, &coalition.network, identity);
         let replicas = coalition.newsrooms[0].replicas.iter().map(replica).collect();
-        Self { world, coalition, params, roster, replicas, witness, exit, rng, next_cascade: 0 }
+        let relays = [exit, relays[0], relays[1]];
+        Self {
+            world,
+            coalition,
+            params,
+            roster,
+            replicas,
+            witness,
+            exit,
+            relays,
+            rng,
+            next_cascade: 0,
+            skipped: Duration::ZERO,
+        }
     }
 
     /// Publishes an epoch in which a new server takes one replica's place.
@@ -130,7 +148,7 @@ impl Rig {
     }
 
     pub fn round(&self) -> Round {
-        Round(self.world.elapsed().as_millis() as u64 / self.params.round_ms)
+        Round((self.world.elapsed() + self.skipped).as_millis() as u64 / self.params.round_ms)
     }
 
     pub fn keys(&self) -> &KeyRing {
@@ -148,15 +166,40 @@ impl Rig {
         self.world.start(node).unwrap();
     }
 
-    /// Switches everything off for a long while.
-    pub fn sleep(&mut self, time: Duration, desk: impl Into<Node>) {
-        let mut nodes: Vec<Node> = vec![self.witness.into(), self.exit.into(), desk.into()];
+    /// Every machine that is running.
+    pub fn running(&self, desk: impl Into<Node>) -> Vec<Node> {
+        let mut nodes: Vec<Node> = vec![self.witness.into(), desk.into()];
+        nodes.extend(self.relays.iter().map(|relay| relay.0));
         nodes.extend(self.replicas.iter().map(|replica| replica.0));
         nodes.retain(|node| self.world.is_up(*node));
+        nodes
+    }
+
+    /// Switches everything off for a while.
+    pub fn switch_off(&mut self, time: Duration, desk: impl Into<Node>) {
+        let nodes = self.running(desk);
         nodes.iter().for_each(|node| self.world.kill(*node));
         self.world.run_for(time);
         nodes.iter().for_each(|node| self.world.start(*node).unwrap());
         self.run(6);
+    }
+
+    /// Lets a long while pass. Its last day goes by in short steps, since nothing is erased for
+    /// a day after a great leap.
+    pub fn sleep(&mut self, time: Duration, desk: impl Into<Node>) {
+        let (desk, step) = (desk.into(), Duration::from_hours(12).min(time / 2));
+        for part in [time - 2 * step, step, step] {
+            self.switch_off(part, desk);
+        }
+    }
+
+    /// Starts these machines again, with their wall clocks moved.
+    pub fn restart_skewed(&mut self, nodes: &[Node], days: i64) {
+        nodes.iter().for_each(|node| self.world.kill(*node));
+        for node in nodes {
+            self.world.skew(*node, days * 86_400_000);
+            self.world.start(*node).unwrap();
+        }
     }
 
     pub fn slice(&mut self, payloads: &[Payload]) -> Offer {

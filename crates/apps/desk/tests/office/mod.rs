@@ -1,0 +1,117 @@
+//! A whole desk on its own machine, beside the replicas of a [`Rig`].
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+#[path = "../../../../roles/inbox/tests/rig/mod.rs"]
+pub mod rig;
+
+use lanternwire_desk::*;
+use lanternwire_machine::{Duration, Io, Now};
+use lanternwire_protocol::Params;
+use lanternwire_store::MemoryDisk;
+use lanternwire_world::{Handle, Place};
+
+use rig::{Rig, files};
+
+pub const PASSPHRASE: &str = "lantern wire harbour heron";
+pub const DAY: Duration = Duration::from_secs(86_400);
+
+pub struct Office {
+    pub rig: Rig,
+    pub desk: Handle<Desk>,
+    pub ada: Login,
+}
+
+pub fn on_disk<T>(disk: &mut MemoryDisk, rig: &mut Rig, work: impl FnOnce(&mut Io) -> T) -> T {
+    work(&mut Io { now: Now::default(), disk, rng: &mut rig.rng, actions: &mut Vec::new() })
+}
+
+/// A new desk's folder, with keys of its own.
+pub fn new_desk(rig: &mut Rig) -> (MemoryDisk, Login) {
+    let keys = DeskKeys::generate(&rig.root(), &mut rig.rng);
+    let setup =
+        Setup { network: rig.coalition.network.clone(), directory: None, keys, work_bits: 8 };
+    let mut disk = MemoryDisk::new();
+    let ada = on_disk(&mut disk, rig, |io| {
+        Desk::create(setup, Member::new("Ada", PASSPHRASE, true).unwrap(), io).unwrap();
+        Desk::unlock("Ada", PASSPHRASE, io).unwrap().1
+    });
+    (disk, ada)
+}
+
+pub fn office() -> Office {
+    let mut rig = Rig::new(Params::default());
+    let (mut disk, ada) = new_desk(&mut rig);
+    let mut made = Some(files(&mut disk));
+    let desk = rig.world.add(Place::server(rig.root().id()), move |io| {
+        for (name, bytes) in made.take().into_iter().flatten() {
+            io.disk.write(&name, 0, &bytes).and_then(|()| io.disk.sync(&name)).unwrap();
+        }
+        Desk::unlock("ada", PASSPHRASE, io).map(|(desk, _)| desk)
+    });
+    rig.run(4);
+    Office { rig, desk, ada }
+}
+
+impl Office {
+    pub fn with<T>(&mut self, work: impl FnOnce(&mut Desk, &Login, &mut Io) -> T) -> T {
+        self.rig.world.with(self.desk, |desk, io| work(desk, &self.ada, io)).unwrap()
+    }
+
+    pub fn list(&mut self, folder: Folder, search: &str) -> Listing {
+        self.with(|desk, ada, _| {
+            desk.list(ada, &Query { folder, search: search.into(), offset: 0, limit: 50 })
+        })
+        .unwrap()
+    }
+
+    pub fn previews(&mut self, folder: Folder, search: &str) -> Vec<String> {
+        self.list(folder, search).threads.into_iter().map(|row| row.preview).collect()
+    }
+
+    pub fn tip(&mut self, text: &str) -> (lanternwire_message::Conversation, ThreadId) {
+        let conversation = self.rig.tip(0, text);
+        self.rig.run(2);
+        let thread = conversation.thread();
+        (conversation, thread)
+    }
+
+    pub fn states(&mut self, thread: ThreadId) -> Vec<State> {
+        self.with(|desk, ada, _| desk.thread(ada, thread))
+            .unwrap()
+            .messages
+            .iter()
+            .map(|one| one.state)
+            .collect()
+    }
+
+    pub fn change(&mut self, thread: ThreadId, change: Change) {
+        self.with(|desk, ada, io| desk.change(ada, &[thread], change, io)).unwrap();
+    }
+
+    pub fn restart(&mut self) {
+        self.rig.world.crash(self.desk);
+        self.rig.world.start(self.desk).unwrap();
+    }
+
+    pub fn restore(&mut self, backup: &[u8]) {
+        let mut disk = MemoryDisk::new();
+        Desk::unpack(backup, &mut disk).unwrap();
+        self.rig.restart_on(self.desk, disk);
+        self.rig.run(4);
+    }
+
+    pub fn opens(
+        &mut self,
+        mut disk: MemoryDisk,
+        name: &str,
+        passphrase: &str,
+    ) -> Result<Login, Error> {
+        on_disk(&mut disk, &mut self.rig, |io| {
+            Desk::unlock(name, passphrase, io).map(|(_, login)| login)
+        })
+    }
+
+    pub fn disk(&mut self) -> MemoryDisk {
+        self.rig.world.disk(self.desk).clone()
+    }
+}

@@ -1,0 +1,88 @@
+//! A replica's account of itself, for its operator and its metrics.
+
+use lanternwire_protocol::{Epoch, MailboxId, Round};
+use serde::Serialize;
+
+use crate::{Mailbox, Replica};
+
+/// The number of records is left out: read each round, it would date every tip.
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(tag = "role", rename = "mailbox")]
+pub struct Status {
+    /// `None` until a directory lists this replica and its store is open.
+    pub mailbox: Option<MailboxId>,
+    pub round: Round,
+    pub epoch: Epoch,
+    /// Whether it has caught up and holds a key for the present.
+    pub ready: bool,
+    pub caught_up: bool,
+    /// Whether most witnesses have told it the time since it started.
+    pub clock_locked: bool,
+    pub disk_failing: bool,
+    /// What is wrong, and what to do about it.
+    pub problems: Vec<String>,
+    pub key_periods: usize,
+    pub packets: u64,
+    pub slices: u64,
+    pub refused_slices: u64,
+    pub lapsed_slices: u64,
+    pub slices_waiting: usize,
+    pub open_commits: usize,
+}
+
+impl Mailbox {
+    pub fn report(&self) -> Status {
+        let clock = self.follower.clock();
+        let mut status = Status {
+            epoch: self.follower.newest().epoch,
+            clock_locked: clock.is_locked(),
+            ..self.replica.as_ref().map(Replica::report).unwrap_or_default()
+        };
+        if !clock.is_settled(Default::default()) {
+            status.problems.push(
+                "No witness has told it the time. Check this machine's date and its network."
+                    .into(),
+            );
+        }
+        if let Some((error, _)) = &self.unopened {
+            status.disk_failing = true;
+            status.problems.push(format!("It can't open its store: {error}"));
+        } else if self.replica.is_none() {
+            status.problems.push("No directory lists this replica yet.".into());
+        }
+        status
+    }
+}
+
+impl Replica {
+    fn report(&self) -> Status {
+        let totals = &self.totals;
+        let keyed = self.keys.secrets(totals.round).next().is_some();
+        let disk_failing = self.disk.is_failing() || self.keys.is_unsaved();
+        let problems = [
+            (
+                disk_failing,
+                "Its disk is full or failing, so tips are stored only while both other replicas \
+                 work. Free some room.",
+            ),
+            (!self.may_answer(), "It is copying from the other replicas, or can't reach them."),
+            (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
+        ];
+        Status {
+            mailbox: Some(self.mailbox),
+            round: totals.round,
+            ready: keyed && self.may_answer(),
+            caught_up: self.caught_up,
+            disk_failing,
+            problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),
+            key_periods: self.keys.periods().len(),
+            packets: totals.packets,
+            slices: totals.slices,
+            refused_slices: totals.refused_slices + self.backlog.refused,
+            lapsed_slices: self.backlog.lapsed,
+            slices_waiting: self.backlog.waiting(),
+            open_commits: self.commits.len(),
+            ..Status::default()
+        }
+    }
+}
