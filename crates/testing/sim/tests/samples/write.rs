@@ -119,6 +119,10 @@ fn write_home(simulation: &mut Simulation, role: Role, kind: lanternwire_node::R
         ..Settings::new(kind, ([127, 0, 0, 1], 1).into())
     };
     let path = Path::new(VECTORS).join(format!("folders/1/{role}"));
+    // A released version's folders are never written again.
+    if path.exists() {
+        return;
+    }
     let home = Home::create(&path, settings, cast.network(), cast.identity(node).unwrap()).unwrap();
     if role == Role::Authority {
         let share = codec::encode(&cast.coalition.authorities[0].beacon);
@@ -133,7 +137,7 @@ fn write_home(simulation: &mut Simulation, role: Role, kind: lanternwire_node::R
 }
 
 #[test]
-#[ignore = "writes the vectors; run it only to add a new format version's"]
+#[ignore = "writes the vectors; run it only when the wire changes"]
 fn write_samples() {
     let scenario = std::fs::read_to_string(format!("{VECTORS}/sampled.toml")).unwrap();
     let (mut simulation, samples) = (Simulation::of(&scenario), Rc::new(RefCell::default()));
