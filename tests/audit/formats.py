@@ -100,7 +100,7 @@ def batch_id(directory: Value, digest: bytes, cascade: int, round_: int) -> byte
 ADDRESS = record(host=blob, port=U16)
 ENDPOINT = record(peers=ADDRESS, public_port=U16)
 PARAMS = record(
-    peel_version=U8,
+    rules=U8,
     round_ms=U64,
     epoch_rounds=U64,
     lead_rounds=U64,

@@ -5,13 +5,13 @@ from functools import cached_property
 from typing import Annotated
 
 from .codec import U8, U16, U32, U64, Bytes32, Signature, decode_file, digest, encode, require
-from .packet import BatchId, Layer
+from .packet import RULES, BatchId, Layer
 from .signed import Signed, verifies
 
 
 @dataclass(frozen=True)
 class Params:
-    peel_version: U8
+    rules: U8
     round_ms: U64
     epoch_rounds: U64
     lead_rounds: U64
@@ -89,7 +89,7 @@ def read_genesis(data: bytes) -> Genesis:
         require(verifies(seat.signer, signature, genesis.id), "a root hasn't signed the genesis")
         keys += [seat.signer, seat.verified().authority, seat.body.witness]
     require(len(set(keys)) == len(keys), "a key appears twice in the genesis")
-    require(genesis.params.peel_version == 1, "this network uses a later version of packets")
+    require(genesis.params.rules in RULES, "this network follows later rules; upgrade this client")
     return genesis
 
 
@@ -137,7 +137,8 @@ class Directory:
 
     def supersedes(self, held: "Directory") -> bool:
         seats = zip(self.seats, held.seats, strict=True)
-        return self.epoch > held.epoch and all(a.body.serial >= b.body.serial for a, b in seats)
+        later = self.epoch > held.epoch and self.params.rules >= held.params.rules
+        return later and all(a.body.serial >= b.body.serial for a, b in seats)
 
 
 @dataclass(frozen=True)
@@ -159,6 +160,7 @@ class Certified:
             if seat < count and verifies(keys[seat], signature, directory.digest)
         }
         require(len(signers) >= genesis.quorum, "too few authorities signed the directory")
+        require(directory.params.rules in RULES, "it follows later rules; upgrade this client")
         return directory
 
 

@@ -11,6 +11,7 @@ from .codec import U16, U64, Bytes32, Invalid, digest, encode, require
 
 HOPS = 5
 EXIT = HOPS - 1
+RULES = RELEASED, CURRENT = 1, 2
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,7 @@ use lanternwire_evidence::{Conviction, Lie};
 use lanternwire_founding::Beacon;
 use lanternwire_machine::Disk;
 use lanternwire_node::{Home, files};
-use lanternwire_protocol::{Address, Epoch, Network};
+use lanternwire_protocol::{Address, Epoch, Network, Rules};
 use lanternwire_store::{self as store, FileDisk, MemoryDisk};
 use serde_json::json;
 
@@ -48,12 +48,15 @@ enum Source {
 struct Audited {
     ledger: Ledger,
     expulsions: Vec<(Epoch, Conviction)>,
+    /// The documents, from the first on, that were made under the released rules.
+    released: u64,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
         let network = self.genesis.read()?;
-        let mut audited = Audited { ledger: Ledger::founding(&network), expulsions: Vec::new() };
+        let mut audited =
+            Audited { ledger: Ledger::founding(&network), expulsions: Vec::new(), released: 0 };
         let outcome = self.source(&network).and_then(|source| self.audit(&source, &mut audited));
         match (&outcome, self.json) {
             (_, true) => println!("{}", audited.json(outcome.as_ref().err())),
@@ -84,6 +87,7 @@ impl Args {
                 audited
                     .expulsions
                     .extend(convictions.into_iter().map(|one| (document.epoch(), one)));
+                audited.released += u64::from(document.directory().params.rules == Rules::RELEASED);
                 copy.iter_mut().try_for_each(|copy| Archive::save(copy, &document))?;
             }
             let pause = Duration::from_secs(if std::io::stderr().is_terminal() { 1 } else { 10 });
@@ -189,6 +193,9 @@ impl Audited {
                 deed(conviction)
             );
         }
+        if self.released > 0 {
+            println!("Up to epoch {}, the rules were those of version 0.1.0.", self.released);
+        }
         let roster = self.ledger.roster();
         println!(
             "PASSED. Documents rebuilt: {}. Expulsions proven: {}.",
@@ -207,6 +214,7 @@ impl Audited {
             "error": error.map(|error| format!("{error:#}")),
             "epoch": self.ledger.epoch(),
             "digest": self.ledger.roster().digest(),
+            "rules": self.ledger.roster().params.rules,
             "expulsions": expulsions.collect::<Vec<_>>(),
         })
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_directory::Cut;
-use lanternwire_protocol::NodeId;
+use lanternwire_protocol::{NodeId, fold};
 
 /// A relay stands out with this many standing cuts, or this many times the median if that is more.
 const MANY: usize = 3;
@@ -27,9 +27,9 @@ pub fn groups(cuts: &[Cut], operators: &BTreeMap<NodeId, &str>) -> Vec<Vec<(Node
     counts.sort_unstable();
     let least = MANY * counts.get(counts.len() / 2).copied().unwrap_or(0).max(1);
     let spared = |a: &NodeId, b: &NodeId| !partners[a].contains(b);
+    let operator = |relay: &NodeId| operators.get(relay).map(|name| fold(name));
     let alike = |a: &NodeId, b: &NodeId| {
-        partners[a].intersection(&partners[b]).count() >= IN_COMMON
-            || operators.get(a) == operators.get(b)
+        partners[a].intersection(&partners[b]).count() >= IN_COMMON || operator(a) == operator(b)
     };
     let mut groups: Vec<Vec<(NodeId, usize)>> = Vec::new();
     for (relay, cut) in partners.iter().filter(|(_, cut)| cut.len() >= least) {

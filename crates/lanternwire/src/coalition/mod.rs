@@ -157,7 +157,8 @@ impl Genesis {
 
 fn name(text: &str) -> Result<String, String> {
     let name = text.trim().to_owned();
-    let advice = format!("write 1 to {MAX_NAME} bytes, with no control characters");
+    let advice =
+        format!("write 1 to {MAX_NAME} bytes, not all blank and with no control characters");
     is_name(&name).then_some(name).ok_or(advice)
 }
 

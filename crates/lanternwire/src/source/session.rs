@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use lanternwire_client::Refused;
 use lanternwire_node::files;
+use lanternwire_protocol::fold;
 use lanternwire_source::{Newsroom, Progress, Source, Thread};
 use lanternwire_web::inert;
 use serde_json::json;
@@ -68,7 +69,8 @@ impl Session {
         self.connect()?;
         let find = || {
             let mut all = self.source.newsrooms()?;
-            match all.iter().position(|one| one.name.to_lowercase() == name.trim().to_lowercase()) {
+            let exact = all.iter().position(|one| one.name == name);
+            match exact.or_else(|| all.iter().position(|one| fold(&one.name) == fold(name))) {
                 Some(place) => Ok(all.swap_remove(place)),
                 None => {
                     let names: Vec<_> = all.iter().map(|one| format!("{:?}", one.name)).collect();

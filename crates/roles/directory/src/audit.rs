@@ -1,10 +1,11 @@
-//! Rebuilds a published document from the one before it, trusting only the genesis.
+//! Rebuilds a published document from the one before it, under the rules that it names, trusting
+//! only the genesis.
 
 use std::collections::HashSet;
 
 use lanternwire_evidence::{BadClaim, Conviction, judge};
 use lanternwire_founding::Beacon;
-use lanternwire_protocol::NodeId;
+use lanternwire_protocol::{BadDirectory, NodeId};
 
 use crate::{BadBasis, BadDocument, Document, Ledger, build};
 
@@ -39,6 +40,12 @@ pub fn audit(
     if document.directory().previous != ledger.roster().digest() {
         return Err(BadDocument::Chain.into());
     }
+    let rules = document.directory().params.rules.check().map_err(BadDirectory::from);
+    let rules = rules.map_err(BadDocument::from)?;
+    if rules < ledger.roster().params.rules {
+        return Err(BadDocument::Superseded.into());
+    }
+    let ledger = &ledger.under(rules);
     let convictions = convictions(ledger, document)?;
     let record = &document.record;
     let checked =

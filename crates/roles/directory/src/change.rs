@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use lanternwire_protocol::{
     Admission, Change, Digest, MAX_MAILBOXES, MAX_RELAYS, Newsroom, Seat, Signed, Statement, codec,
+    fold,
 };
 
 use crate::Ledger;
@@ -40,6 +41,10 @@ pub enum BadChange {
 
 /// Whether a name is fit for a signed statement.
 pub fn is_name(name: &str) -> bool {
+    fits(name) && !fold(name).is_empty()
+}
+
+fn fits(name: &str) -> bool {
     (1..=MAX_NAME).contains(&name.len()) && !name.chars().any(char::is_control)
 }
 
@@ -61,7 +66,7 @@ impl Ledger {
                 self.is_ours(invitation.network)?;
                 self.is_ours(redemption.body.network)?;
                 let members = &self.record().members;
-                if redemption.signer != invitation.ticket || !is_name(&invitation.operator) {
+                if redemption.signer != invitation.ticket || !self.is_name(&invitation.operator) {
                     Err(BadChange::Malformed("the ticket or the operator's name is wrong"))
                 } else if self.record().member(redemption.body.relay).is_some() {
                     Err(BadChange::Applied)
@@ -96,7 +101,7 @@ impl Ledger {
         self.is_ours(admission.network)?;
         let Newsroom { name, root, replicas } = &admission.newsroom;
         let listed = &self.roster().newsrooms;
-        if !is_name(name)
+        if !self.is_name(name)
             || !(1..=MAX_REPLICAS).contains(&replicas.len())
             || !replicas.iter().all(|replica| replica.address.is_well_formed())
         {
@@ -105,7 +110,7 @@ impl Ledger {
             Err(BadChange::Applied)
         } else if self.record().admitted.contains(&admission_digest(admission)) {
             Err(BadChange::Replaced)
-        } else if listed.iter().any(|one| one.name == *name && one.root != *root) {
+        } else if self.takes_a_name(&admission.newsroom, listed) {
             Err(BadChange::Malformed("another newsroom has that name"))
         } else if listed.iter().all(|one| one.root != *root)
             && usize::from(self.roster().mailbox_count()) >= MAX_MAILBOXES
@@ -130,7 +135,7 @@ impl Ledger {
             Err(BadChange::Applied)
         } else if *serial <= seats[at].body.serial {
             Err(BadChange::Replaced)
-        } else if !is_name(name)
+        } else if !self.is_name(name)
             || !authority_address.is_well_formed()
             || !witness_address.peers.is_well_formed()
         {
@@ -140,6 +145,18 @@ impl Ledger {
         } else {
             Ok(Slot::Seat(at as u8))
         }
+    }
+
+    /// A newsroom may always keep the name that it has, which older rules may have let two share.
+    pub(crate) fn takes_a_name(&self, new: &Newsroom, listed: &[Newsroom]) -> bool {
+        let name = self.rulebook.name(&new.name);
+        let (own, others): (Vec<_>, Vec<_>) = listed.iter().partition(|one| one.root == new.root);
+        own.iter().all(|one| one.name != new.name)
+            && others.iter().any(|one| self.rulebook.name(&one.name) == name)
+    }
+
+    fn is_name(&self, name: &str) -> bool {
+        fits(name) && !self.rulebook.name(name).is_empty()
     }
 
     fn is_ours(&self, network: Digest) -> Result<(), BadChange> {

@@ -74,8 +74,8 @@ pub enum BadDocument {
     Epoch { got: Epoch, want: Epoch },
     #[error("it doesn't follow the document before it: the chain is forked")]
     Chain,
-    #[error("it brings back an authority's key that had been replaced")]
-    OldSeat,
+    #[error("it brings back older rules, or an authority's key that had been replaced")]
+    Superseded,
 }
 
 impl Document {

@@ -1,12 +1,12 @@
 //! The things that reports are made of, and which of them can matter to the next document.
 //!
 //! Each item that matters fills one [`Slot`], and the slots are bounded by the numbers of relays
-//! and witnesses. No number of clients can therefore make a report longer.
+//! and seats. No number of clients can therefore make a report longer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::{accused, batch_of, check_evidence, judge};
 use lanternwire_protocol::{
-    Change, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Signed, Silence, codec,
+    Change, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Round, Signed, Silence, codec,
 };
 
 use crate::{Cut, Ledger};
@@ -37,7 +37,8 @@ pub(crate) enum Slot {
         /// The first epoch of the batch's term. A liar's reports stay until they lapse, so a slot
         /// for each repair would let it make every document seven times as long.
         term: Epoch,
-        witness: NodeId,
+        /// The seat that reports.
+        accuser: NodeId,
     },
     /// Any other statement about a batch. It matters only if it voids a report of silence, so
     /// these are bounded by the reports of silence, not by slots.
@@ -82,6 +83,15 @@ impl Ledger {
 
     /// The costly half of the check, for an item that has a slot.
     pub(crate) fn is_authentic(&self, item: &Item) -> bool {
+        self.rulebook.is_authentic(self, item)
+    }
+
+    /// Whether the item is anything but a report of silence about a round after `now`.
+    pub(crate) fn is_due(&self, item: &Item, now: Round) -> bool {
+        item.silence().is_none_or(|silence| self.rulebook.is_due(silence, now))
+    }
+
+    pub(crate) fn is_signed(&self, item: &Item) -> bool {
         match item {
             Item::Descriptor(descriptor) => descriptor.check().is_ok(),
             Item::Evidence(Evidence::Proof(proof)) => judge(self.network().id(), proof).is_ok(),
@@ -103,7 +113,8 @@ impl Ledger {
         }
         let batch = *batch_of(evidence);
         let epoch = batch.epoch;
-        let cascade = self.roster_of(epoch)?.cascade(&batch).ok()?;
+        let roster = self.roster_of(epoch)?;
+        let cascade = roster.cascade(&batch).ok()?;
         let unjudged = |hop: Hop| {
             let member = self.record().member(cascade[hop.index()].id)?;
             (!member.is_expelled() && member.judged < epoch).then_some(member.id)
@@ -127,7 +138,8 @@ impl Ledger {
             }
             Evidence::Silence(Signed { signer, body, .. }) => {
                 let term = self.record().term.first(epoch);
-                Some(Slot::Silence { relay: unjudged(body.hop)?, term, witness: *signer })
+                let accuser = self.rulebook.accuser(roster.seat_of_witness(*signer)?);
+                Some(Slot::Silence { relay: unjudged(body.hop)?, term, accuser })
             }
             Evidence::Receipt(_) | Evidence::Return(_) | Evidence::Delivery(_) => {
                 Some(Slot::Answer)

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lanternwire_protocol::{Epoch, Network, NodeId, Roster};
+use lanternwire_protocol::{Epoch, Network, NodeId, Roster, Rules};
 
+use crate::rulebook::{self, Current, Rulebook};
 use crate::{BadDocument, Document, Record};
 
 #[derive(Clone, Debug)]
@@ -16,6 +17,8 @@ pub struct Ledger {
     latest: Arc<Document>,
     /// The newest last.
     rosters: VecDeque<Roster>,
+    /// For the next document.
+    pub(crate) rulebook: &'static dyn Rulebook,
 }
 
 impl Ledger {
@@ -34,6 +37,7 @@ impl Ledger {
             network: network.clone(),
             latest: Arc::new(Document::founding(network)),
             rosters: [Roster::founding(network)].into(),
+            rulebook: &Current,
         }
     }
 
@@ -41,7 +45,7 @@ impl Ledger {
     /// the documents of four terms.
     pub fn resume(network: &Network, from: Arc<Document>) -> Result<Self, BadDocument> {
         let rosters = [from.verify(network)?].into();
-        Ok(Self { network: network.clone(), latest: from, rosters })
+        Ok(Self { network: network.clone(), latest: from, rosters, rulebook: &Current })
     }
 
     /// Takes the next document on the strength of its certificate.
@@ -54,13 +58,18 @@ impl Ledger {
             return Err(BadDocument::Chain);
         }
         if !roster.supersedes(self.roster()) {
-            return Err(BadDocument::OldSeat);
+            return Err(BadDocument::Superseded);
         }
         let oldest = Self::window_start(&document);
         self.rosters.retain(|held| held.epoch >= oldest);
         self.rosters.push_back(roster);
         self.latest = document;
         Ok(())
+    }
+
+    /// This ledger as authorities that followed `rules` saw it.
+    pub(crate) fn under(&self, rules: Rules) -> Self {
+        Self { rulebook: rulebook::of(rules), ..self.clone() }
     }
 
     pub fn network(&self) -> &Network {

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes, Io, Now, Peer, Steady};
-use lanternwire_protocol::{Change, Descriptor, Epoch, Evidence, Network, NodeId, Signed, codec};
+use lanternwire_protocol::{
+    Change, Descriptor, Epoch, Evidence, Network, NodeId, Round, Signed, codec,
+};
 use lanternwire_store as store;
 
 use crate::clerk::{Clerk, tick};
@@ -69,6 +71,8 @@ impl Liaison {
     /// authorities have no other clock.
     pub fn poll(&mut self, time: Option<Duration>, io: &mut Io) -> Duration {
         self.time = time.map(|time| (time, io.now.steady));
+        let round_ms = self.clerk.params().round_ms;
+        self.clerk.pool.round = time.map(|time| Round(time.as_millis() as u64 / round_ms));
         let flush = self.clerk.flush(io);
         self.clerk.catch_up(io);
         if io.now.steady >= self.next_tick {
@@ -99,7 +103,7 @@ impl Liaison {
     }
 
     /// Passes evidence to every authority, again and again until a document has dealt with it.
-    /// Evidence that is false, stale or already held goes no further.
+    /// Evidence that is false, stale, early or already held goes no further.
     pub fn submit(&mut self, evidence: Evidence) {
         let Clerk { pool, ledger, me, .. } = &mut self.clerk;
         pool.offer(ledger, *me, Item::Evidence(evidence));

@@ -17,6 +17,8 @@ mod item;
 mod ledger;
 mod liaison;
 mod pool;
+mod released;
+mod rulebook;
 pub mod talk;
 mod term;
 

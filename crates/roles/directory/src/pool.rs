@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternwire_protocol::{Digest, NodeId, Silence};
+use lanternwire_protocol::{Digest, NodeId, Round, Silence};
 
 use crate::item::Slot;
 use crate::{Item, Ledger};
@@ -22,6 +22,8 @@ pub(crate) struct Pool {
     /// Not yet checked.
     spare: BTreeMap<NodeId, VecDeque<Entry>>,
     next: u64,
+    /// The network's round, once it is known.
+    pub round: Option<Round>,
     /// Whether a proof or a change has come or gone since this was last cleared.
     pub lasting_changed: bool,
 }
@@ -46,7 +48,9 @@ pub(crate) enum Offer {
 impl Pool {
     /// Keeps an item if it is new and authentic.
     pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> Offer {
-        let Some(slot) = ledger.slot(&item) else { return Offer::Idle };
+        // The sender's clock may be in the next round already.
+        let is_due = self.round.is_none_or(|round| ledger.is_due(&item, round + 1));
+        let Some(slot) = ledger.slot(&item).filter(|_| is_due) else { return Offer::Idle };
         if slot.may_void() {
             if self.void_with(ledger, &item) == Offer::False {
                 return Offer::False;

@@ -62,6 +62,8 @@ pub enum BadDirectory {
     UnderSigned { got: usize, want: usize },
     #[error(transparent)]
     Param(#[from] crate::BadParam),
+    #[error(transparent)]
+    Rules(#[from] crate::UnknownRules),
 }
 
 /// Why a statement doesn't belong to an epoch.
@@ -124,7 +126,12 @@ impl Directory {
     }
 
     pub fn is_witness(&self, id: NodeId) -> bool {
-        self.witnesses().any(|witness| witness == id)
+        self.seat_of_witness(id).is_some()
+    }
+
+    /// Thresholds count seats, which keep their root when their other keys change.
+    pub fn seat_of_witness(&self, id: NodeId) -> Option<&Signed<Seat>> {
+        self.seats.iter().find(|seat| seat.body.witness == id)
     }
 
     /// A relay's cascade and position.
@@ -168,6 +175,7 @@ impl Certified {
         if keys.len() < want {
             return Err(BadDirectory::UnderSigned { got: keys.len(), want });
         }
+        directory.params.rules.check()?;
         directory.params.check()?;
         Ok(Roster { certified: Arc::new(self), digest })
     }
@@ -200,10 +208,11 @@ impl Roster {
         &self.certified
     }
 
-    /// Whether a holder of `held` should move to this one: never back to an earlier epoch, and
-    /// never back to an authority key that has been replaced.
+    /// Whether a holder of `held` should move to this one: never back to an earlier epoch, to
+    /// older rules, or to an authority key that has been replaced.
     pub fn supersedes(&self, held: &Self) -> bool {
         self.epoch > held.epoch
+            && self.params.rules >= held.params.rules
             && self.seats.iter().zip(&held.seats).all(|(a, b)| a.body.serial >= b.body.serial)
     }
 

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, NodeId, Signature};
 
-use crate::{Address, BadParam, BadSignature, Member, Newsroom, Params, Signed, codec};
+use crate::{
+    Address, BadParam, BadSignature, Member, Newsroom, Params, Signed, UnknownRules, codec,
+};
 
 crate::statements!(Seat => "seat");
 
@@ -73,6 +75,8 @@ pub struct Network {
 pub enum BadGenesis {
     #[error(transparent)]
     Param(#[from] BadParam),
+    #[error(transparent)]
+    Rules(#[from] UnknownRules),
     #[error(
         "it must list 1 to {MAX_AUTHORITIES} authorities, at most {MAX_RELAYS} relays and at \
          most {MAX_MAILBOXES} mailboxes"
@@ -116,6 +120,7 @@ impl Genesis {
 impl SignedGenesis {
     pub fn verify(self) -> Result<Network, BadGenesis> {
         let genesis = &self.genesis;
+        genesis.params.rules.check()?;
         genesis.params.check()?;
         if !(1..=MAX_AUTHORITIES).contains(&genesis.seats.len())
             || genesis.relays.len() > MAX_RELAYS

@@ -96,6 +96,14 @@ mod tests {
         assert!(!fold("한국").contains(&fold("하")));
     }
 
+    /// Authorities and auditors that fold one name differently would build different documents.
+    #[test]
+    fn a_new_version_of_unicode_has_changed_no_folding() {
+        let all: String = ('\0'..=char::MAX).flat_map(|letter| [letter, ' ']).collect();
+        let digest = crate::Digest::of("test", &[fold(&all).as_bytes()]);
+        assert_eq!(digest.short(), "fe021992");
+    }
+
     #[test]
     fn folding_twice_changes_nothing() {
         for letter in '\0'..'\u{20000}' {

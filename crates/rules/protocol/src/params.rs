@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Round, Schedule};
+use crate::{Round, Rules, Schedule};
 
 /// Set in the genesis and repeated in each directory. Every period is counted in rounds, because
 /// an epoch can run over for days.
@@ -21,8 +21,9 @@ use crate::{Round, Schedule};
 )]
 #[serde(default, deny_unknown_fields)]
 pub struct Params {
-    /// The version of `peel` that relays and judges apply.
-    pub peel_version: u8,
+    /// In a directory, the rules that built it. In a genesis, the oldest that a directory may follow.
+    #[serde(alias = "peel_version")]
+    pub rules: Rules,
     pub round_ms: u64,
     pub epoch_rounds: u64,
     /// How long before an epoch is due the authorities report.
@@ -54,7 +55,7 @@ pub struct Params {
 impl Default for Params {
     fn default() -> Self {
         Self {
-            peel_version: Self::PEEL_VERSION,
+            rules: Rules::RELEASED,
             round_ms: 4000,
             epoch_rounds: 900,
             lead_rounds: 6,
@@ -84,9 +85,6 @@ pub struct BadParam {
 }
 
 impl Params {
-    /// The only version of `peel` that this program has.
-    pub const PEEL_VERSION: u8 = 1;
-
     /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
     pub const DELIVERY_ROUNDS: u64 = Schedule::DELIVERY_ROUNDS;
 
@@ -94,9 +92,8 @@ impl Params {
     pub const ANSWER_RATE: u64 = 4 << 20;
 
     pub fn check(&self) -> Result<(), BadParam> {
-        let version = Self::PEEL_VERSION.into();
         let ranges = [
-            ("peel_version", self.peel_version.into(), version, version),
+            ("rules", self.rules.0.into(), Rules::RELEASED.0.into(), Rules::CURRENT.0.into()),
             ("round_ms", self.round_ms, 100, 600_000),
             ("epoch_rounds", self.epoch_rounds, 10, 1_000_000),
             ("lead_rounds", self.lead_rounds, 2, self.epoch_rounds / 2),

@@ -228,6 +228,7 @@ impl Machine for Authority {
             self.greet_all();
         }
         self.set_clock(io.now);
+        self.clerk.pool.round = self.offset_ms.map(|_| self.round(io.now));
         let takes_part = self.is_seated() && self.offset_ms.is_some();
         let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);

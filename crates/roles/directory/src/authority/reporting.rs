@@ -91,7 +91,8 @@ impl Reporting {
         let offered = |relay| clerk.pool.get(&Slot::Descriptor(relay)).is_some();
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
         self.live = live.iter().map(|(_, member)| member.id).collect();
-        self.operators = live.iter().map(|(_, one)| &one.operator).collect::<BTreeSet<_>>().len();
+        let operators = live.iter().map(|(_, one)| clerk.ledger.rulebook.name(&one.operator));
+        self.operators = operators.collect::<BTreeSet<_>>().len();
         if live.len() > self.peak.0 {
             self.peak = (live.len(), now.steady);
         }

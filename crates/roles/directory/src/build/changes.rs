@@ -30,7 +30,9 @@ pub(super) fn apply(
                 let operator = invitations[0].body.operator.clone();
                 enrol(record, Member { id: redemption.body.relay, operator }, ticket);
             }
-            (Change::Newsroom(admissions), _) => admit(directory, record, &admissions[0].body),
+            (Change::Newsroom(admissions), _) => {
+                admit(ledger, directory, record, &admissions[0].body)
+            }
             (Change::Seat(seat), Slot::Seat(at)) => seats.push((at, seat)),
             _ => unreachable!("a change fills a slot of its own kind"),
         }
@@ -47,11 +49,11 @@ fn enrol(record: &mut Record, member: Member, ticket: NodeId) {
 }
 
 /// A newsroom that is listed already gets new replicas, and keeps its mailbox.
-fn admit(directory: &mut Directory, record: &mut Record, admission: &Admission) {
+fn admit(ledger: &Ledger, directory: &mut Directory, record: &mut Record, admission: &Admission) {
     let new = admission.newsroom.clone();
     let room = usize::from(directory.mailbox_count()) < MAX_MAILBOXES;
     let newsrooms = &mut directory.newsrooms;
-    if newsrooms.iter().any(|one| one.name == new.name && one.root != new.root) {
+    if ledger.takes_a_name(&new, newsrooms) {
         return;
     }
     match newsrooms.iter_mut().find(|one| one.root == new.root) {

@@ -25,7 +25,7 @@ pub(crate) fn wants_repair(ledger: &Ledger, items: &[Item], keyless: &BTreeSet<N
     record.term.add_repair(ledger.next_epoch());
     sanctions::apply(ledger, &items, &live, &mut record);
 
-    let candidates = candidates(&record, &live);
+    let candidates = candidates(ledger, &record, &live);
     let repair = Repair::new(&candidates, &record.cuts, record.term.first(ledger.epoch()));
     let works = |one: &[NodeId; HOPS]| {
         !repair.lacks(one) && !one.iter().any(|relay| keyless.contains(relay))

@@ -23,7 +23,8 @@ use crate::{Checked, Document, Item, Ledger, Membership, Record};
 /// The document that follows `ledger`, without its certificate's signatures.
 pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Document {
     let (last, epoch) = (ledger.roster(), ledger.next_epoch());
-    let soonest = checked.basis().round(ledger.network()) + notice_rounds(&last.params);
+    let reported = checked.basis().round(ledger.network());
+    let soonest = reported + notice_rounds(&last.params);
     let repairs = ledger.repair_rounds();
     let repair = Some(soonest.max(*repairs.start())).filter(|starts| repairs.contains(starts));
     let mut directory = Directory {
@@ -31,7 +32,7 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         starts: repair.unwrap_or(soonest.max(due(last))),
         previous: last.digest(),
         seed: beacon.seed(),
-        params: ledger.network().params,
+        params: Params { rules: ledger.rulebook.rules(), ..ledger.network().params },
         ..Directory::clone(last)
     };
     let mut record =
@@ -41,12 +42,12 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         directory.params.epoch_rounds = last.due().0 - starts.0;
         record.term.add_repair(epoch);
     }
-    let items = checked.basis().items.iter();
+    let items = checked.basis().items.iter().filter(|item| ledger.is_due(item, reported));
     let items: Vec<_> = items.filter_map(|item| Some((ledger.slot(item)?, item))).collect();
     let live = live(ledger, checked);
     sanctions::apply(ledger, &items, &live, &mut record);
 
-    let candidates = candidates(&record, &live);
+    let candidates = candidates(ledger, &record, &live);
     if repair.is_some() {
         let repair = Repair::new(&candidates, &record.cuts, record.term.first(epoch));
         directory.cascades = repair.place(&record.term.drawn, &directory.seed);
@@ -60,11 +61,15 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     Document { certified: Certified { directory, signatures: Vec::new() }, record }
 }
 
-fn candidates(record: &Record, live: &BTreeMap<NodeId, &Descriptor>) -> Vec<Candidate> {
+fn candidates(
+    ledger: &Ledger,
+    record: &Record,
+    live: &BTreeMap<NodeId, &Descriptor>,
+) -> Vec<Candidate> {
     let candidate = |member: &'_ Membership| {
         let Descriptor { mix_key, endpoint, .. } = live.get(&member.id)?;
         let entry = RelayEntry { id: member.id, mix_key: *mix_key, endpoint: endpoint.clone() };
-        let operator = member.operator.clone();
+        let operator = ledger.rulebook.name(&member.operator);
         (member.standing == Standing::Good).then_some(Candidate { entry, operator })
     };
     record.members.iter().filter_map(candidate).collect()

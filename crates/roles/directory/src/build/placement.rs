@@ -13,6 +13,7 @@ use crate::Cut;
 #[derive(Clone, Debug)]
 pub struct Candidate {
     pub entry: RelayEntry,
+    /// In the form in which names are compared.
     pub operator: String,
 }
 

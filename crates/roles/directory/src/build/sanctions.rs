@@ -74,17 +74,17 @@ fn offences(ledger: &Ledger, items: &[(Slot, &Item)]) -> BTreeMap<NodeId, Epoch>
     for (slot, item) in items {
         match (*slot, item.silence()) {
             (Slot::Doubled { relay, epoch }, _) => drop(offences.insert((relay, epoch))),
-            (Slot::Silence { relay, term, witness }, Some(silence))
+            (Slot::Silence { relay, term, accuser }, Some(silence))
                 if !answers.iter().any(|(_, answer)| answer.voids(silence)) =>
             {
-                let (witnesses, last) = accusers.entry((relay, term)).or_default();
-                witnesses.insert(witness);
+                let (seats, last) = accusers.entry((relay, term)).or_default();
+                seats.insert(accuser);
                 *last = silence.batch.epoch.max(*last);
             }
             _ => {}
         }
     }
-    accusers.retain(|_, (witnesses, _)| witnesses.len() >= ledger.network().suspenders());
+    accusers.retain(|_, (seats, _)| seats.len() >= ledger.network().suspenders());
     offences.extend(accusers.into_iter().map(|((relay, _), (_, last))| (relay, last)));
     offences.into_iter().collect()
 }

@@ -6,10 +6,6 @@ use lanternwire_protocol::*;
 
 use crate::rig::{Rig, spec};
 
-fn hand_in(rig: &mut Rig, change: Change) -> Result<(), BadChange> {
-    rig.world.with(rig.witnesses[0], |one, _| one.liaison.change(change)).unwrap()
-}
-
 fn ticket(rig: &mut Rig, operator: &str, expires: u64, sponsors: &[usize]) -> Box<Ticket> {
     let ticket =
         Ticket::new(&rig.coalition.network, operator.into(), Round(expires), rig.world.rng());
@@ -17,6 +13,14 @@ fn ticket(rig: &mut Rig, operator: &str, expires: u64, sponsors: &[usize]) -> Bo
     sponsors.iter().for_each(|seat| petition.endorse(&rig.coalition.authorities[*seat].authority));
     let Petition::Relay(ticket) = petition else { unreachable!() };
     ticket
+}
+
+pub fn admission(rig: &Rig, name: &str, root: NodeId, port: u16) -> Change {
+    let replicas = vec![Replica { id: root, address: Address { host: "post".into(), port } }];
+    let newsroom = Newsroom { name: name.into(), root, replicas };
+    let admission = Admission { network: rig.coalition.network.id(), newsroom };
+    let sign = |keys: &AuthorityKeys| Signed::new(admission.clone(), &keys.authority);
+    Change::Newsroom(rig.coalition.authorities[..2].iter().map(sign).collect())
 }
 
 fn new_relay(rig: &mut Rig) -> NodeId {
@@ -37,15 +41,15 @@ fn an_invitation_takes_three_of_nine_and_works_once() {
     };
     invitations.push(invitations[0].clone());
     let twice = Change::Relay { invitations, redemption };
-    assert_eq!(hand_in(&mut rig, twice), Err(BadChange::Sponsors { got: 2, want: 3 }));
+    assert_eq!(rig.hand_in(0, twice), Err(BadChange::Sponsors { got: 2, want: 3 }));
     let stale = ticket(&mut rig, "late", 1, &[0, 1, 2]).redeem(first);
-    assert_eq!(hand_in(&mut rig, stale), Err(BadChange::Expired));
+    assert_eq!(rig.hand_in(0, stale), Err(BadChange::Expired));
 
     let good = ticket(&mut rig, "newcomer", 999, &[0, 4, 8]);
-    hand_in(&mut rig, good.redeem(first)).unwrap();
-    rig.world.with(rig.witnesses[5], |one, _| one.liaison.change(good.redeem(second)).unwrap());
+    rig.hand_in(0, good.redeem(first)).unwrap();
+    rig.hand_in(5, good.redeem(second)).unwrap();
     assert_eq!(rig.next().record.members.len(), 10);
-    assert_eq!(hand_in(&mut rig, good.redeem(third)), Err(BadChange::Used));
+    assert_eq!(rig.hand_in(0, good.redeem(third)), Err(BadChange::Used));
     assert_eq!(rig.next().directory().cascades.len(), 2);
 }
 
@@ -54,7 +58,7 @@ fn a_network_founded_without_relays_starts_as_soon_as_five_have_joined() {
     let mut rig = Rig::new(2, spec(4, 0), &[]);
     for operator in ["a", "b", "c", "d", "e"] {
         let (relay, ticket) = (new_relay(&mut rig), ticket(&mut rig, operator, 999, &[0, 1]));
-        hand_in(&mut rig, ticket.redeem(relay)).unwrap();
+        rig.hand_in(0, ticket.redeem(relay)).unwrap();
         assert!(rig.next().directory().cascades.is_empty());
     }
     let due = rig.latest().directory().due();
@@ -68,20 +72,13 @@ fn a_newsroom_keeps_its_mailbox_when_it_moves_and_can_not_be_moved_back() {
     let mut rig = Rig::new(3, spec(4, 5), &[]);
     rig.next();
     let root = Identity::generate(rig.world.rng()).id();
-    let admission = |rig: &Rig, port| {
-        let replicas = vec![Replica { id: root, address: Address { host: "post".into(), port } }];
-        let newsroom = Newsroom { name: "The Post".into(), root, replicas };
-        let admission = Admission { network: rig.coalition.network.id(), newsroom };
-        let sign = |keys: &AuthorityKeys| Signed::new(admission.clone(), &keys.authority);
-        Change::Newsroom(rig.coalition.authorities[..2].iter().map(sign).collect())
-    };
     for port in [1, 2] {
-        let change = admission(&rig, port);
-        hand_in(&mut rig, change).unwrap();
+        let change = admission(&rig, "The Post", root, port);
+        rig.hand_in(0, change).unwrap();
         assert_eq!(rig.next().directory().replicas(MailboxId(5))[0].address.port, port);
     }
-    let replayed = admission(&rig, 1);
-    assert_eq!(hand_in(&mut rig, replayed), Err(BadChange::Replaced));
+    let replayed = admission(&rig, "The Post", root, 1);
+    assert_eq!(rig.hand_in(0, replayed), Err(BadChange::Replaced));
 }
 
 #[test]
@@ -93,14 +90,48 @@ fn only_its_root_replaces_a_seat_and_the_new_keys_then_vote() {
     let first = rig.coalition.network.seats[3].body.clone();
     let seat = Seat { serial: 1, authority: authority.id(), witness: witness.id(), ..first };
     let by_thief = Signed::new(seat.clone(), &old.authority);
-    assert!(hand_in(&mut rig, Change::Seat(Signed { signer: old.root.id(), ..by_thief })).is_err());
+    assert!(rig.hand_in(0, Change::Seat(Signed { signer: old.root.id(), ..by_thief })).is_err());
 
     rig.add_seat(AuthorityKeys { authority, witness, ..old.clone() }, None);
-    hand_in(&mut rig, Change::Seat(Signed::new(seat.clone(), &old.root))).unwrap();
+    rig.hand_in(0, Change::Seat(Signed::new(seat.clone(), &old.root))).unwrap();
     assert_eq!(rig.next().directory().seats[3].body, seat);
     rig.next();
     rig.crash([1]);
     let signers: Vec<_> = rig.next().certified.signatures.iter().map(|(seat, _)| *seat).collect();
     assert_eq!(signers, [0, 2, 3]);
     assert!(rig.status(3)["state"].as_str().unwrap().contains("replaced"));
+}
+
+#[test]
+fn one_operator_in_five_spellings_gets_one_place_in_a_cascade() {
+    let mut spec = spec(4, 9);
+    let spellings = ["Café Lab", "Cafe\u{301} Lab", "café lab", "Cafe  Lab", "Ｃａｆｅ\u{a0}Lab"];
+    spec.relays.splice(..0, spellings.map(String::from));
+    let mut rig = Rig::new(5, spec, &[]);
+    let own: Vec<_> = rig.coalition.relays[..5].iter().map(Identity::id).collect();
+    for _ in 0..6 {
+        let document = rig.next();
+        assert_eq!(document.directory().cascades.len(), 2);
+        for cascade in &document.directory().cascades {
+            assert!(cascade.iter().filter(|one| own.contains(&one.id)).count() <= 1);
+        }
+    }
+}
+
+#[test]
+fn a_newsroom_can_not_take_another_spelling_of_a_listed_name() {
+    let mut rig = Rig::new(6, spec(4, 5), &[]);
+    rig.next();
+    for name in ["L’Écho", "l'echo"] {
+        let root = Identity::generate(rig.world.rng()).id();
+        rig.hand_in(0, admission(&rig, name, root, 1)).unwrap();
+    }
+    assert_eq!(rig.next().directory().newsrooms.len(), 2, "one of the two is let in");
+    let root = Identity::generate(rig.world.rng()).id();
+    for taken in ["NEWSROOM  0", "L'ECHO"] {
+        let refused = rig.hand_in(0, admission(&rig, taken, root, 1)).unwrap_err();
+        assert!(refused.to_string().contains("another newsroom has that name"));
+    }
+    assert!(rig.hand_in(0, admission(&rig, "\u{200b} ", root, 1)).is_err());
+    rig.hand_in(0, admission(&rig, "Newsroom 00", root, 1)).unwrap();
 }

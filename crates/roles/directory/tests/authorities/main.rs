@@ -6,6 +6,8 @@ mod audit;
 mod changes;
 mod placement;
 mod recovery;
+mod released;
 mod repairs;
 mod rig;
 mod sanctions;
+mod seats;

@@ -7,11 +7,12 @@ use lanternwire_adversary::authority::{Behaviour, HostileAuthority, Plan};
 use lanternwire_crypto::merkle::Commitment;
 use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_directory::talk::{Talk, Vote};
-use lanternwire_directory::{Config, Document, Liaison};
+use lanternwire_directory::{BadChange, Config, Document, Liaison};
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::*;
+use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node, Place, World};
 use rand::SeedableRng;
 
@@ -64,9 +65,23 @@ impl Rig {
 
     pub fn new(seed: u64, spec: Spec, liars: &[(usize, Behaviour)]) -> Self {
         let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(seed)).unwrap();
+        Self::of(World::new(seed, 0), coalition, liars)
+    }
+
+    /// Every authority and witness starts in `round`, on a copy of `disk`.
+    pub fn resume(coalition: Coalition, disk: &MemoryDisk, round: Round) -> Self {
+        let mut rig = Self::of(World::new(1, round.0 * ROUND.as_millis() as u64), coalition, &[]);
+        let all = 0..rig.authorities.len();
+        rig.crash(all.clone());
+        rig.seats(all.clone()).into_iter().for_each(|node| *rig.world.disk(node) = disk.clone());
+        rig.start(all);
+        rig
+    }
+
+    fn of(world: World, coalition: Coalition, liars: &[(usize, Behaviour)]) -> Self {
         let keys = coalition.relays.iter().map(|key| (key.id(), key.clone())).collect();
         let mut rig = Self {
-            world: World::new(seed, 0),
+            world,
             coalition,
             authorities: Vec::new(),
             witnesses: Vec::new(),
@@ -161,6 +176,15 @@ impl Rig {
     pub fn run_to_reports(&mut self, before: Duration) {
         let due = self.latest().directory().due() - self.coalition.network.params.lead_rounds;
         self.run((ROUND * due.0 as u32 - before).saturating_sub(self.world.elapsed()));
+    }
+
+    /// Runs until `round` begins, unless it has.
+    pub fn run_to(&mut self, round: Round) {
+        self.run((ROUND * round.0 as u32).saturating_sub(self.world.elapsed()));
+    }
+
+    pub fn hand_in(&mut self, seat: usize, change: Change) -> Result<(), BadChange> {
+        self.world.with(self.witnesses[seat], |one, _| one.liaison.change(change)).unwrap()
     }
 
     pub fn epoch_at(&self, seat: usize) -> Epoch {

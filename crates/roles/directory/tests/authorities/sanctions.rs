@@ -20,6 +20,11 @@ pub fn report_silence(rig: &mut Rig, hop: usize, witnesses: usize) -> NodeId {
 }
 
 pub fn report_at(rig: &mut Rig, batch: BatchId, hop: Hop, witnesses: usize) {
+    rig.run_to(batch.round);
+    report_now(rig, batch, hop, witnesses);
+}
+
+pub fn report_now(rig: &mut Rig, batch: BatchId, hop: Hop, witnesses: usize) {
     for seat in 0..witnesses {
         let silence = Silence { batch, hop, owed: Owed::Receipt };
         let signed = Signed::new(silence, &rig.coalition.authorities[seat].witness);

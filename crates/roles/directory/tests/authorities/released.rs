@@ -1,0 +1,91 @@
+//! What version 0.1.0 published is audited under its rules, and its networks go on under today's.
+
+use std::sync::Arc;
+
+use lanternwire_directory::{Archive, Document, Ledger, audit};
+use lanternwire_founding::{Beacon, Coalition};
+use lanternwire_machine::{Disk, Rng};
+use lanternwire_protocol::*;
+use lanternwire_store::MemoryDisk;
+use rand::SeedableRng;
+
+use crate::changes::admission;
+use crate::rig::{Rig, spec};
+
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors");
+
+/// A stored genesis, and a disk with the documents in `folder`.
+fn stored(genesis: &str, folder: &str) -> (Network, MemoryDisk) {
+    let read = |name: &str| std::fs::read(format!("{VECTORS}/{name}"));
+    let genesis: SignedGenesis = codec::decode(&read(genesis).unwrap()).unwrap();
+    let mut disk = MemoryDisk::new();
+    for name in (1..).map(|epoch| Archive::file_name(Epoch(epoch))) {
+        let Ok(bytes) = read(&format!("{folder}/{name}")) else { break };
+        disk.write(&name, 0, &bytes).unwrap();
+    }
+    (genesis.verify().unwrap(), disk)
+}
+
+/// Audits all that the disk holds, and gives each document with the ledger before it.
+fn audit_all(network: &Network, disk: &mut MemoryDisk) -> Vec<(Ledger, Arc<Document>)> {
+    let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+    let mut steps = Vec::new();
+    while let Some(document) = Archive::load(disk, ledger.next_epoch()).unwrap().map(Arc::new) {
+        if let Err(fault) = audit(&ledger, &beacon, &document) {
+            panic!("epoch {}: {fault}", document.epoch());
+        }
+        steps.push((ledger.clone(), document.clone()));
+        ledger.append(document).unwrap();
+    }
+    steps
+}
+
+#[test]
+fn released_archives_pass_the_audit_only_under_their_own_rules() {
+    let (network, mut disk) = stored("folders/1/witness/genesis.bin", "folders/1/witness/data");
+    assert_eq!(audit_all(&network, &mut disk).len(), 4);
+
+    let (network, mut disk) = stored("archives/1/genesis.bin", "archives/1");
+    let (steps, beacon) = (audit_all(&network, &mut disk), Beacon::of(&network).unwrap());
+    assert_eq!(steps.len(), 44);
+    let relabelled = |epoch: usize| {
+        let (ledger, document) = &steps[epoch - 1];
+        let mut document = Document::clone(document);
+        document.certified.directory.params.rules = Rules::CURRENT;
+        audit(ledger, &beacon, &document).unwrap_err().to_string()
+    };
+    assert!(relabelled(1).contains("cascades differ"), "one operator has five spellings");
+    assert!(relabelled(4).contains("reports don't check"), "one seat reports under three keys");
+    assert!(relabelled(6).contains("sanctions differ"), "silence is reported in a future round");
+}
+
+#[test]
+fn a_released_network_goes_on_under_the_current_rules_and_never_back() {
+    let (network, archive) = stored("archives/1/genesis.bin", "archives/1");
+    // The archive's keys came from this seed.
+    let mut keys = Coalition::generate(spec(4, 19), &mut Rng::seed_from_u64(11)).unwrap();
+    let spellings: Vec<_> = keys.relays[..5].iter().map(Identity::id).collect();
+    keys.network = network.clone();
+    let mut rig = Rig::resume(keys, &archive, Round(3100));
+    let taken = rig.next_within(7).directory().newsrooms[2].clone();
+    rig.hand_in(0, admission(&rig, &taken.name, taken.root, 2)).unwrap();
+    let newest = rig.next_within(7);
+    assert_eq!(newest.directory().newsrooms[2].replicas[0].address.port, 2);
+    for cascade in &newest.directory().cascades {
+        assert!(cascade.iter().filter(|one| spellings.contains(&one.id)).count() <= 1);
+    }
+
+    rig.run(crate::rig::ROUND * 2);
+    let steps = audit_all(&network, rig.world.disk(rig.witnesses[0]));
+    let rules: Vec<_> = steps[43..].iter().map(|(_, one)| one.directory().params.rules).collect();
+    assert_eq!(rules, [Rules::RELEASED, Rules::CURRENT, Rules::CURRENT]);
+
+    let (mut ledger, mut older) = (steps[45].0.clone(), Document::clone(&newest));
+    older.certified.directory.params.rules = Rules::RELEASED;
+    let digest = older.directory().digest();
+    let signatures = rig.coalition.authorities.iter().map(|keys| keys.authority.sign(&digest));
+    older.certified.signatures = (0..).zip(signatures).collect();
+    let audited = audit(&ledger, &Beacon::of(&network).unwrap(), &older).unwrap_err();
+    assert!(audited.to_string().contains("older rules"));
+    assert!(ledger.append(Arc::new(older)).unwrap_err().to_string().contains("older rules"));
+}
