@@ -119,7 +119,8 @@ fn main() {
         let entry = start(Options { public: any, ..Options::default() }, Server::default());
         std::thread::sleep(ROUND / 2);
         let to = address(entry.listening.public).unwrap();
-        let options = Options { share_calls, spread_sources: 1000, ..Options::default() };
+        let spread_sources = Some(([127, 1, 0, 0].into(), 1000));
+        let options = Options { share_calls, spread_sources, ..Options::default() };
         let _phones = start(options, Phones { entry: to, rate: rate.into(), calls: 0 });
         measure(name, &entry, rounds, || {});
     }

@@ -205,10 +205,11 @@ impl Line {
 
 fn connect(to: SocketAddr, net: &Net) -> io::Result<TcpStream> {
     let socket = new_socket(Domain::for_address(to))?;
-    let sources = net.options.spread_sources.min(1 << 23);
-    if sources > 0 && to.is_ipv4() && to.ip().is_loopback() {
-        let first = Ipv4Addr::new(127, 1, 0, 0).to_bits();
-        let source = Ipv4Addr::from_bits(first + rand::random_range(0..sources));
+    if let Some((first, count @ 1..)) = net.options.spread_sources
+        && to.is_ipv4()
+        && to.ip().is_loopback() == first.is_loopback()
+    {
+        let source = Ipv4Addr::from_bits(first.to_bits() + rand::random_range(0..count));
         // Leaves the choice of a port to `connect`, which can use one for many destinations.
         #[cfg(target_os = "linux")]
         nix::sys::socket::setsockopt(

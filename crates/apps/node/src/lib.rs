@@ -34,7 +34,7 @@ pub use local::{LocalCoalition, LocalError};
 pub use meter::Traffic;
 pub use net::raise_descriptor_limit;
 pub use node::Node;
-pub use options::{Limits, Options};
+pub use options::{Limits, Options, Origins};
 pub use ports::free_ports;
 
 use std::net::SocketAddr;

@@ -1,8 +1,7 @@
 //! What links, the public port and calls share: the poller's registry, counters and socket calls.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Read};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use lanternwire_machine::{Input, Now, Origin};
 use mio::net::{TcpListener, TcpStream};
@@ -25,7 +24,6 @@ pub struct Net {
     pub inputs: Vec<Input>,
     /// One read's worth of bytes.
     pub scratch: Box<[u8]>,
-    pub origin_key: RandomState,
 }
 
 /// Whose socket an event is about.
@@ -75,12 +73,8 @@ impl Net {
         self.registry.register(stream, source.into(), Interest::READABLE | Interest::WRITABLE)
     }
 
-    /// An IPv6 caller is known by its /56, since one subscriber commonly has all of it.
     pub fn origin(&self, caller: SocketAddr) -> Origin {
-        Origin(match caller.ip().to_canonical() {
-            IpAddr::V4(ip) => self.origin_key.hash_one(ip),
-            IpAddr::V6(ip) => self.origin_key.hash_one(ip.to_bits() >> 72),
-        })
+        self.options.origins.of(caller.ip())
     }
 
     /// Reads once into the scratch buffer. Zero bytes means "not now"; the end is an error.

@@ -87,7 +87,6 @@ impl<M: Machine + 'static> Node<M> {
             now: clock.read(),
             inputs: Vec::new(),
             scratch: vec![0; 128 << 10].into(),
-            origin_key: Default::default(),
             options,
         };
         let links = net.options.identity.as_ref().map(|me| Links::new(me, &net)).transpose()?;

@@ -1,9 +1,11 @@
 //! What a node listens on, and its bounds.
 
-use std::net::SocketAddr;
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use lanternwire_crypto::Identity;
+use lanternwire_machine::Origin;
 use lanternwire_protocol::Params;
 
 /// How to run a node. The default suits a phone: it only makes calls.
@@ -24,9 +26,25 @@ pub struct Options {
     /// Carries all calls to one address on one connection. That links them, so it is for load
     /// generators and for callers that are not anonymous.
     pub share_calls: bool,
-    /// Makes calls to loopback from this many addresses in 127.0.0.0/8, drawn at random.
-    pub spread_sources: u32,
+    /// Makes each call from one of this many addresses, from this one on, drawn at random. Those on
+    /// loopback serve only for calls to loopback.
+    pub spread_sources: Option<(Ipv4Addr, u32)>,
+    pub origins: Origins,
     pub limits: Limits,
+}
+
+/// Names callers under a random key. Clones name them alike.
+#[derive(Clone, Debug, Default)]
+pub struct Origins(RandomState);
+
+impl Origins {
+    /// An IPv6 caller is known by its /56, since one subscriber commonly has all of it.
+    pub fn of(&self, caller: IpAddr) -> Origin {
+        Origin(match caller.to_canonical() {
+            IpAddr::V4(ip) => self.0.hash_one(ip),
+            IpAddr::V6(ip) => self.0.hash_one(ip.to_bits() >> 72),
+        })
+    }
 }
 
 /// Every bound of the driver.
@@ -66,7 +84,8 @@ impl Options {
             round: params.round(),
             bandwidth: None,
             share_calls: false,
-            spread_sources: 0,
+            spread_sources: None,
+            origins: Origins::default(),
             limits: Limits {
                 message: params.max_packets(5) * packet + (16 << 20),
                 request: 64 << 10,

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -17,10 +18,6 @@ use nix::sys::time::TimeValLike as _;
 use crate::forgetful::Forgetful;
 use crate::setup::{Bulletin, Folder, Setup};
 use crate::{now_ms, tape};
-
-/// Phones call from this many loopback addresses, so that they never run out of ports, and so that
-/// an entry's share for each address sees a crowd.
-const SOURCE_ADDRESSES: u32 = 50_000;
 
 /// How often a process looks at the bulletin while it may hold news, in milliseconds.
 const EAGER_MS: u64 = 50;
@@ -57,10 +54,14 @@ impl Args {
         // Only with several hosts can the power fail under a desk while the run goes on.
         let synced = node.role == Role::Desk && setup.layout.hosts.len() > 1;
         let recorder = tape::recorder(&folder.tapes(), &node.to_string(), synced)?;
-        let stage = Stage { cast: cast.clone(), cue: Cue::default(), recorder };
+        let options = options(&cast, &setup, node);
+        let witnesses = cast.plan.nodes_of(Role::Witness).filter(|_| !cast.plan.is_honest(node));
+        let witnesses = witnesses.flat_map(|witness| setup.layout.callers(witness));
+        let witnesses = Arc::new(witnesses.map(|caller| options.origins.of(caller)).collect());
+        let stage = Stage { cast: cast.clone(), cue: Cue::default(), recorder, witnesses };
         follow(&stage.cue, &bulletin);
 
-        let (options, disk) = (options(&cast, &setup, node), FileDisk::open(folder.disk(node))?);
+        let disk = FileDisk::open(folder.disk(node))?;
         let driver = if cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Restart) {
             open(&stage, node, options, Forgetful::new(disk))?
         } else {
@@ -104,8 +105,9 @@ fn open(
 }
 
 fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
-    let listen = |port| SocketAddr::from((setup.layout.listen, port));
+    let listen = |port| SocketAddr::from((setup.layout.listen(node), port));
     let is_crowd = cast.plan.is_crowd(node);
+    let is_phone = matches!(node.role, Role::Phones | Role::Mob);
     Options {
         identity: cast.identity(node).cloned(),
         peers: cast.endpoint(node).map(|endpoint| listen(endpoint.peers.port)),
@@ -113,11 +115,7 @@ fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
         share_calls: is_crowd
             && node.role == Role::Phones
             && cast.plan.scenario.traffic.share_connections,
-        spread_sources: if matches!(node.role, Role::Phones | Role::Mob) {
-            SOURCE_ADDRESSES
-        } else {
-            0
-        },
+        spread_sources: is_phone.then(|| setup.layout.sources(node, is_crowd)),
         ..Options::new(&cast.plan.params)
     }
 }

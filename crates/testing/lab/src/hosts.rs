@@ -1,7 +1,7 @@
 //! Which host runs each node, and on which ports. Every host derives the same answer.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, TcpListener, ToSocketAddrs as _};
 use std::str::FromStr;
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -10,10 +10,15 @@ use lanternwire_protocol::{Address, Endpoint};
 use lanternwire_trial::{Node, Plan, Role};
 use rand::Rng as _;
 
+use crate::wires;
+
 /// Ports stay below this, and so clear of the ones that the kernel gives to outgoing connections:
 /// a node that was killed always finds its own still free.
 const PORT_CEILING: u16 = 16_384;
 const FIRST_PORT: u16 = 5000;
+
+/// Without wires, phones call from these loopback addresses.
+const LOOPBACK_SOURCES: (Ipv4Addr, u32) = (Ipv4Addr::new(127, 1, 0, 0), 50_000);
 
 const MAX_HOSTS: usize = 1000;
 
@@ -67,8 +72,10 @@ pub struct OutsideFault {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Layout {
     pub hosts: Vec<String>,
-    /// The address that servers listen on.
-    pub listen: [u8; 4],
+    /// The address that the hub listens on, and servers too unless they are wired.
+    listen: [u8; 4],
+    /// With `[limits]`, each node's own address on the wires.
+    wired: BTreeMap<Node, [u8; 4]>,
     /// The hub's port. Servers' ports follow it.
     first_port: u16,
     /// Each node's host, and the first of its two ports.
@@ -85,6 +92,11 @@ impl Args {
         if self.hosts.is_empty() {
             return self.on_loopback(plan).map(|(layout, hub)| (layout, Some(hub)));
         }
+        ensure!(
+            plan.scenario.limits.is_none(),
+            "[limits] makes lines within one machine, and across machines the real ones count; \
+             take [limits] out of the scenario, or leave out --hosts"
+        );
         let lists = [&self.relay_hosts, &self.phone_hosts, &self.witness_hosts, &self.other_hosts];
         let faulted = self.outside_faults.iter().map(|fault| &fault.hosts);
         let lists = lists.into_iter().flatten().chain(faulted);
@@ -150,7 +162,15 @@ impl Args {
             port += if node.role.listens() { 2 } else { 0 };
         }
         let hosts = hosts.iter().map(|host| host.name.clone()).collect();
-        Ok(Layout { hosts, listen: listen.octets(), first_port: first, places })
+        let wired = places.keys().enumerate().filter(|_| plan.scenario.limits.is_some());
+        let wired =
+            BTreeMap::from_iter(wired.map(|(at, node)| (*node, wires::address(at).octets())));
+        ensure!(
+            wired.len() <= wires::MOST_NODES,
+            "[limits] takes {} nodes at most",
+            wires::MOST_NODES
+        );
+        Ok(Layout { hosts, listen: listen.octets(), wired, first_port: first, places })
     }
 }
 
@@ -165,7 +185,34 @@ impl Layout {
 
     pub fn endpoint(&self, node: Node) -> Endpoint {
         let (host, port) = self.places[&node];
-        Endpoint { peers: Address { host: self.hosts[host].clone(), port }, public_port: port + 1 }
+        let host = self.wired(node).map_or_else(|| self.hosts[host].clone(), |own| own.to_string());
+        Endpoint { peers: Address { host, port }, public_port: port + 1 }
+    }
+
+    fn wired(&self, node: Node) -> Option<Ipv4Addr> {
+        self.wired.get(&node).map(|own| Ipv4Addr::from(*own))
+    }
+
+    pub fn listen(&self, node: Node) -> Ipv4Addr {
+        self.wired(node).unwrap_or(self.listen.into())
+    }
+
+    /// The first of the addresses that a node's phones call from, and how many there are. With many,
+    /// a crowd never runs out of ports, and an entry's share for each address sees a crowd.
+    pub fn sources(&self, node: Node, is_crowd: bool) -> (Ipv4Addr, u32) {
+        let (first, count) = LOOPBACK_SOURCES;
+        match self.wired(node) {
+            Some(own) => (own, if is_crowd { wires::ADDRESSES } else { 1 }),
+            None if is_crowd => (first, count),
+            None => (Ipv4Addr::from_bits(first.to_bits() + count + node.index), 1),
+        }
+    }
+
+    /// The addresses that a server's calls may come from.
+    pub fn callers(&self, node: Node) -> impl Iterator<Item = IpAddr> + use<> {
+        let found = (self.endpoint(node).peers.host, 0).to_socket_addrs().into_iter().flatten();
+        // A call to any loopback address comes from the first.
+        found.map(|one| if one.ip().is_loopback() { Ipv4Addr::LOCALHOST.into() } else { one.ip() })
     }
 
     pub fn nodes_on(&self, host: usize) -> impl Iterator<Item = Node> {

@@ -3,7 +3,8 @@
 //!
 //! Each host's `supervisor` starts that host's nodes and brings about their faults. Every node
 //! appends what it sees to a `tape`, and the tapes go to the `hub` on host 0, which writes the
-//! `output`. A run on one machine is a run with one host.
+//! `output`. A run on one machine is a run with one host. With `[limits]`, its nodes talk across
+//! the `wires`.
 
 mod anonymity;
 mod chart;
@@ -20,6 +21,7 @@ mod simulate;
 mod supervisor;
 mod tape;
 mod uplink;
+mod wires;
 
 use std::process::ExitCode;
 

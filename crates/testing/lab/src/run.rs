@@ -15,7 +15,7 @@ use crate::progress::{PERIOD_MS, Progress};
 use crate::setup::{Bulletin, Folder, Setup, make_folder, remove_folder};
 use crate::supervisor::Supervisor;
 use crate::uplink::Uplink;
-use crate::{hosts, output, tape};
+use crate::{hosts, output, tape, wires};
 
 /// How late a fault may begin or end.
 const TICK: Duration = Duration::from_millis(10);
@@ -63,6 +63,9 @@ impl Args {
         let phone_nodes = self.phone_processes.unwrap_or(plan.phone_nodes);
         plan.phone_nodes = phone_nodes.min(plan.scenario.traffic.phones);
         let (layout, listener) = self.hosts.lay_out(&plan)?;
+        if plan.scenario.limits.is_some() {
+            wires::take_rights()?;
+        }
         let setup = Setup { scenario, phone_nodes: plan.phone_nodes, layout };
         make_folder(&self.out)?;
         let Some(listener) = listener else {
@@ -148,6 +151,7 @@ impl Args {
         }
         let run = Run::new(cast, &record, zero_ms);
         let mut report = run.check();
+        report.notes.extend(wires::lateness(&record));
         if is_cut_short {
             report.notes.push("--settle-s ended the run before it had settled".to_owned());
         }

@@ -14,6 +14,7 @@ use nix::unistd::Pid;
 
 use crate::now_ms;
 use crate::setup::{Bulletin, Folder, make_folder, remove_folder};
+use crate::wires::Wires;
 
 /// How long nodes get to log their last status.
 const FAREWELL_MS: u64 = 2000;
@@ -24,6 +25,7 @@ pub struct Supervisor {
     logs: PathBuf,
     recorder: Recorder,
     processes: BTreeMap<Node, Process>,
+    wires: Option<Wires>,
     /// By their times from time 0.
     steps: VecDeque<(Duration, Step, usize, Node)>,
     /// Steps before this time belong to an earlier start of this host, and touch no disk.
@@ -56,7 +58,10 @@ impl Supervisor {
         let mut steps = cast.plan.steps();
         steps.retain(|(.., node)| processes.contains_key(node));
         let recorder = crate::tape::recorder(&folder.tapes(), "supervisor", false)?;
+        let lay =
+            |limits| Wires::lay(processes.keys().copied().collect(), limits, recorder.clone());
         Ok(Self {
+            wires: cast.plan.scenario.limits.map(lay).transpose()?,
             cast,
             folder,
             logs,
@@ -194,6 +199,7 @@ impl Supervisor {
         std::os::unix::process::CommandExt::arg0(&mut command, env!("CARGO_PKG_NAME"));
         command.args(["node", &node.to_string()]).arg(&self.folder.0);
         command.arg(std::process::id().to_string()).env("NO_COLOR", "1");
+        self.wires.iter().try_for_each(|wires| wires.enter(node))?;
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
         let process = self.process(node);
         process.child = Some(child.with_context(|| format!("can't start {node}"))?);

@@ -70,6 +70,26 @@ fn processes_in(folder: &Path) -> usize {
 }
 
 #[test]
+fn a_network_behind_lines_pays_their_round_trips_and_comes_back_from_a_kill() {
+    let folder = folder_with(&format!(
+        r#"{}
+        limits = {{ relay_mbit_s = 20, rtt_ms = 60 }}
+        fault = [{{ at_s = 2, for_s = 1, kind = "kill", role = "relay", count = 1 }}]"#,
+        QUIET.replace("phones = 40,", "phones = 40, real_phones = 2,")
+    ));
+    Lab::start(folder.path(), "out", &[]).ends_with(0);
+    assert_eq!(processes_in(folder.path()), 0);
+    let report = json(folder.path().join("out/report.json")).remove(0);
+    // Half a round until the batch closes, and then eleven crossings.
+    assert!(report["wait_rounds"]["p50"].as_f64() > Some(0.75), "{}", report["wait_rounds"]);
+    assert!(report["counts"]["lines: packets carried"].as_u64() > Some(1000));
+    assert!(report["tip_slots"]["p50"].as_f64() >= Some(1.0));
+
+    let across = ["--hosts", "127.0.0.1,127.0.0.2", "--host-index", "0"];
+    assert!(Lab::start(folder.path(), "out", &across).ends_with(2).contains("take [limits] out"));
+}
+
+#[test]
 fn a_dropper_is_expelled_and_the_files_say_so() {
     let folder = folder_with(&format!(
         r#"{QUIET}

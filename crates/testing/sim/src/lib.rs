@@ -57,6 +57,10 @@ impl Simulation {
         let mut world = World::new(cast.plan.scenario.seed, START_MS);
         let slowest = cast.plan.params.round() / cast.plan.rng("delay").random_range(30..200);
         world.set_delay(slowest / 4..=slowest);
+        let early = cast.plan.nodes().filter(|node| !node.role.starts_late());
+        let witnesses = early.enumerate().filter(|(_, node)| node.role == Role::Witness);
+        let witnesses = witnesses.map(|(place, _)| lanternwire_world::Node(place).origin());
+        let witnesses = Arc::new(witnesses.collect());
         let mut simulation = Self {
             world,
             nodes: BTreeMap::new(),
@@ -65,7 +69,7 @@ impl Simulation {
             faults: Faults::new(&cast.plan),
             tap: Rc::new(RefCell::new(Tap::new(cast.clone()))),
             broken: Vec::new(),
-            stage: Stage { cast: cast.clone(), cue, recorder },
+            stage: Stage { cast: cast.clone(), cue, recorder, witnesses },
         };
         simulation.watch(|_| Fate::Pass);
         let plan = &cast.plan;

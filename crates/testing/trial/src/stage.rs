@@ -10,7 +10,7 @@ use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
 use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
 use lanternwire_directory::Authority;
 use lanternwire_inbox::Inbox;
-use lanternwire_machine::{Duration, Input, Io, Machine, Now, Steady};
+use lanternwire_machine::{Duration, Input, Io, Machine, Now, Origin, Steady};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::{Epoch, Identity, NodeId, Round};
 use lanternwire_relay::Relay;
@@ -37,6 +37,8 @@ pub struct Stage {
     pub cast: Arc<Cast>,
     pub cue: Cue,
     pub recorder: Recorder,
+    /// The witnesses, as a hostile relay's driver names its callers.
+    pub witnesses: Arc<BTreeSet<Origin>>,
 }
 
 impl Stage {
@@ -130,6 +132,7 @@ impl Stage {
             rounds: NOT_YET,
             once: block.once,
             colluders: self.colluders(),
+            witnesses: (*self.witnesses).clone(),
             ..hostile_relay::Plan::new(block.behaviour.to_string().parse()?)
         };
         let (from_s, mut told) = (block.from_s, Cheat::default());

@@ -5,17 +5,19 @@
 
 mod faults;
 mod host;
+mod line;
 mod traffic;
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
-use lanternwire_machine::{Address, Duration, Io, Machine, NodeId, Rng};
+use lanternwire_machine::{Address, Duration, Io, Machine, NodeId, Origin, Rng};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
 use host::{Hosted, Server};
+pub use line::Line;
 use traffic::{Arrival, Traffic};
 pub use traffic::{Fate, Passing, Via};
 
@@ -208,6 +210,13 @@ impl World {
     fn tick_after(&self, at: Duration) -> Duration {
         let ticks = at.max(self.now + TICK).as_nanos().div_ceil(TICK.as_nanos());
         TICK * u32::try_from(ticks).expect("a world lasts under 49 days")
+    }
+}
+
+impl Node {
+    /// How servers know its calls. Nodes are numbered in the order that they were added.
+    pub fn origin(self) -> Origin {
+        Origin(self.0 as u64)
     }
 }
 

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use lanternwire_machine::{
-    Action, Address, Bytes, CallId, Duration, Input, NodeId, Origin, RequestId,
-};
+use lanternwire_machine::{Action, Address, Bytes, CallId, Duration, Input, NodeId, RequestId};
 use rand::Rng as _;
 
 use crate::{Node, Place, World};
@@ -170,7 +168,7 @@ impl World {
             return self.end_call(request);
         };
         if let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) {
-            let origin = Origin(caller.0 as u64);
+            let origin = caller.origin();
             let input = Input::Request { request, origin, crowded: false, bytes };
             self.post(caller, server, extra, None, input);
         }

@@ -50,7 +50,8 @@ fn a_request_sent_a_byte_at_a_time_gets_its_responses_and_then_the_close() {
 
 #[test]
 fn calls_get_their_own_replies_whether_or_not_they_share_a_connection() {
-    for (share_calls, spread_sources, origins) in [(false, 0, 1), (true, 0, 1), (false, 4, 4)] {
+    for (share_calls, sources, origins) in [(false, 0, 1), (true, 0, 1), (false, 4, 4)] {
+        let spread_sources = Some(([127, 1, 0, 0].into(), sources));
         let server = Probe::start(entry());
         let caller = Probe::start(Options { share_calls, spread_sources, ..options() });
         let to = address(server.node.listening.public);

@@ -35,7 +35,9 @@ impl HostileRelay {
             Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
                 Ok(Request::Submit { epoch, round, packet }) => {
                     let cheat = self.relay.mixer_mut();
-                    if cheat.plan.behaviour == TargetSource && cheat.picks(&origin.0.to_le_bytes())
+                    if cheat.plan.behaviour == TargetSource
+                        && !cheat.plan.witnesses.contains(origin)
+                        && cheat.picks(&origin.0.to_le_bytes())
                     {
                         cheat.marked.insert(packet_digest(0, &packet));
                     }

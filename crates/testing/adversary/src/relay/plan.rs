@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use lanternwire_machine::Origin;
 use lanternwire_protocol::{NodeId, Round};
 
 use crate::names::behaviours;
@@ -19,13 +20,16 @@ pub struct Plan {
     pub once: bool,
     /// Every hostile relay and witness. It shields them all.
     pub colluders: BTreeSet<NodeId>,
+    /// Where the witnesses call from. Their addresses are public, so any other caller is a phone.
+    pub witnesses: BTreeSet<Origin>,
 }
 
 impl Plan {
     /// Cheats on everything, always and alone.
     pub fn new(behaviour: Behaviour) -> Self {
         let rounds = Round(0)..Round(u64::MAX);
-        Self { behaviour, share: 1.0, rounds, once: false, colluders: BTreeSet::new() }
+        let (colluders, witnesses) = Default::default();
+        Self { behaviour, share: 1.0, rounds, once: false, colluders, witnesses }
     }
 
     /// No orders yet. Until it gets some, the relay is honest in every way.

@@ -61,7 +61,7 @@ impl Machine for Desk {
         if self.commit(io).is_err() {
             return wait;
         }
-        let Stage { cast, cue, recorder } = &self.stage;
+        let Stage { cast, cue, recorder, .. } = &self.stage;
         // The network's round, because this machine's wall clock may be wrong.
         let round = self.inbox.summary().round;
         let is_over =

@@ -255,7 +255,7 @@ impl Sources {
 
     /// Its first report tells the conductor that it could begin.
     fn report(&mut self, round: Round, now: Steady) {
-        let Stage { cast, cue, recorder } = &self.stage;
+        let Stage { cast, cue, recorder, .. } = &self.stage;
         let is_ready = self.phones.roster().is_some() && self.phones.card(cast.mailbox(0)).is_ok();
         if now < self.report_at || !is_ready && cue.zero().is_none() {
             return;

@@ -1,0 +1,48 @@
+//! One direction of a volunteer's line. The simulator and the lab both put their packets through it.
+
+use std::time::Duration;
+
+/// A line holds as much as it carries in this time, and drops what comes while it is full.
+const BUFFER: Duration = Duration::from_millis(100);
+
+/// First come, first served.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Line {
+    /// Zero for a line that takes no time.
+    nanos_a_byte: f64,
+    free_at: Duration,
+}
+
+impl Line {
+    /// With no rate, it carries anything at once.
+    pub fn new(mbit_s: Option<f64>) -> Self {
+        Self { nanos_a_byte: mbit_s.map_or(0.0, |rate| 8000.0 / rate), free_at: Duration::ZERO }
+    }
+
+    /// When a packet that comes at `at` has passed, or `None` if it is dropped.
+    pub fn carry(&mut self, at: Duration, bytes: usize) -> Option<Duration> {
+        if self.nanos_a_byte == 0.0 {
+            return Some(at);
+        }
+        (self.free_at <= at + BUFFER).then(|| {
+            let takes = Duration::from_nanos((bytes as f64 * self.nanos_a_byte) as u64);
+            self.free_at = self.free_at.max(at) + takes;
+            self.free_at
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packets_queue_at_the_rate_until_the_buffer_is_full_and_idle_time_is_not_saved_up() {
+        let (mut line, ms) = (Line::new(Some(8.0)), Duration::from_millis);
+        let passed = [0, 0, 0, 0, 20, 5000].map(|at| line.carry(ms(at), 40_000));
+        assert_eq!(
+            passed,
+            [Some(40), Some(80), Some(120), None, Some(160), Some(5040)].map(|at| at.map(ms))
+        );
+    }
+}
