@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Address, CallId, Input};
+use lanternwire_machine::{Address, Awake, CallId, Input};
 use mio::event::Event;
 use mio::net::TcpStream;
 use slab::Slab;
@@ -17,6 +17,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::names::Lookup;
 use crate::net::{Net, Source, delay_acknowledgements};
+use crate::reach::{Failure, Reach};
 
 /// A call that would leave the process fewer descriptors than this, for its files, ends at once.
 const SPARE_DESCRIPTORS: u64 = 64;
@@ -30,6 +31,8 @@ pub struct Calls {
     ready: Vec<usize>,
     /// Lines whose host is being looked up, or that the bandwidth cap holds back.
     waiting: Vec<usize>,
+    reach: Reach,
+    last_answer: Awake,
 }
 
 /// A connection, and the calls on it.
@@ -41,6 +44,8 @@ struct Line {
     calls: BTreeMap<u32, CallId>,
     last_tag: u32,
     answered: bool,
+    /// What it fails of if it ends now. `None` once it has brought a response.
+    failure: Option<Failure>,
     readable: bool,
     hung_up: bool,
     listed: bool,
@@ -53,6 +58,10 @@ impl Calls {
 
     pub fn has_unsent(&self) -> bool {
         self.lines.iter().any(|(_, line)| !line.outbox.is_empty())
+    }
+
+    pub fn reach(&self, now: Awake) -> Reach {
+        Reach { quiet: now - self.last_answer, ..self.reach.clone() }
     }
 
     pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes, net: &mut Net) {
@@ -78,7 +87,7 @@ impl Calls {
 
     pub fn hang_up(&mut self, call: CallId) {
         match self.calls.remove(&call) {
-            Some((slot, ONLY)) => drop(self.lines.remove(slot)),
+            Some((slot, ONLY)) => drop(self.remove(slot)),
             Some((slot, tag)) => drop(self.lines[slot].calls.remove(&tag)),
             None => {}
         }
@@ -117,6 +126,9 @@ impl Calls {
             }
             let served = self.serve(slot, net);
             let line = &mut self.lines[slot];
+            if let Err(error) = &served {
+                line.failure = line.failure.map(|reached| Failure::of(error, reached));
+            }
             let is_done = line.last_tag == ONLY && line.calls.is_empty();
             if let Some(stream) = line.stream.as_ref().filter(|_| is_done) {
                 // The last response is here, so a reset loses nothing. It spares the server a
@@ -142,6 +154,7 @@ impl Calls {
                 Lookup::Pending => return Ok(()),
                 Lookup::Missing => return Err(io::ErrorKind::NotFound.into()),
                 Lookup::Found(address) => {
+                    line.failure = Some(Failure::NoConnection);
                     let stream = line.stream.insert(connect(address, net)?);
                     net.watch(stream, Source::Call(slot))?;
                     stream
@@ -149,6 +162,9 @@ impl Calls {
             },
         };
         net.write(stream, &mut line.outbox, false)?;
+        if line.outbox.is_empty() {
+            line.failure = line.failure.and(Some(Failure::NoAnswer));
+        }
         if !line.readable {
             return Ok(());
         }
@@ -158,9 +174,11 @@ impl Calls {
         net.traffic.public_bytes_received += len as u64;
         let (mut input, limit) = (&net.scratch[..len], net.options.limits.message);
         while let Some((tag, bytes)) =
-            line.reader.next(&mut input, limit).map_err(io::Error::other)?
+            line.reader.next(&mut input, limit).map_err(|_| io::ErrorKind::InvalidData)?
         {
             let Some(&call) = line.calls.get(&(tag & !LAST)) else { continue };
+            (line.failure, self.last_answer) = (None, net.now.awake);
+            self.reach = Reach { answered: true, ..Reach::default() };
             net.inputs.push(Input::Reply { call, bytes });
             if tag & LAST != 0 {
                 line.calls.remove(&(tag & !LAST));
@@ -171,8 +189,14 @@ impl Calls {
         Ok(())
     }
 
-    fn close(&mut self, slot: usize, net: &mut Net) {
+    fn remove(&mut self, slot: usize) -> Line {
         let line = self.lines.remove(slot);
+        line.failure.into_iter().for_each(|failure| self.reach.note(failure));
+        line
+    }
+
+    fn close(&mut self, slot: usize, net: &mut Net) {
+        let line = self.remove(slot);
         if line.last_tag != ONLY {
             self.shared.remove(&line.to);
         }
@@ -196,6 +220,7 @@ impl Line {
             calls: BTreeMap::new(),
             last_tag: ONLY,
             answered: false,
+            failure: Some(Failure::NoName),
             readable: false,
             hung_up: false,
             listed: false,

@@ -8,7 +8,7 @@ use lanternwire_machine::{Io, Machine};
 use mio::Waker;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::{Error, Traffic};
+use crate::{Error, Reach, Traffic};
 
 /// Jobs that may wait for the node. Past this their senders block.
 pub const MAX_JOBS: usize = 1024;
@@ -18,6 +18,7 @@ type Work<M> = Box<dyn FnOnce(&mut M, &mut Io) + Send>;
 pub enum Job<M> {
     Run(Work<M>),
     Count(mpsc::SyncSender<Traffic>),
+    Reach(mpsc::SyncSender<Reach>),
     Stop,
 }
 
@@ -26,6 +27,7 @@ pub enum Job<M> {
 pub struct Listening {
     pub peers: Option<SocketAddr>,
     pub public: Option<SocketAddr>,
+    #[cfg(feature = "metrics")]
     pub metrics: Option<SocketAddr>,
 }
 
@@ -66,6 +68,12 @@ impl<M: Machine + 'static> Handle<M> {
     pub fn traffic(&self) -> Result<Traffic, Stopped> {
         let (answer, result) = mpsc::sync_channel(1);
         self.send(Job::Count(answer))?;
+        result.recv().map_err(|_| Stopped)
+    }
+
+    pub fn reach(&self) -> Result<Reach, Stopped> {
+        let (answer, result) = mpsc::sync_channel(1);
+        self.send(Job::Reach(answer))?;
         result.recv().map_err(|_| Stopped)
     }
 

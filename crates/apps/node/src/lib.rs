@@ -18,6 +18,7 @@ mod local;
 pub mod logs;
 mod memory;
 mod meter;
+#[cfg(feature = "metrics")]
 mod metrics;
 mod names;
 mod net;
@@ -25,6 +26,7 @@ mod node;
 mod options;
 mod ports;
 mod public;
+mod reach;
 
 pub use ask::{ask, connect};
 pub use handle::{Handle, Listening, Running, Stopped};
@@ -36,6 +38,7 @@ pub use net::raise_descriptor_limit;
 pub use node::Node;
 pub use options::{Limits, Options, Origins};
 pub use ports::free_ports;
+pub use reach::{Failure, Reach};
 
 use std::net::SocketAddr;
 
@@ -47,6 +50,7 @@ pub enum Error {
          another"
     )]
     Listen { address: SocketAddr, cause: std::io::Error },
+    #[cfg(feature = "metrics")]
     #[error("can't serve metrics: {0}")]
     Metrics(#[from] lanternwire_web::Error),
     #[error("the operating system refused the node something that it needs: {0}")]

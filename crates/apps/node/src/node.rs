@@ -19,7 +19,7 @@ use crate::meter::{Cap, Traffic};
 use crate::names::Names;
 use crate::net::{Net, Source};
 use crate::public::Public;
-use crate::{Error, Handle, Listening, Options, Running, metrics};
+use crate::{Error, Handle, Listening, Options, Running};
 
 const SWEEP: Duration = Duration::from_secs(1);
 
@@ -47,7 +47,8 @@ pub struct Node<M> {
     poll_at: Steady,
     sweep_at: Steady,
     stopping: bool,
-    _metrics: Option<metrics::Serving>,
+    #[cfg(feature = "metrics")]
+    _metrics: Option<crate::metrics::Serving>,
 }
 
 /// What the machine borrows during each call.
@@ -91,10 +92,12 @@ impl<M: Machine + 'static> Node<M> {
         };
         let links = net.options.identity.as_ref().map(|me| Links::new(me, &net)).transpose()?;
         let public = net.options.public.map(|address| Public::new(address, &net)).transpose()?;
+        #[cfg(feature = "metrics")]
         let page = net.options.metrics.map(lanternwire_web::Server::bind).transpose()?;
         let listening = Listening {
             peers: links.as_ref().and_then(Links::address),
             public: public.as_ref().and_then(Public::address),
+            #[cfg(feature = "metrics")]
             metrics: page.as_ref().map(lanternwire_web::Server::address),
         };
         let mut lent =
@@ -103,7 +106,8 @@ impl<M: Machine + 'static> Node<M> {
         let (sender, jobs) = mpsc::sync_channel(MAX_JOBS);
         let handle = Handle { jobs: sender, waker, listening };
         Ok(Self {
-            _metrics: page.map(|page| metrics::serve(page, handle.clone())).transpose()?,
+            #[cfg(feature = "metrics")]
+            _metrics: page.map(|page| crate::metrics::serve(page, handle.clone())).transpose()?,
             machine,
             lent,
             poller,
@@ -238,6 +242,7 @@ impl<M: Machine + 'static> Node<M> {
             match self.jobs.try_recv() {
                 Ok(Job::Run(work)) => work(&mut self.machine, &mut self.lent.io()),
                 Ok(Job::Count(answer)) => drop(answer.send(self.traffic())),
+                Ok(Job::Reach(answer)) => drop(answer.send(self.calls.reach(self.net.now.awake))),
                 Ok(Job::Stop) => self.stopping = true,
                 Err(_) => return,
             }

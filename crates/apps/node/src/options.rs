@@ -17,7 +17,7 @@ pub struct Options {
     pub peers: Option<SocketAddr>,
     /// Where the public connects.
     pub public: Option<SocketAddr>,
-    /// A loopback address for `/metrics` and `/status`.
+    /// A loopback address for `/metrics` and `/status`, with the feature `metrics`.
     pub metrics: Option<SocketAddr>,
     /// The length of a round, from which the driver derives its own timers.
     pub round: Duration,
