@@ -12,7 +12,7 @@ const session = (() => {
   const NOT_KEPT = "Your draft could not be saved. Send it or copy it before you leave this page.";
 
   const unsaved = new Set();
-  let launch, idleMs = Infinity, lastUse = Date.now(), used = false;
+  let launch, number, idleMs = Infinity, lastUse = Date.now(), used = false;
   let reachable = true, refused = false, ended = false, leaving = false, saving = null;
 
   function showTrouble() {
@@ -71,8 +71,9 @@ const session = (() => {
     used = false;
     try {
       const response = await ask("./session", { method });
-      if (response.status === 401) return end();
-      idleMs = Number(await response.text());
+      const [current, limit] = (await response.text()).split(" ");
+      if (response.status === 401 || current !== (number ??= current)) return end();
+      idleMs = Number(limit);
       save();
     } catch {
       used ||= method === "POST";

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -20,14 +20,23 @@ const MAX_SESSIONS: usize = 64;
 
 const COOKIE: &str = "session=";
 
-/// How often a page without scripts asks whether to cover itself, in seconds.
-const CURTAIN_CHECK: &str = "2";
+/// How often a page without scripts asks whether to cover itself, in seconds. A browser makes
+/// an entry in its history for a refresh that takes longer.
+const CURTAIN_CHECK: u8 = 1;
 
 /// The open sessions of one [`Private`](crate::Private) page, each holding a `T`. Clones share them.
 #[derive(Clone)]
 pub struct Sessions<T> {
     idle_limit: Duration,
-    open: Arc<Mutex<HashMap<String, (LastUse, T)>>>,
+    open: Arc<Mutex<HashMap<String, Session<T>>>>,
+}
+
+#[derive(Clone)]
+struct Session<T> {
+    /// Tells an open page whether the browser's session is still the one that it was shown to.
+    number: u64,
+    used: LastUse,
+    value: T,
 }
 
 /// The steady clock stands still while the machine sleeps, and the calendar can be set back.
@@ -56,9 +65,12 @@ impl<T: Clone + Send + 'static> Sessions<T> {
     /// What a [`signed_in_page`](crate::signed_in_page) asks for. Its script gets `/session` to
     /// learn whether the session lasts, and posts there when someone types, points or scrolls.
     pub fn routes(&self) -> Router {
-        let pulse = async |State(all): State<Self>, headers| all.tell(all.peek(&headers));
-        let touch = async |State(all): State<Self>, headers| all.tell(all.get(&headers));
-        let cover = async |State(all): State<Self>, headers| curtain(all.peek(&headers).is_none());
+        let pulse = async |State(all): State<Self>, headers| all.tell(all.find(&headers, false));
+        let touch = async |State(all): State<Self>, headers| all.tell(all.find(&headers, true));
+        let cover = async |State(all): State<Self>, RawQuery(shown_to), headers| {
+            let number = all.find(&headers, false).map(|session| session.number.to_string());
+            curtain(number.filter(|number| shown_to.is_none_or(|earlier| earlier == *number)))
+        };
         Router::new()
             .route("/session", get(pulse).post(touch))
             .route("/curtain", get(cover))
@@ -66,9 +78,11 @@ impl<T: Clone + Send + 'static> Sessions<T> {
             .with_state(self.clone())
     }
 
-    fn tell(&self, session: Option<T>) -> Response {
+    fn tell(&self, session: Option<Session<T>>) -> Response {
         match session {
-            Some(_) => self.idle_limit.as_millis().to_string().into_response(),
+            Some(Session { number, .. }) => {
+                format!("{number} {}", self.idle_limit.as_millis()).into_response()
+            }
             None => StatusCode::UNAUTHORIZED.into_response(),
         }
     }
@@ -79,27 +93,31 @@ impl<T: Clone + Send + 'static> Sessions<T> {
         let cookie = format!("{COOKIE}{token}; HttpOnly; SameSite=Strict");
         let mut open = self.live();
         if open.len() >= MAX_SESSIONS {
-            let oldest = open.values().map(|(used, _)| used.steady).min();
-            open.retain(|_, (used, _)| Some(used.steady) != oldest);
+            let oldest = open.values().map(|session| session.used.steady).min();
+            open.retain(|_, session| Some(session.used.steady) != oldest);
         }
-        open.insert(token, (LastUse::now(), value));
+        open.insert(token, Session { number: rand::random(), used: LastUse::now(), value });
         [(header::SET_COOKIE, cookie)]
     }
 
     /// The request's session, which counts as used.
     pub fn get(&self, headers: &HeaderMap) -> Option<T> {
-        let mut open = self.live();
-        tokens(headers).find_map(|token| {
-            let (used, value) = open.get_mut(token)?;
-            *used = LastUse::now();
-            Some(value.clone())
-        })
+        self.find(headers, true).map(|session| session.value)
     }
 
     /// The request's session, for a background refresh that must not keep it alive.
     pub fn peek(&self, headers: &HeaderMap) -> Option<T> {
-        let open = self.live();
-        tokens(headers).find_map(|token| open.get(token)).map(|(_, value)| value.clone())
+        self.find(headers, false).map(|session| session.value)
+    }
+
+    fn find(&self, headers: &HeaderMap, is_use: bool) -> Option<Session<T>> {
+        let mut open = self.live();
+        let token = tokens(headers).find(|token| open.contains_key(*token))?;
+        let session = open.get_mut(token)?;
+        if is_use {
+            session.used = LastUse::now();
+        }
+        Some(session.clone())
     }
 
     /// Ends the request's session.
@@ -109,16 +127,20 @@ impl<T: Clone + Send + 'static> Sessions<T> {
 
     /// Ends every session whose value fails `keep`.
     pub fn retain(&self, keep: impl Fn(&T) -> bool) {
-        self.live().retain(|_, (_, value)| keep(value));
+        self.live().retain(|_, session| keep(&session.value));
+    }
+
+    pub fn any(&self, is: impl Fn(&T) -> bool) -> bool {
+        self.live().values().any(|session| is(&session.value))
     }
 
     pub fn is_empty(&self) -> bool {
         self.live().is_empty()
     }
 
-    fn live(&self) -> MutexGuard<'_, HashMap<String, (LastUse, T)>> {
+    fn live(&self) -> MutexGuard<'_, HashMap<String, Session<T>>> {
         let mut open = self.open.lock().unwrap_or_else(PoisonError::into_inner);
-        open.retain(|_, (used, _)| used.idle() < self.idle_limit);
+        open.retain(|_, session| session.used.idle() < self.idle_limit);
         open
     }
 }
@@ -129,15 +151,16 @@ fn tokens(headers: &HeaderMap) -> impl Iterator<Item = &str> {
     lines.flat_map(|line| line.split(';')).filter_map(|pair| pair.trim().strip_prefix(COOKIE))
 }
 
-/// Once down it stays down, since the page beneath may be somebody else's by the next sign-in.
-fn curtain(down: bool) -> Response {
-    if down {
-        let words = html! { .curtain { h1 { "Locked" } p { "Reload this page to unlock it." } } };
-        page("Locked", &[], words).into_response()
-    } else {
-        let clear = html! { .curtain.clear {} };
-        ([(header::REFRESH, CURTAIN_CHECK)], page("Open", &[], clear)).into_response()
-    }
+/// Clear for as long as the session of that number lasts, and then down for good.
+fn curtain(lasting: Option<String>) -> Response {
+    let Some(number) = lasting else {
+        let advice =
+            "If you see a button that keeps your text, press it. Otherwise reload this page.";
+        return page("Locked", &[], html! { .curtain { h1 { "Locked" } p { (advice) } } })
+            .into_response();
+    };
+    let again = [(header::REFRESH, format!("{CURTAIN_CHECK}; url=./curtain?{number}"))];
+    (again, page("Open", &[], html! { .curtain.clear {} })).into_response()
 }
 
 #[cfg(test)]
@@ -150,7 +173,7 @@ mod tests {
         let outlasts = |pass: fn(&mut LastUse)| {
             let sessions = Sessions::new(LIMIT);
             sessions.open(());
-            sessions.live().values_mut().for_each(|(used, ())| pass(used));
+            sessions.live().values_mut().for_each(|session| pass(&mut session.used));
             !sessions.is_empty()
         };
         assert!(outlasts(|used| used.calendar -= LIMIT / 2));
