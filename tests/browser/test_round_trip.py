@@ -56,6 +56,7 @@ def test_a_conversation_outlasts_locking_and_is_restored_after_a_wipe(demo, phon
     expect(desk.locator("article.source")).to_have_count(2)
 
     press(phone, "Receipts")
+    press(phone, "Fetch the receipts")
     expect(phone.locator("tr.receipt")).to_have_count(5)
     shoot(phone, "receipts")
     press(phone, "Lock")
@@ -68,6 +69,7 @@ def test_a_conversation_outlasts_locking_and_is_restored_after_a_wipe(demo, phon
     shoot(phone, "home")
     phone.click("a.thread")
     press(phone, "Restore phrase")
+    type_phrase(phone, passphrase)
     phrase = words(phone)
     shoot(phone, "phrase")
 

@@ -14,7 +14,7 @@ pub enum SourceError {
     BadRestorePhrase,
     #[error("the vault is locked; unlock it first")]
     Locked,
-    #[error("the vault is full; delete a conversation first")]
+    #[error("the vault has no room for that; clear a conversation's old messages, or delete one")]
     Full,
     #[error(transparent)]
     Refused(#[from] Refused),
@@ -24,6 +24,15 @@ pub enum SourceError {
     Genesis(String),
     #[error("{0}")]
     System(String),
+    #[error("this phone has {0} drafts, which is the limit; send or empty one first")]
+    TooManyDrafts(usize),
+    #[error(
+        "the vault's file is damaged, and has been left as it is; put back a copy of it if you \
+         have one, or else get a new passphrase and use your restore phrases"
+    )]
+    Damaged,
+    #[error("the phone is NOT wiped: {0}")]
+    NotWiped(std::io::Error),
 }
 
 impl SourceError {

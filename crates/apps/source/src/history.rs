@@ -8,6 +8,7 @@ use lanternwire_client::{MessageId, State, ThreadId};
 use lanternwire_protocol::packet::Sent;
 use zeroize::Zeroize;
 
+use crate::Draft;
 use crate::phrase::Seed;
 
 pub type History = BTreeMap<ThreadId, Record>;
@@ -20,6 +21,20 @@ pub struct Record {
     pub last_packet: Option<Arc<Sent>>,
 }
 
+/// What follows the history in the vault. Zeros read as none, and an older vault has zeros there.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Notes {
+    pub drafts: Vec<Draft>,
+    /// How many of each conversation's replies have been shown.
+    pub seen: BTreeMap<ThreadId, u32>,
+}
+
+impl Notes {
+    pub fn seen(&self, thread: ThreadId) -> usize {
+        self.seen.get(&thread).map_or(0, |seen| *seen as usize)
+    }
+}
+
 /// One conversation.
 #[derive(Clone, Debug, serde::Serialize)]
 #[cfg_attr(feature = "bindings", derive(uniffi::Record))]
@@ -28,6 +43,21 @@ pub struct Thread {
     pub id: u32,
     pub newsroom: String,
     pub messages: Vec<Message>,
+    /// Replies that have come since `mark_seen`.
+    pub unseen: u32,
+    /// The newsroom's mailbox did not answer this phone's last packet to it.
+    pub mailbox_down: bool,
+}
+
+impl Thread {
+    pub fn replies(&self) -> u32 {
+        self.messages.iter().filter(|one| one.state == Progress::Received).count() as u32
+    }
+
+    /// The source's messages that the newsroom doesn't have whole yet.
+    pub fn leaving(&self) -> usize {
+        self.messages.iter().filter(|one| one.is_leaving()).count()
+    }
 }
 
 #[derive(Clone, serde::Serialize, BorshSerialize, BorshDeserialize)]
@@ -83,6 +113,15 @@ impl Message {
         Self { text, state, hindrance: None }
     }
 
+    pub(crate) fn is_leaving(&self) -> bool {
+        matches!(self.state, Progress::Queued | Progress::Accepted)
+    }
+
+    /// A cleared message keeps its place, since messages are found by their numbers.
+    pub(crate) fn is_cleared(&self) -> bool {
+        self.text.is_empty()
+    }
+
     pub(crate) fn reach(&mut self, state: State) {
         self.state = state.into();
         if matches!(state, State::Stored | State::Read) {
@@ -95,6 +134,19 @@ impl Record {
     /// The source's own messages, in the order of their numbers.
     pub fn written(&mut self) -> impl Iterator<Item = &mut Message> {
         self.messages.iter_mut().filter(|message| message.state != Progress::Received)
+    }
+
+    pub fn replies(&self) -> impl Iterator<Item = &Message> {
+        self.messages.iter().filter(|message| message.state == Progress::Received)
+    }
+
+    /// Erases what the newsroom has, and the first `seen` replies.
+    pub fn clear(&mut self, seen: usize) {
+        let (replies, own): (Vec<_>, Vec<_>) =
+            self.messages.iter_mut().partition(|message| message.state == Progress::Received);
+        let delivered =
+            own.into_iter().filter(|one| matches!(one.state, Progress::Stored | Progress::Read));
+        delivered.chain(replies.into_iter().take(seen)).for_each(|one| one.text.zeroize());
     }
 }
 

@@ -3,22 +3,34 @@
 //! A [`Source`] runs a phone on a thread of its own and sends cover for as long as it lives. All
 //! that would show it had been used is in the vault, which every phone has and writes alike.
 
+mod connection;
+mod drafts;
 mod error;
 mod handset;
 mod history;
+#[cfg(feature = "page")]
 pub mod page;
 mod phrase;
 mod source;
 mod trace;
 mod vault;
+mod wipe;
 
+pub use connection::Connection;
+pub use drafts::Draft;
 pub use error::SourceError;
-pub use handset::{Handset, Newsroom, Status};
+pub use handset::{Handset, Newsroom, Status, check_message};
 pub use history::{Message, Progress, Thread};
 pub use lanternwire_message::MAX_TEXT;
 pub use phrase::new_passphrase;
 pub use source::Source;
 pub use trace::{HopReceipt, Trace};
+pub use wipe::wipe_folder;
+
+/// A Rust program installs this itself, or a lock leaves texts in freed memory.
+#[cfg(feature = "bindings")]
+#[global_allocator]
+static HEAP: lanternwire_forget::Allocator = lanternwire_forget::Allocator::new();
 
 #[cfg(feature = "bindings")]
 uniffi::setup_scaffolding!("lanternwire");

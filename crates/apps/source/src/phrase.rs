@@ -1,10 +1,15 @@
-//! Passphrases and restore phrases, in the English words of BIP 39. Case and spacing don't count.
+//! Passphrases and restore phrases, in the English words of BIP 39. Only their letters count:
+//! not case, spacing, the numbers beside them on the screen, or a keyboard's full-width forms.
+//!
+//! Both are drawn from the operating system, since a generator in this process would remember them.
 
 use bip39::{Language, Mnemonic};
 use lanternwire_crypto::{Digest, Secret};
 use lanternwire_message::Conversation;
-use lanternwire_protocol::MailboxId;
+use lanternwire_protocol::{MailboxId, fold};
+use rand::rngs::OsRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng as _, TryRngCore};
 use zeroize::Zeroizing;
 
 use crate::SourceError;
@@ -15,14 +20,22 @@ const PASSPHRASE_WORDS: usize = 6;
 /// Six random words.
 #[cfg_attr(feature = "bindings", uniffi::export)]
 pub fn new_passphrase() -> String {
-    let word = |_| *Language::English.word_list().choose(&mut rand::rng()).expect("2,048 words");
+    let word =
+        |_| *Language::English.word_list().choose(&mut OsRng.unwrap_err()).expect("2,048 words");
     (0..PASSPHRASE_WORDS).map(word).collect::<Vec<_>>().join(" ")
 }
 
-/// The letters and digits alone, in lower case: what a key is made from.
+/// The letters alone: what a key is made from.
 pub fn normalised(phrase: &str) -> Zeroizing<String> {
-    let letters = phrase.chars().filter(|c| c.is_alphanumeric());
-    Zeroizing::new(letters.flat_map(char::to_lowercase).collect())
+    Zeroizing::new(words(phrase).replace(' ', ""))
+}
+
+/// Everything that a vault's key may have been made from. Version 1 counted digits too.
+pub fn spellings(phrase: &str) -> Vec<Zeroizing<String>> {
+    let with_digits = phrase.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase);
+    let mut both = vec![normalised(phrase), Zeroizing::new(with_digits.collect())];
+    both.dedup();
+    both
 }
 
 /// Refuses what [`new_passphrase`] can't have made, so that a slip doesn't become a passphrase.
@@ -34,10 +47,9 @@ pub fn check_generated(phrase: &str) -> Result<(), SourceError> {
 }
 
 fn words(phrase: &str) -> Zeroizing<String> {
-    let words = phrase.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty());
-    let mut joined = Zeroizing::new(words.collect::<Vec<_>>().join(" "));
-    joined.make_ascii_lowercase();
-    joined
+    let folded = Zeroizing::new(fold(phrase));
+    let words = folded.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty());
+    Zeroizing::new(words.collect::<Vec<_>>().join(" "))
 }
 
 /// All that one conversation follows from.
@@ -52,7 +64,7 @@ pub struct Seed {
 
 impl Seed {
     pub fn draw(mailbox: MailboxId) -> Self {
-        Self { secret: rand::random(), mailbox }
+        Self { secret: OsRng.unwrap_err().random(), mailbox }
     }
 
     pub fn conversation(&self) -> Conversation {

@@ -1,16 +1,20 @@
 //! The calls that an app makes. Each blocks its caller, and none holds up the phone's thread for
 //! long: a slot that left late would show that its owner was writing.
 
+use std::panic::resume_unwind;
+
 use lanternwire_client::ThreadId;
+use lanternwire_forget::wipe_stack;
 use lanternwire_machine::Io;
 use lanternwire_node::{Handle, Node, Options, Running};
 use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
 use lanternwire_store::FileDisk;
 use zeroize::Zeroizing;
 
-use crate::phrase::{Seed, check_generated};
+use crate::handset::forget;
+use crate::phrase::{Seed, check_generated, normalised, spellings};
 use crate::vault::Key;
-use crate::{Handset, Newsroom, SourceError, Status, Thread, Trace};
+use crate::{Draft, Handset, Newsroom, SourceError, Status, Thread, Trace};
 
 /// A running phone. Dropping it writes the vault and stops it.
 #[cfg_attr(feature = "bindings", derive(uniffi::Object))]
@@ -34,7 +38,8 @@ impl Source {
     }
 
     pub fn status(&self) -> Result<Status, SourceError> {
-        self.with(|phone, _| Ok(phone.report()))
+        let reach = self.node.reach().map_err(SourceError::system)?;
+        self.with(move |phone, io| Ok(phone.report(&reach, io.now.awake)))
     }
 
     pub fn newsrooms(&self) -> Result<Vec<Newsroom>, SourceError> {
@@ -46,27 +51,29 @@ impl Source {
     pub fn create(&self, passphrase: String) -> Result<(), SourceError> {
         let passphrase = Zeroizing::new(passphrase);
         check_generated(&passphrase)?;
-        let key = self.key(&passphrase)?;
-        self.with(|phone, _| {
+        self.with_key(&normalised(&passphrase), |phone, key, _| {
             phone.create(key);
             Ok(())
         })
     }
 
-    /// Opens the vault, and looks for replies in the next slots.
+    /// Opens the vault, and looks for replies in the next slots. If it is open already, this only
+    /// checks the passphrase.
     pub fn unlock(&self, passphrase: String) -> Result<(), SourceError> {
-        let key = self.key(&Zeroizing::new(passphrase))?;
-        self.with(|phone, io| phone.unlock(key, io))
+        let spellings = spellings(&Zeroizing::new(passphrase));
+        let mut tries = spellings.iter().map(|letters| self.with_key(letters, Handset::unlock));
+        let decided = tries.find(|tried| !matches!(tried, Err(SourceError::WrongPassphrase)));
+        decided.unwrap_or(Err(SourceError::WrongPassphrase))
     }
 
     /// Forgets every key and text. Messages that are already sealed go on leaving.
     pub fn lock(&self) -> Result<(), SourceError> {
-        self.with(Handset::lock)
+        self.and_forget(Handset::lock)
     }
 
-    /// Replaces the vault with random bytes. It needs no passphrase.
+    /// Makes this a new phone, whose vault is random bytes. It needs no passphrase or free space.
     pub fn wipe(&self) -> Result<(), SourceError> {
-        self.with(Handset::wipe)
+        self.and_forget(Handset::wipe)
     }
 
     /// Writes the vault. Call it whenever the app leaves the screen, used or not.
@@ -78,7 +85,7 @@ impl Source {
     /// second on a phone.
     pub fn send(&self, newsroom: u16, text: String) -> Result<u32, SourceError> {
         let text = self.with(|phone, _| phone.check_room(&text).map(|()| text))?;
-        let thread = self.start(Seed::draw(MailboxId(newsroom)))?;
+        let thread = self.start(|| Ok(Seed::draw(MailboxId(newsroom))))?;
         self.reply(thread, text).inspect_err(|_| drop(self.delete(thread)))?;
         Ok(thread)
     }
@@ -100,11 +107,34 @@ impl Source {
         })
     }
 
-    pub fn delete(&self, thread: u32) -> Result<(), SourceError> {
-        self.with(move |phone, _| phone.delete(id(thread)))
+    /// Notes that the first `replies` of those that `threads` gave have been shown.
+    pub fn mark_seen(&self, thread: u32, replies: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.mark_seen(id(thread), replies))
     }
 
-    /// Fifteen words with which anyone can read this conversation's replies and write in it.
+    /// Makes room by erasing the messages that the newsroom has, and the replies that were seen.
+    /// The conversation goes on.
+    pub fn clear(&self, thread: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.clear(id(thread)))
+    }
+
+    /// Erases a conversation and its drafts. A message that is still leaving never arrives.
+    pub fn delete(&self, thread: u32) -> Result<(), SourceError> {
+        self.with(move |phone, io| phone.delete(id(thread), io))
+    }
+
+    /// Keeps an unfinished text in place of the draft that it `replaces`, and returns its id. A
+    /// blank one only removes that draft, and so does sending the text. It works after a lock too.
+    pub fn keep_draft(&self, draft: Draft, replaces: Option<u64>) -> Result<u64, SourceError> {
+        self.and_forget(move |phone, io| phone.keep_draft(draft, replaces, io))
+    }
+
+    pub fn drafts(&self) -> Result<Vec<Draft>, SourceError> {
+        self.with(|phone, _| phone.drafts())
+    }
+
+    /// Fifteen words with which anyone can read this conversation's replies and write in it. Ask
+    /// for the passphrase again before showing them.
     pub fn restore_phrase(&self, thread: u32) -> Result<String, SourceError> {
         let network = self.network.id();
         self.with(move |phone, _| Ok(phone.record(id(thread))?.seed.phrase(network)))
@@ -113,7 +143,8 @@ impl Source {
     /// Takes up a conversation from another phone. Its unexpired replies come again; what the
     /// source wrote does not.
     pub fn restore(&self, phrase: String) -> Result<u32, SourceError> {
-        let thread = self.start(Seed::from_phrase(&Zeroizing::new(phrase), self.network.id())?)?;
+        let thread =
+            self.start(|| Seed::from_phrase(&Zeroizing::new(phrase), self.network.id()))?;
         self.check_now()?;
         Ok(thread)
     }
@@ -144,19 +175,43 @@ impl Source {
         self.node.with(work).map_err(SourceError::system)?
     }
 
+    /// The second job runs where the first one's frames were.
+    fn and_forget<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Handset, &mut Io) -> Result<R, SourceError> + Send + 'static,
+    ) -> Result<R, SourceError> {
+        let result = self.with(work);
+        self.node.with(|_, io| forget(io)).map_err(SourceError::system)?;
+        result
+    }
+
     /// The salt outlives every passphrase, or its change would show that one had been made.
-    fn key(&self, passphrase: &str) -> Result<Key, SourceError> {
-        Ok(Key::derive(passphrase, self.with(|phone, _| Ok(phone.salt()))?))
+    fn with_key(
+        &self,
+        letters: &str,
+        work: fn(&mut Handset, Key, &mut Io) -> Result<(), SourceError>,
+    ) -> Result<(), SourceError> {
+        leaving_no_trace(|| {
+            let key = Key::derive(letters, self.with(|phone, _| Ok(phone.salt()))?);
+            self.and_forget(move |phone, io| work(phone, key, io))
+        })
     }
 
-    fn start(&self, seed: Seed) -> Result<u32, SourceError> {
-        let mailbox = seed.mailbox;
-        let card = self.with(move |phone, _| phone.card(mailbox))?;
-        let mut conversation = seed.conversation();
-        conversation.work(&card, u64::MAX);
-        Ok(self.with(|phone, _| phone.start(seed, conversation))?.0 + 1)
+    fn start(
+        &self,
+        seed: impl FnOnce() -> Result<Seed, SourceError> + Send,
+    ) -> Result<u32, SourceError> {
+        leaving_no_trace(|| {
+            let seed = seed()?;
+            let mailbox = seed.mailbox;
+            let card = self.with(move |phone, _| phone.card(mailbox))?;
+            let mut conversation = seed.conversation();
+            conversation.work(&card, u64::MAX);
+            Ok(self.with(|phone, _| phone.start(seed, conversation))?.0 + 1)
+        })
     }
 
+    #[cfg(feature = "page")]
     pub(crate) fn network(&self) -> &Network {
         &self.network
     }
@@ -166,6 +221,18 @@ impl Drop for Source {
     fn drop(&mut self) {
         self.save().ok();
     }
+}
+
+/// Works with keys on a thread of its own, whose stack is then wiped. The caller's may be too small
+/// for that.
+fn leaving_no_trace<R: Send>(work: impl FnOnce() -> R + Send) -> R {
+    let wiped = || {
+        let result = std::hint::black_box(Box::new(work) as Box<dyn FnOnce() -> R>)();
+        wipe_stack();
+        result
+    };
+    std::thread::scope(|scope| scope.spawn(wiped).join())
+        .unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// People count conversations from 1.

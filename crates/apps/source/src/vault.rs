@@ -4,13 +4,11 @@
 //! fails to open exactly as a wrong passphrase does. [`Vault::write`] always writes all of it.
 
 use argon2::{Algorithm, Argon2, Version};
-use lanternwire_crypto::{Rng, Secret, aead};
+use lanternwire_crypto::{Digest, MixSecret, Rng, Secret, aead};
 use lanternwire_machine::Disk;
 use lanternwire_store::{Error, snapshot};
 use rand::Rng as _;
 use zeroize::Zeroizing;
-
-use crate::phrase::normalised;
 
 const FILE: &str = "vault";
 const VERSION: u16 = 1;
@@ -35,14 +33,18 @@ pub struct Key(Secret, Salt);
 
 impl Key {
     /// Slow on purpose, so keep it off the thread that sends.
-    pub fn derive(passphrase: &str, salt: Salt) -> Self {
+    pub fn derive(letters: &str, salt: Salt) -> Self {
         let (memory, passes, lanes) = ARGON2;
         let params = argon2::Params::new(memory, passes, lanes, None).expect("they are in range");
         let mut key = Secret::default();
         Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-            .hash_password_into(normalised(passphrase).as_bytes(), &salt, &mut key.0)
+            .hash_password_into(letters.as_bytes(), &salt, &mut key.0)
             .expect("the salt and the key have valid lengths");
         Self(key, salt)
+    }
+
+    pub fn for_drafts(&self) -> MixSecret {
+        MixSecret::from_bytes(Digest::of("lanternwire/1/draft-key", &[&self.0.0]).0)
     }
 }
 

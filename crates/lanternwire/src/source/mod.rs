@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lanternwire_node::files;
-use lanternwire_source::{Source, new_passphrase, page};
+use lanternwire_source::{Source, SourceError, new_passphrase, page, wipe_folder};
 use lanternwire_web::Private;
 use serde_json::json;
 
@@ -17,6 +17,7 @@ use self::session::{Output, Session};
 use crate::typed::{Passphrase, Text};
 
 const GENESIS: &str = "genesis";
+const VAULT: &str = "vault";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -48,8 +49,12 @@ enum Command {
     },
     /// Run the phone and serve its page on loopback
     Serve {
-        #[arg(long, default_value = "127.0.0.1:7480")]
+        /// Port 0 is any free one
+        #[arg(long, default_value = "127.0.0.1:0")]
         listen: SocketAddr,
+        /// Lock the page after this many idle seconds
+        #[arg(long, value_name = "SECONDS", default_value_t = 900, value_parser = clap::value_parser!(u64).range(3..=3600))]
+        lock_after: u64,
     },
     /// List the newsrooms that can be written to
     Newsrooms,
@@ -91,8 +96,15 @@ enum Command {
         #[command(flatten)]
         phrase: Text,
     },
+    /// Make room: erase a conversation's stored messages and seen replies, and keep it going
+    Clear { thread: u32 },
     /// Delete a conversation from this phone
-    Delete { thread: u32 },
+    Delete {
+        thread: u32,
+        /// Even if a message is still leaving, and so may never arrive
+        #[arg(long)]
+        yes: bool,
+    },
     /// Erase the vault for good. It needs no passphrase
     Wipe {
         #[arg(long, required = true)]
@@ -113,9 +125,9 @@ impl Args {
         };
         match command {
             Command::Init { genesis } => init(&home, &genesis, output),
-            Command::Serve { listen } => {
+            Command::Serve { listen, lock_after } => {
                 passphrase.discard();
-                serve(open(&home)?, listen, output)
+                serve(open(&home)?, listen, Duration::from_secs(lock_after), output)
             }
             Command::Newsrooms => locked()?.newsrooms(),
             Command::Send { to, text } => unlocked(passphrase)?.send(&to, text.read()?),
@@ -128,20 +140,41 @@ impl Args {
                 output.print(&json!({ "phrase": phrase }), &phrase)
             }
             Command::Restore { phrase } => unlocked(passphrase)?.restore(phrase.read()?),
-            Command::Delete { thread } => unlocked(passphrase)?.delete(thread),
-            Command::Wipe { .. } => {
-                open(&home)?.wipe()?;
-                output.print(&json!({ "wiped": true }), "The vault is erased.")
-            }
+            Command::Clear { thread } => unlocked(passphrase)?.clear(thread),
+            Command::Delete { thread, yes } => unlocked(passphrase)?.delete(thread, yes),
+            Command::Wipe { .. } => wipe(&home, output),
         }
     }
 }
 
-fn open(home: &Path) -> Result<Source> {
-    let genesis = home.join(GENESIS);
+/// Either file marks a phone, since a folder that has lost one still has the other.
+fn is_phone(home: &Path) -> bool {
+    [GENESIS, VAULT].iter().any(|name| home.join(name).exists())
+}
+
+fn ensure_phone(home: &Path) -> Result<()> {
     let advice = "check --home, or make one with `lanternwire source init`";
-    ensure!(genesis.exists(), "{} is not a phone's folder; {advice}", home.display());
-    Ok(Source::open(folder(home)?, files::read(&genesis)?)?)
+    ensure!(is_phone(home), "{} is not a phone's folder; {advice}", home.display());
+    Ok(())
+}
+
+fn open(home: &Path) -> Result<Source> {
+    ensure_phone(home)?;
+    let genesis = home.join(GENESIS);
+    let advice =
+        || format!("your messages are safe; copy the genesis file to {}", genesis.display());
+    match Source::open(folder(home)?, files::read(&genesis).with_context(advice)?) {
+        Err(error @ SourceError::Genesis(_)) => Err(error).with_context(advice),
+        opened => Ok(opened?),
+    }
+}
+
+fn wipe(home: &Path, output: Output) -> Result<()> {
+    ensure_phone(home)?;
+    wipe_folder(folder(home)?)?;
+    // This makes the files that an unused phone has. If it fails, the next start does.
+    open(home).ok();
+    output.print(&json!({ "wiped": true }), "The vault is erased.")
 }
 
 fn folder(home: &Path) -> Result<String> {
@@ -152,21 +185,23 @@ fn folder(home: &Path) -> Result<String> {
 fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
     let network = files::read_genesis(genesis)?;
     let advice = "a new passphrase would erase its messages, so choose another --home";
-    ensure!(!home.join(GENESIS).exists(), "{} is already a phone; {advice}", home.display());
+    ensure!(!is_phone(home), "{} is already a phone; {advice}", home.display());
     let source = Source::open(folder(home)?, files::read(genesis)?)?;
     let passphrase = new_passphrase();
-    source.create(passphrase.clone())?;
-    source.save()?;
-    files::write_genesis(&home.join(GENESIS), &network)?;
+    let made = source.create(passphrase.clone()).and_then(|()| source.save()).map_err(Into::into);
+    let made = made.and_then(|()| anyhow::Ok(files::write_genesis(&home.join(GENESIS), &network)?));
+    drop(source);
+    // Or a second try would take the half-made folder for a phone.
+    made.inspect_err(|_| drop(folder(home).map(wipe_folder)))?;
     eprintln!("This passphrase is the only way back to your messages. Nobody can reset it.");
     output.print(&json!({ "passphrase": passphrase }), &passphrase)
 }
 
-fn serve(source: Source, listen: SocketAddr, output: Output) -> Result<()> {
+fn serve(source: Source, listen: SocketAddr, idle_limit: Duration, output: Output) -> Result<()> {
     let server = Private::bind(listen)?;
     let url = server.url();
     source.exit_on_signal()?;
     output.print(&json!({ "url": url }), &url)?;
-    let routes = page::routes(Arc::new(source));
+    let routes = page::routes(Arc::new(source), idle_limit);
     Ok(server.run(routes)?)
 }

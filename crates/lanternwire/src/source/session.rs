@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternwire_client::Refused;
 use lanternwire_node::files;
 use lanternwire_protocol::fold;
-use lanternwire_source::{Newsroom, Progress, Source, Thread};
+use lanternwire_source::{Newsroom, Progress, Source, Thread, check_message};
 use lanternwire_web::inert;
 use serde_json::json;
 
@@ -58,9 +58,30 @@ impl Session {
         Ok(true)
     }
 
+    /// Like [`Session::wait`], and says when the connection's trouble changes.
+    fn wait_online(&self, limit: Duration, mut done: impl FnMut() -> Result<bool>) -> Result<bool> {
+        let mut said = None;
+        Self::wait(limit, || {
+            let trouble = self.source.status()?.trouble;
+            if std::mem::replace(&mut said, trouble) != said && !self.output.json {
+                said.iter().for_each(|trouble| eprintln!("{trouble}"));
+            }
+            done()
+        })
+    }
+
+    /// An error that ends with what stands in the way, if that is known.
+    fn stuck(&self, what: &str) -> Result<()> {
+        bail!(
+            "{what}{}",
+            self.source.status()?.trouble.map_or(String::new(), |why| format!(". {why}"))
+        )
+    }
+
     fn connect(&self) -> Result<()> {
-        let ready = Self::wait(self.timeout.min(CONNECTING), || Ok(self.source.status()?.ready))?;
-        ensure!(ready, "no witness or relay gave the time and a directory; check your connection");
+        if !self.wait_online(self.timeout.min(CONNECTING), || Ok(self.source.status()?.ready))? {
+            self.stuck("no witness or relay gave the time, a directory and keys")?;
+        }
         Ok(())
     }
 
@@ -97,12 +118,16 @@ impl Session {
     }
 
     pub fn send(&self, to: &str, text: String) -> Result<()> {
-        lanternwire_message::check_text(&text)?;
+        check_message(&text)?;
+        // A phone that can't keep a message's keys must not send it.
+        self.source.save()?;
         self.see_off(self.source.send(self.newsroom(to)?.id, text)?)
     }
 
     pub fn reply(&self, id: u32, text: String) -> Result<()> {
-        lanternwire_message::check_text(&text)?;
+        check_message(&text)?;
+        // A phone that can't keep a message's keys must not send it.
+        self.source.save()?;
         self.newsroom(&self.thread(id)?.newsroom)?;
         self.source.reply(id, text)?;
         self.see_off(id)
@@ -116,7 +141,7 @@ impl Session {
             own.rfind(|one| one.state != Progress::Received).context("the message is gone")
         };
         let mut said = None;
-        let stored = Self::wait(self.timeout, || {
+        let stored = self.wait_online(self.timeout, || {
             let message = last()?;
             let news = Some((message.state, message.hindrance.clone()));
             if std::mem::replace(&mut said, news) != said && !self.output.json {
@@ -125,7 +150,9 @@ impl Session {
             Ok(matches!(message.state, Progress::Stored | Progress::Read))
         })?;
         let advice = format!("it stays queued, and `lanternwire source read {id}` sends the rest");
-        ensure!(stored, "the newsroom has not confirmed the message yet; {advice}");
+        if !stored {
+            self.stuck(&format!("the newsroom has not confirmed the message yet; {advice}"))?;
+        }
         let words = format!("Conversation {id}: the newsroom has stored your message.");
         self.output.print(&json!({ "thread": id, "state": last()?.state }), &words)
     }
@@ -133,9 +160,10 @@ impl Session {
     pub fn list(&self) -> Result<()> {
         let threads = self.source.threads()?;
         let mut words = String::new();
-        for Thread { id, newsroom, messages } in &threads {
+        for Thread { id, newsroom, messages, unseen, .. } in &threads {
             let last = messages.last().map(|one| (one.state.label(), inert::line(&one.text, 40)));
             let (state, text) = last.unwrap_or_default();
+            let state = if *unseen > 0 { "new reply" } else { state };
             writeln!(words, "{id:>3}  {newsroom:<20}  {state:<22}  {text}")?;
         }
         self.output.print(&threads, if threads.is_empty() { "No conversations." } else { &words })
@@ -151,9 +179,10 @@ impl Session {
         chosen()?;
         self.connect()?;
         eprintln!("Looking for replies...");
-        let done = Self::wait(self.timeout, || {
-            let looked = !self.source.status()?.busy;
-            let done = looked && (!wait || chosen()?.iter().any(replied));
+        let done = self.wait_online(self.timeout, || {
+            let status = self.source.status()?;
+            let looked = !status.busy;
+            let done = status.full || looked && (!wait || chosen()?.iter().any(replied));
             if looked && !done {
                 self.source.check_now()?;
             }
@@ -164,7 +193,20 @@ impl Session {
         let words: String = threads.iter().map(transcript).collect();
         self.output
             .print(&threads, if threads.is_empty() { "No conversations." } else { &words })?;
-        ensure!(done, "the time ran out, so there may be more to come; try again later");
+        for thread in &threads {
+            self.source.mark_seen(thread.id, thread.replies())?;
+        }
+        let status = self.source.status()?;
+        let advice = "make room with `lanternwire source clear N` or `delete N`, and read again";
+        ensure!(!status.full, "the vault is full, so replies wait at the newsroom; {advice}");
+        if let Some(Thread { newsroom, .. }) = threads.iter().find(|one| one.mailbox_down) {
+            bail!("the mailbox of {newsroom:?} is not answering; try again later");
+        }
+        if !done {
+            self.stuck("the time ran out, so there may be more to come; try again later")?;
+        } else if status.trouble.is_some() || status.answered == 0 && !threads.is_empty() {
+            self.stuck("packets are not getting through, so replies may be waiting")?;
+        }
         Ok(())
     }
 
@@ -182,7 +224,19 @@ impl Session {
         self.read(Some(self.source.restore(phrase)?), false)
     }
 
-    pub fn delete(&self, id: u32) -> Result<()> {
+    pub fn clear(&self, id: u32) -> Result<()> {
+        self.source.clear(id)?;
+        self.source.save()?;
+        let words = format!("The old messages of conversation {id} are erased.");
+        self.output.print(&json!({ "cleared": id }), &words)
+    }
+
+    pub fn delete(&self, id: u32, even_leaving: bool) -> Result<()> {
+        ensure!(
+            even_leaving || self.thread(id)?.leaving() == 0,
+            "a message is still leaving, and may never arrive if you delete it; `lanternwire \
+             source read {id}` sends the rest, and --yes deletes it all the same"
+        );
         self.source.delete(id)?;
         self.source.save()?;
         self.output.print(&json!({ "deleted": id }), &format!("Conversation {id} is deleted."))
@@ -190,7 +244,7 @@ impl Session {
 }
 
 /// Texts are indented, so that none can pass for a heading.
-fn transcript(Thread { id, newsroom, messages }: &Thread) -> String {
+fn transcript(Thread { id, newsroom, messages, .. }: &Thread) -> String {
     let mut words = format!("Conversation {id}, with {newsroom}\n");
     for message in messages {
         words += &match message.state {

@@ -4,36 +4,44 @@
 //! asks, and at no other time: never because something was written or received. So a fragment never
 //! leaves before its keys are on disk, and a reply is stored with the keys that have consumed it.
 
-use std::collections::{BTreeMap, VecDeque};
+mod room;
+mod writing;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::Read as _;
 use std::sync::{Arc, mpsc};
 
 use borsh::BorshDeserialize;
 use lanternwire_client::{
-    Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
+    Config, Ending, Event, Mail, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
 };
-use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
-use lanternwire_message::{Conversation, MAX_TEXT, check_text};
+use lanternwire_machine::{Awake, Duration, Input, Io, Machine, Rng, Steady};
+use lanternwire_node::Reach;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster};
+use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Schedule};
+use lanternwire_store::Error;
+use rand::SeedableRng;
 
-use crate::history::{self, History, Record};
-use crate::phrase::Seed;
-use crate::vault::{CAPACITY, Key, Salt, Vault};
-use crate::{Message, Progress, SourceError, Thread, Trace, trace};
+use self::room::MESSAGE_COST;
+pub use self::writing::check_message;
+use crate::connection::Signs;
+use crate::drafts::Waiting;
+use crate::history::{self, History, Notes, Record};
+use crate::vault::{Key, Salt, Vault};
+use crate::{Connection, Message, Progress, SourceError, Thread, Trace, trace, wipe};
 
 const ME: PhoneId = PhoneId(0);
-
-/// Room is always left for the longest reply.
-const USABLE: usize = CAPACITY - MAX_TEXT - 4096;
-
-/// What a message takes in the vault, beyond its text and its sealed copy.
-const MESSAGE_COST: usize = 6 * 1024;
 
 pub struct Handset {
     network: Network,
     phones: Phones,
     vault: Vault,
+    /// The vault's file is, and is not written over until the source asks for that.
+    damaged: bool,
     unlocked: Option<Unlocked>,
+    /// `None` until the vault has been open.
+    waiting: Option<Waiting>,
+    full: bool,
     written: Steady,
     problem: Option<String>,
     rosters: VecDeque<Roster>,
@@ -41,11 +49,14 @@ pub struct Handset {
     tracing: Vec<(Arc<Sent>, mpsc::Sender<Option<Trace>>)>,
     slots: u64,
     answered: u64,
+    last_answer: Awake,
+    mailboxes_down: BTreeSet<MailboxId>,
 }
 
 struct Unlocked {
     key: Key,
     history: History,
+    notes: Notes,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -72,25 +83,45 @@ pub struct Status {
     pub busy: bool,
     /// Why the vault could not be written last time.
     pub problem: Option<String>,
+    pub connection: Connection,
+    /// What is wrong with the connection and what to do, in words for the source.
+    pub trouble: Option<String>,
+    /// Replies wait at the newsroom until a conversation is cleared or deleted.
+    pub full: bool,
+    /// Drafts that the vault has no room for, which last only until the program stops.
+    pub unsaved_drafts: u32,
 }
 
 impl Handset {
-    pub fn open(network: Network, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
-        let vault = Vault::read(io.disk, io.rng)?;
-        vault.write(io.disk)?;
-        Ok(Self {
-            phones: Phones::open(Config::new(network.clone()), io)?,
+    /// It starts on a full disk, and with any file damaged.
+    pub fn open(network: Network, io: &mut Io) -> Result<Self, Error> {
+        if wipe::is_requested(io.disk) {
+            wipe::erase(io.disk, io.rng).ok();
+        }
+        let (vault, damaged) = match Vault::read(io.disk, io.rng) {
+            Err(Error::Damaged { .. }) => (Vault::blank(io.rng), true),
+            read => (read?, false),
+        };
+        let mut phone = Self {
+            phones: open_phones(&network, io)?,
             rosters: [Roster::founding(&network)].into(),
             network,
             vault,
+            damaged,
             unlocked: None,
+            waiting: None,
+            full: false,
             written: io.now.steady,
             problem: None,
             carrying: BTreeMap::new(),
             tracing: Vec::new(),
             slots: 0,
             answered: 0,
-        })
+            last_answer: io.now.awake,
+            mailboxes_down: BTreeSet::new(),
+        };
+        phone.save(io).ok();
+        Ok(phone)
     }
 
     pub(crate) fn salt(&self) -> Salt {
@@ -101,17 +132,24 @@ impl Handset {
     pub(crate) fn create(&mut self, key: Key) {
         self.phones.forget(ME);
         self.carrying.clear();
-        self.unlocked = Some(Unlocked { key, history: History::new() });
+        (self.damaged, self.problem, self.waiting) = (false, None, Some(Waiting::new(&key)));
+        self.unlocked = Some(Unlocked { key, history: History::new(), notes: Notes::default() });
     }
 
     pub(crate) fn unlock(&mut self, key: Key, io: &mut Io) -> Result<(), SourceError> {
+        if self.damaged {
+            return Err(SourceError::Damaged);
+        }
         self.seal(io)?;
         let plain = self.vault.open(&key).ok_or(SourceError::WrongPassphrase)?;
         if self.unlocked.is_some() {
             return Ok(());
         }
-        let (stored, mut history) = <(Mail, History)>::deserialize(&mut &plain[..])
-            .map_err(|_| SourceError::system("this vault is from a newer Lanternwire; upgrade"))?;
+        let contents = &mut plain.chain(std::io::repeat(0));
+        let (stored, mut history, notes) = <(Mail, History, Notes)>::deserialize_reader(contents)
+            .map_err(|_| {
+            SourceError::system("this vault is from a newer Lanternwire; upgrade")
+        })?;
         let mail = self.phones.mail(ME);
         mail.unlock(stored);
         for (id, record) in &mut history {
@@ -119,7 +157,9 @@ impl Handset {
                 mail.state(*id, number).into_iter().for_each(|state| message.reach(state));
             }
         }
-        self.unlocked = Some(Unlocked { key, history });
+        self.waiting.get_or_insert_with(|| Waiting::new(&key));
+        self.unlocked = Some(Unlocked { key, history, notes });
+        self.file_drafts(|_| true, io);
         self.phones.poll_now(ME);
         Ok(())
     }
@@ -127,45 +167,51 @@ impl Handset {
     pub(crate) fn lock(&mut self, io: &mut Io) -> Result<(), SourceError> {
         let sealed = self.seal(io);
         self.unlocked = None;
-        self.phones.mail(ME).lock();
+        let mail = self.phones.mail(ME);
+        mail.lock();
+        // A map keeps stale copies of what it has moved, until its nodes are freed.
+        *mail = mail.clone();
         sealed
     }
 
+    /// Starts again as a new phone, with another lane and phase.
     pub(crate) fn wipe(&mut self, io: &mut Io) -> Result<(), SourceError> {
-        self.unlocked = None;
+        (self.unlocked, self.waiting, self.vault) = (None, None, Vault::blank(io.rng));
         self.phones.forget(ME);
-        self.vault = Vault::blank(io.rng);
-        let dropped = self.phones.drop_complaints(io).map_err(SourceError::system);
-        self.save(io).and(dropped)
+        if let Err(cause) = wipe::erase(io.disk, io.rng) {
+            self.damaged = false;
+            self.phones.drop_complaints(io).ok();
+            self.vault.write(io.disk).ok();
+            return Err(SourceError::NotWiped(cause));
+        }
+        *self = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
+        Ok(())
     }
 
     pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), SourceError> {
         let sealed = self.seal(io);
-        let saved = self.vault.write(io.disk).map_err(SourceError::system).and(sealed);
+        let saved = match self.damaged {
+            true => Err(SourceError::Damaged),
+            false => self.vault.write(io.disk).map_err(SourceError::system).and(sealed),
+        };
         self.written = io.now.steady;
         self.problem = saved.as_ref().err().map(ToString::to_string);
         saved
     }
 
     fn seal(&mut self, io: &mut Io) -> Result<(), SourceError> {
-        let Some(Unlocked { key, history }) = &self.unlocked else { return Ok(()) };
-        let contents = (&*self.phones.mail(ME), history);
+        let Some(Unlocked { key, history, notes }) = &self.unlocked else { return Ok(()) };
+        let contents = (&*self.phones.mail(ME), history, notes);
         self.vault = Vault::seal(key, &contents, io.rng).ok_or(SourceError::Full)?;
-        self.phones.mail(ME).hold_polls = self.used() > USABLE;
         Ok(())
     }
 
-    fn used(&mut self) -> usize {
-        let history = self.unlocked.as_ref().map(|unlocked| &unlocked.history);
-        borsh::object_length(&(&*self.phones.mail(ME), history)).unwrap_or(usize::MAX)
-    }
-
-    fn history(&mut self) -> Result<&mut History, SourceError> {
-        Ok(&mut self.unlocked.as_mut().ok_or(SourceError::Locked)?.history)
+    fn open_vault(&mut self) -> Result<&mut Unlocked, SourceError> {
+        self.unlocked.as_mut().ok_or(SourceError::Locked)
     }
 
     pub(crate) fn record(&mut self, thread: ThreadId) -> Result<&mut Record, SourceError> {
-        Ok(self.history()?.get_mut(&thread).ok_or(Refused::UnknownThread)?)
+        Ok(self.open_vault()?.history.get_mut(&thread).ok_or(Refused::UnknownThread)?)
     }
 
     fn roster(&self) -> &Roster {
@@ -185,6 +231,7 @@ impl Handset {
     }
 
     pub(crate) fn threads(&self) -> Result<Vec<Thread>, SourceError> {
+        let Unlocked { history, notes, .. } = self.unlocked.as_ref().ok_or(SourceError::Locked)?;
         let thread = |(id, record): (&ThreadId, &Record)| Thread {
             id: id.0 + 1,
             newsroom: self
@@ -192,48 +239,11 @@ impl Handset {
                 .newsroom(record.seed.mailbox)
                 .map(|one| one.name.clone())
                 .unwrap_or_default(),
-            messages: record.messages.clone(),
+            messages: record.messages.iter().filter(|one| !one.is_cleared()).cloned().collect(),
+            unseen: record.replies().skip(notes.seen(*id)).count() as u32,
+            mailbox_down: self.mailboxes_down.contains(&record.seed.mailbox),
         };
-        Ok(self.unlocked.as_ref().ok_or(SourceError::Locked)?.history.iter().map(thread).collect())
-    }
-
-    pub(crate) fn check_room(&mut self, text: &str) -> Result<(), SourceError> {
-        check_text(text).map_err(Refused::from)?;
-        self.history()?;
-        let fits = self.used() + 2 * text.len() + MESSAGE_COST <= USABLE;
-        fits.then_some(()).ok_or(SourceError::Full)
-    }
-
-    /// Adds a conversation, unless the vault has it already.
-    pub(crate) fn start(
-        &mut self,
-        seed: Seed,
-        worked: Conversation,
-    ) -> Result<ThreadId, SourceError> {
-        if let Some((id, _)) = self.history()?.iter().find(|(_, held)| held.seed == seed) {
-            return Ok(*id);
-        }
-        let id = self.phones.open_thread(ME, worked)?;
-        self.history()?.insert(id, Record { seed, messages: Vec::new(), last_packet: None });
-        Ok(id)
-    }
-
-    pub(crate) fn write(
-        &mut self,
-        id: ThreadId,
-        text: String,
-        io: &mut Io,
-    ) -> Result<(), SourceError> {
-        self.check_room(&text)?;
-        self.phones.follow_up(ME, id, &text, io)?;
-        self.record(id)?.messages.push(Message::new(text, Progress::Queued));
-        Ok(())
-    }
-
-    pub(crate) fn delete(&mut self, thread: ThreadId) -> Result<(), SourceError> {
-        self.history()?.remove(&thread).ok_or(Refused::UnknownThread)?;
-        self.phones.mail(ME).remove(thread);
-        Ok(())
+        Ok(history.iter().map(thread).collect())
     }
 
     pub(crate) fn check_now(&mut self) {
@@ -252,7 +262,15 @@ impl Handset {
         Ok(result)
     }
 
-    pub(crate) fn report(&self) -> Status {
+    pub(crate) fn report(&self, reach: &Reach, now: Awake) -> Status {
+        let signs = Signs {
+            ready: self.phones.ready(),
+            unanswered: now - self.last_answer,
+            slot: self.slot(),
+            delivery: self.roster().params.rounds(Schedule::DELIVERY_ROUNDS),
+        };
+        let connection = Connection::judge(&signs, reach);
+        let waiting = self.waiting.as_ref().filter(|_| self.unlocked.is_some());
         Status {
             network: self.network.name.clone(),
             ready: self.phones.ready(),
@@ -260,8 +278,12 @@ impl Handset {
             slots: self.slots,
             answered: self.answered,
             slot_ms: self.slot().as_millis() as u64,
-            busy: self.unlocked.is_some() && self.phones.is_busy(ME),
+            busy: self.unlocked.is_some() && !self.full && self.phones.is_busy(ME),
             problem: self.problem.clone(),
+            connection,
+            trouble: connection.trouble().map(str::to_owned),
+            full: self.full,
+            unsaved_drafts: waiting.map_or(0, Waiting::len) as u32,
         }
     }
 
@@ -273,6 +295,7 @@ impl Handset {
         // With no network there are no slots, and what was queued should still reach the disk.
         let mut due = io.now.steady - self.written > 2 * self.slot();
         for event in self.phones.events().collect::<Vec<_>>() {
+            self.watch_mailbox(&event);
             match event {
                 Event::Directory(roster) => {
                     self.rosters.retain(|held| held.epoch + 3 > roster.epoch);
@@ -284,7 +307,10 @@ impl Handset {
                     due = true;
                 }
                 Event::Carries(slot, message) => drop(self.carrying.insert(slot, message)),
-                Event::Confirmed { .. } => self.answered += 1,
+                Event::Confirmed { .. } => {
+                    self.answered += 1;
+                    self.last_answer = io.now.awake;
+                }
                 Event::Traced { sent, verdict, roster } => {
                     let checked = roster.zip(verdict);
                     let trace =
@@ -296,33 +322,68 @@ impl Handset {
                 private => drop(self.note(private)),
             }
         }
+        self.share_room();
         if due {
             // `problem` tells the source. Packets go on leaving, as they would with nothing to say.
             self.save(io).ok();
         }
     }
 
+    fn watch_mailbox(&mut self, event: &Event) {
+        let Event::Ended { sent, ending, .. } = event else { return };
+        match ending {
+            Ending::SliceFailed => self.mailboxes_down.insert(sent.mailbox),
+            Ending::Answered => self.mailboxes_down.remove(&sent.mailbox),
+            _ => false,
+        };
+    }
+
     /// Enters an event in the history, if that is open and holds what the event is about.
     fn note(&mut self, event: Event) -> Option<()> {
+        // A packet to trace and the reason for a delay can be done without.
+        let roomy = self.spare() > MESSAGE_COST;
         let history = &mut self.unlocked.as_mut()?.history;
         match event {
             Event::Message { id, state } => history::find(history, id)?.reach(state),
             Event::Reply { thread, text, .. } => {
                 history.get_mut(&thread)?.messages.push(Message::new(text, Progress::Received));
             }
-            Event::Accepted { id, sent, .. } => {
+            Event::Accepted { id, sent, .. } if roomy => {
                 history.get_mut(&self.carrying.get(&id.slot)?.thread)?.last_packet = Some(sent);
             }
-            Event::Ended { id, sent, ending, .. } => {
+            Event::Ended { id, sent, ending, .. } if roomy => {
                 let message = history::find(history, *self.carrying.get(&id.slot)?)?;
                 let roster = self.rosters.iter().find(|held| held.epoch == sent.batch.epoch)?;
-                if matches!(message.state, Progress::Queued | Progress::Accepted) {
+                if message.is_leaving() {
                     message.hindrance = Some(trace::hindrance(&self.network, roster, &ending)?);
                 }
             }
             _ => {}
         }
         Some(())
+    }
+}
+
+/// Clears what a lock leaves on the phone's thread. The generator could be run backwards to the
+/// secrets that sealed a tip.
+pub fn forget(io: &mut Io) {
+    *io.rng = Rng::from_os_rng();
+    lanternwire_forget::wipe_stack();
+}
+
+/// Everything that [`Phones`] stores can be fetched or drawn again, so a file that it can't read
+/// is thrown away.
+fn open_phones(network: &Network, io: &mut Io) -> Result<Phones, Error> {
+    loop {
+        let error = match Phones::open(Config::new(network.clone()), io) {
+            Ok(phones) => return Ok(phones),
+            Err(error) => error,
+        };
+        let (Error::Disk { file, .. } | Error::Damaged { file, .. } | Error::Newer { file, .. }) =
+            &error;
+        if matches!(io.disk.size(file), Ok(None)) || io.disk.remove(file).is_err() {
+            return Err(error);
+        }
     }
 }
 
@@ -333,6 +394,10 @@ impl Machine for Handset {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        if wipe::is_requested(io.disk) {
+            self.wipe(io).ok();
+            forget(io);
+        }
         let wait = self.phones.poll(io);
         self.take_events(io);
         wait

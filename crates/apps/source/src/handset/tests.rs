@@ -7,6 +7,7 @@ use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
 use super::*;
+use crate::phrase::{Seed, normalised};
 
 /// A disk that notes each write's time, file, offset and length.
 #[derive(Default)]
@@ -43,7 +44,7 @@ impl Watched {
 }
 
 fn key(phone: &Handset) -> Key {
-    Key::derive("six words", phone.salt())
+    Key::derive(&normalised("six words"), phone.salt())
 }
 
 fn begin_conversation(phone: &mut Handset) {
@@ -87,10 +88,10 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     begin_conversation(&mut phone);
     disk.disk.set_full(true);
     disk.run(&mut phone, 100);
-    assert!(phone.report().problem.is_some_and(|problem| problem.contains("free space")));
+    assert!(phone.problem.as_ref().is_some_and(|problem| problem.contains("free space")));
     disk.disk.set_full(false);
     disk.run(&mut phone, 100);
-    assert_eq!(phone.report().problem, None);
+    assert_eq!(phone.problem, None);
     let mut phone = disk.start();
     disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
     assert_eq!(phone.threads().unwrap().len(), 1);

@@ -1,81 +1,171 @@
 //! The phone-sized page that `lanternwire source serve` puts on loopback.
 //!
 //! The vault is open only while some browser is signed in, so it locks itself when left alone.
+//! Every form is answered with a redirect, so a browser's history holds nothing that was typed, and
+//! Back asks afresh for a screen that may no longer be shown.
 
+mod conversation;
+mod editor;
+mod entry;
 mod views;
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Form, FromRequestParts, Path, State};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::middleware::map_response_with_state;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
-use lanternwire_client::Refused;
 use lanternwire_web::{Sessions, asset};
-use maud::Markup;
-use serde::Deserialize;
 use tokio::task::block_in_place;
 
-use crate::phrase::normalised;
-use crate::{Source, SourceError, Thread, new_passphrase};
+use self::editor::Editors;
+use crate::drafts::MAX_DRAFT;
+use crate::{Source, SourceError, Trace};
 
-const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
-const IDLE_CHECK: Duration = Duration::from_secs(20);
+const IDLE_CHECK: Duration = Duration::from_millis(500);
+
+/// The longest draft, with every byte escaped.
+const MAX_FORM: usize = 4 * MAX_DRAFT;
 
 struct Page {
     source: Arc<Source>,
-    sessions: Sessions<()>,
+    sessions: Sessions<Session>,
+    /// Held while the vault and the sessions are changed together.
+    door: Mutex<()>,
+    editors: Mutex<Editors>,
+    /// For the next screen. It never quotes a text.
+    notice: Mutex<Option<Notice>>,
+}
+
+#[derive(Clone)]
+enum Session {
+    /// A new passphrase has been shown, and not yet typed back.
+    Choosing(Arc<str>),
+    SignedIn(Arc<Mutex<Option<Once>>>),
+}
+
+/// What a form leaves for the screen that follows it.
+enum Once {
+    Phrase(u32, String),
+    Receipts(u32, Trace),
+    MistypedPhrase(String),
+}
+
+enum Notice {
+    Done(String),
+    Refused(String),
 }
 
 type Shared = State<Arc<Page>>;
 type Reply = Result<Response, SourceError>;
 
-/// The page's routes, for a multi-threaded runtime.
-pub fn routes(source: Arc<Source>) -> Router {
-    let page = Arc::new(Page { source, sessions: Sessions::new(IDLE_LIMIT) });
-    let shared = page.sessions.routes();
+/// The page's routes, for a [`Private`](lanternwire_web::Private) server.
+pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
+    let (door, editors, notice) = Default::default();
+    let page =
+        Arc::new(Page { source, sessions: Sessions::new(idle_limit), door, editors, notice });
     let watched = Arc::downgrade(&page);
     std::thread::spawn(move || lock_when_idle(&watched));
     Router::new()
-        .route("/", get(home))
-        .route("/live", get(live_home))
-        .route("/start", get(async || views::start(&new_passphrase(), None)).post(start))
-        .route("/unlock", post(unlock))
-        .route("/lock", post(lock))
-        .route("/wipe", get(async || views::wipe()).post(wipe))
-        .route("/write", get(compose).post(send))
-        .route("/restore", get(async |_: SignedIn| views::restore("", None)).post(restore))
-        .route("/thread-{id}", get(thread).post(reply))
-        .route("/live-{id}", get(live_thread))
-        .route("/check-{id}", post(check))
-        .route("/phrase-{id}", post(phrase))
-        .route("/trace-{id}", post(trace))
-        .route("/delete-{id}", post(delete))
+        .route("/", get(conversation::home))
+        .route("/begin", post(entry::begin))
+        .route("/start", get(entry::show_words).post(entry::start))
+        .route("/unlock", post(entry::unlock))
+        .route("/lock", post(entry::lock))
+        .route("/wipe", get(entry::ask_wipe).post(entry::wipe))
+        .route("/write", get(editor::compose))
+        .route("/editor", post(editor::submit))
+        .route("/restore", get(conversation::ask_restore).post(conversation::restore))
+        .route("/thread-{id}", get(conversation::thread))
+        .route("/phrase-{id}", get(conversation::show_phrase).post(conversation::phrase))
+        .route("/receipts-{id}", get(conversation::show_receipts).post(conversation::receipts))
+        .route("/clear-{id}", get(conversation::ask_clear).post(conversation::clear))
+        .route("/delete-{id}", get(conversation::ask_delete).post(conversation::delete))
+        .fallback(StatusCode::NOT_FOUND)
+        .layer(map_response_with_state(page.clone(), put_in_words))
+        .route("/draft", post(editor::autosave))
+        .route("/live", get(conversation::live_home))
+        .route("/live-{id}", get(conversation::live_thread))
         .route("/source.css", asset("text/css", include_str!("source.css")))
         .route("/source.js", asset("text/javascript", include_str!("source.js")))
-        .with_state(page)
-        .merge(shared)
+        .layer(DefaultBodyLimit::max(MAX_FORM))
+        .with_state(page.clone())
+        .merge(page.sessions.routes())
 }
 
+/// It also signs out of a vault that has been wiped from outside.
 fn lock_when_idle(page: &Weak<Page>) {
-    let mut was_idle = false;
     while let Some(page) = page.upgrade() {
-        // Twice in a row, so that it never falls between an unlocking and its sign-in.
-        let idle = page.sessions.is_empty() && page.source.status().is_ok_and(|s| s.unlocked);
-        if idle && was_idle {
+        let door = held(&page.door);
+        let unlocked = page.source.status().is_ok_and(|status| status.unlocked);
+        if unlocked != page.sessions.any(Session::is_signed_in) {
+            page.sessions.retain(|session| !session.is_signed_in());
             page.source.lock().ok();
         }
-        was_idle = idle;
+        drop(door);
         drop(page);
         std::thread::sleep(IDLE_CHECK);
     }
 }
 
+fn held<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Session {
+    fn is_signed_in(&self) -> bool {
+        matches!(self, Self::SignedIn(_))
+    }
+}
+
+impl Page {
+    /// The request's sign-in, which counts as used.
+    fn signed_in(self: &Arc<Self>, headers: &HeaderMap) -> Option<SignedIn> {
+        SignedIn::of(self, self.sessions.get(headers))
+    }
+
+    fn lock(&self) -> Result<(), SourceError> {
+        block_in_place(|| {
+            let _door = held(&self.door);
+            self.sessions.retain(|_| false);
+            self.source.lock()
+        })
+    }
+
+    fn take_notice(&self) -> Option<Notice> {
+        held(&self.notice).take()
+    }
+
+    fn say(&self, notice: Notice, then: &str) -> Response {
+        *held(&self.notice) = Some(notice);
+        go(then)
+    }
+
+    fn refuse(&self, why: impl ToString, then: &str) -> Response {
+        self.say(Notice::Refused(why.to_string()), then)
+    }
+}
+
+fn go(to: &str) -> Response {
+    Redirect::to(&format!("./{to}")).into_response()
+}
+
 /// A request from a browser that has given the passphrase.
-struct SignedIn(Arc<Source>);
+struct SignedIn {
+    page: Arc<Page>,
+    once: Arc<Mutex<Option<Once>>>,
+}
+
+impl SignedIn {
+    fn of(page: &Arc<Page>, session: Option<Session>) -> Option<Self> {
+        let Session::SignedIn(once) = session? else { return None };
+        Some(Self { page: page.clone(), once })
+    }
+}
 
 impl FromRequestParts<Arc<Page>> for SignedIn {
     type Rejection = SourceError;
@@ -86,149 +176,43 @@ impl FromRequestParts<Arc<Page>> for SignedIn {
         } else {
             page.sessions.get(&parts.headers)
         };
-        session.map(|()| Self(page.source.clone())).ok_or(SourceError::Locked)
+        Self::of(page, session).ok_or(SourceError::Locked)
     }
 }
+
+/// An error's words, on their way to [`put_in_words`].
+#[derive(Clone)]
+struct Failed(String);
 
 impl IntoResponse for SourceError {
     fn into_response(self) -> Response {
         match self {
-            Self::Locked => Redirect::to("./").into_response(),
-            other => refused(views::failure(&other)),
+            Self::Locked => go(""),
+            other => {
+                let words = axum::Extension(Failed(other.to_string()));
+                (StatusCode::UNPROCESSABLE_ENTITY, words).into_response()
+            }
         }
     }
 }
 
-fn refused(page: Markup) -> Response {
-    (StatusCode::UNPROCESSABLE_ENTITY, page).into_response()
-}
-
-fn to_thread(id: u32) -> Response {
-    Redirect::to(&format!("./thread-{id}")).into_response()
-}
-
-#[derive(Deserialize)]
-struct Typed {
-    phrase: String,
-    /// The passphrase that was shown, when a new one is being confirmed.
-    #[serde(default)]
-    shown: String,
-}
-
-#[derive(Default, Deserialize)]
-struct Draft {
-    newsroom: Option<u16>,
-    text: String,
-}
-
-impl Draft {
-    /// A form sends each line break as CR LF, whatever was typed.
-    fn text(&self) -> String {
-        self.text.replace("\r\n", "\n")
+/// Gives every failure a screen and a sentence, the server library's own too.
+async fn put_in_words(State(page): Shared, method: Method, mut response: Response) -> Response {
+    let status = response.status();
+    if status.is_success() || response.headers().contains_key(header::LOCATION) {
+        return response;
     }
-}
-
-async fn home(State(page): Shared, headers: HeaderMap) -> Result<Markup, SourceError> {
-    let status = page.source.status()?;
-    if page.sessions.get(&headers).is_some() && status.unlocked {
-        Ok(views::home(&status, &page.source.threads()?))
+    let why = match response.extensions_mut().remove() {
+        Some(Failed(why)) => why,
+        None if status == StatusCode::PAYLOAD_TOO_LARGE => {
+            "that text is far too long, and was neither sent nor kept".to_owned()
+        }
+        None if method == Method::POST => "that form was not understood; try again".to_owned(),
+        None => "there is no such page".to_owned(),
+    };
+    if method == Method::POST {
+        page.refuse(why, "")
     } else {
-        Ok(views::locked(&status, None))
+        (status, views::failure(&why)).into_response()
     }
-}
-
-async fn live_home(SignedIn(source): SignedIn) -> Result<Markup, SourceError> {
-    Ok(views::thread_list(&source.status()?, &source.threads()?))
-}
-
-fn sign_in(page: &Page) -> Response {
-    (page.sessions.open(()), Redirect::to("./")).into_response()
-}
-
-async fn start(State(page): Shared, Form(Typed { phrase, shown }): Form<Typed>) -> Reply {
-    if normalised(&phrase) != normalised(&shown) {
-        return Ok(refused(views::start(
-            &shown,
-            Some("Those are not the words above. Try again."),
-        )));
-    }
-    block_in_place(|| page.source.create(shown))?;
-    page.sessions.retain(|()| false);
-    Ok(sign_in(&page))
-}
-
-async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
-    match block_in_place(|| page.source.unlock(typed.phrase)) {
-        Ok(()) => Ok(sign_in(&page)),
-        Err(error) => Ok(refused(views::locked(&page.source.status()?, Some(&error)))),
-    }
-}
-
-async fn lock(State(page): Shared) -> Result<Redirect, SourceError> {
-    page.sessions.retain(|()| false);
-    page.source.lock().map(|()| Redirect::to("./"))
-}
-
-async fn wipe(State(page): Shared) -> Result<Redirect, SourceError> {
-    page.sessions.retain(|()| false);
-    page.source.wipe().map(|()| Redirect::to("./"))
-}
-
-async fn compose(SignedIn(source): SignedIn) -> Result<Markup, SourceError> {
-    views::compose(&source, &Draft::default(), None)
-}
-
-async fn send(SignedIn(source): SignedIn, Form(draft): Form<Draft>) -> Reply {
-    let newsroom = draft.newsroom.ok_or(Refused::UnknownNewsroom.into());
-    match newsroom.and_then(|newsroom| block_in_place(|| source.send(newsroom, draft.text()))) {
-        Ok(id) => Ok(to_thread(id)),
-        Err(error) => Ok(refused(views::compose(&source, &draft, Some(&error))?)),
-    }
-}
-
-async fn restore(SignedIn(source): SignedIn, Form(typed): Form<Typed>) -> Response {
-    match block_in_place(|| source.restore(typed.phrase.clone())) {
-        Ok(id) => to_thread(id),
-        Err(error) => refused(views::restore(&typed.phrase, Some(&error))),
-    }
-}
-
-fn find(source: &Source, id: u32) -> Result<Thread, SourceError> {
-    Ok(source.threads()?.into_iter().find(|one| one.id == id).ok_or(Refused::UnknownThread)?)
-}
-
-async fn thread(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Result<Markup, SourceError> {
-    views::thread(&source, &find(&source, id)?, "", None)
-}
-
-async fn live_thread(
-    SignedIn(source): SignedIn,
-    Path(id): Path<u32>,
-) -> Result<Markup, SourceError> {
-    Ok(views::messages(&source.status()?, &find(&source, id)?))
-}
-
-async fn reply(SignedIn(source): SignedIn, Path(id): Path<u32>, Form(draft): Form<Draft>) -> Reply {
-    match source.reply(id, draft.text()) {
-        Ok(()) => Ok(to_thread(id)),
-        Err(error) => {
-            Ok(refused(views::thread(&source, &find(&source, id)?, &draft.text, Some(&error))?))
-        }
-    }
-}
-
-async fn check(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Reply {
-    source.check_now().map(|()| to_thread(id))
-}
-
-async fn phrase(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Result<Markup, SourceError> {
-    Ok(views::phrase(id, &source.restore_phrase(id)?))
-}
-
-async fn trace(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Result<Markup, SourceError> {
-    Ok(views::trace(id, &block_in_place(|| source.trace(id))?))
-}
-
-async fn delete(SignedIn(source): SignedIn, Path(id): Path<u32>) -> Result<Redirect, SourceError> {
-    source.delete(id).map(|()| Redirect::to("./"))
 }

@@ -25,34 +25,35 @@ function measure(field) {
 
 async function refresh(part, last) {
   let shown = last;
-  try {
-    const response = await fetch(part.dataset.live);
-    // The vault has locked, so nothing may stay on the screen.
-    if (response.redirected) return location.replace("./");
-    shown = await response.text();
+  // A reply that reaches a hidden tab has not been seen.
+  const response = document.hidden ? null : await session.ask(part.dataset.live).catch(() => null);
+  if (response?.redirected) return session.end();
+  if (response?.ok) shown = await response.text().catch(() => last);
+  else if (response) shown = "<p class='notice bad'>This conversation has been deleted.</p>";
+  if (shown !== last) {
+    const replies = () => part.querySelectorAll(".theirs");
+    const before = replies().length;
+    const atEnd = part.getBoundingClientRect().bottom < innerHeight;
     // The server escaped every text, and the page's policy runs no inline script.
-    if (shown !== last) part.innerHTML = shown;
-  } catch {
-    shown = null;
-    part.textContent = "Lanternwire has stopped. Start it again, then reload this page.";
+    part.innerHTML = shown;
+    if (atEnd && document.activeElement.id !== "text") replies()[before]?.scrollIntoView();
   }
   setTimeout(refresh, REFRESH_MS, part, shown);
 }
 
 for (const field of document.querySelectorAll("[data-limit]")) {
   field.addEventListener("input", () => measure(field));
-  // A second press would send a second tip.
-  field.form.addEventListener("submit", () => (document.getElementById("send").disabled = true));
+  field.form.querySelector(".meter").hidden = false;
   measure(field);
 }
 for (const field of document.querySelectorAll("[data-enter-submits]")) {
   field.addEventListener("keydown", (event) => {
-    if (event.key !== "Enter") return;
+    if (event.key !== "Enter" || event.isComposing) return;
     event.preventDefault();
     field.form.requestSubmit();
   });
 }
-for (const form of document.querySelectorAll("[data-confirm]")) {
-  form.addEventListener("submit", (event) => confirm(form.dataset.confirm) || event.preventDefault());
-}
-for (const part of document.querySelectorAll("[data-live]")) refresh(part, null);
+for (const part of document.querySelectorAll("[data-live]")) setTimeout(refresh, REFRESH_MS, part, null);
+
+// A browser may keep a whole page for Back, with a passphrase still typed in it.
+addEventListener("pagehide", () => document.getElementById("phrase")?.form.reset());

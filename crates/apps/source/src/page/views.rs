@@ -1,40 +1,80 @@
 //! The page's screens. What a person wrote enters only through [`text`] or as a field's value.
+//!
+//! A screen opens at its first `autofocus`, which needs neither a script nor a fragment.
 
 use lanternwire_client::PACE;
 use lanternwire_message::{Fragment, SealedTip};
-use lanternwire_web::{inert, page, text};
+use lanternwire_web::{inert, page, signed_in_page, text};
 use maud::{Markup, html};
 
-use super::Draft;
-use crate::{MAX_TEXT, Message, Progress, Source, SourceError, Status, Thread, Trace};
+use super::Notice;
+use super::editor::Sheet;
+use crate::{
+    Connection, Draft, MAX_TEXT, Message, Progress, Source, SourceError, Status, Thread, Trace,
+};
 
 const STEPS: [Progress; 4] =
     [Progress::Queued, Progress::Accepted, Progress::Stored, Progress::Read];
 
+#[derive(Clone, Copy, PartialEq)]
+enum Frame<'a> {
+    /// It shows nothing secret. Each of these names where its back arrow leads, if it has one.
+    Locked(Option<&'a str>),
+    NewPassphrase,
+    Open(Option<&'a str>),
+    /// Its arrow and its Lock submit the editor.
+    Editing,
+}
+
 /// Every screen has one title, so that a browser's history names no newsroom.
-fn screen(heading: &str, back: Option<&str>, open: bool, body: Markup) -> Markup {
+fn screen(heading: &str, frame: Frame, body: Markup) -> Markup {
     let content = html! {
         main {
             header {
-                @match back {
-                    Some(to) => a.back href=(to) aria-label="Back" { "‹" },
-                    None => img src="./icon.svg" alt="";
+                @match frame {
+                    Frame::Locked(None) | Frame::Open(None) => img src="./icon.svg" alt="";
+                    Frame::Locked(Some(to)) | Frame::Open(Some(to)) => {
+                        a.back href={ "./" (to) } aria-label="Back" { "‹" }
+                    }
+                    // Leaving puts the words away, so that Back can't show them.
+                    Frame::NewPassphrase => {
+                        form method="post" action="./lock" { button.back aria-label="Back" { "‹" } }
+                    }
+                    Frame::Editing => {
+                        button.back form="editor" name="then" value="home" formnovalidate aria-label="Back" { "‹" }
+                    }
                 }
                 h1 { bdi { (heading) } }
-                @if open {
-                    form method="post" action="./lock" { button { "Lock" } }
+                @match frame {
+                    Frame::Open(_) => form method="post" action="./lock" { button { "Lock" } },
+                    Frame::Editing => (then("lock", "Lock", "")),
+                    _ => {}
                 }
             }
             (body)
         }
     };
-    page("Lanternwire", &["./source.css", "./source.js"], content)
+    let frame = if matches!(frame, Frame::Locked(_)) { page } else { signed_in_page };
+    frame("Lanternwire", &["./source.css", "./source.js"], content)
 }
 
-fn alert(error: Option<impl ToString>) -> Markup {
+/// A button that keeps the editor's text, and then does something else.
+fn then(what: &str, label: &str, class: &str) -> Markup {
+    html! { button class=(class) form="editor" name="then" value=(what) formnovalidate { (label) } }
+}
+
+/// An error's words as a sentence.
+fn sentence(words: &str) -> String {
+    let (first, rest) = words.split_at(words.ceil_char_boundary(1));
+    format!("{}{}.", first.to_uppercase(), rest.trim_end_matches('.'))
+}
+
+fn told(notice: Option<&Notice>, focus: bool) -> Markup {
     html! {
-        @if let Some(error) = error {
-            p.notice.bad role="alert" { (error.to_string()) }
+        @match notice {
+            Some(Notice::Refused(why)) => p.notice.bad role="alert" tabindex="-1" autofocus[focus] { (sentence(why)) },
+            Some(Notice::Done(what)) => p.notice.good role="status" tabindex="-1" autofocus[focus] { (sentence(what)) },
+            None => {}
         }
     }
 }
@@ -48,54 +88,71 @@ fn phrase_field(label: &str, value: &str, rows: u8) -> Markup {
 }
 
 fn words(phrase: &str) -> Markup {
-    html! { ol.words { @for word in phrase.split(' ') { li { (word) } " " } } }
+    html! { ol.words translate="no" { @for word in phrase.split(' ') { li { (word) } " " } } }
 }
 
-fn connection(status: &Status) -> Markup {
+/// All that is wrong with the phone as a whole.
+fn health(status: &Status) -> Markup {
     html! {
-        (alert(status.problem.as_ref()))
-        @if !status.ready {
-            p.notice.warn { "Not connected to " (status.network) " yet. Messages will wait." }
+        @if let Some(problem) = &status.problem {
+            p.notice.bad { (sentence(problem)) @if status.unlocked { " Until that is put right, what you write or receive is lost if the program stops." } }
+        }
+        @if let Some(trouble) = &status.trouble {
+            p #connection .notice.warn { (trouble) " Messages will wait." }
+        } @else if status.connection == Connection::Starting {
+            p #connection .notice { "Connecting to " bdi { (status.network) } "…" }
         }
     }
 }
 
-pub fn failure(error: &SourceError) -> Markup {
-    screen("That didn't work", Some("./"), false, alert(Some(error)))
+fn health_when_open(status: &Status) -> Markup {
+    html! {
+        (health(status))
+        @if status.full {
+            p.notice.bad { "The vault is full, so replies are waiting at the newsroom. Open a conversation, and clear its old messages or delete it." }
+        }
+        @if status.unsaved_drafts > 0 {
+            p.notice.warn { "The vault has no room for a draft, so it is kept only until the program stops." }
+        }
+    }
 }
 
-pub fn locked(status: &Status, error: Option<&SourceError>) -> Markup {
+pub fn failure(why: &str) -> Markup {
+    let body = told(Some(&Notice::Refused(why.to_owned())), false);
+    screen("That didn't work", Frame::Locked(Some("")), body)
+}
+
+pub fn locked(status: &Status, notice: Option<Notice>) -> Markup {
     let body = html! {
         h2.lead { "Tell a newsroom something, without saying who you are." }
         p.muted {
             "This phone sends packets all the time, and they look the same whether or not you \
              write. Anyone who watches can see that you have Lanternwire, but not that you use it."
         }
-        (alert(status.problem.as_ref()))
-        a.button.primary.wide href="./start" { "Get a new passphrase" }
+        (health(&Status { unlocked: false, ..status.clone() }))
+        form method="post" action="./begin" { button.primary.wide { "Get a new passphrase" } }
         form.card method="post" action="./unlock" {
-            (alert(error))
+            (told(notice.as_ref(), false))
             (phrase_field("Or enter your six words", "", 2))
             button.wide { "Unlock" }
         }
         footer { a href="./wipe" { "Wipe this phone" } }
     };
-    screen("Lanternwire", None, false, body)
+    screen("Lanternwire", Frame::Locked(None), body)
 }
 
-pub fn start(passphrase: &str, error: Option<&str>) -> Markup {
+pub fn start(passphrase: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
-        p { "These six words are the only way back to your messages. Nobody can reset them." }
+        p { "Once you have typed them below, these six words are the only way back to your messages. Nobody can reset them." }
         (words(passphrase))
         form method="post" action="./start" {
-            (alert(error))
-            input type="hidden" name="shown" value=(passphrase);
+            (told(notice.as_ref(), false))
             (phrase_field("Type them, to be sure that you have them", "", 2))
             p.notice.warn { "This erases any messages kept here under an earlier passphrase." }
             button.primary.wide { "Use this passphrase" }
         }
     };
-    screen("Your passphrase", Some("./"), false, body)
+    screen("Your passphrase", Frame::NewPassphrase, body)
 }
 
 pub fn wipe() -> Markup {
@@ -104,133 +161,177 @@ pub fn wipe() -> Markup {
              Afterwards the phone looks like one that was never used." }
         form method="post" action="./wipe" { button.danger.wide { "Wipe now" } }
     };
-    screen("Wipe this phone", Some("./"), false, body)
+    screen("Wipe this phone", Frame::Locked(Some("")), body)
 }
 
-pub fn home(status: &Status, threads: &[Thread]) -> Markup {
+pub fn home(list: Markup, notice: Option<Notice>) -> Markup {
     let body = html! {
+        (told(notice.as_ref(), false))
         a.button.primary.wide href="./write" { "Write to a newsroom" }
-        div data-live="./live" { (thread_list(status, threads)) }
+        div data-live="./live" { (list) }
         footer { a href="./restore" { "Restore a conversation" } a href="./wipe" { "Wipe this phone" } }
     };
-    screen("Your messages", None, true, body)
+    screen("Your messages", Frame::Open(None), body)
 }
 
-pub fn thread_list(status: &Status, threads: &[Thread]) -> Markup {
+pub fn thread_list(status: &Status, threads: &[Thread], drafts: &[Draft]) -> Markup {
     html! {
-        (connection(status))
-        @if threads.is_empty() { p.muted.empty { "You haven't written to anyone yet." } }
+        (health_when_open(status))
+        @if threads.is_empty() && drafts.is_empty() { p.muted.empty { "You haven't written to anyone yet." } }
+        @for draft in drafts.iter().rev().filter(|draft| draft.thread.is_none()) {
+            (draft_card("New tip", "write", draft))
+        }
         @for thread in threads.iter().rev() {
+            @let last = thread.messages.last();
             a.card.thread href={ "./thread-" (thread.id) } {
                 strong { bdi { (thread.newsroom) } }
-                @if let Some(last) = thread.messages.last() {
-                    (badge(last.state))
-                    span.muted dir="auto" { (inert::line(&last.text, 90)) }
+                span {
+                    @if drafts.iter().any(|draft| draft.thread == Some(thread.id)) { span.badge { "draft" } " " }
+                    @if thread.unseen > 0 {
+                        span.badge.warn { "new reply" }
+                    } @else if let Some(last) = last.filter(|last| last.state != Progress::Received) {
+                        (badge(last.state))
+                    }
                 }
+                @if let Some(last) = last { span.muted dir="auto" { (inert::line(&last.text, 90)) } }
             }
+        }
+    }
+}
+
+fn draft_card(name: &str, place: &str, draft: &Draft) -> Markup {
+    html! {
+        a.card.draft href={ "./" (place) "?draft=" (draft.id) } {
+            strong { (name) } span.badge { "draft" }
+            span.muted dir="auto" { (inert::line(&draft.text, 90)) }
         }
     }
 }
 
 fn badge(state: Progress) -> Markup {
     let tone = match state {
-        Progress::Queued | Progress::Accepted => "",
         Progress::Stored | Progress::Read => "good",
-        Progress::Received => "warn",
         Progress::Failed => "bad",
+        Progress::Queued | Progress::Accepted | Progress::Received => "",
     };
     html! { span class={ "badge " (tone) } { (state.label()) } }
 }
 
 /// A text field with its length meter. There is no `maxlength`, which would cut a pasted text.
-fn editor(source: &Source, status: &Status, label: &str, draft: &str, rows: u8) -> Markup {
+fn editor(source: &Source, status: &Status, label: &str, sheet: &Sheet, rows: u8) -> Markup {
     let params = &source.network().params;
     let room = Fragment::room_in(params);
     let first = (0..room).take_while(|len| SealedTip::fragments_for(params, *len) == 1).count();
     html! {
+        input type="hidden" name="ticket" value=(sheet.ticket);
         label for="text" { (label) }
         // A browser drops one line break after the opening tag.
         textarea #text name="text" rows=(rows) dir="auto" required autocomplete="off"
-            spellcheck="false" data-limit=(MAX_TEXT) data-room=(room) data-overhead=(room + 1 - first)
-            data-packet-ms=(status.slot_ms as f64 / PACE) { "\n" (draft) }
-        div.meter { meter #meter max=(MAX_TEXT) value="0" aria-label="Length" {} output #length for="text" {} }
-        button #send .primary.wide { "Send" }
+            spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT) data-room=(room)
+            data-overhead=(room + 1 - first) data-packet-ms=(status.slot_ms as f64 / PACE) {
+            "\n" (sheet.draft.text)
+        }
+        div.meter hidden { meter #meter max=(MAX_TEXT) value="0" aria-label="Length" {} output #length for="text" {} }
+        button #send .primary.wide name="then" value="send" { "Send" }
+    }
+}
+
+/// What follows an editor, to the end of its screen.
+fn below_editor(sheet: &Sheet, place: &str, footer: Markup) -> Markup {
+    html! {
+        @for draft in sheet.others.iter().rev() { (draft_card("Also unfinished", place, draft)) }
+        (footer)
+        noscript.keeping {
+            p.muted.small {
+                "Scripts are off, so your text is kept only when you press one of this page's \
+                 buttons. The browser's Back and Reload lose it."
+            }
+            (then("stay", "Keep my text", "uncovered"))
+        }
     }
 }
 
 pub fn compose(
     source: &Source,
-    draft: &Draft,
-    error: Option<&SourceError>,
+    sheet: &Sheet,
+    notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
-    let status = source.status()?;
+    let (status, chosen) = (source.status()?, sheet.draft.newsroom);
+    let advice = html! {
+        p.muted.small { "Only that newsroom can read it. Leave out details that only you could know." }
+    };
     let body = html! {
-        (connection(&status))
-        form method="post" action="./write" {
-            (alert(error))
+        (health_when_open(&status))
+        form #editor method="post" action="./editor" {
+            (told(notice.as_ref(), true))
             label for="newsroom" { "Newsroom" }
-            select #newsroom name="newsroom" required {
-                option value="" disabled selected[draft.newsroom.is_none()] { "Choose one" }
+            select #newsroom name="newsroom" required autocomplete="off" {
+                option value="" disabled selected[chosen.is_none()] { "Choose one" }
                 @for one in source.newsrooms()? {
-                    option value=(one.id) disabled[!one.open] selected[draft.newsroom == Some(one.id)] {
+                    option value=(one.id) selected[chosen == Some(one.id)] {
                         (one.name) @if !one.open { " (not reachable yet)" }
                     }
                 }
             }
-            (editor(source, &status, "Your tip", &draft.text, 11))
+            (editor(source, &status, "Your tip", sheet, 11))
         }
-        p.muted.small { "Only that newsroom can read it. Leave out details that only you could know." }
+        (below_editor(sheet, "write", advice))
     };
-    Ok(screen("New tip", Some("./"), true, body))
+    Ok(screen("New tip", Frame::Editing, body))
 }
 
 pub fn thread(
     source: &Source,
     thread: &Thread,
-    draft: &str,
-    error: Option<&SourceError>,
+    sheet: &Sheet,
+    notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
     let status = source.status()?;
-    let here = format!("./thread-{}", thread.id);
-    let action = |verb: &str, label: &str, question: Option<&str>| {
-        html! {
-            form method="post" action={ "./" (verb) "-" (thread.id) } data-confirm=[question] {
-                button.link { (label) }
-            }
+    let actions = html! {
+        footer {
+            (then("look", "Look for replies", "link"))
+            (then("phrase", "Restore phrase", "link"))
+            (then("receipts", "Receipts", "link"))
+            (then("clear", "Clear old messages", "link"))
+            (then("delete", "Delete", "link"))
         }
     };
     let body = html! {
-        div data-live={ "./live-" (thread.id) } aria-live="polite" { (messages(&status, thread)) }
-        form method="post" action=(here) {
-            (alert(error))
-            (editor(source, &status, "Write again", draft, 2))
+        div data-live={ "./live-" (thread.id) } aria-live="polite" { (messages(&status, thread, notice.is_none())) }
+        form #editor method="post" action="./editor" {
+            (told(notice.as_ref(), true))
+            (editor(source, &status, "Write again", sheet, 3))
         }
-        footer {
-            (action("check", "Look for replies", None))
-            (action("phrase", "Restore phrase", None))
-            (action("trace", "Receipts", Some("Anyone who watches this phone will see it ask about one batch. Go on?")))
-            (action("delete", "Delete", Some("Delete this conversation from this phone for good?")))
-        }
+        (below_editor(sheet, &format!("thread-{}", thread.id), actions))
     };
-    Ok(screen(&thread.newsroom, Some("./"), true, body))
+    Ok(screen(&thread.newsroom, Frame::Editing, body))
 }
 
-pub fn messages(status: &Status, thread: &Thread) -> Markup {
-    let leaving = |one: &Message| matches!(one.state, Progress::Queued | Progress::Accepted);
+/// With `focus`, the screen opens at the first new reply, or else at the end.
+pub fn messages(status: &Status, thread: &Thread, focus: bool) -> Markup {
+    let is_reply = |place: &usize| thread.messages[*place].state == Progress::Received;
+    let first_new =
+        (0..thread.messages.len()).rev().filter(is_reply).take(thread.unseen as usize).last();
+    let here = html! { @if focus { span.here tabindex="-1" autofocus {} } };
     html! {
-        (connection(status))
-        @for message in &thread.messages {
-            @let theirs = message.state == Progress::Received;
+        @for (place, message) in thread.messages.iter().enumerate() {
+            @let theirs = is_reply(&place);
             article.theirs[theirs].mine[!theirs] data-state=(message.state.label()) {
+                @if first_new == Some(place) { (here) }
                 (text(&message.text))
                 @if theirs { p.from { bdi { (thread.newsroom) } } } @else { (steps(message)) }
             }
         }
-        @if thread.messages.iter().any(leaving) {
+        (health_when_open(status))
+        @if thread.mailbox_down {
+            p.notice.warn { "This newsroom's mailbox is not answering. Messages and replies will wait, and the phone will keep trying." }
+        }
+        @if thread.leaving() > 0 {
             p.notice.small { "Leave this running until the tip is stored. You can lock it meanwhile." }
-        } @else if status.busy {
+        } @else if status.busy && status.trouble.is_none() {
             p.muted.small { "Looking for replies…" }
         }
+        @if first_new.is_none() { (here) }
     }
 }
 
@@ -252,28 +353,92 @@ fn steps(message: &Message) -> Markup {
     }
 }
 
+/// A screen about one conversation.
+fn about(heading: &str, id: u32, body: Markup) -> Markup {
+    screen(heading, Frame::Open(Some(&format!("thread-{id}"))), body)
+}
+
+/// Asks before doing `verb`. `question` ends with the button that does it.
+fn ask(heading: &str, verb: &str, id: u32, notice: Option<Notice>, question: Markup) -> Markup {
+    let body = html! {
+        form method="post" action={ "./" (verb) "-" (id) } { (told(notice.as_ref(), false)) (question) }
+        a.button.wide href={ "./thread-" (id) } { "Cancel" }
+    };
+    about(heading, id, body)
+}
+
+pub fn ask_phrase(id: u32, notice: Option<Notice>) -> Markup {
+    let question = html! {
+        p { "Anyone who sees a restore phrase can read this conversation's replies, and write as you." }
+        (phrase_field("Enter your six words again", "", 2))
+        button.primary.wide { "Show the restore phrase" }
+    };
+    ask("Restore phrase", "phrase", id, notice, question)
+}
+
+pub fn ask_receipts(id: u32, notice: Option<Notice>) -> Markup {
+    let question = html! {
+        p { "Each relay signed for your last packet, and this phone can fetch and check their receipts." }
+        p.notice.warn { "Anyone who watches this phone will see it ask about one batch, which a phone that never wrote doesn't do." }
+        button.primary.wide { "Fetch the receipts" }
+    };
+    ask("Receipts", "receipts", id, notice, question)
+}
+
+pub fn ask_clear(thread: &Thread, notice: Option<Notice>) -> Markup {
+    let question = html! {
+        input type="hidden" name="messages" value=(thread.messages.len());
+        p {
+            "This erases, from this phone and for good, your messages that " bdi { (thread.newsroom) }
+            " has stored, and the replies that you have seen. You can go on writing, and new \
+             replies will come."
+        }
+        button.danger.wide { "Clear them" }
+    };
+    ask("Clear old messages", "clear", thread.id, notice, question)
+}
+
+pub fn ask_delete(thread: &Thread, drafted: bool, notice: Option<Notice>) -> Markup {
+    let count = thread.messages.len();
+    let question = html! {
+        input type="hidden" name="messages" value=(count);
+        p {
+            "This erases your conversation with " strong { bdi { (thread.newsroom) } } " from this phone for good: "
+            (count) @if count == 1 { " message" } @else { " messages" } @if drafted { " and a draft" }
+            ". You will get no more replies. The newsroom keeps what it has."
+        }
+        @if let Some(first) = thread.messages.first() { p.card.muted dir="auto" { (inert::line(&first.text, 90)) } }
+        @if thread.leaving() > 0 {
+            p.notice.bad { "A message is still leaving. If you delete it now, the newsroom may never get it." }
+        }
+        @if thread.unseen > 0 { p.notice.bad { "It has a reply that you have not seen." } }
+        button.danger.wide { "Delete for good" }
+    };
+    ask("Delete", "delete", thread.id, notice, question)
+}
+
 pub fn phrase(id: u32, phrase: &str) -> Markup {
     let body = html! {
         p { "With these words you can carry on this conversation from another phone." }
         (words(phrase))
         p.notice.warn { "So can anyone who finds them. Write them down only if you need to." }
     };
-    screen("Restore phrase", Some(&format!("./thread-{id}")), true, body)
+    about("Restore phrase", id, body)
 }
 
-pub fn restore(typed: &str, error: Option<&SourceError>) -> Markup {
+pub fn restore(typed: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
         form method="post" action="./restore" {
-            (alert(error))
+            (told(notice.as_ref(), false))
             (phrase_field("The conversation's 15 words", typed, 4))
             button.primary.wide { "Restore" }
         }
         p.muted.small { "Replies that have not expired will come again. What you wrote will not." }
     };
-    screen("Restore", Some("./"), true, body)
+    screen("Restore", Frame::Open(Some("")), body)
 }
 
-pub fn trace(id: u32, trace: &Trace) -> Markup {
+pub fn receipts(id: u32, trace: &Trace) -> Markup {
     let body = html! {
         p.notice.good[trace.delivered].warn[!trace.delivered] { (trace.summary) }
         table {
@@ -290,5 +455,5 @@ pub fn trace(id: u32, trace: &Trace) -> Markup {
         }
         p.muted.small { "Your last packet went in " (trace.batch) ". This phone checked each signature." }
     };
-    screen("Receipts", Some(&format!("./thread-{id}")), true, body)
+    about("Receipts", id, body)
 }

@@ -123,7 +123,8 @@ impl Phones {
         let first_start = cohorts.len() != config.phones as usize;
         if first_start {
             cohorts.resize_with(config.phones as usize, || draw(io.rng));
-            snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts)?;
+            // On a full disk they are drawn again at the next start.
+            snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts).ok();
         }
         let view = View::open(config.network.clone(), VIEW_CALLS, io)?;
         let mut phones = Self {

@@ -1,0 +1,88 @@
+//! Whether packets are getting through, and if not, what stands in the way.
+//!
+//! It is judged from the traffic that the phone has anyway. A probe would show that someone was
+//! looking at the screen.
+
+use std::time::Duration;
+
+use lanternwire_node::{Failure, Reach};
+
+/// This many calls that fail alike, with no answer between them, are no one server's fault.
+const RUN: u32 = 6;
+
+/// How long a phone that has just started waits for its first answer before it blames anything.
+const FIRST_ANSWER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "bindings", derive(uniffi::Enum))]
+pub enum Connection {
+    Working,
+    /// It has yet to get the time, a directory and keys, and nothing seems wrong.
+    Starting,
+    Offline,
+    /// The servers' names can't be looked up.
+    Nameless,
+    Blocked,
+    /// Something answers in the servers' place.
+    Portal,
+    /// Connections open, and nothing comes back.
+    Silent,
+    /// Some server answers, and no packet has come back for a while.
+    Outage,
+}
+
+/// What a [`Connection`] is judged from, besides the driver's [`Reach`].
+pub struct Signs {
+    pub ready: bool,
+    /// How long since a packet was answered, or since the start.
+    pub unanswered: Duration,
+    pub slot: Duration,
+    /// The longest that a packet may take.
+    pub delivery: Duration,
+}
+
+impl Connection {
+    pub(crate) fn judge(signs: &Signs, reach: &Reach) -> Self {
+        let patience = if reach.answered { signs.slot + signs.delivery } else { FIRST_ANSWER };
+        let cut_off = reach.quiet > patience;
+        match reach.commonest_failure() {
+            Some((Failure::NoRoute, run)) if cut_off || run >= RUN => Self::Offline,
+            Some((Failure::Foreign, run)) if cut_off || run >= RUN => Self::Portal,
+            Some((Failure::NoName, _)) if cut_off => Self::Nameless,
+            Some((Failure::NoConnection, _)) if cut_off => Self::Blocked,
+            Some((Failure::NoAnswer, _)) if cut_off => Self::Silent,
+            _ if signs.unanswered > 2 * signs.slot + signs.delivery => Self::Outage,
+            _ if signs.ready => Self::Working,
+            _ => Self::Starting,
+        }
+    }
+
+    /// What is wrong and what to do, or `None` if nothing is.
+    pub fn trouble(self) -> Option<&'static str> {
+        Some(match self {
+            Self::Working | Self::Starting => return None,
+            Self::Offline => "This device is offline. Connect it to the internet.",
+            Self::Nameless => {
+                "The servers' names can't be looked up. This device may be offline, or this \
+                 network may block them."
+            }
+            Self::Blocked => {
+                "No Lanternwire server can be reached from this network. It may block their ports, \
+                 or want you to sign in, or they may all be down. Try another network."
+            }
+            Self::Portal => {
+                "This network answers in the servers' place, as a Wi-Fi sign-in page does. Open \
+                 any website to sign in, or try another network."
+            }
+            Self::Silent => {
+                "Connections open, but nothing answers. A proxy or a Wi-Fi sign-in page may be in \
+                 the way, or the servers may be overloaded."
+            }
+            Self::Outage => {
+                "Lanternwire has an outage: its servers can be reached, but they are not carrying \
+                 messages. Nothing is wrong with this device."
+            }
+        })
+    }
+}

@@ -1,0 +1,39 @@
+//! Who gets the vault's bytes.
+//!
+//! A source's own writing stops early enough to leave room for the longest reply. Replies may then
+//! use all that is left: a reply's pieces take no less room than its text will, so polls go on
+//! until the next pieces themselves might not fit.
+
+use lanternwire_message::MAX_TEXT;
+
+use super::{Handset, ME};
+use crate::vault::CAPACITY;
+
+/// The longest reply, with its framing.
+const LONGEST_REPLY: usize = MAX_TEXT + 4096;
+
+/// What a conversation's small fields may grow by.
+const SLACK: usize = 128;
+
+/// What a message takes, beyond its text and its sealed copy: its padding, and a packet to trace.
+pub const MESSAGE_COST: usize = 6 * 1024;
+
+impl Handset {
+    /// The bytes left once every conversation has had an answer to the poll that it may have out.
+    pub(super) fn spare(&mut self) -> usize {
+        let piece = usize::from(self.roster().params.room_out) + SLACK;
+        let Some(open) = &self.unlocked else { return 0 };
+        let used = borsh::object_length(&(&*self.phones.mail(ME), &open.history, &open.notes));
+        CAPACITY.saturating_sub(used.unwrap_or(CAPACITY) + open.history.len() * piece)
+    }
+
+    pub(super) fn room_to_write(&mut self) -> usize {
+        self.spare().saturating_sub(LONGEST_REPLY)
+    }
+
+    /// Call it after anything that changes what the vault holds.
+    pub(super) fn share_room(&mut self) {
+        self.full = self.unlocked.is_some() && self.spare() == 0;
+        self.phones.mail(ME).hold_polls = self.full;
+    }
+}

@@ -1,0 +1,89 @@
+//! Getting in and out: a new passphrase, unlocking, locking and wiping.
+
+use std::sync::Arc;
+
+use axum::extract::{Form, State};
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use maud::Markup;
+use tokio::task::block_in_place;
+
+use super::{Notice, Page, Reply, Session, Shared, go, held, views};
+use crate::phrase::normalised;
+use crate::{SourceError, new_passphrase};
+
+#[derive(serde::Deserialize)]
+pub struct Typed {
+    pub phrase: String,
+}
+
+/// The words are drawn here and not where they are shown, so neither Back nor a reload shows words
+/// that were never going to be used.
+pub async fn begin(State(page): Shared, headers: HeaderMap) -> Response {
+    match page.sessions.get(&headers) {
+        Some(_) => go("start"),
+        None => {
+            let choosing = Session::Choosing(new_passphrase().into());
+            (page.sessions.open(choosing), go("start")).into_response()
+        }
+    }
+}
+
+pub async fn show_words(State(page): Shared, headers: HeaderMap) -> Response {
+    match page.sessions.get(&headers) {
+        Some(Session::Choosing(words)) => views::start(&words, page.take_notice()).into_response(),
+        _ => go(""),
+    }
+}
+
+pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Typed>) -> Reply {
+    block_in_place(|| {
+        let _door = held(&page.door);
+        let Some(Session::Choosing(words)) = page.sessions.get(&headers) else {
+            // Either a second press, and the words work, or a screen that was left too long.
+            let lapsed = "those words were never put to use; get a new passphrase";
+            return Ok(match page.source.unlock(typed.phrase) {
+                Ok(()) => sign_in(&page),
+                Err(_) => page.refuse(lapsed, ""),
+            });
+        };
+        if normalised(&typed.phrase) != normalised(&words) {
+            return Ok(page.refuse("those are not the words above; try again", "start"));
+        }
+        page.sessions.retain(|_| false);
+        held(&page.editors).clear();
+        page.source.create(words.to_string())?;
+        Ok(sign_in(&page))
+    })
+}
+
+pub async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
+    block_in_place(|| {
+        let _door = held(&page.door);
+        page.source.unlock(typed.phrase)?;
+        Ok(sign_in(&page))
+    })
+}
+
+fn sign_in(page: &Page) -> Response {
+    page.sessions.retain(Session::is_signed_in);
+    (page.sessions.open(Session::SignedIn(Arc::default())), go("")).into_response()
+}
+
+pub async fn lock(State(page): Shared) -> Reply {
+    page.lock().map(|()| go(""))
+}
+
+pub async fn ask_wipe() -> Markup {
+    views::wipe()
+}
+
+pub async fn wipe(State(page): Shared) -> Result<Response, SourceError> {
+    block_in_place(|| {
+        let _door = held(&page.door);
+        page.sessions.retain(|_| false);
+        page.source.wipe()?;
+        held(&page.editors).clear();
+        Ok(page.say(Notice::Done("this phone is wiped".into()), ""))
+    })
+}

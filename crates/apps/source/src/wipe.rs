@@ -1,0 +1,79 @@
+//! Erasing a phone's folder, whatever state it is in.
+//!
+//! A wipe needs no free space, reads no file and asks for no passphrase.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use lanternwire_machine::{Disk, Rng};
+use lanternwire_store::FileDisk;
+use rand::{Rng as _, SeedableRng};
+
+use crate::SourceError;
+
+/// All that is this phone's own: its vault, its lane and phase, and its complaints.
+const OWN: [&str; 3] = ["vault", "cohorts", "complaints"];
+
+/// An empty file of this name asks the process that has the folder to wipe it. Anything else would
+/// be undone when that process next wrote its vault.
+const REQUEST: &str = "wipe";
+
+/// A running phone looks for a request twice in a round.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// More than any of the phone's files holds.
+const MOST_OVERWRITTEN: u64 = 4 << 20;
+
+/// Erases the phone in `folder`, even if it can't be opened or another process is running it. The
+/// next `Source.open` makes what a new phone has.
+#[cfg_attr(feature = "bindings", uniffi::export)]
+pub fn wipe_folder(folder: String) -> Result<(), SourceError> {
+    let wiped = match FileDisk::open(&folder) {
+        Ok(mut disk) => erase(&mut disk, &mut Rng::from_os_rng()),
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => request(Path::new(&folder)),
+        Err(error) => Err(error),
+    };
+    wiped.map_err(SourceError::NotWiped)
+}
+
+fn request(folder: &Path) -> io::Result<()> {
+    let (request, began) = (folder.join(REQUEST), Instant::now());
+    std::fs::File::create(&request)?;
+    while request.try_exists()? && began.elapsed() < PATIENCE {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    if !request.try_exists()? {
+        return Ok(());
+    }
+    // The process is frozen. It will find the request when it wakes.
+    names().try_for_each(|name| match std::fs::remove_file(folder.join(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        other => other,
+    })
+}
+
+pub(crate) fn is_requested(disk: &mut dyn Disk) -> bool {
+    matches!(disk.size(REQUEST), Ok(Some(_)))
+}
+
+/// Goes on past a failure, so that as little as possible is left.
+pub(crate) fn erase(disk: &mut dyn Disk, rng: &mut Rng) -> io::Result<()> {
+    let mut erase = |name: String| {
+        // Where the file system writes in place, this spoils the blocks that removing only frees.
+        if let Ok(Some(len)) = disk.size(&name) {
+            let mut noise = vec![0; len.min(MOST_OVERWRITTEN) as usize];
+            rng.fill(&mut noise[..]);
+            disk.write(&name, 0, &noise).and_then(|()| disk.sync(&name)).ok();
+        }
+        disk.remove(&name)
+    };
+    let results: Vec<_> = names().map(&mut erase).collect();
+    results.into_iter().collect::<io::Result<()>>()?;
+    disk.remove(REQUEST)
+}
+
+/// A crash may have left a whole copy under the name that a file is first written to.
+fn names() -> impl Iterator<Item = String> {
+    OWN.into_iter().flat_map(|name| [name.to_owned(), format!("{name}.new")])
+}
