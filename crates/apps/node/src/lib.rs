@@ -31,12 +31,13 @@ mod reach;
 pub use ask::{ask, connect};
 pub use handle::{Handle, Listening, Running, Stopped};
 pub use home::{Home, Role, Settings};
+pub use lanternwire_transport::Limits;
 #[cfg(feature = "coalition")]
 pub use local::{LocalCoalition, LocalError};
 pub use meter::Traffic;
 pub use net::raise_descriptor_limit;
 pub use node::Node;
-pub use options::{Limits, Options, Origins};
+pub use options::{Options, Origins};
 pub use ports::free_ports;
 pub use reach::{Failure, Reach};
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use lanternwire_crypto::Identity;
 use lanternwire_machine::Origin;
 use lanternwire_protocol::Params;
+use lanternwire_transport::Limits;
 
 /// How to run a node. The default suits a phone: it only makes calls.
 #[derive(Clone, Debug)]
@@ -47,24 +48,6 @@ impl Origins {
     }
 }
 
-/// Every bound of the driver.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The longest message on a server link, and the longest response to a call. A link's send
-    /// queue holds twice this, and so do all half-received messages together.
-    pub message: usize,
-    /// The longest public request.
-    pub request: usize,
-    /// Public connections. The descriptor limit may lower it.
-    pub connections: usize,
-    /// Public requests that the machine has not finished.
-    pub open_requests: usize,
-    /// Bytes held for the public: half-received requests and unsent responses.
-    pub public_bytes: usize,
-    /// Server connections that have not yet proved an admitted identity.
-    pub strangers: usize,
-}
-
 impl Default for Options {
     fn default() -> Self {
         Self::new(&Params::default())
@@ -74,8 +57,6 @@ impl Default for Options {
 impl Options {
     /// Options that fit a network's round and batch sizes, with no identity and no ports.
     pub fn new(params: &Params) -> Self {
-        // Besides its room, a packet has under 1,500 bytes of layers and 500 of digest lists.
-        let packet = usize::from(params.room_in.max(params.room_out)) + 2000;
         Self {
             identity: None,
             peers: None,
@@ -86,14 +67,7 @@ impl Options {
             share_calls: false,
             spread_sources: None,
             origins: Origins::default(),
-            limits: Limits {
-                message: params.max_packets(5) * packet + (16 << 20),
-                request: 64 << 10,
-                connections: 60_000,
-                open_requests: (4 * params.max_packets(0)).max(400_000),
-                public_bytes: (params.max_packets(0) * packet).max(128 << 20),
-                strangers: 1024,
-            },
+            limits: Limits::new(params),
         }
     }
 
@@ -105,15 +79,5 @@ impl Options {
     /// How long new public connections gather, so that one waking serves many.
     pub(crate) fn gather(&self) -> Duration {
         (self.round / 200).clamp(Duration::from_millis(1), Duration::from_millis(20))
-    }
-
-    /// How long a handshake may take, and how long sent bytes may go unacknowledged.
-    pub(crate) fn patience(&self) -> Duration {
-        (self.round * 3).clamp(Duration::from_secs(5), Duration::from_secs(20))
-    }
-
-    /// How long a machine may hold a public request.
-    pub(crate) fn request_life(&self) -> Duration {
-        (self.round * 40).max(Duration::from_secs(60))
     }
 }

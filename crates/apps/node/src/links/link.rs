@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_machine::{Awake, NodeId, Origin};
+use lanternwire_transport::freight::{Frame, Mark};
 use mio::net::TcpStream;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
-use super::freight::Mark;
 use super::tls::{is_side, peer_of};
 use crate::frame::{ONLY, Outbox, Oversize, Reader};
 use crate::net::{Net, would_block};
@@ -61,12 +61,6 @@ pub struct Link {
     pub listed: bool,
 }
 
-pub enum Frame {
-    Short(Bytes),
-    Piece(Mark, Bytes),
-    Got(Mark),
-}
-
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum State {
     /// We called, and the handshake must show this identity.
@@ -110,7 +104,7 @@ impl Link {
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
         // TCP backs off for minutes across a partition. A new connection recovers at once.
         #[cfg(target_os = "linux")]
-        socket.set_tcp_user_timeout(Some(net.options.patience()))?;
+        socket.set_tcp_user_timeout(Some(lanternwire_transport::patience(net.options.round)))?;
         Ok(Self {
             stream,
             tls,

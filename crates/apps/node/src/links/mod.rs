@@ -4,7 +4,6 @@
 //! identity. Short messages to a peer go on one connection until it breaks, which keeps their
 //! order; messages from it are taken on any.
 
-mod freight;
 mod link;
 mod peer;
 mod shipping;
@@ -20,13 +19,14 @@ use bytes::Bytes;
 use lanternwire_crypto::Identity;
 use lanternwire_machine::{Input, NodeId, Peer};
 use lanternwire_protocol::bulk;
+use lanternwire_transport::freight::{Frame, SIDES};
+use lanternwire_transport::patience;
 use mio::Interest;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use slab::Slab;
 
-use self::freight::SIDES;
-use self::link::{Broken, Frame, Link, State};
+use self::link::{Broken, Link, State};
 use self::peer::Admitted;
 use self::tls::Tls;
 use crate::Error;
@@ -112,7 +112,10 @@ impl Links {
     pub fn admit(&mut self, admitted: Vec<Peer>) {
         let mut old = std::mem::take(&mut self.peers);
         for Peer { id, address } in admitted {
-            let peer = self.peers.entry(id).or_insert_with(|| old.remove(&id).unwrap_or_default());
+            let peer = self
+                .peers
+                .entry(id)
+                .or_insert_with(|| old.remove(&id).unwrap_or_else(Admitted::fresh));
             peer.address = address.or(peer.address.take());
         }
         for peer in old.into_values() {
@@ -411,7 +414,7 @@ impl Links {
     pub fn sweep(&mut self, net: &mut Net) {
         let late = |link: &Link| {
             !matches!(link.state, State::Open { .. })
-                && net.now.awake - link.since > net.options.patience()
+                && net.now.awake - link.since > patience(net.options.round)
         };
         let slots: Vec<_> =
             self.links.iter().filter(|(_, link)| late(link)).map(|(slot, _)| slot).collect();

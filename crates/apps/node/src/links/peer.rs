@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_machine::{Address, Awake, NodeId};
+use lanternwire_transport::freight::{Incoming, Outgoing};
 
-use super::freight::{Incoming, Outgoing};
 use crate::frame::HEADER;
 use crate::net::Net;
 
@@ -34,6 +34,10 @@ pub struct Admitted {
 }
 
 impl Admitted {
+    pub fn fresh() -> Self {
+        Self { outgoing: Outgoing::new(rand::random()), ..Self::default() }
+    }
+
     pub fn wait(&mut self, message: Bytes, now: Awake) {
         self.waiting_len += HEADER + message.len();
         self.waiting.push_back((now, message));

@@ -1,21 +1,18 @@
 //! Which connections carry the pieces of long messages, and the bounds on what those may hold.
 //!
 //! Pieces go on side connections that the sender dials, so that nothing urgent waits behind them.
-//! The last piece goes on the main connection, so a long message overtakes no short one.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternwire_machine::{Input, NodeId};
+use lanternwire_transport::freight::{BadPiece, Frame, SIDES};
+use lanternwire_transport::patience;
 
 use super::Links;
-use super::freight::{SIDES, Taken};
-use super::link::{Broken, Frame, State};
+use super::link::{Broken, State};
 use super::peer::Admitted;
 use crate::net::Net;
-
-/// A shorter message fits in one stream's window, and is not worth four handshakes.
-const WORTH_SIDES: usize = 2 << 20;
 
 /// Side connections are closed once they have been idle for this many rounds.
 const IDLE_ROUNDS: u32 = 16;
@@ -23,18 +20,15 @@ const IDLE_ROUNDS: u32 = 16;
 impl Links {
     /// Queues a long message, unless the same one is already on its way to that peer.
     pub(super) fn queue_long(&mut self, to: NodeId, message: Bytes, net: &mut Net) {
-        let same = |one: &&Bytes| {
-            one.len() == message.len() && (one.as_ptr() == message.as_ptr() || **one == message)
-        };
         // Many witnesses may want one batch, and its holder may read it from disk for each.
         let mut queued = self.shipping.iter().filter_map(|id| self.peers.get(id));
-        let shared = queued.find_map(|peer| peer.outgoing.messages().find(same)).cloned();
+        let shared = queued.find_map(|peer| peer.outgoing.twin(&message)).cloned();
         let (limit, peer) = (net.options.limits.message, self.peer(to));
-        if peer.outgoing.messages().any(|one| same(&one)) {
+        if peer.outgoing.twin(&message).is_some() {
             return;
         }
         let reachable = peer.address.is_some() || !peer.links.is_empty();
-        if !reachable || peer.outgoing.len() + message.len() > 2 * limit {
+        if !reachable || !peer.outgoing.has_room(&message, limit) {
             return net.traffic.messages_dropped += 1;
         }
         peer.outgoing.push(shared.unwrap_or(message), net.now.awake);
@@ -68,7 +62,7 @@ impl Links {
                 self.to_dial.insert(id);
                 continue;
             };
-            if peer.sides.is_empty() && peer.outgoing.unstarted() > Some(WORTH_SIDES) {
+            if peer.sides.is_empty() && peer.outgoing.wants_sides() {
                 let sides = (0..SIDES).map_while(|_| self.call(id, true, net)?.ok()).collect();
                 self.peer(id).sides = sides;
             }
@@ -76,8 +70,7 @@ impl Links {
             let is_open = |slot: &usize| matches!(self.links[*slot].state, State::Open { .. });
             let sides: Vec<usize> = peer.sides.iter().copied().filter(is_open).collect();
             while let Some((mark, piece)) = self.peer(id).outgoing.next(sides.len()) {
-                let side = mark.index().and_then(|index| sides.get(index % sides.len().max(1)));
-                let slot = side.copied().unwrap_or(main);
+                let slot = mark.side(sides.len()).map_or(main, |side| sides[side]);
                 self.links[slot].push(Frame::Piece(mark, piece));
                 self.list(slot);
             }
@@ -96,28 +89,24 @@ impl Links {
         let peer = self.peers.get_mut(&from).expect("open links are admitted");
         let before = peer.incoming.mark();
         for frame in frames {
-            let underway = |leaving| move |head| Input::Underway { peer: from, leaving, head };
-            let input = match frame {
+            match frame {
                 Frame::Short(bytes) => {
                     peer.heard_on(slot);
-                    Some(Input::Peer { from, bytes })
+                    net.inputs.push(Input::Peer { from, bytes });
                 }
-                Frame::Got(mark) => peer.outgoing.got(mark, now, round).map(underway(true)),
+                Frame::Got(mark) => {
+                    let underway = |head| Input::Underway { peer: from, leaving: true, head };
+                    net.inputs.extend(peer.outgoing.got(mark, now, round).map(underway));
+                }
                 Frame::Piece(mark, piece) => {
                     self.held -= peer.incoming.held();
-                    let passed =
-                        |at, len, bytes| net.inputs.push(Input::Piece { from, at, len, bytes });
-                    let taken = peer.incoming.take((mark, piece), limit, now, round, passed);
+                    let inputs = &mut net.inputs;
+                    let taken =
+                        peer.incoming.receive(from, (mark, piece), limit, now, round, inputs);
                     self.held += peer.incoming.held();
-                    match taken {
-                        Taken::Nothing => None,
-                        Taken::Moved(head) => head.map(underway(false)),
-                        Taken::Whole(bytes) => Some(Input::Peer { from, bytes }),
-                        Taken::Invalid => return Err(Broken::Rule),
-                    }
+                    taken.map_err(|BadPiece| Broken::Rule)?;
                 }
-            };
-            net.inputs.extend(input);
+            }
         }
         if let Some(mark) = peer.incoming.mark().filter(|mark| Some(*mark) != before) {
             let main = peer.links.first().copied().unwrap_or(slot);
@@ -166,14 +155,14 @@ impl Links {
 
     /// Gives up long messages that have stopped moving, and closes idle side connections.
     pub(super) fn sweep_long(&mut self, net: &mut Net) {
-        let (now, patience, mut idle) = (net.now.awake, net.options.patience(), Vec::new());
+        let (now, patience, mut idle) = (net.now.awake, patience(net.options.round), Vec::new());
         for peer in self.peers.values_mut() {
             if now - peer.incoming.pace.moved > 2 * patience {
                 self.held -= peer.incoming.held();
                 peer.incoming.abandon();
             }
             let still = now - peer.outgoing.pace.moved;
-            let stuck = still > patience && !peer.outgoing.is_empty();
+            let stuck = peer.outgoing.is_stuck(now, net.options.round);
             if stuck || still > patience.max(net.options.round * IDLE_ROUNDS) {
                 net.traffic.messages_dropped += peer.outgoing.keep(0);
                 idle.append(&mut peer.sides);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes, Input, Origin, RequestId};
+use lanternwire_transport::request_life;
+use lanternwire_transport::share::Load;
 use mio::net::TcpStream;
 
-use super::share::Load;
 use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::net::Net;
 
@@ -166,7 +167,7 @@ impl Client {
 
     /// Forgets requests that the machine has held too long, and says whether to hang up.
     pub fn has_expired(&mut self, net: &Net) -> bool {
-        let (now, life) = (net.now.awake, net.options.request_life());
+        let (now, life) = (net.now.awake, request_life(net.options.round));
         let owes_us = self.load().bytes > 0 || matches!(self.requests, Requests::None);
         let quiet = now - self.active;
         let forgotten = match &mut self.requests {

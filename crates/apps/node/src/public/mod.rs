@@ -9,7 +9,6 @@
 
 mod client;
 mod closer;
-mod share;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,6 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_machine::{RequestId, Steady};
+use lanternwire_transport::kept_descriptors;
+use lanternwire_transport::share::{Holder, Load, to_shed};
 use mio::Interest;
 use mio::event::Event;
 use mio::net::TcpListener;
@@ -24,7 +25,6 @@ use slab::Slab;
 
 use self::client::{Client, Over, SLOT_BITS};
 use self::closer::Closer;
-use self::share::{Holder, Load, shedding_order};
 use crate::Error;
 use crate::net::{Net, Source, delay_acknowledgements, listen, would_block};
 
@@ -57,22 +57,20 @@ pub struct Public {
 
 impl Public {
     pub fn new(address: SocketAddr, net: &Net) -> Result<Self, Error> {
-        let limits = net.options.limits;
-        // The rest are for links, calls and files, and a quarter of them for the closer.
         let descriptors = usize::try_from(net.traffic.descriptor_limit).unwrap_or(usize::MAX);
-        let spare = descriptors - (descriptors / 2).min(4000);
-        let connections = limits.connections.min(spare).min(1 << (SLOT_BITS - 1));
+        let mut limit = net.options.limits.public(descriptors);
+        limit.connections = limit.connections.min(1 << (SLOT_BITS - 1));
         let listener = listen(address)?;
         delay_acknowledgements((&listener).into());
         Ok(Self {
             listener,
-            closer: Closer::new(connections.min(descriptors - spare) / 4),
+            closer: Closer::new(limit.connections.min(kept_descriptors(descriptors)) / 4),
             behind: false,
             accept_at: Some(Steady::default()),
             clients: Slab::new(),
             ready: Default::default(),
             load: Load::default(),
-            limit: Load { connections, requests: limits.open_requests, bytes: limits.public_bytes },
+            limit,
             serial: 0,
             earlier: 0,
         })
@@ -149,7 +147,7 @@ impl Public {
             self.accept(net);
         }
         self.serve_ready(1, shared, net);
-        if self.load.share_of(&self.limit) > Load::FULL {
+        if self.load.is_over(&self.limit) {
             self.shed(net);
         }
     }
@@ -204,7 +202,7 @@ impl Public {
     }
 
     fn serve(&mut self, slot: usize, net: &mut Net) {
-        let crowded = self.load.share_of(&self.limit) > Load::FULL * 3 / 4;
+        let crowded = self.load.is_crowded(&self.limit);
         let client = &mut self.clients[slot];
         let next_id = || {
             self.serial += 1;
@@ -236,18 +234,14 @@ impl Public {
         client
     }
 
-    /// Frees a sixteenth of the room at once, so that the ranking is seldom needed.
     fn shed(&mut self, net: &mut Net) {
         let holders = self.clients.iter().map(|(slot, client)| Holder {
-            slot,
+            connection: slot,
             origin: client.origin,
             load: client.load(),
             since: client.active,
         });
-        for slot in shedding_order(holders.collect(), &self.limit) {
-            if self.load.share_of(&self.limit) <= Load::FULL * 15 / 16 {
-                break;
-            }
+        for slot in to_shed(holders.collect(), self.load, &self.limit) {
             self.close(slot);
             net.traffic.connections_shed += 1;
         }

@@ -1,23 +1,32 @@
 //! Long messages in pieces: what to send next, and putting them together again.
 //!
 //! One message at a time goes to a peer. Its pieces may take any connection and come in any order,
-//! but never more than [`WINDOW`] beyond what the receiver has acknowledged.
+//! but never more than a window beyond what the receiver has acknowledged.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use lanternwire_machine::Awake;
+use lanternwire_machine::{Awake, Bytes, Input, NodeId};
 use lanternwire_protocol::bulk::PIECE;
 
 /// The extra connections that share a long message. Linux lets one TCP stream have about 4 MiB
 /// on its way, which is 50 MB/s over a round trip of 80 ms.
 pub const SIDES: usize = 4;
-const STREAM_WINDOW: usize = 4 << 20;
+pub const STREAM_WINDOW: usize = 4 << 20;
 const WINDOW: usize = SIDES * STREAM_WINDOW;
+
+/// A shorter message fits in one stream's window, and is not worth four handshakes.
+const WORTH_SIDES: usize = 2 << 20;
 
 /// How often one message is begun before it is given up.
 const TRIES: u8 = 3;
+
+/// What a link carries.
+pub enum Frame {
+    Short(Bytes),
+    Piece(Mark, Bytes),
+    Got(Mark),
+}
 
 /// A place in a long message: where a piece belongs, or how much has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,9 +49,10 @@ impl Mark {
         Some(Self { number: (all >> 64) as u64, len, at })
     }
 
-    /// The piece's position in its message, or `None` for the last piece.
-    pub fn index(self) -> Option<usize> {
-        (self.at + PIECE < self.len).then_some(self.at / PIECE)
+    /// Which of this many side connections takes the piece. The last piece takes the main one, so
+    /// that a long message overtakes no short one.
+    pub fn side(self, sides: usize) -> Option<usize> {
+        (self.at / PIECE).checked_rem(sides).filter(|_| self.at + PIECE < self.len)
     }
 }
 
@@ -64,6 +74,7 @@ impl Pace {
 }
 
 /// The long messages for one peer. The first stays until the peer has all of it.
+#[derive(Default)]
 pub struct Outgoing {
     /// Each with the time at which it was queued.
     queue: VecDeque<(Awake, Bytes)>,
@@ -74,14 +85,27 @@ pub struct Outgoing {
     tries: u8,
 }
 
-impl Default for Outgoing {
-    fn default() -> Self {
-        let (queue, pace) = Default::default();
-        Self { queue, pace, number: rand::random(), sent: 0, got: 0, tries: 0 }
-    }
-}
-
 impl Outgoing {
+    /// `random` tells its messages from those of an earlier process.
+    pub fn new(random: u64) -> Self {
+        Self { number: random, ..Self::default() }
+    }
+
+    /// The queued message with the same bytes, if there is one.
+    pub fn twin(&self, message: &Bytes) -> Option<&Bytes> {
+        self.messages().find(|one| {
+            one.len() == message.len() && (one.as_ptr() == message.as_ptr() || *one == message)
+        })
+    }
+
+    pub fn has_room(&self, message: &Bytes, limit: usize) -> bool {
+        self.len() + message.len() <= 2 * limit
+    }
+
+    pub fn is_stuck(&self, now: Awake, round: Duration) -> bool {
+        now - self.pace.moved > crate::patience(round) && !self.is_empty()
+    }
+
     pub fn len(&self) -> usize {
         self.messages().map(Bytes::len).sum()
     }
@@ -106,9 +130,9 @@ impl Outgoing {
         self.queue.push_back((now, message));
     }
 
-    /// The length of the first message, if none of it has gone.
-    pub fn unstarted(&self) -> Option<usize> {
-        self.messages().next().map(Bytes::len).filter(|_| self.sent == 0)
+    /// Whether a message is about to begin that is worth side connections.
+    pub fn wants_sides(&self) -> bool {
+        self.sent == 0 && self.messages().next().map(Bytes::len) > Some(WORTH_SIDES)
     }
 
     /// The next piece, if this many streams have room for it.
@@ -170,15 +194,18 @@ pub struct Incoming {
     began: Awake,
 }
 
+/// No sender that keeps the rules sends such a piece.
+#[derive(Debug)]
+pub struct BadPiece;
+
 /// What a piece brought about.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Taken {
+enum Taken {
     /// It was stale, or must wait for an earlier one.
     Nothing,
     /// With the message's head, if the machine is due to hear.
     Moved(Option<Bytes>),
     Whole(Bytes),
-    /// No sender that keeps the rules sends such a piece.
     Invalid,
 }
 
@@ -199,8 +226,30 @@ impl Incoming {
         (self.body, self.early) = Default::default();
     }
 
+    /// Takes a piece, and adds to `inputs` what the machine is to hear of it.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        piece: (Mark, Bytes),
+        limit: usize,
+        now: Awake,
+        round: Duration,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), BadPiece> {
+        let passed = |at, len, bytes| inputs.push(Input::Piece { from, at, len, bytes });
+        match self.take(piece, limit, now, round, passed) {
+            Taken::Nothing | Taken::Moved(None) => {}
+            Taken::Moved(Some(head)) => {
+                inputs.push(Input::Underway { peer: from, leaving: false, head });
+            }
+            Taken::Whole(bytes) => inputs.push(Input::Peer { from, bytes }),
+            Taken::Invalid => return Err(BadPiece),
+        }
+        Ok(())
+    }
+
     /// `passed` is shown each piece once all before it have come, with its offset and the whole length.
-    pub fn take(
+    fn take(
         &mut self,
         (place, piece): (Mark, Bytes),
         limit: usize,

@@ -17,11 +17,20 @@ pub struct Load {
 }
 
 impl Load {
-    /// A whole [`Load::share_of`].
-    pub const FULL: u64 = 1 << 24;
+    /// A whole `share_of`.
+    const FULL: u64 = 1 << 24;
+
+    /// From here on, the machine is asked not to hold requests.
+    pub fn is_crowded(&self, limit: &Self) -> bool {
+        self.share_of(limit) > Self::FULL * 3 / 4
+    }
+
+    pub fn is_over(&self, limit: &Self) -> bool {
+        self.share_of(limit) > Self::FULL
+    }
 
     /// The largest part of any limit that this takes.
-    pub fn share_of(&self, limit: &Self) -> u64 {
+    fn share_of(&self, limit: &Self) -> u64 {
         let part = |used: usize, limit: usize| used as u64 * Self::FULL / limit.max(1) as u64;
         part(self.connections, limit.connections)
             .max(part(self.requests, limit.requests))
@@ -46,19 +55,20 @@ impl SubAssign for Load {
 }
 
 /// One connection's claim to stay.
-pub struct Holder {
-    pub slot: usize,
+pub struct Holder<K> {
+    pub connection: K,
     pub origin: Origin,
     pub load: Load,
     pub since: Awake,
 }
 
-/// Orders connections from the first to close to the last.
+/// The connections to close when a port holds `total`. That frees a sixteenth of the room at
+/// once, so that the ranking is seldom needed.
 ///
 /// Each is ranked by what its address holds up to and including it, counting those with an open
 /// request first, so an address's first connection outlasts every other address's second. Among
 /// equals, the one that has asked for nothing goes first, and then the older.
-pub fn shedding_order(mut holders: Vec<Holder>, limit: &Load) -> Vec<usize> {
+pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) -> Vec<K> {
     holders.sort_by_key(|one| (one.load.requests == 0, std::cmp::Reverse(one.since)));
     let mut held = HashMap::<Origin, Load>::new();
     let mut ranked: Vec<_> = (0..)
@@ -66,9 +76,16 @@ pub fn shedding_order(mut holders: Vec<Holder>, limit: &Load) -> Vec<usize> {
         .map(|(place, holder)| {
             let load = held.entry(holder.origin).or_default();
             *load += holder.load;
-            (load.share_of(limit), place, holder.slot)
+            ((load.share_of(limit), place), holder)
         })
         .collect();
-    ranked.sort_unstable();
-    ranked.into_iter().rev().map(|(_, _, slot)| slot).collect()
+    ranked.sort_unstable_by_key(|(rank, _)| *rank);
+    let mut shed = Vec::new();
+    while total.share_of(limit) > Load::FULL * 15 / 16
+        && let Some((_, holder)) = ranked.pop()
+    {
+        total -= holder.load;
+        shed.push(holder.connection);
+    }
+    shed
 }

@@ -1,0 +1,66 @@
+//! What a driver decides about its links and its public port, apart from the sockets. The
+//! simulator runs the same code.
+
+pub mod freight;
+pub mod share;
+
+use std::time::Duration;
+
+use lanternwire_protocol::Params;
+
+use share::Load;
+
+/// Every bound of a driver.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The longest message on a server link, and the longest response to a call. A link's send
+    /// queue holds twice this, and so do all half-received messages together.
+    pub message: usize,
+    /// The longest public request.
+    pub request: usize,
+    /// Public connections. The descriptor limit may lower it.
+    pub connections: usize,
+    /// Public requests that the machine has not finished.
+    pub open_requests: usize,
+    /// Bytes held for the public: half-received requests and unsent responses.
+    pub public_bytes: usize,
+    /// Server connections that have not yet proved an admitted identity.
+    pub strangers: usize,
+}
+
+impl Limits {
+    /// Bounds that fit a network's batch sizes.
+    pub fn new(params: &Params) -> Self {
+        // Besides its room, a packet has under 1,500 bytes of layers and 500 of digest lists.
+        let packet = usize::from(params.room_in.max(params.room_out)) + 2000;
+        Self {
+            message: params.max_packets(5) * packet + (16 << 20),
+            request: 64 << 10,
+            connections: 60_000,
+            open_requests: (4 * params.max_packets(0)).max(400_000),
+            public_bytes: (params.max_packets(0) * packet).max(128 << 20),
+            strangers: 1024,
+        }
+    }
+
+    /// What the public port holds, in a process that may have this many descriptors.
+    pub fn public(&self, descriptors: usize) -> Load {
+        let connections = self.connections.min(descriptors - kept_descriptors(descriptors));
+        Load { connections, requests: self.open_requests, bytes: self.public_bytes }
+    }
+}
+
+/// The descriptors that are kept from the public, for links, calls and files.
+pub fn kept_descriptors(descriptors: usize) -> usize {
+    (descriptors / 2).min(4000)
+}
+
+/// How long a handshake may take, and how long sent bytes may go unacknowledged.
+pub fn patience(round: Duration) -> Duration {
+    (round * 3).clamp(Duration::from_secs(5), Duration::from_secs(20))
+}
+
+/// How long a machine may hold a public request.
+pub fn request_life(round: Duration) -> Duration {
+    (round * 40).max(Duration::from_secs(60))
+}
