@@ -22,7 +22,7 @@ def fetch_reply(phone):
 
 
 def is_inert(page):
-    return page.evaluate("!window.ran && !document.querySelector('.text *')")
+    return page.evaluate("!window.ran && !document.querySelector('.text :not(.override)')")
 
 
 def test_an_awkward_text_goes_there_and_back_exact_and_inert(demo, phone, desk):

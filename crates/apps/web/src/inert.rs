@@ -35,15 +35,27 @@ pub fn json(json: &str) -> String {
 }
 
 /// One quoted CSV field that no spreadsheet takes for a formula.
+///
+/// A spreadsheet that is set to another separator overlooks the quotes, and starts a cell after
+/// every semicolon, tab and line break too.
 pub fn csv_field(text: &str) -> String {
-    let formula = text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
-    let guard = if formula || text.starts_with(['\t', '\r', '\n']) { "'" } else { "" };
-    format!("\"{guard}{}\"", terminal(text).replace('"', "\"\""))
+    let mut field = String::from('"');
+    for cell in terminal(text).split_inclusive([';', '\t', '\n']) {
+        let start = cell.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        let formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        field.extend(formula.then_some('\''));
+        field += &cell.replace('"', "\"\"");
+    }
+    field + "\""
 }
 
 /// Controls, line separators, and the overrides that reorder the text around them.
 fn is_command(c: char) -> bool {
-    c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    c.is_control() || matches!(c, '\u{2028}' | '\u{2029}') || reorders(c)
+}
+
+pub(crate) fn reorders(c: char) -> bool {
+    matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 fn escape(text: &str, unsafe_char: impl Fn(char) -> bool) -> String {
@@ -83,6 +95,7 @@ mod tests {
     #[test]
     fn formulas_are_disarmed_and_plain_fields_are_not() {
         assert_eq!(csv_field(" =SUM(\"A1\")"), "\"' =SUM(\"\"A1\"\")\"");
+        assert_eq!(csv_field("a; b;=1\n\t-2"), "\"a; b;'=1\n\t'-2\"");
         assert_eq!(csv_field("1+1"), "\"1+1\"");
     }
 }

@@ -4,6 +4,8 @@ use axum::http::header;
 use axum::routing::{MethodRouter, get};
 use maud::{DOCTYPE, Markup, html};
 
+use crate::inert::reorders;
+
 /// A whole document. `assets` are paths of the page's own `.css` and `.js` files.
 pub fn page(title: &str, assets: &[&str], body: Markup) -> Markup {
     html! {
@@ -44,8 +46,18 @@ pub fn signed_in_page(title: &str, assets: &[&str], body: Markup) -> Markup {
 }
 
 /// A person's text: escaped, with its line breaks, and with its direction kept to itself.
+///
+/// A character that would reorder its neighbours is shut in a box that names it.
 pub fn text(text: &str) -> Markup {
-    html! { div.text dir="auto" { (text) } }
+    let mut overrides = text.chars().filter(|c| reorders(*c));
+    html! {
+        div.text dir="auto" {
+            @for plain in text.split(reorders) {
+                (plain)
+                @if let Some(c) = overrides.next() { span.override dir="ltr" data-code=(c.escape_unicode()) { (c) } }
+            }
+        }
+    }
 }
 
 /// A route for a file compiled into the program.
