@@ -13,6 +13,8 @@ use lanternwire_message::{Era, MessageId};
 use lanternwire_protocol::Params;
 use lanternwire_store::{Error, Journal};
 
+const FILE: &str = "ledger";
+
 pub(crate) struct Ledger {
     journal: Journal<Entry>,
     names: BTreeMap<Name, Era>,
@@ -41,10 +43,27 @@ struct Entry {
 }
 
 impl Ledger {
+    /// A damaged one is thrown away.
     pub(crate) fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
+        match Self::read(disk) {
+            Err(Error::Damaged { .. }) => Self::remove(disk).and_then(|()| Self::read(disk)),
+            ledger => ledger,
+        }
+    }
+
+    /// The newest segment goes first, so that no cursor outlasts the names that justify it.
+    pub(crate) fn remove(disk: &mut dyn Disk) -> Result<(), Error> {
+        let mut remove = || {
+            let mut files = disk.list()?.into_iter().rev().filter(|file| file.starts_with(FILE));
+            files.try_for_each(|file| disk.remove(&file))
+        };
+        remove().map_err(|cause| Error::Disk { file: FILE.into(), cause })
+    }
+
+    fn read(disk: &mut dyn Disk) -> Result<Self, Error> {
         let (mut names, mut cursors, mut segments) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let journal = Journal::open(disk, "ledger", 1, |at, entry: Entry| {
+        let journal = Journal::open(disk, FILE, 1, |at, entry: Entry| {
             note(&mut segments, at.segment, &entry);
             names.extend(entry.names);
             cursors = entry.cursors;

@@ -16,7 +16,7 @@ mod sync;
 use std::collections::BTreeSet;
 
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Action, Duration, Input, Io, Machine, Peer, Steady};
+use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
 use lanternwire_mailbox::talk::Talk;
 use lanternwire_message::{
     BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, ThreadKey, check_text,
@@ -171,6 +171,11 @@ impl Inbox {
             ledger,
             config,
         })
+    }
+
+    /// For an owner that has lost tips: the next inbox on this disk offers all that the mailbox has.
+    pub fn forget(disk: &mut dyn Disk) -> Result<(), Error> {
+        Ledger::remove(disk)
     }
 
     /// Hands over what has happened, if anything has. Call it after every `poll`.
