@@ -207,8 +207,9 @@ fn pages(service: Arc<Service>) -> Result<()> {
     repeat("page: the inbox", |_| get("/"))?;
     repeat("page: open an unread thread", |n| get(&format!("/?thread={}", ids[n % ids.len()])))?;
     for words in ["case-7", "harbour minister", "nowhere", "ÉTÉ 合同", "e"] {
-        post("/search").header("cookie", cookie).send_form([("words", words)])?;
-        repeat(&format!("page: search for {words:?}"), |_| get("/?folder=all&search=true"))?;
+        let found = post("/search").header("cookie", cookie).send_form([("words", words)])?;
+        let address = found.headers()["location"].to_str()?.trim_start_matches('.');
+        repeat(&format!("page: search for {words:?}"), |_| get(address))?;
     }
     Ok(())
 }

@@ -15,10 +15,10 @@ const LABEL: &str = "lanternwire/1/desk-backup";
 type Files = Vec<(String, Vec<u8>)>;
 
 impl Desk {
+    /// It needs no room on the desk's disk. Call [`Desk::note_backup`] once it is safely written.
     pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
         self.check_admin(login)?;
-        (self.settings.backed_up, self.unsaved.settings) = (Some(self.today), true);
-        self.save(io)?;
+        self.save(io).ok();
         let mut files = Files::new();
         for name in io.disk.list()?.into_iter().filter(|name| belongs(name)) {
             let len = io.disk.size(&name)?.unwrap_or(0);
@@ -28,6 +28,13 @@ impl Desk {
         files.sort_by_key(|(name, _)| name == staff::FILE);
         let body = codec::encode(&files);
         Ok([LABEL.as_bytes(), &Digest::of(LABEL, &[&body]).0, &body].concat())
+    }
+
+    pub fn note_backup(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
+        self.check_admin(login)?;
+        (self.settings.backed_up, self.unsaved.settings) = (Some(self.today), true);
+        self.save(io).ok();
+        Ok(())
     }
 
     /// Writes a backup's files to an empty disk.
@@ -55,7 +62,7 @@ fn files(backup: &[u8]) -> Result<Files, Error> {
     files.filter(|files| files.iter().all(|(name, _)| belongs(name))).ok_or(Error::BadBackup)
 }
 
-fn belongs(name: &str) -> bool {
+pub(crate) fn belongs(name: &str) -> bool {
     [staff::FILE, SETTINGS, OWED].contains(&name)
         || name.strip_prefix(store::PREFIX).is_some_and(|page| page.parse::<u32>().is_ok())
 }

@@ -33,6 +33,8 @@ pub(crate) struct Canary {
 pub enum CanaryReport {
     /// It flies while `lanternwire desk serve` runs.
     Off,
+    /// The mailbox is out of reach, so the last one says nothing of the present.
+    Grounded,
     OnItsWay,
     Arrived {
         minutes_ago: u64,
@@ -126,6 +128,7 @@ impl std::fmt::Display for CanaryReport {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Off => f.write_str("The canary flies only while the desk is being served"),
+            Self::Grounded => f.write_str("No test tip can arrive without the mailbox"),
             Self::OnItsWay => f.write_str("A test tip is on its way"),
             Self::Arrived { minutes_ago: 0 } => f.write_str("A test tip arrived just now"),
             Self::Arrived { minutes_ago } => write!(f, "A test tip arrived {minutes_ago} min ago"),

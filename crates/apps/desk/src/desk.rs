@@ -7,16 +7,17 @@ use std::collections::{BTreeSet, HashMap};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Identity, Secret};
 use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox, Shown};
-use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{MessageId, ThreadId, ThreadKey};
 use lanternwire_protocol::{MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
 use rand::Rng as _;
 
 use crate::canary::Canary;
+use crate::health::REACHING_ROUNDS;
 use crate::pseudonym::Pseudonym;
 use crate::staff::Keyholes;
 use crate::store::Store;
-use crate::thread::{Author, Day, Message, State, Thread};
+use crate::thread::{Author, Day, Grace, Message, State, Thread};
 use crate::vault::Vault;
 use crate::{Error, Login, Member};
 
@@ -50,12 +51,15 @@ pub struct Desk {
     pub(crate) order: u64,
     pub(crate) today: Day,
     pub(crate) network: Network,
-    root: Identity,
+    pub(crate) root: Identity,
+    opened: Steady,
+    /// Whether the mailbox has had time to answer.
+    pub(crate) waited: bool,
     /// The day on which retention last ran.
     pub(crate) swept: Option<Day>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Settings {
     genesis: SignedGenesis,
     mailbox: MailboxId,
@@ -119,19 +123,34 @@ impl Desk {
         Ok((desk, login))
     }
 
-    pub(crate) fn open(vault: Vault, settings: Settings, io: &mut Io) -> Result<Self, Error> {
+    pub(crate) fn open(vault: Vault, mut settings: Settings, io: &mut Io) -> Result<Self, Error> {
+        // A change of passphrase that was cut short lists a member twice. The staff file decides.
+        let (staff, keyholes) =
+            (settings.staff.clone(), Keyholes::load(io.disk)?.ok_or(Error::Login)?);
+        let outdated = |one: &Member| {
+            !keyholes.lists(one)
+                && staff.iter().any(|other| other.name == one.name && keyholes.lists(other))
+        };
+        settings.staff.retain(|one| !outdated(one));
         let (network, root, mailbox) =
             (settings.network()?, settings.keys.root(), settings.mailbox);
-        let store = Store::open(&vault, io.disk)?;
+        let store = Store::open(&vault, io.disk, Inbox::forget)?;
+        // Without it, a source may miss a receipt. That is no reason to keep anyone out.
+        let (owed, lost) = match vault.load(OWED, io.disk) {
+            Err(Error::Damaged(_)) => (Owed::default(), true),
+            owed => (owed?, false),
+        };
         let mut desk = Self {
             inbox: settings.inbox(&network, io)?,
             canary: Canary::new(network.params, &root, mailbox),
-            owed: vault.load(OWED, io.disk)?,
+            owed,
             order: store.all().map(|thread| thread.order).max().unwrap_or(0),
             today: Day::of(io.now.wall.0.as_millis() as u64),
-            unsaved: Unsaved::default(),
+            unsaved: Unsaved { owed: lost, ..Unsaved::default() },
             queued: HashMap::new(),
             swept: None,
+            opened: io.now.steady,
+            waited: false,
             vault,
             settings,
             store,
@@ -213,7 +232,7 @@ impl Desk {
         result.map_err(Error::Unsaved)
     }
 
-    fn write(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+    pub(crate) fn write_settings(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
         // A new key reaches the staff before any file needs it.
         if self.unsaved.keyholes {
             Keyholes::seal(&self.settings.staff, &self.vault.0, io.rng).save(io.disk)?;
@@ -223,7 +242,12 @@ impl Desk {
             self.vault.save(SETTINGS, &self.settings, io)?;
             self.unsaved.settings = false;
         }
-        // Deleting threads is how a full disk gets room, so it doesn't wait on this file.
+        Ok(())
+    }
+
+    fn write(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        self.write_settings(io)?;
+        // Erasing threads is how a full disk gets room, so it doesn't wait on this file.
         let owed = if self.unsaved.owed { self.vault.save(OWED, &self.owed, io) } else { Ok(()) };
         self.unsaved.owed = owed.is_err();
         self.store.save(&self.vault, io).and(owed)?;
@@ -262,9 +286,13 @@ impl Desk {
         {
             return;
         }
+        let deleted = |thread: &Thread| thread.deleted && thread.has(tip.id);
         while let Some(thread) = self.store.get(id) {
-            if thread.messages.iter().any(|one| one.id == tip.id) {
+            if thread.has(tip.id) || (!tip.fresh && self.store.all().any(deleted)) {
                 return;
+            } else if thread.deleted {
+                self.set_aside(id);
+                break;
             } else if thread.size() < MAX_THREAD_BYTES {
                 break;
             }
@@ -298,6 +326,11 @@ impl Desk {
                 assignee: None,
                 notes: String::new(),
                 messages: vec![message],
+                deleted: false,
+                grace: Grace::None,
+                notes_by: None,
+                drafts: Vec::new(),
+                folded: Default::default(),
             });
         };
         if let Some(seen) = thread.messages.iter().position(|one| Some(one.id) == tip.seen) {
@@ -357,6 +390,7 @@ impl Machine for Desk {
         // Only a failing disk stops this. That is reported already, and the next poll tries again.
         self.follow_replicas(io).ok();
         let wait = self.inbox.poll(io);
+        self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);
         let round = self.inbox.summary().round;
         if let Some(round) = round {
             self.today = self.day_of(round);

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 
 use lanternwire_message::{BadText, MAX_WORK_BITS};
 
+use crate::draft::MAX_DRAFT;
 use crate::staff::{MAX_NAME, MAX_STAFF, MIN_PASSPHRASE};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{} holds no desk; name its folder with --home, or make one with `lanternwire desk init`", .0.display())]
     NoDesk(PathBuf),
-    #[error("{} already holds a desk; choose an empty folder", .0.display())]
+    #[error("{} already holds a desk, or part of one; choose an empty folder", .0.display())]
     Exists(PathBuf),
     #[error("that name and passphrase don't open this desk; check both and try again")]
     Login,
@@ -24,7 +25,14 @@ pub enum Error {
         "a passphrase needs at least {MIN_PASSPHRASE} characters; five random words make a good one"
     )]
     WeakPassphrase,
-    #[error("a name is 1 to {MAX_NAME} letters, digits, spaces, dots or hyphens")]
+    #[error("the two new passphrases differ; type them again")]
+    Mistyped,
+    #[error("that is not your passphrase, so nothing was done; try again")]
+    WrongPassphrase,
+    #[error(
+        "a name needs a letter or a digit, and can have {MAX_NAME} characters at most, with no \
+         control characters"
+    )]
     BadName,
     #[error("someone at this desk already has that name; choose another")]
     NameTaken,
@@ -36,6 +44,24 @@ pub enum Error {
     LastAdmin,
     #[error("no thread has that name or id; it may have been deleted")]
     NoThread,
+    #[error("that thread has been deleted; undelete it first")]
+    Deleted,
+    #[error("that page was out of date, so nothing was done; try again")]
+    Stale,
+    #[error("no thread was selected")]
+    NoneChosen,
+    #[error("the notes changed while you were writing, so yours are not saved yet")]
+    NotesChanged,
+    #[error(
+        "that would drop a colleague's notes; `read` shows them. Keep them in your text, or add \
+         --replace"
+    )]
+    ColleaguesNotes,
+    #[error(
+        "a draft can take {MAX_DRAFT} bytes at most, in a few tabs at once; shorten it, or open \
+         the thread again"
+    )]
+    LongDraft,
     #[error("several threads match; give more of the id")]
     Ambiguous,
     #[error("notes can take {0} bytes at most; shorten them")]
@@ -44,20 +70,35 @@ pub enum Error {
     LongSearch(usize),
     #[error("keep threads for 1 to 3,650 days, and ask for 0 to {MAX_WORK_BITS} bits of work")]
     BadSetting,
-    #[error("{0} is damaged or belongs to another desk; restore a backup into a new folder")]
+    #[error(
+        "the desk's file `{0}` is damaged, missing or another desk's; keep this folder as it is, \
+         and put a backup in a new one with `lanternwire desk restore FILE --home NEW`"
+    )]
     Damaged(String),
     #[error("this is not a desk's backup, or it is damaged or cut short; try another copy")]
     BadBackup,
-    #[error("{0}; the change is held in memory and will be saved when the disk works again")]
+    #[error("nothing was saved or sent, because {0}, then try again")]
     Unsaved(lanternwire_store::Error),
+    #[error("only some of those threads were changed, because {0}, then try again")]
+    PartlySaved(lanternwire_store::Error),
     #[error(transparent)]
     Text(#[from] BadText),
     #[error(transparent)]
-    Store(#[from] lanternwire_store::Error),
+    Store(lanternwire_store::Error),
     #[error(transparent)]
     Io(#[from] std::io::Error),
     #[error(transparent)]
     Node(#[from] lanternwire_node::Error),
     #[error(transparent)]
     Newsroom(#[from] lanternwire_inbox::NoNewsroom),
+}
+
+/// A server's store can be thrown away and fetched again. A desk's holds its only keys.
+impl From<lanternwire_store::Error> for Error {
+    fn from(error: lanternwire_store::Error) -> Self {
+        match error {
+            lanternwire_store::Error::Damaged { file, .. } => Self::Damaged(file),
+            other => Self::Store(other),
+        }
+    }
 }

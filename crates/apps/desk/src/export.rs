@@ -70,7 +70,7 @@ fn text(thread: &ThreadView) -> String {
     };
     for MessageView { day, by, state, text, .. } in &thread.messages {
         let who = by.as_ref().map_or("From the source".into(), |name| format!("Reply by {name}"));
-        quote(format!("{who}, {day}, {}", state.describe()), text);
+        quote(format!("{who}, {day} {}, {}", thread.zone, state.describe()), text);
     }
     if !thread.notes.is_empty() {
         quote("Notes".into(), &thread.notes);
@@ -80,7 +80,7 @@ fn text(thread: &ThreadView) -> String {
 
 /// The byte order mark tells spreadsheets that it is UTF-8.
 fn csv(threads: &[ThreadView]) -> String {
-    let mut out = String::from("\u{feff}thread,day,from,by,state,text\r\n");
+    let mut out = String::from("\u{feff}thread,day,from,by,state,text,zone\r\n");
     for thread in threads {
         for MessageView { day, from, by, state, text, .. } in &thread.messages {
             let fields = [
@@ -90,6 +90,7 @@ fn csv(threads: &[ThreadView]) -> String {
                 by.as_deref().unwrap_or(""),
                 state.describe(),
                 text,
+                thread.zone,
             ];
             out += &(fields.map(inert::csv_field).join(",") + "\r\n");
         }

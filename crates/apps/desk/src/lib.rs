@@ -6,9 +6,12 @@
 
 mod backup;
 mod canary;
+mod deletion;
 mod desk;
+mod draft;
 mod error;
 mod export;
+mod health;
 mod manage;
 mod pseudonym;
 mod search;
@@ -22,14 +25,16 @@ pub mod web;
 
 pub use backup::restore;
 pub use canary::CanaryReport;
+pub use deletion::Deletion;
 pub use desk::{Desk, Setup};
 pub use error::Error;
 pub use export::Format;
+pub use health::Line;
 pub use lanternwire_inbox::DeskKeys;
 pub use lanternwire_message::{DEFAULT_WORK_BITS, ThreadId};
 pub use manage::Report;
-pub use search::{Folder, Listing, Query, Row};
+pub use search::{Counts, Folder, Listing, Query, Row};
 pub use service::{Service, create};
 pub use staff::{Login, Member};
-pub use thread::{Day, MessageView, State, ThreadView};
+pub use thread::{Day, GRACE_DAYS, MessageView, State, ThreadView};
 pub use triage::Change;

@@ -1,23 +1,23 @@
-//! Running a desk: its staff, its settings, its keys and its health.
+//! Running a desk: its staff, its settings and its keys.
 
 use lanternwire_crypto::Secret;
-use lanternwire_inbox::PERIODS_AHEAD;
 use lanternwire_machine::Io;
-use lanternwire_message::{MAX_WORK_BITS, ThreadId};
+use lanternwire_message::MAX_WORK_BITS;
 use rand::Rng as _;
 use serde::Serialize;
 
-use crate::staff::MAX_STAFF;
-use crate::{CanaryReport, Day, Desk, Error, Login, Member};
-
-/// How long after the last backup the desk asks for another.
-const BACKUP_DAYS: u32 = 30;
+use crate::desk::Settings;
+use crate::staff::{MAX_STAFF, called};
+use crate::{CanaryReport, Day, Desk, Error, Line, Login, Member};
 
 #[derive(Clone, Serialize)]
 pub struct Report {
     pub newsroom: String,
     pub today: Day,
+    /// [`Day::ZONE`].
+    pub zone: &'static str,
     pub threads: usize,
+    pub line: Line,
     pub replicas: usize,
     pub replicas_up: usize,
     pub caught_up: bool,
@@ -46,16 +46,19 @@ pub(crate) fn check_settings(retention_days: u32, work_bits: u8) -> Result<(), E
 impl Desk {
     pub fn report(&self, login: &Login) -> Result<Report, Error> {
         let (inbox, settings) = (self.inbox.summary(), &self.settings);
+        let (line, canary) = self.line();
         let mut report = Report {
             newsroom: settings.newsroom.name.clone(),
             today: self.today,
-            threads: self.store.len(),
+            zone: Day::ZONE,
+            threads: self.store.all().filter(|one| !one.deleted).count(),
+            line,
             replicas: inbox.replicas,
             replicas_up: inbox.replicas_up,
             caught_up: inbox.caught_up,
             tips_waiting: inbox.tips_waiting,
             replies_queued: self.queued.len(),
-            canary: self.canary.report(inbox.round),
+            canary,
             reading_key: inbox.card_serial,
             reading_key_lapses: inbox.card_lapses.map(|round| self.day_of(round)),
             mailbox_keys_until: inbox.keys_until.map(|round| self.day_of(round)),
@@ -74,6 +77,7 @@ impl Desk {
         self.member(login)?.admin.then_some(()).ok_or(Error::NotAdmin)
     }
 
+    /// Threads that are past a shorter limit are deleted, which can be undone.
     pub fn configure(
         &mut self,
         login: &Login,
@@ -83,10 +87,13 @@ impl Desk {
     ) -> Result<(), Error> {
         self.check_admin(login)?;
         check_settings(retention_days, work_bits)?;
-        (self.settings.retention_days, self.settings.work_bits) = (retention_days, work_bits);
-        (self.unsaved.settings, self.swept) = (true, None);
+        let past = self.unchanged(&self.plan_retention(login, retention_days)?);
+        self.delete(login, &past, io)?;
+        self.change_settings(io, |new| {
+            (new.retention_days, new.work_bits) = (retention_days, work_bits)
+        })?;
         self.inbox.set_work_bits(work_bits);
-        self.save(io)
+        Ok(())
     }
 
     pub fn rotate(&mut self, login: &Login) -> Result<(), Error> {
@@ -95,32 +102,42 @@ impl Desk {
 
     pub fn add_member(&mut self, login: &Login, member: Member, io: &mut Io) -> Result<(), Error> {
         self.check_admin(login)?;
-        if self.settings.staff.iter().any(|one| one.is_called(&member.name)) {
+        if self.colleague(&member.name).is_ok() {
             return Err(Error::NameTaken);
         } else if self.settings.staff.len() >= MAX_STAFF {
             return Err(Error::TooManyStaff);
         }
-        self.settings.staff.push(member);
-        (self.unsaved.settings, self.unsaved.keyholes) = (true, true);
-        self.save(io)
+        self.unsaved.keyholes = true;
+        self.change_settings(io, |new| new.staff.push(member))
     }
 
     /// Ends the member's sessions and encrypts the store afresh, so that their passphrase and an
     /// old copy of the staff file open nothing that is in the folder.
     pub fn remove_member(&mut self, login: &Login, name: &str, io: &mut Io) -> Result<(), Error> {
         self.check_admin(login)?;
-        let staff = &mut self.settings.staff;
-        let place = staff.iter().position(|one| one.is_called(name)).ok_or(Error::NoMember)?;
-        if !staff.iter().any(|one| one.admin && !one.is_called(name)) {
+        let name = self.colleague(name)?;
+        if !self.settings.staff.iter().any(|one| one.admin && one.name != name) {
             return Err(Error::LastAdmin);
         }
-        let gone = Some(staff.remove(place).name);
-        let theirs: Vec<ThreadId> =
-            self.store.all().filter(|one| one.assignee == gone).map(|one| one.id).collect();
+        self.replace_key(io, |new| new.staff.retain(|one| one.name != name))?;
+        let gone = Some(&name);
+        let theirs = self.store.ids(|one| {
+            one.assignee.as_ref() == gone || one.drafts.iter().any(|draft| draft.by == name)
+        });
         for id in theirs {
-            self.store.get_mut(id).into_iter().for_each(|thread| thread.assignee = None);
+            let thread = self.store.get_mut(id).expect("it was just found");
+            thread.assignee.take_if(|assignee| *assignee == name);
+            thread.drafts.retain(|draft| draft.by != name);
         }
-        self.replace_key(io)
+        // If the disk fails now, a later poll or the next unlock finishes the work.
+        self.save(io).ok();
+        Ok(())
+    }
+
+    /// A member's name as the desk spells it.
+    pub(crate) fn colleague(&self, name: &str) -> Result<String, Error> {
+        let place = called(name, self.settings.staff.iter()).ok_or(Error::NoMember)?;
+        Ok(self.settings.staff[place].name.clone())
     }
 
     /// `renewed` is the caller with a new passphrase. The returned login replaces the caller's.
@@ -133,66 +150,37 @@ impl Desk {
         let old = self.member(login)?.clone();
         (renewed.name, renewed.admin) = (old.name.clone(), old.admin);
         // The old passphrase is listed until the new one is, so a crash between the files locks nobody out.
-        self.settings.staff.push(renewed.clone());
-        let listed = self.vault.save(crate::desk::SETTINGS, &self.settings, io);
-        let dropped = if listed.is_ok() { &old } else { &renewed };
-        self.settings.staff.retain(|one| one != dropped);
-        listed?;
-        self.replace_key(io).map(|()| Login { member: renewed })
+        self.change_settings(io, |new| new.staff.push(renewed.clone()))?;
+        let replaced = self.replace_key(io, |new| new.staff.retain(|one| *one != old));
+        self.settings.staff.retain(|one| replaced.is_ok() || *one != renewed);
+        self.save(io).ok();
+        replaced.map(|()| Login { member: renewed })
     }
 
-    fn replace_key(&mut self, io: &mut Io) -> Result<(), Error> {
+    /// Saves a change of staff under a new key, and marks every other file to follow.
+    fn replace_key(
+        &mut self,
+        io: &mut Io,
+        change: impl FnOnce(&mut Settings),
+    ) -> Result<(), Error> {
         self.vault.0.insert(0, Secret(io.rng.random()));
         self.unsaved.keyholes = true;
         self.rewrite_all();
-        self.save(io)
+        self.change_settings(io, change)
     }
 
-    fn warnings(&self, report: &Report) -> Vec<String> {
-        let Report { replicas_up, replicas, canary, .. } = report;
-        let mut warnings = Vec::new();
-        if self.unsaved.failing {
-            warnings.push(
-                "The disk is full or failing. New tips wait at the mailbox until there is room."
-                    .into(),
-            );
-        }
-        if report.caught_up && replicas_up < replicas {
-            warnings.push(format!(
-                "Only {replicas_up} of {replicas} mailbox replicas answer. Tips need two: tell \
-                 whoever runs them."
-            ));
-        }
-        if self.inbox.summary().stalled && *replicas_up >= 2 {
-            warnings.push(
-                "The mailbox answers but can't store, so tips wait. Its disks may be full.".into(),
-            );
-        }
-        if let CanaryReport::Missing { .. } = canary {
-            warnings.push(format!(
-                "{canary}. Sources may not be getting through: check the coalition's status page."
-            ));
-        }
-        // Half of the least time that a desk in touch with its mailbox ever has in hand.
-        let params = &self.network.params;
-        let notice = Day::of(
-            params.round_ms * params.keep_rounds.min(PERIODS_AHEAD * params.key_rounds) / 2,
-        );
-        if let Some(day) = self.settings.lapses.filter(|day| day.0 < self.today.0 + notice.0) {
-            warnings.push(format!(
-                "The newsroom's keys last until {day}, and then sources can't write. Leave the \
-                 desk unlocked until it reaches its mailbox, which renews them."
-            ));
-        }
-        match self.settings.backed_up {
-            _ if !report.admin => {}
-            None => warnings
-                .push("This desk has no backup yet. Make one: nobody can replace its keys.".into()),
-            Some(day) if day.0 + BACKUP_DAYS < self.today.0 => {
-                warnings.push("The last backup is over a month old. Make another.".into())
-            }
-            Some(_) => {}
-        }
-        warnings
+    /// If the disk refuses the change, it is undone, and the files are put right when they can be.
+    pub(crate) fn change_settings(
+        &mut self,
+        io: &mut Io,
+        change: impl FnOnce(&mut Settings),
+    ) -> Result<(), Error> {
+        let (before, keyholes) = (self.settings.clone(), self.unsaved.keyholes);
+        change(&mut self.settings);
+        (self.unsaved.settings, self.swept) = (true, None);
+        self.write_settings(io).map_err(|error| {
+            (self.settings, self.unsaved.keyholes) = (before, keyholes);
+            Error::Unsaved(error)
+        })
     }
 }

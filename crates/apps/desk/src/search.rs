@@ -1,18 +1,20 @@
 //! Folders and search. Both scan the threads in memory, so there is no index to leak or to purge.
 
 use std::cmp::Reverse;
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::ThreadId;
+use lanternwire_protocol::fold;
 use lanternwire_web::inert;
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
-use crate::thread::{Day, Thread};
+use crate::thread::{Day, State, Thread};
 use crate::{Desk, Error, Login};
 
 const MAX_SEARCH: usize = 200;
-const MAX_ROWS: usize = 1000;
+pub(crate) const MAX_ROWS: usize = 1000;
 const PREVIEW: usize = 140;
 
 #[derive(
@@ -40,13 +42,16 @@ pub enum Folder {
     Held,
     Muted,
     Junk,
+    /// All but the deleted.
     All,
+    /// Waiting to be erased.
+    Deleted,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Query {
     pub folder: Folder,
-    /// Words that must all appear in a thread's messages, notes or name, in any case.
+    /// Words that must all appear in a thread's messages, notes or name, however they are [folded](fold).
     pub search: String,
     pub offset: usize,
     pub limit: usize,
@@ -56,12 +61,14 @@ pub struct Query {
 pub struct Listing {
     pub total: usize,
     pub threads: Vec<Row>,
-    /// Pass it to [`Desk::delete_matching`], which then spares what arrived after this listing.
+    /// [`Day::ZONE`].
+    pub zone: &'static str,
+    /// Pass it to [`Desk::plan_sweep`], which then spares what arrived after this listing.
     #[serde(skip)]
     pub as_of: u64,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Row {
     pub id: ThreadId,
     pub name: String,
@@ -71,15 +78,32 @@ pub struct Row {
     /// The source has written again in a live thread, and it is unread.
     pub follow_up: bool,
     pub replied: bool,
+    /// A reply is not yet at the mailbox.
+    pub queued: bool,
     pub starred: bool,
     pub held: bool,
+    pub muted: bool,
+    pub noted: bool,
+    /// Whoever asks has a draft in it.
+    pub drafted: bool,
     pub assignee: Option<String>,
     /// The start of the last message, or the part that a search found. It is safe to print.
     pub preview: String,
 }
 
+/// For each of [`Folder::ALL`], its threads and how many of them are unread.
+pub type Counts = [(usize, usize); Folder::ALL.len()];
+
+/// A search's words, folded.
+#[derive(Default)]
+pub(crate) struct Words(Vec<Regex>);
+
+/// Those of a thread's words that need more than a change of case, folded. It is made by the first
+/// search, since folding is far slower than scanning.
+pub(crate) type Folded = OnceLock<String>;
+
 impl Folder {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Inbox,
         Self::Live,
         Self::Unread,
@@ -89,6 +113,7 @@ impl Folder {
         Self::Muted,
         Self::Junk,
         Self::All,
+        Self::Deleted,
     ];
 
     pub fn name(self) -> String {
@@ -98,6 +123,8 @@ impl Folder {
     fn holds(self, thread: &Thread, me: &str) -> bool {
         let wanted = !thread.muted && !thread.junk;
         match self {
+            Self::Deleted => thread.deleted,
+            _ if thread.deleted => false,
             Self::Inbox => wanted,
             Self::Live => wanted && thread.is_live(),
             Self::Unread => wanted && thread.unread() > 0,
@@ -123,7 +150,7 @@ impl std::str::FromStr for Folder {
 impl Desk {
     /// Unread follow-ups in live threads come first, and then the newest.
     pub fn list(&self, login: &Login, query: &Query) -> Result<Listing, Error> {
-        let words = words(&query.search)?;
+        let words = Words::of(&query.search)?;
         let rank = |thread: &Thread| Reverse((is_follow_up(thread), thread.order));
         let mut found: Vec<_> = self
             .matching(login, query.folder, &words)?
@@ -136,14 +163,16 @@ impl Desk {
             found.truncate(end);
         }
         found.sort_unstable_by_key(|(rank, _)| *rank);
-        let threads =
-            found.iter().skip(query.offset).map(|(_, thread)| row(thread, &words)).collect();
-        Ok(Listing { total, threads, as_of: self.order })
+        let threads = found
+            .iter()
+            .skip(query.offset)
+            .map(|(_, thread)| row(thread, &words, login.name()))
+            .collect();
+        Ok(Listing { total, threads, zone: Day::ZONE, as_of: self.order })
     }
 
-    /// For each of [`Folder::ALL`], its threads and how many of them are unread.
-    pub fn counts(&self, login: &Login) -> [(usize, usize); 9] {
-        let mut counts = [(0, 0); 9];
+    pub fn counts(&self, login: &Login) -> Counts {
+        let mut counts = Counts::default();
         for thread in self.store.all() {
             let unread = usize::from(thread.unread() > 0);
             for (folder, count) in Folder::ALL.iter().zip(&mut counts) {
@@ -157,11 +186,21 @@ impl Desk {
 
     /// A thread by its pseudonym, or by four or more digits of its id.
     pub fn find(&self, name: &str) -> Result<ThreadId, Error> {
-        let name = name.trim().to_lowercase();
-        let spaced = name.replace(['-', '_'], " ");
+        self.find_where(name, false).map_err(|error| match error {
+            Error::NoThread if self.find_deleted(name).is_ok() => Error::Deleted,
+            error => error,
+        })
+    }
+
+    pub fn find_deleted(&self, name: &str) -> Result<ThreadId, Error> {
+        self.find_where(name, true)
+    }
+
+    fn find_where(&self, name: &str, deleted: bool) -> Result<ThreadId, Error> {
+        let name = fold(name).replace(['-', '_'], " ");
         let found = self.store.filter(|thread| {
-            (name.len() >= 4 && thread.id.to_string().starts_with(&name))
-                || thread.name.to_string().to_lowercase() == spaced
+            let by_id = name.len() >= 4 && thread.id.to_string().starts_with(&name);
+            thread.deleted == deleted && (by_id || thread.name.to_string().to_lowercase() == name)
         });
         match found[..] {
             [] => Err(Error::NoThread),
@@ -174,40 +213,67 @@ impl Desk {
         &self,
         login: &Login,
         folder: Folder,
-        words: &[Regex],
+        words: &Words,
     ) -> Result<Vec<&Thread>, Error> {
         let me = self.member(login)?.name.as_str();
         let has = |thread: &Thread, word: &Regex| {
-            thread.messages.iter().any(|one| word.is_match(&one.text))
-                || word.is_match(&thread.notes)
+            texts(thread).any(|text| word.is_match(text))
+                || word.is_match(thread.folded.get_or_init(|| fold_odd_words(thread)))
                 || word.is_match(&thread.name.to_string())
         };
         Ok(self.store.filter(|thread| {
-            folder.holds(thread, me) && words.iter().all(|word| has(thread, word))
+            folder.holds(thread, me) && words.0.iter().all(|word| has(thread, word))
         }))
     }
 }
 
-pub(crate) fn words(search: &str) -> Result<Vec<Regex>, Error> {
-    if search.chars().count() > MAX_SEARCH {
-        return Err(Error::LongSearch(MAX_SEARCH));
+impl Words {
+    pub(crate) fn of(search: &str) -> Result<Self, Error> {
+        if search.chars().count() > MAX_SEARCH {
+            return Err(Error::LongSearch(MAX_SEARCH));
+        }
+        let literal = |word| RegexBuilder::new(&regex::escape(word)).case_insensitive(true).build();
+        let folded = fold(search);
+        let words: Result<_, _> = folded.split_whitespace().map(literal).collect();
+        words.map(Self).map_err(|_| Error::LongSearch(MAX_SEARCH))
     }
-    let literal = |word| RegexBuilder::new(&regex::escape(word)).case_insensitive(true).build();
-    search
-        .split_whitespace()
-        .map(|word| literal(word).map_err(|_| Error::LongSearch(MAX_SEARCH)))
-        .collect()
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+fn texts(thread: &Thread) -> impl Iterator<Item = &String> {
+    thread.messages.iter().map(|one| &one.text).chain([&thread.notes])
+}
+
+/// Whether folding may change more than its case.
+fn is_odd(text: &str) -> bool {
+    !text.is_ascii() || text.contains('`')
+}
+
+fn fold_odd_words(thread: &Thread) -> String {
+    let words = texts(thread).filter(|text| is_odd(text)).flat_map(|text| text.split_whitespace());
+    let odd: Vec<&str> = words.filter(|word| is_odd(word)).collect();
+    if odd.is_empty() { String::new() } else { fold(&odd.join(" ")) }
+}
+
+fn position(word: &Regex, text: &str) -> Option<usize> {
+    word.find(text).map(|found| found.start()).or_else(|| {
+        let odd = text.split_whitespace().find(|one| is_odd(one) && word.is_match(&fold(one)))?;
+        text.find(odd)
+    })
 }
 
 fn is_follow_up(thread: &Thread) -> bool {
     !thread.muted && thread.messages.len() > 1 && thread.is_live() && thread.unread() > 0
 }
 
-fn row(thread: &Thread, words: &[Regex]) -> Row {
-    let found = words.first().and_then(|word| {
-        let mut texts = thread.messages.iter().map(|one| &one.text).chain([&thread.notes]);
-        texts.find_map(|text| Some((text, word.find(text)?.start())))
-    });
+pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
+    let found = words
+        .0
+        .first()
+        .and_then(|word| texts(thread).find_map(|text| Some((text, position(word, text)?))));
     let preview = match found {
         Some((text, at @ 40..)) => {
             format!("…{}", inert::line(&text[text.floor_char_boundary(at - 30)..], PREVIEW))
@@ -223,9 +289,25 @@ fn row(thread: &Thread, words: &[Regex]) -> Row {
         messages: thread.messages.len(),
         follow_up: is_follow_up(thread),
         replied: !thread.last().is_tip(),
+        queued: thread.messages.iter().any(|one| one.state == State::Queued),
         starred: thread.starred,
         held: thread.held,
+        muted: thread.muted,
+        noted: !thread.notes.is_empty(),
+        drafted: thread.drafts.iter().any(|one| one.by == me),
         assignee: thread.assignee.clone(),
         preview,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folding_changes_only_the_case_of_a_word_that_is_not_odd() {
+        for word in ('!'..='~').map(String::from).filter(|word| !is_odd(word)) {
+            assert_eq!(fold(&word), word.to_lowercase());
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::{Disk, Io, Now, Rng};
+use lanternwire_machine::{Io, Now, Rng};
 use lanternwire_node::{Handle, Node, Options, Running};
 use lanternwire_store::FileDisk;
 use rand::SeedableRng;
@@ -22,8 +22,9 @@ pub struct Service {
     /// Whether it will stay open, and so flies the canary.
     serving: bool,
     running: Mutex<Option<Running<Desk>>>,
-    /// Passphrases are tried one at a time, which bounds both guessing and memory.
-    signing_in: Mutex<()>,
+    /// Passphrases are tried one at a time, which bounds both guessing and memory. It counts those
+    /// who have signed in.
+    signing_in: Mutex<u64>,
 }
 
 /// Makes a desk in `home`, with `name` as its administrator.
@@ -37,21 +38,28 @@ pub fn create(home: &Path, setup: Setup, name: &str, passphrase: &str) -> Result
     )
 }
 
-/// Without a staff file, whatever else is there is from a making that was cut short.
+/// It deletes nothing, since what is there may be all that is left of a desk.
 pub(crate) fn empty_disk(home: &Path) -> Result<FileDisk, Error> {
-    if home.join(DATA).join(staff::FILE).try_exists()? {
-        return Err(Error::Exists(home.to_owned()));
+    if holds_desk(home)? {
+        Err(Error::Exists(home.to_owned()))
+    } else {
+        Ok(FileDisk::in_home(home)?)
     }
-    let mut disk = FileDisk::in_home(home)?;
-    let ours = |name: &String| name.starts_with(crate::store::PREFIX);
-    disk.list()?.iter().filter(|name| ours(name)).try_for_each(|name| disk.remove(name))?;
-    Ok(disk)
+}
+
+fn holds_desk(home: &Path) -> Result<bool, Error> {
+    let mut files = match std::fs::read_dir(home.join(DATA)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(false),
+        files => files?.flatten(),
+    };
+    Ok(files.any(|file| file.file_name().to_str().is_some_and(crate::backup::belongs)))
 }
 
 impl Service {
     pub fn new(home: &Path, serving: bool) -> Result<Self, Error> {
         if !home.join(DATA).join(staff::FILE).try_exists()? {
-            return Err(Error::NoDesk(home.to_owned()));
+            let lost = Error::Damaged(staff::FILE.into());
+            return Err(if holds_desk(home)? { lost } else { Error::NoDesk(home.to_owned()) });
         }
         Ok(Self {
             home: home.to_owned(),
@@ -63,14 +71,53 @@ impl Service {
 
     /// Checks a passphrase, and unlocks the desk if it was locked.
     pub fn sign_in(&self, name: &str, passphrase: &str) -> Result<Login, Error> {
-        let _alone = self.signing_in.lock().unwrap_or_else(PoisonError::into_inner);
-        let login = match self.with(|_, io| Keyholes::load(io.disk)) {
-            Err(Error::Locked) => self.unlock(name, passphrase)?,
-            keyholes => keyholes?.ok_or(Error::Login)?.open(name, passphrase)?.0,
+        self.enter(name, passphrase).map(|(login, _)| login)
+    }
+
+    /// Signs in for the length of `work`. A desk that was locked is then locked again, unless
+    /// someone else has signed in meanwhile.
+    pub fn briefly<R>(
+        &self,
+        name: &str,
+        passphrase: &str,
+        work: impl FnOnce(Login) -> Result<R, Error>,
+    ) -> Result<R, Error> {
+        let (login, unlocked_by) = self.enter(name, passphrase)?;
+        let result = work(login);
+        let count = hold(&self.signing_in);
+        if unlocked_by == Some(*count) {
+            self.lock();
+        }
+        result
+    }
+
+    /// Checks a passphrase at a desk that is unlocked.
+    pub(crate) fn check(&self, name: &str, passphrase: &str) -> Result<Login, Error> {
+        let _alone = hold(&self.signing_in);
+        self.open_keyhole(name, passphrase)
+    }
+
+    /// Also returns this sign-in's number, if it was what unlocked the desk.
+    fn enter(&self, name: &str, passphrase: &str) -> Result<(Login, Option<u64>), Error> {
+        let mut count = hold(&self.signing_in);
+        let (login, unlocked) = match self.open_keyhole(name, passphrase) {
+            Err(Error::Locked) => (self.unlock(name, passphrase)?, true),
+            login => (login?, false),
         };
-        self.with(move |desk, _| {
-            desk.member(&login).map(|_| login.clone()).map_err(|_| Error::Login)
-        })
+        let listed = login.clone();
+        if self.with(move |desk, _| desk.member(&listed).map(drop)).is_err() {
+            if unlocked {
+                self.lock();
+            }
+            return Err(Error::Login);
+        }
+        *count += 1;
+        Ok((login, unlocked.then_some(*count)))
+    }
+
+    fn open_keyhole(&self, name: &str, passphrase: &str) -> Result<Login, Error> {
+        let keyholes = self.with(|_, io| Keyholes::load(io.disk))?.ok_or(Error::Login)?;
+        Ok(keyholes.open(name, passphrase)?.0)
     }
 
     fn unlock(&self, name: &str, passphrase: &str) -> Result<Login, Error> {
@@ -134,6 +181,10 @@ impl Service {
     }
 
     fn running(&self) -> MutexGuard<'_, Option<Running<Desk>>> {
-        self.running.lock().unwrap_or_else(PoisonError::into_inner)
+        hold(&self.running)
     }
+}
+
+pub(crate) fn hold<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -5,8 +5,9 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, MixSecret, Rng, Secret, hpke};
 use lanternwire_machine::Disk;
-use lanternwire_protocol::codec;
+use lanternwire_protocol::{codec, fold};
 use lanternwire_store::snapshot;
+use lanternwire_web::inert;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -43,20 +44,16 @@ pub(crate) struct Keyholes(Vec<(Member, Vec<u8>)>);
 impl Member {
     /// Takes a fifth of a second and 64 MiB, as each guess at the passphrase will.
     pub fn new(name: &str, passphrase: &str, admin: bool) -> Result<Self, Error> {
-        let name: String = name.trim().nfc().collect();
-        let plain = name.chars().all(|c| c.is_alphanumeric() || " .-".contains(c));
-        if !plain || !(1..=MAX_NAME).contains(&name.chars().count()) {
+        let name = tidy(name);
+        let legible = fold(&name).contains(char::is_alphanumeric) && inert::terminal(&name) == name;
+        if !legible || name.chars().count() > MAX_NAME {
             return Err(Error::BadName);
         }
-        if passphrase.trim().chars().count() < MIN_PASSPHRASE {
+        if plain(passphrase).chars().count() < MIN_PASSPHRASE {
             return Err(Error::WeakPassphrase);
         }
         let salt = rand::random();
         Ok(Self { name, admin, salt, key: stretch(passphrase, &salt).public() })
-    }
-
-    pub(crate) fn is_called(&self, name: &str) -> bool {
-        self.name.to_lowercase() == name.trim().nfc().collect::<String>().to_lowercase()
     }
 
     pub(crate) fn has_passphrase_of(&self, other: &Self) -> bool {
@@ -81,6 +78,10 @@ impl Keyholes {
         )
     }
 
+    pub(crate) fn lists(&self, member: &Member) -> bool {
+        self.0.iter().any(|(listed, _)| listed == member)
+    }
+
     pub(crate) fn load(disk: &mut dyn Disk) -> Result<Option<Self>, Error> {
         Ok(snapshot::load(disk, FILE, 1)?)
     }
@@ -95,7 +96,7 @@ impl Keyholes {
         let found = match (name.trim(), &self.0[..]) {
             ("", [only]) => Some(only),
             ("", _) => return Err(Error::WhoAreYou),
-            _ => self.0.iter().find(|(member, _)| member.is_called(name)),
+            _ => called(name, self.0.iter().map(|(member, _)| member)).map(|at| &self.0[at]),
         };
         let secret = stretch(passphrase, &found.map_or([0; 16], |(member, _)| member.salt));
         let (member, sealed) = found.ok_or(Error::Login)?;
@@ -104,14 +105,33 @@ impl Keyholes {
     }
 }
 
-/// Spacing, and how a keyboard composes accents, don't count.
-fn stretch(passphrase: &str, salt: &[u8; 16]) -> MixSecret {
+/// The place of the member with that name. The nearest spelling wins, since a desk made by version
+/// 1 may have both José and Jose.
+pub(crate) fn called<'a>(name: &str, staff: impl Iterator<Item = &'a Member>) -> Option<usize> {
+    let (folded, spelt) = (fold(name), tidy(name).to_lowercase());
+    let alike = staff.enumerate().filter(|(_, one)| fold(&one.name) == folded);
+    alike.min_by_key(|(_, one)| one.name.to_lowercase() != spelt).map(|(place, _)| place)
+}
+
+fn tidy(name: &str) -> String {
+    name.split_whitespace().collect::<Vec<_>>().join(" ").nfc().collect()
+}
+
+/// Spacing, full-width letters, and how a keyboard composes accents, don't count.
+fn plain(passphrase: &str) -> Zeroizing<String> {
     let spaced = Zeroizing::new(passphrase.split_whitespace().collect::<Vec<_>>().join(" "));
-    let composed = Zeroizing::new(spaced.nfkc().collect::<String>());
+    Zeroizing::new(spaced.nfkc().collect())
+}
+
+pub(crate) fn same_passphrase(one: &str, other: &str) -> bool {
+    plain(one) == plain(other)
+}
+
+fn stretch(passphrase: &str, salt: &[u8; 16]) -> MixSecret {
     let params = Params::new(64 << 10, 3, 1, Some(32)).expect("the costs are in range");
     let mut key = Zeroizing::new([0; 32]);
     Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-        .hash_password_into(composed.as_bytes(), salt, &mut *key)
+        .hash_password_into(plain(passphrase).as_bytes(), salt, &mut *key)
         .expect("the salt and the output have good lengths");
     MixSecret::from_bytes(*key)
 }

@@ -1,10 +1,12 @@
 //! Threads in memory, and on disk as encrypted pages of a few hundred each.
 //!
-//! A change rewrites its page whole. There is no journal and no index on disk, so what is deleted
+//! A change rewrites its page whole. There is no journal and no index on disk, so what is erased
 //! is in no file once its page is saved. New threads fill new pages, so a flood rewrites little.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_forget::wiping;
 use lanternwire_machine::{Disk, Io};
 use lanternwire_message::ThreadId;
 
@@ -21,62 +23,88 @@ const MAX_THREADS: usize = 8;
 
 pub(crate) const PREFIX: &str = "threads-";
 
+/// Goes before the name of a page that no longer opens.
+const DAMAGED: &str = "damaged-";
+
 #[derive(Default)]
 pub(crate) struct Store {
-    pages: BTreeMap<u32, Vec<Thread>>,
+    pages: BTreeMap<u32, Page>,
     places: HashMap<ThreadId, u32>,
     unsaved: BTreeSet<u32>,
     /// The page that takes new threads, and its size so far.
     filling: (u32, usize),
     /// Rises with every change, so that a page in a browser knows when to refresh.
     pub(crate) version: u64,
+    /// The files of pages that have been set aside.
+    pub(crate) damaged: Vec<String>,
 }
 
+#[derive(Clone, Default)]
+struct Page(Vec<Thread>);
+
 impl Store {
-    pub(crate) fn open(vault: &Vault, disk: &mut dyn Disk) -> Result<Self, Error> {
-        let mut sealed = Vec::new();
+    /// A damaged page is set aside, so that it doesn't keep anyone from the others. Before that,
+    /// `refetch` is called, to have the mailbox's tips offered again.
+    pub(crate) fn open(
+        vault: &Vault,
+        disk: &mut dyn Disk,
+        refetch: impl Fn(&mut dyn Disk) -> Result<(), lanternwire_store::Error>,
+    ) -> Result<Self, Error> {
+        let (mut sealed, mut damaged) = (Vec::new(), Vec::new());
         for name in disk.list()? {
             match name.strip_prefix(PREFIX).map(str::parse::<u32>) {
-                Some(Ok(page)) => sealed.push((page, Vault::read(&name, disk)?)),
-                // A draft that a crash left may hold what has since been deleted.
+                Some(Ok(page)) => match Vault::read(&name, disk) {
+                    Err(Error::Damaged(_)) => sealed.push((page, None)),
+                    read => sealed.push((page, Some(read?))),
+                },
+                // A file that a crash left half replaced may hold what has since been erased.
                 Some(Err(_)) => disk.remove(&name)?,
-                None => {}
+                None => damaged.extend(name.starts_with(DAMAGED).then_some(name)),
             }
         }
-        let opened =
-            in_parallel(&sealed, |(page, sealed)| Ok((*page, vault.open(&file(*page), sealed)?)));
-        let pages: BTreeMap<u32, Vec<Thread>> = opened.into_iter().collect::<Result<_, Error>>()?;
-        let mut places = HashMap::with_capacity(pages.values().map(Vec::len).sum());
-        for (page, threads) in &pages {
+        // A page that is whole and yet doesn't open means that the keys are wrong, not the page.
+        let opened = in_parallel(&sealed, |(page, sealed)| {
+            sealed.as_ref().map(|sealed| Ok((*page, vault.open(&file(*page), sealed)?)))
+        });
+        let pages: BTreeMap<u32, Page> =
+            opened.into_iter().flatten().collect::<Result<_, Error>>()?;
+        for (page, _) in sealed.iter().filter(|(_, sealed)| sealed.is_none()) {
+            let aside = format!("{DAMAGED}{}-{}", file(*page), damaged.len() + 1);
+            refetch(disk)?;
+            disk.rename(&file(*page), &aside)?;
+            damaged.push(aside);
+        }
+        let mut places = HashMap::with_capacity(pages.values().map(|page| page.0.len()).sum());
+        for (page, Page(threads)) in &pages {
             places.extend(threads.iter().map(|thread| (thread.id, *page)));
         }
         let filling = pages
             .last_key_value()
-            .map(|(page, threads)| (*page, threads.iter().map(Thread::size).sum()));
-        Ok(Self { filling: filling.unwrap_or_default(), pages, places, ..Self::default() })
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.places.len()
+            .map(|(page, Page(threads))| (*page, threads.iter().map(Thread::size).sum()));
+        Ok(Self { filling: filling.unwrap_or_default(), pages, places, damaged, ..Self::default() })
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = &Thread> {
-        self.pages.values().flatten()
+        self.pages.values().flat_map(|page| &page.0)
+    }
+
+    pub(crate) fn ids(&self, keep: impl Fn(&Thread) -> bool) -> Vec<ThreadId> {
+        self.all().filter(|one| keep(one)).map(|one| one.id).collect()
     }
 
     /// The threads that pass a costly test.
     pub(crate) fn filter(&self, keep: impl Fn(&Thread) -> bool + Sync) -> Vec<&Thread> {
-        let pages: Vec<&Vec<Thread>> = self.pages.values().collect();
+        let pages: Vec<&Vec<Thread>> = self.pages.values().map(|page| &page.0).collect();
         in_parallel(&pages, |page| page.iter().filter(|one| keep(one)).collect::<Vec<_>>()).concat()
     }
 
     pub(crate) fn get(&self, id: ThreadId) -> Option<&Thread> {
-        self.pages.get(self.places.get(&id)?)?.iter().find(|thread| thread.id == id)
+        self.pages.get(self.places.get(&id)?)?.0.iter().find(|thread| thread.id == id)
     }
 
     pub(crate) fn get_mut(&mut self, id: ThreadId) -> Option<&mut Thread> {
         let page = *self.places.get(&id)?;
-        self.touch(page).iter_mut().find(|thread| thread.id == id)
+        self.touch(page).iter_mut().find(|thread| thread.id == id).map(for_change)
     }
 
     pub(crate) fn insert(&mut self, thread: Thread) {
@@ -93,8 +121,49 @@ impl Store {
         self.touch(page).extract_if(.., |thread| thread.id == id).next()
     }
 
+    pub(crate) fn rename(&mut self, id: ThreadId, new: ThreadId) {
+        self.get_mut(id).into_iter().for_each(|thread| thread.id = new);
+        if let Some(page) = self.places.remove(&id) {
+            self.places.insert(new, page);
+        }
+    }
+
     pub(crate) fn touch_all(&mut self) {
         self.unsaved.extend(self.pages.keys());
+    }
+
+    /// Edits threads, removes those for which `keep` returns false, and writes their pages. A page
+    /// that can't be written stays as it was.
+    pub(crate) fn rewrite(
+        &mut self,
+        threads: &[ThreadId],
+        vault: &Vault,
+        io: &mut Io,
+        mut keep: impl FnMut(&mut Thread) -> bool,
+    ) -> Result<(), Error> {
+        let mut chosen: BTreeMap<u32, BTreeSet<ThreadId>> = BTreeMap::new();
+        for (id, page) in threads.iter().filter_map(|id| Some((id, self.places.get(id)?))) {
+            chosen.entry(*page).or_default().insert(*id);
+        }
+        let mut chosen: Vec<_> = chosen.into_iter().collect();
+        chosen.sort_by_key(|(page, ids)| self.pages[page].0.len() - ids.len());
+        for (done, (page, mut removed)) in chosen.into_iter().enumerate() {
+            let before = self.pages[&page].clone();
+            self.touch(page).retain_mut(|thread| {
+                !removed.contains(&thread.id)
+                    || (keep(for_change(thread)) && removed.remove(&thread.id))
+            });
+            if let Err(error) = self.write(page, vault, io) {
+                self.pages.insert(page, before);
+                return Err(if done == 0 {
+                    Error::Unsaved(error)
+                } else {
+                    Error::PartlySaved(error)
+                });
+            }
+            removed.iter().for_each(|id| _ = self.places.remove(id));
+        }
+        Ok(())
     }
 
     /// Writes every changed page. Empty ones go first, since that needs no room and makes some.
@@ -103,28 +172,63 @@ impl Store {
         vault: &Vault,
         io: &mut Io,
     ) -> Result<(), lanternwire_store::Error> {
-        let (empty, full): (Vec<u32>, Vec<u32>) =
-            self.unsaved.iter().partition(|page| self.pages[page].is_empty());
-        for page in empty {
-            let file = file(page);
+        let mut pages: Vec<u32> = self.unsaved.iter().copied().collect();
+        pages.sort_by_key(|page| !self.pages[page].0.is_empty());
+        pages.into_iter().try_for_each(|page| self.write(page, vault, io))
+    }
+
+    fn write(
+        &mut self,
+        page: u32,
+        vault: &Vault,
+        io: &mut Io,
+    ) -> Result<(), lanternwire_store::Error> {
+        let file = file(page);
+        if self.pages[&page].0.is_empty() {
             io.disk
                 .remove(&file)
                 .map_err(|cause| lanternwire_store::Error::Disk { file, cause })?;
             self.pages.remove(&page);
-            self.unsaved.remove(&page);
+        } else {
+            vault.save(&file, &self.pages[&page], io)?;
         }
-        for page in full {
-            vault.save(&file(page), &self.pages[&page], io)?;
-            self.unsaved.remove(&page);
-        }
+        self.unsaved.remove(&page);
         Ok(())
     }
 
     fn touch(&mut self, page: u32) -> &mut Vec<Thread> {
         self.version += 1;
         self.unsaved.insert(page);
-        self.pages.entry(page).or_default()
+        &mut self.pages.entry(page).or_default().0
     }
+}
+
+impl BorshSerialize for Page {
+    fn serialize<W: std::io::Write>(&self, to: &mut W) -> std::io::Result<()> {
+        self.0.serialize(to)?;
+        self.0
+            .iter()
+            .try_for_each(|one| (one.deleted, one.grace, &one.notes_by, &one.drafts).serialize(to))
+    }
+}
+
+impl BorshDeserialize for Page {
+    fn deserialize_reader<R: std::io::Read>(from: &mut R) -> std::io::Result<Self> {
+        let (mut threads, mut rest) = (Vec::<Thread>::deserialize_reader(from)?, Vec::new());
+        if from.read_to_end(&mut rest)? > 0 {
+            let rest = &mut &rest[..];
+            for one in &mut threads {
+                (one.deleted, one.grace, one.notes_by, one.drafts) =
+                    BorshDeserialize::deserialize(rest)?;
+            }
+        }
+        Ok(Self(threads))
+    }
+}
+
+fn for_change(thread: &mut Thread) -> &mut Thread {
+    thread.folded.take();
+    thread
 }
 
 fn file(page: u32) -> String {
@@ -135,7 +239,9 @@ fn file(page: u32) -> String {
 fn in_parallel<'a, T: Sync, R: Send>(pages: &'a [T], work: impl Fn(&'a T) -> R + Sync) -> Vec<R> {
     let share = pages.len().div_ceil(MAX_THREADS).max(PAGES_A_THREAD);
     std::thread::scope(|scope| {
-        let spawn = |part: &'a [T]| scope.spawn(|| part.iter().map(&work).collect::<Vec<R>>());
+        let spawn = |part: &'a [T]| {
+            scope.spawn(|| wiping(Box::new(|| part.iter().map(&work).collect::<Vec<R>>())))
+        };
         let workers: Vec<_> = pages.chunks(share).map(spawn).collect();
         workers
             .into_iter()

@@ -4,7 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{MessageId, ThreadId, ThreadKey};
 use serde::Serialize;
 
+use crate::draft::Draft;
 use crate::pseudonym::Pseudonym;
+use crate::search::Folded;
+
+/// For how long a deletion can be undone.
+pub const GRACE_DAYS: u32 = 7;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Thread {
@@ -23,6 +28,27 @@ pub(crate) struct Thread {
     pub(crate) notes: String,
     /// Never empty.
     pub(crate) messages: Vec<Message>,
+    // A page stores these four after all of its threads, where version 1 has nothing.
+    #[borsh(skip)]
+    pub(crate) deleted: bool,
+    #[borsh(skip)]
+    pub(crate) grace: Grace,
+    #[borsh(skip)]
+    pub(crate) notes_by: Option<String>,
+    #[borsh(skip)]
+    pub(crate) drafts: Vec<Draft>,
+    #[borsh(skip)]
+    pub(crate) folded: Folded,
+}
+
+/// Time in which to undo what would get a thread erased: a deletion, or the lifting of a hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Grace {
+    #[default]
+    None,
+    /// It starts once the network has told the day, so that a wrong clock here can't shorten it.
+    Granted,
+    Until(Day),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -45,7 +71,8 @@ pub(crate) enum Author {
 #[serde(rename_all = "lowercase")]
 pub enum State {
     Unread,
-    /// A tip that an earlier copy of this desk had already shown.
+    /// A tip that an earlier copy of this desk had fetched. Nobody may have opened it there, so it
+    /// counts as unread.
     Recovered,
     Read,
     /// A reply that is not yet at the mailbox.
@@ -73,8 +100,13 @@ pub struct ThreadView {
     pub junk: bool,
     pub assignee: Option<String>,
     pub notes: String,
-    /// When retention deletes it, unless it is held.
+    pub notes_by: Option<String>,
+    /// It is in the folder of deleted threads.
+    pub deleted: bool,
+    /// When it is erased, unless it is held.
     pub deleted_on: Option<Day>,
+    /// [`Day::ZONE`].
+    pub zone: &'static str,
     pub messages: Vec<MessageView>,
 }
 
@@ -99,8 +131,17 @@ impl Thread {
             || self.messages.iter().any(|one| !one.is_tip())
     }
 
+    /// Whether anyone has put work into it.
+    pub(crate) fn is_tended(&self) -> bool {
+        self.is_live() || !self.notes.is_empty() || !self.drafts.is_empty()
+    }
+
     pub(crate) fn unread(&self) -> usize {
-        self.messages.iter().filter(|one| one.state == State::Unread).count()
+        self.messages.iter().filter(|one| one.is_unread()).count()
+    }
+
+    pub(crate) fn has(&self, message: MessageId) -> bool {
+        self.messages.iter().any(|one| one.id == message)
     }
 
     pub(crate) fn last(&self) -> &Message {
@@ -125,7 +166,27 @@ impl Thread {
         self.messages.insert(place, tip);
     }
 
-    pub(crate) fn view(&self, retention_days: u32) -> ThreadView {
+    pub(crate) fn write_notes(&mut self, by: &str, notes: &str) {
+        if self.notes != notes {
+            (self.notes, self.notes_by) = (notes.to_owned(), Some(by.to_owned()));
+        }
+    }
+
+    /// Takes in an older thread of the same source.
+    pub(crate) fn absorb(&mut self, mut older: Self) {
+        older.messages.retain(|old| !self.has(old.id));
+        self.messages.splice(..0, older.messages);
+        if !self.notes.contains(&older.notes) {
+            self.notes = format!("{}\n\n{}", older.notes, self.notes).trim_end().to_owned();
+            self.notes_by = None;
+        }
+        self.drafts.extend(older.drafts);
+        self.assignee = self.assignee.take().or(older.assignee);
+        self.starred |= older.starred;
+        self.junk &= older.junk;
+    }
+
+    pub(crate) fn view(&self, retention_days: u32, today: Day) -> ThreadView {
         let message = |one: &Message| MessageView {
             id: one.id,
             day: one.day,
@@ -143,13 +204,34 @@ impl Thread {
             junk: self.junk,
             assignee: self.assignee.clone(),
             notes: self.notes.clone(),
-            deleted_on: self.deleted_on(retention_days),
+            notes_by: self.notes_by.clone(),
+            deleted: self.deleted,
+            deleted_on: self.erased_on(retention_days, today),
+            zone: Day::ZONE,
             messages: self.messages.iter().map(message).collect(),
         }
     }
 
-    pub(crate) fn deleted_on(&self, retention_days: u32) -> Option<Day> {
-        (!self.held).then(|| Day(self.last_day().0.saturating_add(retention_days + 1)))
+    /// The day on which it is past the limit on its age.
+    pub(crate) fn lapses(&self, retention_days: u32) -> Day {
+        Day(self.last_day().0.saturating_add(retention_days + 1))
+    }
+
+    /// A grace never makes a thread outlast a limit that it has yet to reach.
+    pub(crate) fn grace_ends(&self, retention_days: u32, today: Day) -> Day {
+        let (full, lapses) = (Day(today.0.saturating_add(GRACE_DAYS)), self.lapses(retention_days));
+        match self.grace {
+            Grace::None => Day(0),
+            Grace::Granted if lapses > today => full.min(lapses),
+            Grace::Granted => full,
+            Grace::Until(day) => day,
+        }
+    }
+
+    pub(crate) fn erased_on(&self, retention_days: u32, today: Day) -> Option<Day> {
+        let grace = self.grace_ends(retention_days, today);
+        (!self.held)
+            .then(|| if self.deleted { grace } else { grace.max(self.lapses(retention_days)) })
     }
 }
 
@@ -157,9 +239,20 @@ impl Message {
     pub(crate) fn is_tip(&self) -> bool {
         matches!(self.from, Author::Source(_))
     }
+
+    pub(crate) fn is_unread(&self) -> bool {
+        matches!(self.state, State::Unread | State::Recovered)
+    }
 }
 
 impl Day {
+    pub const ZONE: &str = "UTC";
+
+    /// Such as "4 Mar 2031 UTC".
+    pub fn in_words(self) -> String {
+        format!("{} {}", self.format("%-d %b %Y"), Self::ZONE)
+    }
+
     pub(crate) fn of(ms_since_1970: u64) -> Self {
         Self(u32::try_from(ms_since_1970 / 86_400_000).unwrap_or(u32::MAX))
     }

@@ -1,12 +1,12 @@
-//! What staff do to threads: read, reply, sort and delete.
+//! What staff do to threads: read, reply and sort. A change is saved, or it is not made.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
-use lanternwire_message::{MessageId, ThreadId, check_text};
+use lanternwire_message::{BadText, MessageId, ThreadId, check_text};
+use lanternwire_protocol::fold;
 
-use crate::search::words;
-use crate::thread::{Author, Message, State, Thread};
-use crate::{Desk, Error, Login, Query, ThreadView};
+use crate::thread::{Author, Grace, Message, State, Thread};
+use crate::{Desk, Error, Login, ThreadView};
 
 const MAX_NOTES: usize = 64 << 10;
 
@@ -19,13 +19,16 @@ pub enum Change {
     /// Marking as read tells the source so, as opening the thread would.
     Unread(bool),
     Assign(Option<String>),
+    /// Refused if it would drop what a colleague wrote.
     Notes(String),
+    ReplaceNotes(String),
 }
 
 impl Desk {
     pub fn thread(&self, login: &Login, id: ThreadId) -> Result<ThreadView, Error> {
         self.member(login)?;
-        Ok(self.store.get(id).ok_or(Error::NoThread)?.view(self.settings.retention_days))
+        let thread = self.store.get(id).ok_or(Error::NoThread)?;
+        Ok(thread.view(self.settings.retention_days, self.today))
     }
 
     /// The thread as it stood, which is then marked as read.
@@ -38,11 +41,10 @@ impl Desk {
     }
 
     fn mark_read(&mut self, id: ThreadId) {
-        let unopened = |one: &Message| matches!(one.state, State::Unread | State::Recovered);
-        if self.store.get(id).is_some_and(|thread| thread.messages.iter().any(unopened))
+        if self.undeleted(id).is_ok_and(|thread| thread.unread() > 0)
             && let Some(Thread { key, messages, .. }) = self.store.get_mut(id)
         {
-            for tip in messages.iter_mut().filter(|one| unopened(one)) {
+            for tip in messages.iter_mut().filter(|one| one.is_unread()) {
                 tip.state = State::Read;
                 self.inbox.mark_read(key, tip.id);
                 self.owed.read.push((key.clone(), tip.id));
@@ -54,134 +56,135 @@ impl Desk {
     pub fn reply(
         &mut self,
         login: &Login,
-        id: ThreadId,
+        thread: ThreadId,
         text: &str,
         io: &mut Io,
     ) -> Result<MessageId, Error> {
-        let from = Author::Staff(self.member(login)?.name.clone());
-        check_text(text.trim())?;
-        self.mark_read(id);
-        let (thread, reply) =
-            (self.store.get_mut(id).ok_or(Error::NoThread)?, MessageId::random(io.rng));
-        self.inbox.reply(&thread.key, reply, text)?;
-        thread.junk = false;
-        thread.messages.push(Message {
-            id: reply,
-            day: self.today,
-            from,
-            state: State::Queued,
-            text: text.to_owned(),
-        });
-        self.queued.insert(reply, id);
-        self.save(io).map(|()| reply)
+        let id = MessageId::random(io.rng);
+        self.reply_as(id, login, thread, text, io, |_| {}).map(|()| id)
     }
 
+    /// A second reply with the same `id` is not sent. `also` is saved in the same step.
+    pub(crate) fn reply_as(
+        &mut self,
+        id: MessageId,
+        login: &Login,
+        thread: ThreadId,
+        text: &str,
+        io: &mut Io,
+        also: impl Fn(&mut Thread),
+    ) -> Result<(), Error> {
+        let from = Author::Staff(self.member(login)?.name.clone());
+        check_text(text)?;
+        if fold(text).is_empty() {
+            return Err(BadText::Empty.into());
+        }
+        let (key, new) = self.undeleted(thread).map(|one| (one.key.clone(), !one.has(id)))?;
+        let reply = Message { id, day: self.today, from, state: State::Queued, text: text.into() };
+        self.edit(&[thread], io, |thread| {
+            thread.junk = false;
+            thread.messages.extend(new.then(|| reply.clone()));
+            also(thread);
+        })?;
+        if new {
+            self.mark_read(thread);
+            self.inbox.reply(&key, id, text)?;
+            self.queued.insert(id, thread);
+            self.save(io).ok();
+        }
+        Ok(())
+    }
+
+    /// Passes over threads that a colleague has deleted meanwhile, unless that is all of them.
     pub fn change(
         &mut self,
         login: &Login,
         threads: &[ThreadId],
-        mut change: Change,
+        change: Change,
         io: &mut Io,
     ) -> Result<(), Error> {
-        self.member(login)?;
-        match &mut change {
-            Change::Notes(notes) if notes.len() > MAX_NOTES => {
-                return Err(Error::LongNotes(MAX_NOTES));
-            }
-            Change::Assign(Some(name)) => {
-                *name = self
-                    .settings
-                    .staff
-                    .iter()
-                    .find(|one| one.is_called(name))
-                    .ok_or(Error::NoMember)?
-                    .name
-                    .clone();
-            }
-            _ => {}
+        let me = self.member(login)?.name.clone();
+        let there = self.those(threads, |one| !one.deleted);
+        if there.is_empty() {
+            self.undeleted(*threads.first().ok_or(Error::NoneChosen)?)?;
         }
-        for &id in threads {
-            // A colleague may have deleted it meanwhile.
-            let Some(thread) = self.store.get_mut(id) else { continue };
-            match &change {
-                Change::Star(on) => thread.starred = *on,
-                Change::Mute(on) => thread.muted = *on,
-                Change::Hold(on) => thread.held = *on,
-                Change::Junk(on) => thread.junk = *on,
-                Change::Assign(name) => thread.assignee = name.clone(),
-                Change::Notes(notes) => thread.notes = notes.clone(),
-                Change::Unread(false) => self.mark_read(id),
-                Change::Unread(true) => {
-                    thread
-                        .messages
-                        .iter_mut()
-                        .rfind(|one| one.is_tip())
-                        .into_iter()
-                        .for_each(|tip| tip.state = State::Unread);
+        match change {
+            Change::Star(on) => self.edit(&there, io, |one| one.starred = on),
+            Change::Mute(on) => self.edit(&there, io, |one| one.muted = on),
+            Change::Junk(on) => self.edit(&there, io, |one| one.junk = on),
+            Change::Hold(on) => {
+                self.edit(&there, io, |one| (one.held, one.grace) = (on, Grace::Granted))
+            }
+            Change::Unread(true) => self.edit(&there, io, |thread| {
+                let last = thread.messages.iter_mut().rfind(|one| one.is_tip());
+                last.into_iter().for_each(|tip| tip.state = State::Unread);
+            }),
+            Change::Unread(false) => {
+                // The source can't be untold, so first see that the disk takes a change.
+                self.edit(&there, io, |_| {})?;
+                there.iter().for_each(|id| self.mark_read(*id));
+                self.save(io)
+            }
+            Change::Assign(name) => {
+                let name = name.map(|name| self.colleague(&name)).transpose()?;
+                self.edit(&there, io, |one| one.assignee = name.clone())
+            }
+            Change::Notes(notes) => {
+                let alone = self.settings.staff.len() == 1;
+                let overwrites = |one: &Thread| {
+                    !notes.contains(one.notes.trim())
+                        && one.notes_by.as_ref().map_or(!alone, |writer| *writer != me)
+                };
+                if !self.those(&there, overwrites).is_empty() {
+                    return Err(Error::ColleaguesNotes);
                 }
+                self.change(login, &there, Change::ReplaceNotes(notes), io)
+            }
+            Change::ReplaceNotes(notes) => {
+                check_notes(&notes)?;
+                self.edit(&there, io, |one| one.write_notes(&me, &notes))
             }
         }
-        self.save(io)
     }
 
-    /// Deletes for good all but the held. Returns how many went.
-    pub fn delete(
+    pub(crate) fn undeleted(&self, id: ThreadId) -> Result<&Thread, Error> {
+        let thread = self.store.get(id).ok_or(Error::NoThread)?;
+        if thread.deleted { Err(Error::Deleted) } else { Ok(thread) }
+    }
+
+    /// Those of the threads that exist and pass the test, once each.
+    pub(crate) fn those(&self, ids: &[ThreadId], test: impl Fn(&Thread) -> bool) -> Vec<ThreadId> {
+        let passed = ids.iter().filter(|id| self.store.get(**id).is_some_and(&test));
+        passed.copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub(crate) fn edit(
         &mut self,
-        login: &Login,
         threads: &[ThreadId],
         io: &mut Io,
-    ) -> Result<usize, Error> {
-        self.member(login)?;
-        let deleted = self.erase(threads);
-        self.save(io).map(|()| deleted)
+        mut edit: impl FnMut(&mut Thread),
+    ) -> Result<(), Error> {
+        self.rewrite(threads, io, |thread| {
+            edit(thread);
+            true
+        })
     }
 
-    /// Deletes what a query finds, but no live thread, and nothing that came after the listing `as_of`.
-    pub fn delete_matching(
+    /// Edits each thread, and removes it if `keep` returns false.
+    pub(crate) fn rewrite(
         &mut self,
-        login: &Login,
-        query: &Query,
-        as_of: u64,
+        threads: &[ThreadId],
         io: &mut Io,
-    ) -> Result<usize, Error> {
-        let found = self.matching(login, query.folder, &words(&query.search)?)?;
-        let doomed: Vec<ThreadId> = found
-            .iter()
-            .filter(|one| one.order <= as_of && !one.is_live())
-            .map(|one| one.id)
-            .collect();
-        self.delete(login, &doomed, io)
-    }
-
-    /// Deleting can't be undone, so the witnesses and this machine must both say that it is time.
-    pub(crate) fn apply_retention(&mut self, wall: lanternwire_machine::Wall) {
-        let confirmed = self.day_of(self.inbox.confirmed().round());
-        let today = confirmed.min(crate::Day::of(wall.0.as_millis() as u64));
-        if self.swept.replace(today) != Some(today) {
-            let due = |thread: &&Thread| {
-                thread.deleted_on(self.settings.retention_days).is_some_and(|day| day <= today)
-            };
-            let doomed: Vec<ThreadId> =
-                self.store.all().filter(due).map(|thread| thread.id).collect();
-            self.erase(&doomed);
+        keep: impl FnMut(&mut Thread) -> bool,
+    ) -> Result<(), Error> {
+        if self.unsaved.keyholes {
+            self.write_settings(io).map_err(Error::Unsaved)?;
         }
+        self.swept = None;
+        self.store.rewrite(threads, &self.vault, io, keep)
     }
+}
 
-    fn erase(&mut self, threads: &[ThreadId]) -> usize {
-        let mut deleted = 0;
-        for &id in threads {
-            if self.store.get(id).is_some_and(|thread| !thread.held)
-                && let Some(thread) = self.store.remove(id)
-            {
-                for tip in thread.messages.iter().filter(|one| one.is_tip()) {
-                    self.inbox.mark_deleted(tip.id);
-                    self.owed.deleted.insert(tip.id);
-                }
-                (self.unsaved.owed, deleted) = (true, deleted + 1);
-            }
-        }
-        // A receipt still on its way is the last copy of its thread's key.
-        self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
-        deleted
-    }
+pub(crate) fn check_notes(notes: &str) -> Result<(), Error> {
+    if notes.len() > MAX_NOTES { Err(Error::LongNotes(MAX_NOTES)) } else { Ok(()) }
 }

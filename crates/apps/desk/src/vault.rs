@@ -10,6 +10,9 @@ use zeroize::Zeroizing;
 
 use crate::Error;
 
+/// In version 1 a page of threads ends early; see [`crate::store`].
+const VERSION: u16 = 2;
+
 /// The store's keys. Files are written under the first. There is a second only while they are all
 /// being rewritten, so that a crash half way loses nothing.
 pub(crate) struct Vault(pub(crate) Vec<Secret>);
@@ -27,7 +30,7 @@ impl Vault {
         let (salt, plain): ([u8; 32], _) = (io.rng.random(), Zeroizing::new(codec::bare(value)));
         let sealed: Sealed =
             (salt, aead::seal(&file_key(&self.0[0], &salt).0, &[0; 12], file.as_bytes(), &plain));
-        snapshot::save(io.disk, file, 1, &sealed)
+        snapshot::save(io.disk, file, VERSION, &sealed)
     }
 
     pub(crate) fn load<T: BorshDeserialize>(
@@ -39,7 +42,7 @@ impl Vault {
     }
 
     pub(crate) fn read(file: &str, disk: &mut dyn Disk) -> Result<Sealed, Error> {
-        snapshot::load(disk, file, 1)?.ok_or_else(|| Error::Damaged(file.to_owned()))
+        snapshot::load(disk, file, VERSION)?.ok_or_else(|| Error::Damaged(file.to_owned()))
     }
 
     pub(crate) fn open<T: BorshDeserialize>(

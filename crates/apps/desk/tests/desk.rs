@@ -87,8 +87,10 @@ fn a_follow_up_shows_first_under_10_000_junk_tips_which_one_action_deletes() {
     assert_eq!((listing.total, listing.threads[0].preview.as_str()), (10_001, "the follow-up"));
 
     office.tip("came after the listing");
-    let deleted = office
-        .with(|desk, ada, io| desk.delete_matching(ada, &Query::default(), listing.as_of, io));
+    let deleted = office.with(|desk, ada, io| {
+        let sweep = desk.plan_sweep(ada, &Query::default(), listing.as_of)?;
+        desk.delete(ada, &desk.unchanged(&sweep), io)
+    });
     assert_eq!(deleted.unwrap(), 10_000);
     assert_eq!(office.previews(Folder::All, ""), ["the follow-up", "came after the listing"]);
 }
@@ -134,10 +136,10 @@ fn search_needs_every_word_in_any_case_or_script_and_takes_no_pattern() {
 }
 
 #[test]
-fn no_file_holds_text_and_a_deleted_thread_leaves_the_disk_and_never_returns() {
+fn no_file_holds_text_and_an_erased_thread_leaves_the_disk_and_never_returns() {
     let mut office = office();
     let backup = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
-    office.tip("the kept secret");
+    let (_, kept) = office.tip("the kept secret");
     let pages = |office: &mut Office| {
         files(&mut office.disk())
             .into_iter()
@@ -149,14 +151,14 @@ fn no_file_holds_text_and_a_deleted_thread_leaves_the_disk_and_never_returns() {
     let (_, doomed) = office.tip(&"the doomed secret".repeat(100));
     office.change(doomed, Change::Notes("a secret note".into()));
     assert!(!office.rig.disk_holds(office.desk, b"secret"));
-    assert_eq!(office.with(|desk, ada, io| desk.delete(ada, &[doomed], io)).unwrap(), 1);
+    assert_eq!(office.with(|desk, ada, io| desk.erase(ada, &[doomed], io)).unwrap(), 1);
     assert_eq!(pages(&mut office), before);
     office.restart();
     office.rig.run(4);
 
     office.restore(&backup);
     assert_eq!(office.previews(Folder::All, ""), ["the kept secret"]);
-    assert_eq!(office.list(Folder::Unread, "").total, 0, "it was shown before");
+    assert_eq!(office.states(kept), [State::Recovered], "it was fetched before");
 }
 
 #[test]
@@ -311,4 +313,13 @@ fn write_sample() {
     for (name, bytes) in files(&mut office.disk()) {
         std::fs::write(format!("{SAMPLE}/{name}"), bytes).unwrap();
     }
+}
+
+mod desk {
+    use super::*;
+
+    mod deletion;
+    mod disks;
+    mod line;
+    mod words;
 }

@@ -1,130 +1,10 @@
 //! The desk's pages over HTTP, with no network behind them.
 
-use std::net::TcpListener;
-use std::sync::Arc;
+mod site;
 
-use lanternwire_crypto::{Rng, Secret};
-use lanternwire_desk::{DeskKeys, Service, Setup, ThreadId};
-use lanternwire_founding::{Coalition, Spec};
-use lanternwire_inbox::{Event, Shown};
-use lanternwire_message::{Era, MAX_TEXT, MessageId, ThreadKey};
-use lanternwire_protocol::Params;
-use rand::SeedableRng;
+use lanternwire_message::MAX_TEXT;
 
-const PASSPHRASE: &str = "lantern wire harbour heron";
-const TIP: &str = "<script>alert(1)</script> مرحبا 你好 👩‍👩‍👧";
-
-struct Site {
-    origin: String,
-    url: String,
-    thread: ThreadId,
-    /// Stands for the replicas, and never answers.
-    _silent: TcpListener,
-    _home: tempfile::TempDir,
-}
-
-struct Browser<'a> {
-    site: &'a Site,
-    cookie: String,
-}
-
-/// A locked desk that holds one tip.
-fn site() -> Site {
-    let (home, silent) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let (mut spec, rng) = (Spec::named(Params::default(), 1, 0, 1), &mut Rng::seed_from_u64(1));
-    spec.newsrooms[0].replicas.fill(silent.local_addr().unwrap().to_string().parse().unwrap());
-    let Coalition { network, newsrooms, .. } = Coalition::generate(spec, rng).unwrap();
-    let setup = Setup {
-        network,
-        directory: None,
-        keys: DeskKeys::generate(&newsrooms[0].root, rng),
-        work_bits: 0,
-    };
-    lanternwire_desk::create(home.path(), setup, "Ada", PASSPHRASE).unwrap();
-
-    let (service, key) =
-        (Arc::new(Service::new(home.path(), false).unwrap()), ThreadKey(Secret([1; 32])));
-    let (thread, id, text) = (key.id(), MessageId([1; 16]), TIP.to_owned());
-    let tip = Shown {
-        id,
-        thread: key,
-        text,
-        fresh: true,
-        worked: true,
-        written: Era(0),
-        number: 0,
-        seen: None,
-    };
-    service.sign_in("", PASSPHRASE).unwrap();
-    service.with(|desk, io| desk.take(&[Event::Tip(tip)], io)).unwrap();
-    service.lock();
-
-    let server = lanternwire_web::Private::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let (origin, url) = (format!("http://{}", server.address()), server.url());
-    std::thread::spawn(move || server.run(lanternwire_desk::web::routes(service)));
-    Site { origin, url, thread, _silent: silent, _home: home }
-}
-
-fn agent() -> ureq::Agent {
-    ureq::Agent::config_builder()
-        .max_redirects(0)
-        .http_status_as_error(false)
-        .proxy(None)
-        .build()
-        .into()
-}
-
-impl Site {
-    fn at(&self, path: &str) -> String {
-        format!("{}{}", self.url, path.trim_start_matches(['.', '/']))
-    }
-
-    fn sign_in(&self, name: &str, passphrase: &str) -> (Browser<'_>, String) {
-        let mut browser = Browser { site: self, cookie: String::new() };
-        let page = browser.post("/login", &[("name", name), ("passphrase", passphrase)]);
-        (browser, page)
-    }
-}
-
-impl Browser<'_> {
-    fn get(&mut self, path: &str) -> String {
-        self.follow(agent().get(self.site.at(path)).header("cookie", &self.cookie).call().unwrap())
-    }
-
-    fn post(&mut self, path: &str, form: &[(&str, &str)]) -> String {
-        let request = agent().post(self.site.at(path)).header("origin", &self.site.origin);
-        self.follow(request.header("cookie", &self.cookie).send_form(form.iter().copied()).unwrap())
-    }
-
-    fn act(&mut self, verb: &str, text: &str) -> String {
-        let thread = self.site.thread.to_string();
-        self.post(
-            &format!("/act?thread={thread}"),
-            &[("thread", &thread), ("verb", verb), ("text", text)],
-        )
-    }
-
-    fn follow(&mut self, mut response: ureq::http::Response<ureq::Body>) -> String {
-        let header = |name| {
-            response
-                .headers()
-                .get(name)
-                .map(|value: &ureq::http::HeaderValue| value.to_str().unwrap().to_owned())
-        };
-        self.cookie = header("set-cookie").unwrap_or(self.cookie.clone());
-        match header("location") {
-            Some(next) => {
-                assert!(!next.contains("alert"), "addresses hold no text and no search");
-                self.get(&next)
-            }
-            None => response.body_mut().read_to_string().unwrap(),
-        }
-    }
-}
-
-fn is_login(page: &str) -> bool {
-    page.contains("id=\"login\"") && !page.contains("alert(1)")
-}
+use site::{PASSPHRASE, TIP, is_login, site, site_with};
 
 #[test]
 fn nothing_shows_or_changes_without_a_login_and_a_wrong_name_looks_like_a_wrong_passphrase() {
@@ -135,7 +15,10 @@ fn nothing_shows_or_changes_without_a_login_and_a_wrong_name_looks_like_a_wrong_
     for path in ["/", "/pulse", "/settings", &format!("/?thread={}", site.thread)] {
         assert!(is_login(&stranger.get(path)), "{path}");
     }
-    assert!(is_login(&stranger.act("delete", "")) && is_login(&stranger.act("json", "")));
+    let page = ada.open();
+    for verb in ["delete", "json"] {
+        assert!(is_login(&stranger.submit(&page, "reader", &[("verb", verb)])), "{verb}");
+    }
     assert!(is_login(&stranger.post("/settings", &[("verb", "backup")])));
     assert!(is_login(&stranger.post("/lock", &[])));
     assert!(ada.get("/").contains("alert(1)"));
@@ -182,17 +65,102 @@ fn a_reply_that_is_too_long_is_refused_whole_and_given_back() {
 fn removing_a_colleague_or_changing_a_passphrase_ends_the_old_sessions() {
     let site = site();
     let (mut ada, _) = site.sign_in("", PASSPHRASE);
-    ada.post("/settings", &[("verb", "add"), ("name", "Bo"), ("passphrase", PASSPHRASE)]);
+    ada.add("Bo");
     let (mut bo, inbox) = site.sign_in("bo", PASSPHRASE);
     assert!(inbox.contains("alert(1)"));
-    assert!(bo.post("/settings", &[("verb", "backup")]).contains("Only an administrator"));
-    ada.post("/settings", &[("verb", "remove"), ("name", "Bo")]);
-    assert!(is_login(&bo.get("/")) && is_login(&bo.act("delete", "")));
+    assert!(bo.set(&[("verb", "backup")]).contains("Only an administrator"));
+    let his = bo.open();
+    ada.set(&[("verb", "remove"), ("name", "Bo")]);
+    assert!(is_login(&bo.get("/")) && is_login(&bo.submit(&his, "reader", &[("verb", "delete")])));
 
     let (mut elsewhere, new) = (site.sign_in("Ada", PASSPHRASE).0, "a quite different passphrase");
-    ada.post("/settings", &[("verb", "passphrase"), ("current", PASSPHRASE), ("passphrase", new)]);
+    ada.set(&[("verb", "passphrase"), ("passphrase", new), ("again", new)]);
     assert!(ada.get("/").contains("alert(1)") && is_login(&elsewhere.get("/")));
     ada.post("/lock", &[]);
     assert!(is_login(&site.sign_in("Ada", PASSPHRASE).1));
     assert!(site.sign_in("Ada", new).1.contains("alert(1)"));
+}
+
+#[test]
+fn delete_all_takes_what_its_own_tab_found_after_listing_it_and_can_be_undone() {
+    let site = site_with(&[["real tip"; 4].as_slice(), &["spam offer"; 120]].concat());
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let spam = ada.post("/search", &[("words", "spam")]);
+    ada.post("/search", &[("words", "real")]);
+    let question = ada.submit(&spam, "threads", &[("verb", "sweep")]);
+    assert!(question.contains("Delete 120 threads?") && !question.contains("real tip"));
+    assert_eq!(question.matches("spam offer").count(), 120);
+    assert!(ada.get("/").contains("spam offer"), "nothing goes before the answer");
+
+    ada.submit(&question, "question", &[]);
+    let done = ada.submit(&question, "question", &[]);
+    assert!(done.contains("Deleted 120 threads."), "a second click is answered as the first was");
+    let inbox = ada.get("/");
+    assert_eq!((inbox.matches("real tip").count(), inbox.matches("spam offer").count()), (4, 0));
+    assert!(ada.submit(&done, "flash", &[("verb", "undo")]).contains("Brought back 120 threads."));
+}
+
+#[test]
+fn delete_all_on_a_search_from_an_earlier_sign_in_takes_nothing() {
+    let site = site_with(&["real tip", "spam offer"]);
+    let spam = site.sign_in("", PASSPHRASE).0.post("/search", &[("words", "spam")]);
+    let page = site.sign_in("", PASSPHRASE).0.submit(&spam, "threads", &[("verb", "sweep")]);
+    assert!(page.contains("out of date") && page.contains("real tip"));
+}
+
+#[test]
+fn backups_and_staff_changes_need_the_passphrase_again_and_a_new_one_is_typed_twice() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    assert!(ada.add("Bo").contains("Added.") && ada.add("Bo").contains("Added."), "it acts once");
+    let new = [("passphrase", PASSPHRASE), ("again", PASSPHRASE)];
+    for (verb, name) in [("backup", ""), ("add", "Eve"), ("remove", "Bo"), ("passphrase", "")] {
+        let fields = [[("verb", verb), ("name", name)], new].concat();
+        assert!(ada.post("/settings", &fields).contains("not your passphrase"), "{verb}");
+    }
+    for verb in ["add", "passphrase"] {
+        let fields =
+            [("verb", verb), ("name", "Eve"), new[0], ("again", "lantern wire harbor heron")];
+        assert!(ada.set(&fields).contains("passphrases differ"), "{verb}");
+    }
+    let settings = ada.get("/settings");
+    assert!(settings.contains("Bo") && !settings.contains("Eve"));
+    assert!(ada.set(&[("verb", "backup")]).starts_with("lanternwire/1/desk-backup"));
+}
+
+#[test]
+fn a_reply_whose_form_comes_again_after_a_new_sign_in_is_sent_once_and_the_same_text_twice_is_two()
+{
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let (page, send) = (ada.open(), [("verb", "reply"), ("reply", "Thank you")]);
+    ada.submit(&page, "reader", &send);
+    let page = site.sign_in("", PASSPHRASE).0.submit(&page, "reader", &send);
+    assert_eq!(page.matches("Thank you</div>").count(), 1);
+    assert!(!page.contains("Thank you</textarea>"));
+    assert_eq!(ada.submit(&page, "reader", &send).matches("Thank you</div>").count(), 2);
+}
+
+#[test]
+fn text_that_comes_after_a_lock_goes_back_to_its_writer_alone() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    ada.add("Bo");
+    let (page, late) = (ada.open(), [("verb", "reply"), ("reply", "Meet me on Friday")]);
+    ada.post("/lock", &[]);
+    let door = ada.submit(&page, "reader", &late);
+    assert!(is_login(&door) && door.contains("not sent") && !door.contains("Friday"));
+    let (mut bo, _) = site.sign_in("Bo", PASSPHRASE);
+    assert!(is_login(&bo.submit(&page, "reader", &late)) && !bo.open().contains("Friday"));
+    assert!(site.sign_in("Ada", PASSPHRASE).1.contains("Meet me on Friday</textarea>"));
+}
+
+#[test]
+fn text_for_a_thread_that_has_been_erased_is_given_back() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let (page, question) = (ada.open(), ada.act("delete", ""));
+    ada.submit(&question, "question", &[("erase", "on")]);
+    let answer = ada.submit(&page, "reader", &[("verb", "notes"), ("notes", "Ask the clerk")]);
+    assert!(answer.contains("Nothing was sent or saved") && answer.contains("Ask the clerk"));
 }

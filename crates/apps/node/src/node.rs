@@ -7,6 +7,7 @@ use std::io::ErrorKind;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use lanternwire_forget::wiping;
 use lanternwire_machine::{Action, Disk, Io, Machine, Rng, Steady};
 use mio::{Events, Poll, Waker};
 use rand::SeedableRng;
@@ -131,7 +132,7 @@ impl<M: Machine + 'static> Node<M> {
         build: impl FnOnce(&mut Io) -> Result<M, E> + Send + 'static,
     ) -> Result<Running<M>, Error> {
         let (report, opened) = mpsc::sync_channel(1);
-        let thread = std::thread::Builder::new().name("node".into()).spawn(move || {
+        let work = move || {
             let node = match Self::open(options, disk, build) {
                 Ok(node) => node,
                 Err(error) => return drop(report.send(Err(error))),
@@ -140,7 +141,9 @@ impl<M: Machine + 'static> Node<M> {
             if let Err(error) = node.run() {
                 tracing::error!("{error}");
             }
-        })?;
+        };
+        let work = Box::new(work);
+        let thread = std::thread::Builder::new().name("node".into()).spawn(|| wiping(work))?;
         let handle = opened.recv().map_err(|_| Error::Open(crate::Stopped.into()))??;
         Ok(Running { handle, thread: Some(thread) })
     }

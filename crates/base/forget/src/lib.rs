@@ -24,6 +24,14 @@ pub fn wipe_stack() {
     zeroize::zeroize_stack::<STACK_DEPTH>();
 }
 
+/// Does a thread's whole work, and then wipes its stack, which the system keeps for the next thread.
+/// The work is boxed, so that what it owns is never on the stack above this call.
+pub fn wiping<R>(work: Box<dyn FnOnce() -> R + Send + '_>) -> R {
+    let result = std::hint::black_box(work)();
+    wipe_stack();
+    result
+}
+
 /// Keeps this process's memory out of core dumps.
 pub fn forbid_core_dumps() -> io::Result<()> {
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
-    Change, Day, Desk, Error, Format, Listing, Login, Member, Query, Report, Service, State,
-    ThreadId,
+    Change, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member, Query,
+    Report, Service, State, ThreadId,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
 use serde::Serialize;
 use serde_json::json;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Job {
     pub name: String,
     pub passphrase: String,
@@ -23,13 +23,15 @@ pub struct Job {
     pub action: Action,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Action {
     List(Query),
     Read(String),
     Reply(String, String),
     Change(Vec<String>, Change),
     Delete(Vec<String>),
+    Undelete(Vec<String>),
+    Erase(Vec<String>),
     Export(Vec<String>, Format),
     Status,
     Set(Option<u32>, Option<u8>),
@@ -37,35 +39,63 @@ pub enum Action {
     AddStaff(Member),
     RemoveStaff(String),
     Backup,
+    NoteBackup,
+    Link,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Done {
     pub output: Vec<u8>,
     pub warning: Option<String>,
-    /// The point of the command was to reach the mailbox, and it didn't.
-    pub unfinished: bool,
+    /// Why the command has not done all that it is for.
+    pub unfinished: Option<String>,
 }
 
 impl Job {
-    pub fn run(self, service: &Service, show_progress: bool) -> Result<Done, Error> {
+    /// `served` is the address of the pages, if this is the process that serves them.
+    pub fn run(self, service: &Service, served: Option<&str>) -> Result<Done, Error> {
         let Self { name, passphrase, json, timeout, action } = self;
-        let (login, patience) =
-            (service.sign_in(&name, &passphrase)?, Duration::from_secs(timeout));
+        service.briefly(&name, &passphrase, |login| match action {
+            Action::Link => {
+                let url = served.unwrap_or_default();
+                let output = say(json, &json!({ "url": url }), url.into());
+                Ok(Done { output, warning: None, unfinished: None })
+            }
+            action => action.run(service, login, json, timeout, served.is_none()),
+        })
+    }
+}
+
+impl Action {
+    fn run(
+        self,
+        service: &Service,
+        login: Login,
+        json: bool,
+        timeout: u64,
+        show_progress: bool,
+    ) -> Result<Done, Error> {
+        let patience = Duration::from_secs(timeout);
         let progress = |waiting| {
             if show_progress && waiting > 1000 && std::io::stderr().is_terminal() {
                 eprint!("Fetching tips: {waiting} to go \x1b[K\r");
             }
         };
         let mut reached = service.settle(patience, progress)?;
-        let needs_mailbox = matches!(action, Action::Reply(..) | Action::Rotate);
+        let needs_mailbox = matches!(self, Self::Reply(..) | Self::Rotate);
+        let lists = matches!(self, Self::List(_));
         let who = login.clone();
         let (mut output, reply) =
-            service.with(move |desk, io| action.perform(desk, &who, json, io))?;
+            service.with(move |desk, io| self.perform(desk, &who, json, io))?;
         reached = reached && service.settle(patience, progress)?;
+        let who = login.clone();
+        let disk_failing =
+            service.with(move |desk, _| desk.report(&who))?.line == Line::DiskFailing;
+        let mut waits = needs_mailbox && !reached;
         if let Some(thread) = reply {
             let view = service.with(move |desk, _| desk.thread(&login, thread))?;
             let queued = view.messages.iter().any(|one| one.state == State::Queued);
+            waits = queued;
             let state = if queued { State::Queued } else { State::Stored };
             output = say(
                 json,
@@ -73,18 +103,25 @@ impl Job {
                 format!("The reply to {} is {}.", view.name, state.describe()),
             );
         }
-        let warning = format!(
-            "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
-        );
-        Ok(Done {
-            output,
-            warning: (!reached).then_some(warning),
-            unfinished: needs_mailbox && !reached,
-        })
+        let warning = match disk_failing {
+            true => Some("the desk's disk is full or failing, so new tips wait at the mailbox".into()),
+            false => (!reached).then(|| format!(
+                "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
+            )),
+        };
+        let unfinished = match (waits, reply) {
+            (true, Some(_)) => {
+                Some("that is saved here, and reaches the mailbox when the desk next does")
+            }
+            (true, None) => Some(
+                "the new key may not be published; check with `status`, and rotate again if need be",
+            ),
+            (false, _) => (lists && disk_failing)
+                .then_some("that list may lack some; make room, and list again"),
+        };
+        Ok(Done { output, warning, unfinished: unfinished.map(str::to_owned) })
     }
-}
 
-impl Action {
     /// Returns what to print, or the thread of a reply whose state is to be printed later.
     fn perform(
         self,
@@ -113,13 +150,27 @@ impl Action {
                 desk.change(login, &find(desk, &names)?, change, io).map(done)?
             }
             Self::Delete(names) => {
-                let deleted = desk.delete(login, &find(desk, &names)?, io)?;
-                let spared = if deleted < names.len() { " Threads on hold are kept." } else { "" };
-                say(
-                    json,
-                    &json!({ "deleted": deleted }),
-                    format!("Deleted {deleted} of {}.{spared}", names.len()),
-                )
+                let threads = find(desk, &names)?;
+                let deletion = desk.plan_deletion(login, &threads)?;
+                let count = desk.delete(login, &threads, io)?;
+                let undo = format!(" `undelete` brings them back for up to {GRACE_DAYS} days.");
+                say(json, &json!({ "deleted": count }), gone("Deleted", &deletion) + &undo)
+            }
+            Self::Erase(names) => {
+                let named = |name: &String| match desk.find(name) {
+                    Err(Error::Deleted) => desk.find_deleted(name),
+                    found => found,
+                };
+                let threads: Vec<_> = names.iter().map(named).collect::<Result<_, _>>()?;
+                let deletion = desk.plan_deletion(login, &threads)?;
+                let count = desk.erase(login, &threads, io)?;
+                say(json, &json!({ "deleted": count }), gone("Erased", &deletion))
+            }
+            Self::Undelete(names) => {
+                let threads: Result<Vec<_>, _> =
+                    names.iter().map(|name| desk.find_deleted(name)).collect();
+                let count = desk.undelete(login, &threads?, io)?;
+                say(json, &json!({ "undeleted": count }), format!("Brought back {count}."))
             }
             Self::Export(names, format) => {
                 let threads: Result<Vec<_>, _> =
@@ -129,18 +180,18 @@ impl Action {
             Self::Status => desk.report(login).map(|report| say(json, &report, status(&report)))?,
             Self::Set(days, bits) => {
                 let now = desk.report(login)?;
-                desk.configure(
-                    login,
-                    days.unwrap_or(now.retention_days),
-                    bits.unwrap_or(now.work_bits),
-                    io,
-                )
-                .map(done)?
+                let days = days.unwrap_or(now.retention_days);
+                let past = desk.plan_retention(login, days)?;
+                desk.configure(login, days, bits.unwrap_or(now.work_bits), io)?;
+                let text = if past.total() > 0 { gone("Deleted", &past) } else { "Done.".into() };
+                say(json, &json!({ "done": true, "deleted": past.total() }), text)
             }
             Self::Rotate => desk.rotate(login).map(done)?,
             Self::AddStaff(member) => desk.add_member(login, member, io).map(done)?,
             Self::RemoveStaff(name) => desk.remove_member(login, &name, io).map(done)?,
             Self::Backup => desk.backup(login, io)?,
+            Self::NoteBackup => desk.note_backup(login, io).map(done)?,
+            Self::Link => unreachable!("`Job::run` answers it"),
         };
         Ok((output, None))
     }
@@ -150,6 +201,12 @@ fn say(json: bool, value: &impl Serialize, text: String) -> Vec<u8> {
     let text =
         if json { inert::json(&serde_json::to_string(value).expect("plain values")) } else { text };
     format!("{}\n", text.trim_end_matches('\n')).into_bytes()
+}
+
+fn gone(verb: &str, deletion: &Deletion) -> String {
+    let names: String = deletion.rows.iter().map(|row| format!("{}\n", row.name)).collect();
+    let spared = if deletion.spared > 0 { " Threads on hold are kept." } else { "" };
+    format!("{names}{verb} {} of {}.{spared}", deletion.total(), deletion.total() + deletion.spared)
 }
 
 fn list(listing: &Listing) -> String {
@@ -169,15 +226,17 @@ fn list(listing: &Listing) -> String {
     match listing.total {
         0 => "No threads.".into(),
         total => format!(
-            "{out}\n{} of {total}. ! follow-up, N new, * starred, H on hold, R replied",
-            listing.threads.len()
+            "{out}\n{} of {total}. ! follow-up, N new, * starred, H on hold, R replied. Days are in {}.",
+            listing.threads.len(),
+            listing.zone
         ),
     }
 }
 
 fn status(report: &Report) -> String {
-    let day =
-        |day: Option<Day>, otherwise: &str| day.map_or(otherwise.into(), |day| day.to_string());
+    let day = |day: Option<Day>, otherwise: &str| {
+        day.map_or(otherwise.into(), |day| format!("{day} {}", Day::ZONE))
+    };
     let staff = report
         .staff
         .iter()

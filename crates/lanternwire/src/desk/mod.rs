@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_crypto::Rng;
 use lanternwire_desk::{
     Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Member, Query, Service, Setup,
@@ -70,11 +70,13 @@ enum Command {
         #[arg(long)]
         unlock: bool,
     },
+    /// Print the address of the pages, which is new at each start of `serve`
+    Link,
     /// List threads: unread follow-ups first, then the newest
     List {
         /// Show only threads that have all of these words
         words: Vec<String>,
-        /// inbox, live, unread, starred, mine, held, muted, junk or all [default: inbox, or all for a search]
+        /// inbox, live, unread, starred, mine, held, muted, junk, all or deleted [default: inbox, or all for a search]
         #[arg(long)]
         folder: Option<Folder>,
         #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..=1000))]
@@ -105,9 +107,20 @@ enum Command {
         thread: String,
         #[command(flatten)]
         text: Text,
+        /// Even if that drops what a colleague wrote
+        #[arg(long)]
+        replace: bool,
     },
-    /// Delete threads for good, but for those on hold
+    /// Delete threads, but for those on hold. They are erased a week later
     Delete {
+        #[arg(required = true)]
+        threads: Vec<String>,
+        /// Erase them now, with no undo
+        #[arg(long)]
+        for_good: bool,
+    },
+    /// Bring back deleted threads
+    Undelete {
         #[arg(required = true)]
         threads: Vec<String>,
     },
@@ -195,6 +208,10 @@ impl Args {
             other => (other.action()?, None),
         };
         let service = Service::new(&home, false)?;
+        ensure!(
+            !matches!(action, Action::Link) || socket::connect(&home).is_some(),
+            "this desk's pages are not being served; start them with `lanternwire desk serve`"
+        );
         let job = Job {
             name: name.unwrap_or_default(),
             passphrase: passphrase.read()?,
@@ -202,20 +219,20 @@ impl Args {
             timeout,
             action,
         };
-        let done = match socket::connect(&home) {
-            Some(server) => socket::hand_over(server, &job)?,
-            None => job.run(&service, true)?,
+        let run = |job: Job| match socket::connect(&home) {
+            Some(server) => socket::hand_over(server, &job),
+            None => Ok(job.run(&service, None)?),
         };
+        let done = run(job.clone())?;
         match file {
-            Some(file) => files::write_secret(&file, &done.output)?,
+            Some(file) => {
+                files::write_secret(&file, &done.output)?;
+                run(Job { action: Action::NoteBackup, timeout: 0, ..job })?;
+            }
             None => std::io::stdout().write_all(&done.output)?,
         }
         done.warning.iter().for_each(|warning| eprintln!("lanternwire: {warning}"));
-        ensure!(
-            !done.unfinished,
-            "that is saved here, and reaches the mailbox when the desk next does"
-        );
-        Ok(())
+        done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }
 
@@ -242,10 +259,14 @@ impl Command {
             Self::Assign { thread, colleague } => {
                 Action::Change(vec![thread], Change::Assign(colleague))
             }
-            Self::Note { thread, text } => {
-                Action::Change(vec![thread], Change::Notes(text.read()?))
+            Self::Note { thread, text, replace } => {
+                let change = if replace { Change::ReplaceNotes } else { Change::Notes };
+                Action::Change(vec![thread], change(text.read()?))
             }
-            Self::Delete { threads } => Action::Delete(threads),
+            Self::Delete { threads, for_good: false } => Action::Delete(threads),
+            Self::Delete { threads, for_good: true } => Action::Erase(threads),
+            Self::Undelete { threads } => Action::Undelete(threads),
+            Self::Link => Action::Link,
             Self::Export { threads, format } => Action::Export(threads, format),
             Self::Status => Action::Status,
             Self::Set { retention_days, work_bits } => Action::Set(retention_days, work_bits),
@@ -282,7 +303,7 @@ fn serve(
 ) -> Result<()> {
     let (service, server) =
         (Arc::new(Service::new(home, true)?), lanternwire_web::Private::bind(listen)?);
-    socket::listen(home, service.clone())?;
+    socket::listen(home, service.clone(), server.url())?;
     match unlock {
         Some(name) => unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?,
         None => passphrase.discard(),

@@ -34,7 +34,7 @@ pub fn hand_over(mut server: UnixStream, job: &Job) -> Result<Done> {
 }
 
 /// Takes jobs one at a time, on a thread of its own.
-pub fn listen(home: &Path, service: Arc<Service>) -> Result<()> {
+pub fn listen(home: &Path, service: Arc<Service>, url: String) -> Result<()> {
     ensure!(
         connect(home).is_none(),
         "{} is already being served; stop that process first",
@@ -53,17 +53,21 @@ pub fn listen(home: &Path, service: Arc<Service>) -> Result<()> {
     fs::set_permissions(&path, Permissions::from_mode(0o600))?;
     [&path, home].into_iter().for_each(lanternwire_store::folder::blur);
     std::thread::spawn(move || {
-        listener.incoming().flatten().for_each(|client| drop(answer(client, &service)))
+        for client in listener.incoming().flatten() {
+            answer(client, &service, &url).ok();
+            lanternwire_forget::wipe_stack();
+        }
     });
     Ok(())
 }
 
-fn answer(mut client: UnixStream, service: &Service) -> Result<()> {
+#[inline(never)]
+fn answer(mut client: UnixStream, service: &Service, url: &str) -> Result<()> {
     client.set_read_timeout(Some(Duration::from_secs(5)))?;
     client.set_write_timeout(Some(Duration::from_secs(30)))?;
     let mut bytes = Vec::new();
     BufReader::new(&client).take(MAX_JOB).read_to_end(&mut bytes)?;
     let result =
-        codec::decode::<Job>(&bytes)?.run(service, false).map_err(|error| error.to_string());
+        codec::decode::<Job>(&bytes)?.run(service, Some(url)).map_err(|error| error.to_string());
     Ok(client.write_all(&codec::encode(&result))?)
 }

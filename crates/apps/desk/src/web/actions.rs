@@ -1,172 +1,175 @@
-//! Signing in and out, and the forms that act on threads.
-
-use std::sync::{Arc, Mutex};
+//! The forms that act on threads. Those of an open thread all carry what is typed in it.
 
 use axum::Form;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::{IntoResponse, Redirect, Response};
-use maud::{Markup, html};
-use serde::Deserialize;
+use axum::response::{IntoResponse, Response};
+use lanternwire_crypto::MixKey;
+use lanternwire_protocol::codec;
 
+use super::confirm::{Question, Then};
 use super::mail::Place;
-use super::{App, Session, Visit, blocking, parts};
+use super::visit::{Fields, Flash, Outcome, Visit};
+use super::{App, Shared, blocking, parts};
+use crate::draft::{Save, Typed};
+use crate::service::hold;
 use crate::{Change, Error, Folder, Format, ThreadId};
 
-#[derive(Deserialize)]
-pub(super) struct Credentials {
-    name: String,
-    passphrase: String,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Search {
-    words: String,
-}
-
-pub(super) async fn login_page() -> Markup {
-    login_form("", None)
-}
-
-fn login_form(name: &str, problem: Option<String>) -> Markup {
-    let body = html! {
-        form #login.card method="post" action="./login" {
-            .brand { img src="./icon.svg" alt=""; "Lanternwire" }
-            h1 { "Unlock the desk" }
-            @if let Some(problem) = &problem { p.notice.bad role="alert" { (problem) } }
-            label { "Name" input name="name" value=(name) autofocus[name.is_empty()] autocomplete="username"; }
-            label { "Passphrase" input type="password" name="passphrase" required autofocus[!name.is_empty()] autocomplete="current-password"; }
-            button.primary { "Unlock" }
-        }
-    };
-    lanternwire_web::page("Desk", &["./desk.css"], body)
-}
-
-pub(super) async fn login(
+pub(super) async fn act(
     State(app): State<App>,
-    Form(Credentials { name, passphrase }): Form<Credentials>,
-) -> Response {
-    let (service, who, passphrase) =
-        (app.service.clone(), name.clone(), zeroize::Zeroizing::new(passphrase));
-    match blocking(move || service.sign_in(&who, &passphrase)).await {
-        Ok(login) => {
-            let session = Session { login, search: String::new(), flash: None, draft: None };
-            (app.sessions.open(Arc::new(Mutex::new(session))), Redirect::to("./")).into_response()
-        }
-        Err(error) => {
-            let error = if matches!(error, Error::WhoAreYou) { Error::Login } else { error };
-            (StatusCode::FORBIDDEN, login_form(&name, Some(parts::sentence(&error))))
-                .into_response()
-        }
-    }
-}
-
-pub(super) async fn logout(State(app): State<App>, headers: HeaderMap) -> Redirect {
-    app.sessions.close(&headers);
-    Redirect::to("./login")
-}
-
-pub(super) async fn lock(visit: Visit) -> Result<Redirect, Error> {
-    visit.with(|desk, login, _| desk.member(login).map(drop)).await?;
-    visit.app.sessions.retain(|_| false);
-    let service = visit.app.service.clone();
+    Query(place): Query<Place>,
+    headers: HeaderMap,
+    Form(form): Form<Fields>,
+) -> Result<Response, Error> {
     blocking(move || {
-        service.lock();
-        Ok(Redirect::to("./login"))
+        let visit = Visit::of(&app, &headers);
+        let answer = visit.and_then(|visit| match form.parse("verb") {
+            Some(format) => export(&visit, &form, format),
+            None => {
+                let act = || perform(&visit, place, &form);
+                visit.once(&form, place.link("./"), act).map(IntoResponse::into_response)
+            }
+        });
+        if let Err(Error::Locked) = answer {
+            keep_late(&app, &form);
+        }
+        answer
     })
     .await
 }
 
-pub(super) async fn search(visit: Visit, Form(Search { words }): Form<Search>) -> Response {
-    let checked = crate::search::words(&words).map(|found| !found.is_empty());
-    let place = match checked {
-        Ok(true) => Place { folder: Folder::All, search: true, ..Place::default() },
-        _ => Place::default(),
-    };
-    if place.search {
-        visit.session().search = words;
-    }
-    visit.finish(checked.map(|_| String::new()), &place.link("./"))
+/// Where a page sends its text as it is typed.
+pub(super) async fn draft(
+    State(app): State<App>,
+    headers: HeaderMap,
+    Form(form): Form<Fields>,
+) -> Result<StatusCode, Error> {
+    blocking(move || {
+        match Visit::of(&app, &headers).and_then(|visit| keep(&visit, &form)) {
+            Err(Error::Locked) => keep_late(&app, &form),
+            kept => kept?,
+        }
+        Ok(StatusCode::NO_CONTENT)
+    })
+    .await
 }
 
-pub(super) async fn act(
-    visit: Visit,
-    Query(place): Query<Place>,
-    Form(fields): Form<Vec<(String, String)>>,
-) -> Response {
-    let field = |wanted| {
-        fields.iter().find(|(name, _)| name == wanted).map_or("", |(_, value)| value.as_str())
+fn typed(form: &Fields) -> Option<(Typed, MixKey)> {
+    let key = borsh::from_slice(&hex::decode(form.get("key")).ok()?).ok()?;
+    let typed = Typed {
+        thread: *threads(form).first()?,
+        page: form.parse("page")?,
+        shown: form.all("shown").filter_map(|mark| mark.parse().ok()).collect(),
+        reply: form.text("reply"),
+        notes: form.text("notes"),
+        base: form.parse("base")?,
     };
-    let ids = fields.iter().filter(|(name, _)| name == "thread");
-    let threads: Vec<ThreadId> =
-        ids.filter_map(|(_, id)| hex::FromHex::from_hex(id).ok().map(ThreadId)).collect();
-    // Browsers send each line break as CRLF, whatever was typed.
-    let (verb, text) = (field("verb"), field("text").replace("\r\n", "\n"));
-    let closed = Place { thread: None, ..place };
-    if let Ok(format) = verb.parse::<Format>() {
-        return export(&visit, threads, format).await.into_response();
-    }
-    let (result, next) = match (verb, threads.first().copied()) {
-        ("delete", _) => (delete(&visit, threads).await, closed),
-        ("delete-all", _) => {
-            let (query, as_of) = (place.query(&visit), field("as_of").parse().unwrap_or(0));
-            let deleted = visit
-                .with(move |desk, login, io| desk.delete_matching(login, &query, as_of, io))
-                .await;
-            (
-                deleted.map(|count| format!("Deleted {}.", parts::threads(count))),
-                Place { offset: 0, ..closed },
-            )
-        }
-        ("reply", Some(thread)) => {
-            let reply = text.clone();
-            let result =
-                visit.with(move |desk, login, io| desk.reply(login, thread, &reply, io)).await;
-            if let Err(Error::Text(_)) = result {
-                visit.session().draft = Some((thread, "reply", text));
-            }
-            (result.map(|_| String::new()), place)
-        }
-        (_, first) => {
-            let Some(change) = change(verb, &text) else {
-                return StatusCode::BAD_REQUEST.into_response();
-            };
-            let result =
-                visit.with(move |desk, login, io| desk.change(login, &threads, change, io)).await;
-            if let (Err(Error::LongNotes(_)), Some(thread)) = (&result, first) {
-                visit.session().draft = Some((thread, "notes", text));
-            }
-            let news = if verb == "notes" { "Notes saved." } else { "" };
-            (result.map(|()| news.to_owned()), if verb == "unread" { closed } else { place })
-        }
-    };
-    visit.finish(result, &next.link("./"))
+    Some((typed, key))
 }
 
-fn change(verb: &str, text: &str) -> Option<Change> {
+pub(super) fn key_field(key: &MixKey) -> String {
+    hex::encode(codec::bare(key))
+}
+
+fn keep(visit: &Visit, form: &Fields) -> Result<(), Error> {
+    let Some((typed, key)) = typed(form) else { return Ok(()) };
+    visit.with(move |desk, login, io| {
+        // The page may be a colleague's, from before this browser was signed in again.
+        if desk.draft_key(login) == key { desk.keep(login, &typed, io) } else { Err(Error::Locked) }
+    })
+}
+
+fn keep_late(app: &Shared, form: &Fields) {
+    if let Some((typed, key)) = typed(form).filter(|(typed, _)| !typed.unsaved().is_empty()) {
+        hold(&app.late).put(typed.page, typed.seal(&key));
+    }
+}
+
+/// Without scripts, the box that selects a page can't tick the others, and so it names them.
+fn threads(form: &Fields) -> Vec<ThreadId> {
+    let ids = form.all("thread").chain(form.all("all").flat_map(str::split_whitespace));
+    let mut ids: Vec<_> =
+        ids.filter_map(|id| hex::FromHex::from_hex(id).ok().map(ThreadId)).collect();
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error> {
+    let (verb, threads, typed) = (form.get("verb"), threads(form), typed(form).map(|both| both.0));
+    let (here, closed) = (Outcome::to(place.link("./")), Place { thread: None, ..place });
+    match (keep(visit, form), &typed) {
+        (Err(Error::NoThread | Error::LongDraft), Some(typed)) if !typed.unsaved().is_empty() => {
+            return Ok(here.with(Flash::Orphan(typed.unsaved())));
+        }
+        // Erasing is how a full disk gets room.
+        (Err(Error::Unsaved(_)), _) if verb == "delete" => {}
+        (kept, _) => kept?,
+    }
+    let save = match verb {
+        "notes" => typed.as_ref().map(|typed| Save::Over(typed.base)),
+        "my-notes" => form.parse("theirs").map(Save::Over),
+        "both-notes" => Some(Save::Both),
+        "their-notes" => Some(Save::Discard),
+        _ => None,
+    };
+    let then = if place.folder == Folder::Deleted { Then::Erase } else { Then::Delete };
+    Ok(match (verb, typed, save) {
+        (_, Some(typed), Some(save)) => {
+            visit.with(move |desk, login, io| desk.save_notes(login, &typed, save, io))?;
+            here.saying(if verb == "their-notes" { "Their notes stay." } else { "Notes saved." })
+        }
+        ("reply", Some(typed), _) => {
+            visit.with(move |desk, login, io| desk.send(login, &typed, io)).map(|()| here)?
+        }
+        ("draft", ..) => here.saying("Draft kept."),
+        ("delete" | "erase", ..) if threads.is_empty() => return Err(Error::NoneChosen),
+        ("delete" | "erase", ..) => {
+            let deletion = visit.with(move |desk, login, _| desk.plan_deletion(login, &threads))?;
+            Question::ask(visit, deletion, if verb == "erase" { Then::Erase } else { then }, place)
+        }
+        ("sweep", ..) => {
+            let (query, as_of) = (place.query(visit)?, form.parse("as_of").ok_or(Error::Stale)?);
+            let deletion =
+                visit.with(move |desk, login, _| desk.plan_sweep(login, &query, as_of))?;
+            Question::ask(visit, deletion, then, Place { offset: 0, ..closed })
+        }
+        ("undo", ..) => {
+            let deletion =
+                form.parse("deletion").and_then(|it| visit.memory().deletions.get(it).cloned());
+            here.saying(undelete(visit, deletion.ok_or(Error::Stale)?)?)
+        }
+        ("undelete", ..) => here.saying(undelete(visit, threads)?),
+        _ => {
+            let change = change(verb).ok_or(Error::Stale)?;
+            visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
+            if verb == "unread" { Outcome::to(closed.link("./")) } else { here }
+        }
+    })
+}
+
+fn change(verb: &str) -> Option<Change> {
     Some(match verb {
         "star" | "unstar" => Change::Star(verb == "star"),
         "hold" | "unhold" => Change::Hold(verb == "hold"),
         "mute" | "unmute" => Change::Mute(verb == "mute"),
         "unread" => Change::Unread(true),
         "not-junk" => Change::Junk(false),
-        "assign" => Change::Assign((!text.is_empty()).then(|| text.to_owned())),
-        "notes" => Change::Notes(text.to_owned()),
-        _ => return None,
+        "unassign" => Change::Assign(None),
+        _ => Change::Assign(Some(verb.strip_prefix("assign ")?.to_owned())),
     })
 }
 
-async fn delete(visit: &Visit, threads: Vec<ThreadId>) -> Result<String, Error> {
-    let asked = threads.len();
-    let deleted = visit.with(move |desk, login, io| desk.delete(login, &threads, io)).await?;
-    let spared = if deleted < asked { " Threads on hold are kept." } else { "" };
-    Ok(format!("Deleted {}.{spared}", parts::threads(deleted)))
+fn undelete(visit: &Visit, threads: Vec<ThreadId>) -> Result<String, Error> {
+    let count = visit.with(move |desk, login, io| desk.undelete(login, &threads, io))?;
+    Ok(format!("Brought back {}.", parts::threads(count)))
 }
 
-async fn export(visit: &Visit, threads: Vec<ThreadId>, format: Format) -> Result<Response, Error> {
+/// The page stays as it is, with whatever is typed in it.
+fn export(visit: &Visit, form: &Fields, format: Format) -> Result<Response, Error> {
+    let threads = threads(form);
     let views: Vec<_> = visit
-        .with(move |desk, login, _| threads.iter().map(|id| desk.thread(login, *id)).collect())
-        .await?;
+        .with(move |desk, login, _| threads.iter().map(|id| desk.thread(login, *id)).collect())?;
     Ok(download(&format!("thread.{}", format.extension()), format.write(&views).into_bytes()))
 }
 

@@ -1,12 +1,16 @@
 //! The main page: folders, a list of threads, and the thread that is open.
 
-use axum::extract;
 use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::{Form, extract};
 use maud::{Markup, html};
 use serde::Deserialize;
 
+use super::blocking;
 use super::parts::{self, icon};
-use super::{Visit, reader};
+use super::reader::{self, Open};
+use super::visit::{Fields, Flash, Visit, is_background};
+use crate::search::Words;
 use crate::{Day, Error, Folder, Listing, Query, Row, ThreadId};
 
 const PAGE: usize = 50;
@@ -16,8 +20,8 @@ const PAGE: usize = 50;
 #[serde(default)]
 pub(super) struct Place {
     pub(super) folder: Folder,
-    /// Whether the session's search applies.
-    pub(super) search: bool,
+    /// The number under which the session keeps the words.
+    pub(super) search: Option<u64>,
     pub(super) offset: usize,
     pub(super) thread: Option<ThreadId>,
 }
@@ -25,15 +29,17 @@ pub(super) struct Place {
 impl Place {
     pub(super) fn link(&self, path: &str) -> String {
         let mut link = format!("{path}?folder={}", self.folder.name());
-        link.extend(self.search.then(|| "&search=true".to_owned()));
+        link.extend(self.search.map(|search| format!("&search={search}")));
         link.extend((self.offset > 0).then(|| format!("&offset={}", self.offset)));
         link.extend(self.thread.map(|thread| format!("&thread={thread}")));
         link
     }
 
-    pub(super) fn query(&self, visit: &Visit) -> Query {
-        let search = if self.search { visit.session().search.clone() } else { String::new() };
-        Query { folder: self.folder, search, offset: self.offset, limit: PAGE }
+    /// A search that is forgotten is an error, since without its words it would find everything.
+    pub(super) fn query(&self, visit: &Visit) -> Result<Query, Error> {
+        let words = |number| visit.memory().searches.get(number).cloned().ok_or(Error::Stale);
+        let search = self.search.map(words).transpose()?.unwrap_or_default();
+        Ok(Query { folder: self.folder, search, offset: self.offset, limit: PAGE })
     }
 }
 
@@ -41,93 +47,122 @@ pub(super) async fn page(
     visit: Visit,
     headers: HeaderMap,
     extract::Query(place): extract::Query<Place>,
-) -> Result<Markup, Error> {
-    let (query, background) = (place.query(&visit), headers.contains_key("x-background"));
+) -> Result<Response, Error> {
+    let Ok(query) = place.query(&visit) else {
+        let inbox = Place { thread: place.thread, ..Place::default() };
+        return Ok(Redirect::to(&inbox.link("./")).into_response());
+    };
+    blocking(move || Ok(render(&visit, place, query, is_background(&headers))?.into_response()))
+        .await
+}
+
+fn render(visit: &Visit, place: Place, query: Query, background: bool) -> Result<Markup, Error> {
     let search = query.search.clone();
-    let (thread, listing, counts, report, version) = visit
-        .with(move |desk, login, io| {
-            // Listed before it is read, so that a follow-up stays in its place while it is open.
-            let listing = desk.list(login, &query)?;
-            // A refresh is nobody reading, so it tells the source nothing.
-            let open = |id| {
-                if background { desk.thread(login, id) } else { desk.read(login, id, io) }.ok()
-            };
-            let thread = place.thread.and_then(open);
-            Ok((thread, listing, desk.counts(login), desk.report(login)?, desk.version()))
-        })
-        .await?;
-    let mut session = visit.session();
-    let (flash, draft) =
-        if background { (None, None) } else { (session.flash.take(), session.draft.take()) };
+    let (open, listing, counts, report, version) = visit.with(move |desk, login, io| {
+        // Listed before it is read, so that a follow-up stays in its place while it is open.
+        let listing = desk.list(login, &query)?;
+        // A refresh is nobody reading, so it tells the source nothing.
+        let open = |id| {
+            let thread = if background { desk.thread(login, id) } else { desk.read(login, id, io) };
+            Some(Open {
+                thread: thread.ok()?,
+                typed: desk.typed(login, id).ok()?,
+                key: desk.draft_key(login),
+            })
+        };
+        let open = place.thread.and_then(open);
+        Ok((open, listing, desk.counts(login), desk.report(login)?, desk.version()))
+    })?;
+    let mut memory = visit.memory();
+    let flash = memory.flash.take_if(|_| !background);
     let body = html! {
-        #desk.reading[thread.is_some()] data-version=(version) {
-            (parts::sidebar(&report, &counts, Some(place.folder), session.login.name()))
+        #desk.reading[open.is_some()] data-version=(version) {
+            (parts::sidebar(&report, &counts, Some(place.folder), memory.login.name()))
             section #list aria-label="Threads" {
                 form #search method="post" action="./search" role="search" {
-                    input type="search" name="words" value=(search) placeholder="Search all threads  ( / )"
+                    input #words type="search" name="words" value=(search) placeholder="Search all threads  ( / )"
                         aria-label="Search" maxlength="200" autocomplete="off" spellcheck="false" data-key="/";
                 }
                 (list(place, &listing, report.today))
+                small #zone.muted { "Days are in " (Day::ZONE) }
+                // A key fills this in, to act on the row in focus without selecting it.
+                form #one method="post" action=(place.link("./act")) hidden {
+                    (parts::fresh()) input type="hidden" name="thread"; input type="hidden" name="verb";
+                }
             }
             main {
-                (parts::notices(&report, flash))
-                @match &thread {
-                    Some(thread) => (reader::thread(place, thread, &report, draft)),
-                    None => .empty { img src="./icon.svg" alt=""; p.muted { "Choose a thread, or press " kbd { "?" } " for the keys." } },
+                (parts::notices(&report, flash, place))
+                @match &open {
+                    Some(open) => (reader::thread(place, open, &report)),
+                    None if place.thread.is_some() => (reader::erased()),
+                    None => .empty { img src="./icon.svg" alt=""; p.muted { "Choose a thread" span.scripted { ", or press " kbd { "?" } " for the keys" } "." } },
                 }
             }
         }
     };
-    Ok(lanternwire_web::signed_in_page("Desk", parts::ASSETS, body))
+    Ok(parts::page(body))
 }
 
 /// What the page asks for every few seconds, to learn whether to refresh.
 pub(super) async fn pulse(visit: Visit) -> Result<Markup, Error> {
-    let (report, version) =
-        visit.with(|desk, login, _| Ok((desk.report(login)?, desk.version()))).await?;
-    Ok(
-        html! { div data-version=(version) { (parts::health(&report)) (parts::notices(&report, None)) } },
-    )
+    let ask = move || visit.with(|desk, login, _| Ok((desk.report(login)?, desk.version())));
+    let (report, version) = blocking(ask).await?;
+    Ok(html! { div data-version=(version) { (parts::health(&report)) (parts::warnings(&report)) } })
+}
+
+pub(super) async fn search(visit: Visit, Form(form): Form<Fields>) -> Redirect {
+    let (mut memory, mut place, words) = (visit.memory(), Place::default(), form.text("words"));
+    match Words::of(&words) {
+        Ok(found) if found.is_empty() => {}
+        Ok(_) => (place.folder, place.search) = (Folder::All, Some(memory.searches.add(words))),
+        Err(error) => memory.flash = Some(Flash::Bad(parts::sentence(&error))),
+    }
+    Redirect::to(&place.link("./"))
 }
 
 fn list(place: Place, listing: &Listing, today: Day) -> Markup {
-    let (end, at) = (place.offset + listing.threads.len(), |offset| {
-        Place { offset, thread: None, ..place }.link("./")
-    });
-    let tool = |verb, key, name, label| {
+    let (end, deleted) = (place.offset + listing.threads.len(), place.folder == Folder::Deleted);
+    let at = |offset| Place { offset, thread: None, ..place }.link("./");
+    let ids: Vec<String> = listing.threads.iter().map(|row| row.id.to_string()).collect();
+    let tool = |verb: &str, key: &str, picture: &str, label: &str| {
         html! {
-            button.tool name="verb" value=(verb) title={ (label) " (" (key) ")" } aria-label=(label) data-bulk=(key)
-                data-confirm=[(verb == "delete").then_some("Delete the selected threads for good?")] { (icon(name)) }
+            button.tool name="verb" value=(verb) title={ (label) " (" (key) ")" } aria-label=(label) data-bulk=(key) { (icon(picture)) }
         }
     };
     html! {
-        form #threads data-live method="post" action=(Place { thread: None, ..place }.link("./act")) {
-            input type="hidden" name="as_of" value=(listing.as_of);
+        form #threads data-live method="post" action=(Place { thread: None, ..place }.link("./act")) autocomplete="off" {
+            (parts::fresh()) input type="hidden" name="as_of" value=(listing.as_of);
             header {
-                input #all type="checkbox" aria-label="Select this page" data-key="*";
-                h1.idle { @if place.search { "Search" } @else { (parts::title(place.folder)) } }
+                input #all type="checkbox" name="all" value=(ids.join(" ")) aria-label="Select this page" data-key="*";
+                h1.idle { @if place.search.is_some() { "Search" } @else { (parts::title(place.folder)) } }
                 .bulk {
-                    (tool("star", "s", "starred", "Star")) (tool("unread", "u", "unread", "Mark unread"))
-                    (tool("hold", "h", "held", "Hold")) (tool("mute", "m", "muted", "Mute"))
-                    (tool("delete", "#", "delete", "Delete"))
+                    @if deleted {
+                        (tool("undelete", "z", "reply", "Undelete")) (tool("erase", "#", "delete", "Erase for good"))
+                    } @else {
+                        // Of each pair, the style sheet shows the one that suits the selection.
+                        (tool("star", "s", "starred", "Star")) (tool("unstar", "s", "starred", "Unstar"))
+                        (tool("hold", "h", "held", "Hold")) (tool("unhold", "h", "held", "Lift the hold"))
+                        (tool("mute", "m", "muted", "Mute")) (tool("unmute", "m", "muted", "Unmute"))
+                        (tool("unread", "u", "unread", "Mark unread")) (tool("delete", "#", "delete", "Delete"))
+                    }
                 }
                 span.range.muted {
                     @if listing.total > PAGE { (parts::number(place.offset + 1)) "–" (parts::number(end)) " of " }
                     (parts::number(listing.total))
                 }
-                @if place.offset > 0 { a.tool href=(at(place.offset.saturating_sub(PAGE))) aria-label="Newer" data-key="[" { "‹" } }
-                @if end < listing.total { a.tool href=(at(end)) aria-label="Older" data-key="]" { "›" } }
+                @if place.offset > 0 { a #newer.tool href=(at(place.offset.saturating_sub(PAGE))) aria-label="Newer" data-key="[" { "‹" } }
+                @if end < listing.total { a #older.tool href=(at(end)) aria-label="Older" data-key="]" { "›" } }
             }
             @if listing.total > PAGE {
                 p.bulk.sweep {
-                    button.danger name="verb" value="delete-all" data-confirm="Delete all of these for good, but for live threads?" {
-                        "Delete all " (parts::number(listing.total)) ", but for live threads"
+                    button #sweep.danger name="verb" value="sweep" {
+                        @if deleted { "Erase" } @else { "Delete" } " all " (parts::number(listing.total)) "…"
                     }
                 }
             }
             ul { @for thread in &listing.threads { (row(place, thread, today)) } }
             @if listing.threads.is_empty() {
-                p.none.muted { @if place.search { "No thread has all of those words." } @else { "Nothing here." } }
+                p.none.muted { @if place.search.is_some() { "No thread has all of those words." } @else { "Nothing here." } }
             }
         }
     }
@@ -136,9 +171,9 @@ fn list(place: Place, listing: &Listing, today: Day) -> Markup {
 fn row(place: Place, row: &Row, today: Day) -> Markup {
     let open = place.thread == Some(row.id);
     html! {
-        li.unread[row.unread > 0 && !open].open[open] {
-            input type="checkbox" name="thread" value=(row.id) aria-label={ "Select " (row.name) };
-            a href=(Place { thread: Some(row.id), ..place }.link("./")) aria-current=[open.then_some("true")] {
+        li.unread[row.unread > 0 && !open].open[open].is-star[row.starred].is-hold[row.held].is-mute[row.muted] {
+            input id={ "tick-" (row.id) } type="checkbox" name="thread" value=(row.id) aria-label={ "Select " (row.name) };
+            a id={ "row-" (row.id) } href=(Place { thread: Some(row.id), ..place }.link("./")) aria-current=[open.then_some("true")] {
                 span.top {
                     span.name { (row.name) }
                     @if row.messages > 1 { span.muted { (row.messages) } }
@@ -151,7 +186,8 @@ fn row(place: Place, row: &Row, today: Day) -> Markup {
                     }
                 }
                 span.preview dir="auto" { (row.preview) }
-                @if let Some(name) = &row.assignee { span.badge { (name) } }
+                @if let Some(name) = &row.assignee { bdi.badge { (name) } " " }
+                @if row.drafted { span.badge.warn { "Draft" } }
             }
         }
     }

@@ -1,12 +1,13 @@
 //! The pieces that the desk's pages share.
 
+use lanternwire_web::inert;
 use maud::{Markup, PreEscaped, html};
 
-use crate::{CanaryReport, Day, Error, Folder, Report};
+use super::mail::Place;
+use super::visit::{Flash, Visit};
+use crate::{Counts, Day, Error, Folder, Line, Report};
 
-pub(super) const ASSETS: &[&str] = &["./desk.css", "./desk.js"];
-
-const SHORTCUTS: [(&str, &str); 19] = [
+const SHORTCUTS: [(&str, &str); 20] = [
     ("j k", "Next, previous thread"),
     ("Enter", "Open it"),
     ("x", "Select it"),
@@ -15,18 +16,44 @@ const SHORTCUTS: [(&str, &str); 19] = [
     ("Ctrl Enter", "Send the reply, or save the notes"),
     ("n", "Notes"),
     ("a", "Assign"),
-    ("s", "Star"),
+    ("s", "Star, or unstar"),
     ("u", "Mark unread"),
     ("h", "Hold"),
     ("m", "Mute"),
     ("e", "Export"),
     ("#", "Delete"),
+    ("z", "Undo the deletion"),
     ("/", "Search"),
-    ("1 – 9", "Folders"),
+    ("1 – 0", "Folders"),
     ("[ ]", "Newer, older page"),
-    ("Esc", "Leave a field"),
+    ("Esc", "Leave a field or a menu"),
     ("?", "This list"),
 ];
+
+pub(super) fn page(body: Markup) -> Markup {
+    lanternwire_web::signed_in_page("Desk", &["./desk.css", "./desk.js"], body)
+}
+
+/// A page with the folders and no list.
+pub(super) fn wide_page(
+    visit: &Visit,
+    content: impl FnOnce(&Report) -> Markup,
+) -> Result<Markup, Error> {
+    let (report, counts) =
+        visit.with(|desk, login, _| Ok((desk.report(login)?, desk.counts(login))))?;
+    let mut memory = visit.memory();
+    Ok(page(html! {
+        #desk.wide {
+            (sidebar(&report, &counts, None, memory.login.name()))
+            main { (notices(&report, memory.flash.take(), Place::default())) (content(&report)) }
+        }
+    }))
+}
+
+/// Tells this showing of a form from every other, so that each acts once.
+pub(super) fn fresh() -> Markup {
+    html! { input type="hidden" name="page" value=(rand::random::<u64>()); }
+}
 
 pub(super) fn sentence(error: &Error) -> String {
     let text = error.to_string();
@@ -46,12 +73,7 @@ pub(super) fn threads(n: usize) -> String {
 }
 
 pub(super) fn day(day: Day, today: Day) -> String {
-    match today.0.checked_sub(day.0) {
-        Some(0) => "Today".into(),
-        Some(1) => "Yesterday".into(),
-        Some(..180) => day.format("%-d %b"),
-        _ => day.format("%-d %b %Y"),
-    }
+    day.format(if today.0.abs_diff(day.0) < 180 { "%-d %b" } else { "%-d %b %Y" })
 }
 
 pub(super) fn title(folder: Folder) -> &'static str {
@@ -65,6 +87,7 @@ pub(super) fn title(folder: Folder) -> &'static str {
         Folder::Muted => "Muted",
         Folder::Junk => "Junk",
         Folder::All => "All threads",
+        Folder::Deleted => "Deleted",
     }
 }
 
@@ -78,7 +101,7 @@ pub(super) fn icon(name: &str) -> Markup {
         "held" => "M7 3h10v18l-5-4-5 4z",
         "muted" => "M4 9h4l5-4v14l-5-4H4zM17 9l5 6M22 9l-5 6",
         "junk" => "M12 3a9 9 0 100 18 9 9 0 000-18zM5.6 5.6l12.8 12.8",
-        "delete" => "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13",
+        "delete" | "deleted" => "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13",
         "export" => "M12 4v11M7 11l5 5 5-5M5 20h14",
         "settings" => "M4 7h16M4 17h16M9 4v6M15 14v6",
         "lock" => "M6 11h12v9H6zM9 11V7a3 3 0 016 0v4",
@@ -89,19 +112,19 @@ pub(super) fn icon(name: &str) -> Markup {
     html! { svg.icon viewBox="0 0 24 24" aria-hidden="true" { (PreEscaped(format!("<path d=\"{path}\"/>"))) } }
 }
 
-/// The left column. `current` is `None` on the settings page.
+/// The left column. `current` is `None` on a page with no list.
 pub(super) fn sidebar(
     report: &Report,
-    counts: &[(usize, usize); 9],
+    counts: &Counts,
     current: Option<Folder>,
     me: &str,
 ) -> Markup {
     html! {
         nav #side aria-label="Folders" {
-            .brand { img src="./icon.svg" alt=""; div { "Lanternwire" small.muted dir="auto" { (report.newsroom) } } }
+            .brand { img src="./icon.svg" alt=""; div { "Lanternwire" small.muted dir="auto" { (inert::line(&report.newsroom, 80)) } } }
             #folders data-live {
                 @for (key, (folder, (total, unread))) in (1..).zip(Folder::ALL.iter().zip(counts)) {
-                    a.item href={ "./?folder=" (folder.name()) } data-key=(key) aria-current=[(current == Some(*folder)).then_some("page")] {
+                    a.item id={ (folder.name()) "-folder" } href={ "./?folder=" (folder.name()) } data-key=(key % 10) aria-current=[(current == Some(*folder)).then_some("page")] {
                         (icon(&folder.name())) span { (title(*folder)) }
                         @if *unread > 0 && matches!(folder, Folder::Inbox | Folder::Live | Folder::Mine) {
                             b.count title="unread" { (number(*unread)) }
@@ -112,8 +135,8 @@ pub(super) fn sidebar(
                 }
             }
             (health(report))
-            a.item href="./settings" aria-current=[current.is_none().then_some("page")] { (icon("settings")) span { "Settings" } }
-            form method="post" action="./logout" { button.item { (icon("out")) span { "Sign out " (me) } } }
+            a #to-settings.item href="./settings" { (icon("settings")) span { "Settings" } }
+            form method="post" action="./logout" { button.item { (icon("out")) span { "Sign out " bdi { (me) } } } }
             form method="post" action="./lock" {
                 button.item title="Signs everyone out and forgets the keys" { (icon("lock")) span { "Lock the desk" } }
             }
@@ -127,24 +150,42 @@ pub(super) fn sidebar(
 }
 
 pub(super) fn health(report: &Report) -> Markup {
-    let (class, headline) = match report.canary {
-        _ if !report.caught_up => ("warn", "Reaching the mailbox…".into()),
-        _ if report.replicas_up < report.replicas.min(2) => ("bad", "Mailbox unreachable".into()),
-        _ if report.tips_waiting > 0 => {
-            ("warn", format!("Fetching {} tips…", number(report.tips_waiting)))
-        }
-        CanaryReport::Missing { .. } => ("bad", "Tips may not get through".into()),
-        CanaryReport::Arrived { .. } => ("good", "The line is open".into()),
-        CanaryReport::Off | CanaryReport::OnItsWay => ("warn", "Testing the line…".into()),
+    let (class, headline) = match report.line {
+        Line::DiskFailing => ("bad", "The disk is full or failing".into()),
+        Line::MailboxUnreachable => ("bad", "Mailbox unreachable".into()),
+        Line::MailboxStalled => ("bad", "The mailbox can't store".into()),
+        Line::Fetching => ("warn", format!("Fetching tips: {}…", number(report.tips_waiting))),
+        Line::CanaryMissing => ("bad", "Tips may not get through".into()),
+        Line::Reaching => ("warn", "Reaching the mailbox…".into()),
+        Line::Untested => ("warn", "Testing the line…".into()),
+        Line::Open => ("good", "The line is open".into()),
     };
-    html! { #health.(class) role="status" { b { (headline) } small.muted { (report.canary) } } }
+    let detail = match report.line {
+        Line::DiskFailing => "New tips wait at the mailbox".into(),
+        _ => report.canary.to_string(),
+    };
+    html! { #health.(class) role="status" { b { (headline) } small.muted { (detail) } } }
 }
 
-pub(super) fn notices(report: &Report, flash: Option<(bool, String)>) -> Markup {
+pub(super) fn warnings(report: &Report) -> Markup {
+    html! { #warnings { @for warning in &report.warnings { p.notice.warn { (warning) } } } }
+}
+
+pub(super) fn notices(report: &Report, flash: Option<Flash>, place: Place) -> Markup {
     html! {
-        #warnings data-live { @for warning in &report.warnings { p.notice.warn { (warning) } } }
-        @if let Some((good, text)) = flash {
-            p #flash.notice.good[good].bad[!good] role=(if good { "status" } else { "alert" }) { (text) }
+        (warnings(report))
+        @match flash {
+            None => {}
+            Some(Flash::Good(news)) => p #flash.notice.good.passing role="status" { (news) },
+            Some(Flash::Bad(problem)) => p #flash.notice.bad role="alert" { (problem) },
+            Some(Flash::Deleted(news, deletion)) => form #flash.notice.good role="status" method="post" action=(place.link("./act")) {
+                (news) " " (fresh()) input type="hidden" name="deletion" value=(deletion);
+                button #undo name="verb" value="undo" data-key="z" title="Undo (z)" { "Undo" }
+            },
+            Some(Flash::Orphan(text)) => #flash.notice.bad role="alert" {
+                b { "Nothing was sent or saved: the thread is gone, or the text is too long to keep. Copy it now if you need it." }
+                (lanternwire_web::text(&text))
+            },
         }
     }
 }

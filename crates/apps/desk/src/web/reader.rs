@@ -1,74 +1,157 @@
 //! An open thread: its tools, its messages, the reply box and the notes.
+//!
+//! They are all one form, so that no button loses what is typed, even without scripts.
 
+use lanternwire_crypto::MixKey;
 use lanternwire_message::MAX_TEXT;
 use maud::{Markup, html};
 
+use super::actions::key_field;
 use super::mail::Place;
-use super::parts::{self, icon};
-use crate::{Day, MessageView, Report, State, ThreadId, ThreadView};
+use super::parts::icon;
+use crate::draft::{Typed, mark};
+use crate::{MessageView, Report, State, ThreadView};
 
-pub(super) fn thread(
-    place: Place,
-    thread: &ThreadView,
-    report: &Report,
-    draft: Option<(ThreadId, &str, String)>,
-) -> Markup {
-    let action = place.link("./act");
-    let draft = |verb| {
-        draft
-            .as_ref()
-            .filter(|draft| (draft.0, draft.1) == (thread.id, verb))
-            .map(|draft| draft.2.as_str())
-    };
-    let id = html! { input type="hidden" name="thread" value=(thread.id); };
+pub(super) struct Open {
+    pub(super) thread: ThreadView,
+    pub(super) typed: Typed,
+    pub(super) key: MixKey,
+}
+
+pub(super) fn thread(place: Place, open: &Open, report: &Report) -> Markup {
+    let Open { thread, typed, key } = open;
     html! {
-        header #head {
+        form #reader method="post" action=(place.link("./act")) autocomplete="off" {
+            input type="hidden" name="thread" value=(thread.id);
+            input type="hidden" name="page" value=(typed.page);
+            input type="hidden" name="base" value=(typed.base);
+            input type="hidden" name="key" value=(key_field(key));
+            @for draft in &typed.shown { input type="hidden" name="shown" value=(draft); }
+            (head(place, thread, report))
+            #messages data-live {
+                @if thread.junk && !thread.deleted {
+                    p.notice.warn {
+                        "This sender skipped the work that a first contact costs. "
+                        button name="verb" value="not-junk" formnovalidate { "Not junk" }
+                    }
+                }
+                @for one in &thread.messages { (message(one, &thread.name)) }
+            }
+            footer {
+                // A text area drops a leading line feed, so each is given one to drop.
+                #reply {
+                    textarea #reply-text name="reply" rows="4" required dir="auto" placeholder={ "Reply to " (thread.name) "  ( r )" }
+                        aria-label="Reply" spellcheck="false" data-key="r" data-limit=(MAX_TEXT) data-draft="./draft" { "\n" (typed.reply) }
+                    .row {
+                        button #send.primary name="verb" value="reply" { "Send reply" }
+                        small.muted.scripted { "Your draft is kept as you type." }
+                        noscript { .row {
+                            button.uncovered name="verb" value="draft" formnovalidate { "Keep draft" }
+                            small.muted { "Scripts are off: press this before you leave, or lose what you typed." }
+                        } }
+                    }
+                }
+                (notes(thread, typed))
+            }
+        }
+    }
+}
+
+/// In place of a thread that an address still names.
+pub(super) fn erased() -> Markup {
+    html! { #head data-live hidden {} #messages data-live { p.none.muted { "This thread is no longer here. It has been erased." } } }
+}
+
+fn head(place: Place, thread: &ThreadView, report: &Report) -> Markup {
+    html! {
+        header #head data-live {
             a.back.tool href=(Place { thread: None, ..place }.link("./")) aria-label="Back to the list" { "‹" }
             div {
-                h2 { (thread.name) }
+                h2 { (thread.name) @if thread.deleted { " " span.badge.bad { "Deleted" } } }
                 small.muted {
+                    @if let Some(name) = &thread.assignee { "Assigned to " bdi { (name) } " · " }
                     @match thread.deleted_on {
-                        Some(day) => { "Will be deleted on " (day.format("%-d %b %Y")) " unless held" }
+                        Some(day) => { "Will be erased on " (day.in_words()) @if !thread.deleted { " unless held" } }
                         None => "On hold: kept until the hold is lifted",
                     }
                 }
             }
-            form #tools method="post" action=(action) { (id) (tools(thread)) }
-        }
-        #messages data-live {
-            @if thread.junk {
-                form.notice.warn method="post" action=(action) {
-                    (id) "This sender skipped the work that a first contact costs. "
-                    button name="verb" value="not-junk" { "Not junk" }
+            #tools {
+                @if thread.deleted {
+                    button #undelete name="verb" value="undelete" formnovalidate data-key="z" title="Undelete (z)" { "Undelete" }
+                    (tool("erase", "#", "delete", "Erase for good", None))
+                } @else {
+                    (tools(thread, report))
                 }
             }
-            @for one in &thread.messages { (message(one, &thread.name, report.today)) }
         }
-        footer {
-            // A text area drops a leading line feed, so each is given one to drop.
-            form #reply method="post" action=(action) {
-                (id) input type="hidden" name="verb" value="reply";
-                textarea name="text" rows="4" required dir="auto" placeholder={ "Reply to " (thread.name) "  ( r )" } aria-label="Reply"
-                    autocomplete="off" spellcheck="false" data-key="r" data-limit=(MAX_TEXT) { "\n" (draft("reply").unwrap_or("")) }
-                .row { button.primary { "Send reply" } small.muted.meter { "It waits 30 days for the source's phone." } }
-            }
-            aside {
-                form #notes method="post" action=(action) {
-                    (id) input type="hidden" name="verb" value="notes";
-                    textarea name="text" rows="4" dir="auto" placeholder="Notes, for staff only  ( n )" aria-label="Notes"
-                        autocomplete="off" spellcheck="false" data-key="n" { "\n" (draft("notes").unwrap_or(&thread.notes)) }
+    }
+}
+
+/// `on` is given for a switch, whose verb then undoes it.
+fn tool(verb: &str, key: &str, picture: &str, label: &str, on: Option<bool>) -> Markup {
+    html! {
+        button.tool.danger[key == "#"] id=(verb) name="verb" value={ @if on == Some(true) { "un" } (verb) } formnovalidate
+            aria-pressed=[on] data-key=(key) title={ (label) " (" (key) ")" } aria-label=(label) { (icon(picture)) }
+    }
+}
+
+fn tools(thread: &ThreadView, report: &Report) -> Markup {
+    let menu = |id: &str, key: &str, picture: &str, label: &str, items: Markup| {
+        html! {
+            button.tool id=(id) type="button" popovertarget={ (id) "-menu" } data-key=(key)
+                title={ (label) " (" (key) ")" } aria-label=(label) { (icon(picture)) }
+            .menu.card id={ (id) "-menu" } popover tabindex="-1" role="group" aria-label=(label) { (items) }
+        }
+    };
+    let item = |verb: &str, label: &str, first: bool| {
+        html! { button name="verb" value=(verb) formnovalidate autofocus[first] dir="auto" { (label) } }
+    };
+    let staff = html! {
+        @for (name, _) in &report.staff {
+            (item(&format!("assign {name}"), name, thread.assignee.as_ref() == Some(name)))
+        }
+        (item("unassign", "Nobody", thread.assignee.is_none()))
+        small.muted.scripted { "Type a name, then Enter." }
+    };
+    let formats = html! {
+        (item("txt", "Plain text", true)) (item("json", "JSON", false)) (item("csv", "Spreadsheet", false))
+        small.muted { "An export is not encrypted." }
+    };
+    html! {
+        (tool("star", "s", "starred", "Star", Some(thread.starred)))
+        (tool("hold", "h", "held", "Hold", Some(thread.held)))
+        (tool("mute", "m", "muted", "Mute", Some(thread.muted)))
+        (tool("unread", "u", "unread", "Mark unread", None))
+        (menu("assign", "a", "mine", "Assign", staff))
+        (menu("export", "e", "export", "Export", formats))
+        (tool("delete", "#", "delete", "Delete", None))
+    }
+}
+
+fn notes(thread: &ThreadView, typed: &Typed) -> Markup {
+    let (saved, choice) = (mark(&thread.notes), |verb: &str, label: &str| {
+        html! { button id=(verb) name="verb" value=(verb) formnovalidate { (label) } }
+    });
+    html! {
+        aside #notes {
+            @if typed.base != saved {
+                #theirs.notice.warn {
+                    input type="hidden" name="theirs" value=(saved);
+                    b { bdi { (thread.notes_by.as_deref().unwrap_or("Someone")) } " has meanwhile saved:" }
+                    (lanternwire_web::text(&thread.notes))
                 }
-                .row {
-                    button form="notes" { "Save notes" }
-                    form #assign method="post" action=(action) {
-                        (id) input type="hidden" name="verb" value="assign";
-                        select name="text" aria-label="Assign to" data-key="a" data-submit {
-                            option value="" { "Unassigned" }
-                            @for (name, _) in &report.staff {
-                                option value=(name) selected[thread.assignee.as_ref() == Some(name)] { (name) }
-                            }
-                        }
-                        noscript { button { "Assign" } }
+            }
+            textarea #notes-text name="notes" rows="4" dir="auto" placeholder="Notes, for staff only  ( n )" aria-label="Notes"
+                spellcheck="false" data-key="n" { "\n" (typed.notes) }
+            .row {
+                @if typed.base != saved {
+                    (choice("both-notes", "Keep both")) (choice("my-notes", "Only mine")) (choice("their-notes", "Only theirs"))
+                } @else {
+                    button #save name="verb" value="notes" formnovalidate { "Save notes" }
+                    small.muted {
+                        @if mark(&typed.notes) != saved { "Not saved yet" }
+                        @else if let Some(name) = &thread.notes_by { "Last saved by " bdi { (name) } }
                     }
                 }
             }
@@ -76,43 +159,17 @@ pub(super) fn thread(
     }
 }
 
-fn tools(thread: &ThreadView) -> Markup {
-    let switch = |on: bool, verb: &str, key: &str, name: &str, label: &str| {
-        html! {
-            button.tool name="verb" value={ @if on { "un" } (verb) } aria-pressed=(on) data-key=(key)
-                title={ (label) " (" (key) ")" } aria-label=(label) { (icon(name)) }
-        }
-    };
-    html! {
-        (switch(thread.starred, "star", "s", "starred", "Star"))
-        (switch(thread.held, "hold", "h", "held", "Hold"))
-        (switch(thread.muted, "mute", "m", "muted", "Mute"))
-        button.tool name="verb" value="unread" data-key="u" title="Mark unread (u)" aria-label="Mark unread" { (icon("unread")) }
-        details.menu {
-            summary.tool title="Export (e)" aria-label="Export" data-key="e" { (icon("export")) }
-            .card {
-                button name="verb" value="txt" { "Plain text" }
-                button name="verb" value="json" { "JSON" }
-                button name="verb" value="csv" { "Spreadsheet" }
-                small.muted { "An export is not encrypted." }
-            }
-        }
-        button.tool.danger name="verb" value="delete" data-key="#" title="Delete (#)" aria-label="Delete" disabled[thread.held]
-            data-confirm="Delete this thread for good?" { (icon("delete")) }
-    }
-}
-
-fn message(message: &MessageView, source: &str, today: Day) -> Markup {
+fn message(message: &MessageView, source: &str) -> Markup {
     let tone = match message.state {
-        State::Unread | State::Queued => "warn",
+        State::Unread | State::Recovered | State::Queued => "warn",
         State::Seen => "good",
-        State::Recovered | State::Read | State::Stored => "",
+        State::Read | State::Stored => "",
     };
     html! {
         article.(message.from) {
             header {
-                b { (message.by.as_deref().unwrap_or(source)) }
-                span.muted { (parts::day(message.day, today)) }
+                b dir="auto" { (message.by.as_deref().unwrap_or(source)) }
+                span.muted { (message.day.in_words()) }
                 @if message.state != State::Read { span.badge.(tone) { (message.state.describe()) } }
             }
             (lanternwire_web::text(&message.text))

@@ -1,108 +1,120 @@
 //! The settings page: the line's health, keys, retention, staff and backups.
 
 use axum::Form;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use maud::{Markup, html};
-use serde::Deserialize;
 
 use super::actions::download;
-use super::{Visit, blocking, parts};
-use crate::staff::MIN_PASSPHRASE;
+use super::confirm::{Question, Then};
+use super::mail::Place;
+use super::visit::{Fields, Outcome, Visit};
+use super::{blocking, parts};
+use crate::manage::check_settings;
+use crate::staff::{MIN_PASSPHRASE, same_passphrase};
 use crate::{Day, Error, Member, Report};
 
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub(super) struct Fields {
-    verb: String,
-    name: String,
-    current: String,
-    passphrase: String,
-    admin: Option<String>,
-    retention_days: String,
-    work_bits: String,
-}
+const HERE: &str = "./settings";
 
 pub(super) async fn page(visit: Visit) -> Result<Markup, Error> {
-    let (report, counts) =
-        visit.with(|desk, login, _| Ok((desk.report(login)?, desk.counts(login)))).await?;
-    let mut session = visit.session();
-    let flash = session.flash.take();
-    let body = html! {
-        #desk.wide {
-            (parts::sidebar(&report, &counts, None, session.login.name()))
-            main #settings {
-                (parts::notices(&report, flash))
-                h1 { "Settings" }
-                .cards { (line(&report)) (keys(&report)) (rules(&report)) (backup(&report)) (staff(&report)) (passphrase()) }
-            }
-        }
+    let content = |report: &Report| {
+        html! { #settings {
+            h1 { "Settings" }
+            .cards { (line(report)) (keys(report)) (rules(report)) (backup(report)) (staff(report)) (passphrase()) }
+        } }
     };
-    Ok(lanternwire_web::signed_in_page("Desk", parts::ASSETS, body))
+    blocking(move || parts::wide_page(&visit, content)).await
 }
 
-pub(super) async fn change(visit: Visit, Form(fields): Form<Fields>) -> Response {
-    let result = match fields.verb.as_str() {
-        "backup" => {
-            match visit.with(|desk, login, io| Ok((desk.backup(login, io)?, desk.today))).await {
-                Ok((bytes, today)) => return download(&format!("desk-{today}.backup"), bytes),
-                Err(error) => Err(error),
-            }
-        }
-        _ => apply(&visit, fields).await.map(str::to_owned),
-    };
-    visit.finish(result, "./settings")
+pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Response, Error> {
+    blocking(move || {
+        let answer = match form.get("verb") {
+            "backup" => match make_backup(&visit, &form) {
+                Ok(file) => return Ok(file),
+                Err(error) => visit.once(&form, HERE.into(), || Err(error)),
+            },
+            _ => visit.once(&form, HERE.into(), || apply(&visit, &form)),
+        };
+        answer.map(IntoResponse::into_response)
+    })
+    .await
 }
 
-async fn apply(visit: &Visit, fields: Fields) -> Result<&'static str, Error> {
-    let Fields { verb, name, current, passphrase, admin, retention_days, work_bits } = fields;
-    match verb.as_str() {
-        "rotate" => visit
-            .with(|desk, login, _| desk.rotate(login))
-            .await
-            .map(|()| "A new reading key is being published."),
+fn make_backup(visit: &Visit, form: &Fields) -> Result<Response, Error> {
+    visit.check(form.get("current"))?;
+    visit.with(|desk, login, io| {
+        let file = download(&format!("desk-{}.backup", desk.today), desk.backup(login, io)?);
+        desk.note_backup(login, io).map(|()| file)
+    })
+}
+
+fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
+    let name = form.text("name");
+    let member = |name: &str, admin| {
+        visit.check(form.get("current"))?;
+        if !same_passphrase(form.get("passphrase"), form.get("again")) {
+            return Err(Error::Mistyped);
+        }
+        Member::new(name, form.get("passphrase"), admin)
+    };
+    let news = match form.get("verb") {
+        "rotate" => {
+            visit.with(|desk, login, _| desk.rotate(login))?;
+            "A new reading key is being published."
+        }
         "remove" => {
-            visit.with(move |desk, login, io| desk.remove_member(login, &name, io)).await?;
-            Ok(
-                "Removed, and the store is encrypted under a new key. Backups made earlier still open with their passphrase.",
-            )
+            visit.check(form.get("current"))?;
+            visit.with(move |desk, login, io| desk.remove_member(login, &name, io))?;
+            "Removed, and the store is encrypted under a new key. Backups made earlier still open with their passphrase."
         }
         "add" => {
-            let member = blocking(move || Member::new(&name, &passphrase, admin.is_some())).await?;
-            visit
-                .with(move |desk, login, io| desk.add_member(login, member, io))
-                .await
-                .map(|()| "Added.")
+            let member = member(&name, form.has("admin"))?;
+            visit.with(move |desk, login, io| desk.add_member(login, member, io))?;
+            "Added."
         }
         "passphrase" => {
-            let (service, me) =
-                (visit.app.service.clone(), visit.session().login.name().to_owned());
-            let renewed = blocking(move || {
-                service.sign_in(&me, &current).and_then(|_| Member::new(&me, &passphrase, false))
-            })
-            .await?;
-            let login = visit
-                .with(move |desk, login, io| desk.change_passphrase(login, renewed, io))
-                .await?;
-            visit.session().login = login;
-            Ok("Your passphrase is changed.")
+            let me = visit.memory().login.name().to_owned();
+            let renewed = member(&me, false)?;
+            let login =
+                visit.with(move |desk, login, io| desk.change_passphrase(login, renewed, io))?;
+            visit.memory().login = login;
+            "Your passphrase is changed."
         }
         _ => {
-            let (days, bits) = retention_days
-                .trim()
-                .parse()
-                .ok()
-                .zip(work_bits.trim().parse().ok())
+            let (days, bits) = form
+                .parse("retention_days")
+                .zip(form.parse("work_bits"))
                 .ok_or(Error::BadSetting)?;
-            visit
-                .with(move |desk, login, io| desk.configure(login, days, bits, io))
-                .await
-                .map(|()| "Saved.")
+            check_settings(days, bits)?;
+            let past = visit.with(move |desk, login, _| desk.plan_retention(login, days))?;
+            if past.total() > 0 {
+                return Ok(Question::ask(
+                    visit,
+                    past,
+                    Then::Configure(days, bits),
+                    Place::default(),
+                ));
+            }
+            visit.with(move |desk, login, io| desk.configure(login, days, bits, io))?;
+            "Saved."
+        }
+    };
+    Ok(Outcome::to(HERE.into()).saying(news))
+}
+
+fn your_passphrase() -> Markup {
+    html! { label { "Your passphrase" input type="password" name="current" required autocomplete="current-password"; } }
+}
+
+fn new_passphrase(label: &str) -> Markup {
+    html! {
+        @for (label, name) in [(&*format!("{label}, of {MIN_PASSPHRASE} characters or more"), "passphrase"), ("And again", "again")] {
+            label { (label) input type="password" name=(name) required minlength=(MIN_PASSPHRASE) autocomplete="new-password"; }
         }
     }
 }
 
 fn date(day: Option<Day>, otherwise: &str) -> String {
-    day.map_or(otherwise.to_owned(), |day| day.format("%-d %b %Y"))
+    day.map_or(otherwise.to_owned(), Day::in_words)
 }
 
 fn line(report: &Report) -> Markup {
@@ -122,13 +134,13 @@ fn line(report: &Report) -> Markup {
 fn keys(report: &Report) -> Markup {
     html! {
         form.card method="post" {
-            h2 { "Keys" }
+            h2 { "Keys" } (parts::fresh())
             p.muted { "An open desk renews its keys by itself. Tips sealed to an earlier key still open." }
             table {
                 tr { th { "Reading key" @if let Some(serial) = report.reading_key { " " (serial + 1) } } td { "Good until " (date(report.reading_key_lapses, "a date not yet known")) } }
                 tr { th { "Mailbox keys" } td { "Signed until " (date(report.mailbox_keys_until, "a date not yet known")) } }
             }
-            button name="verb" value="rotate" disabled[!report.admin] { "Rotate the reading key now" }
+            button #rotate name="verb" value="rotate" disabled[!report.admin] { "Rotate the reading key now" }
         }
     }
 }
@@ -136,25 +148,26 @@ fn keys(report: &Report) -> Markup {
 fn rules(report: &Report) -> Markup {
     html! {
         form.card method="post" {
-            h2 { "Retention and floods" }
+            h2 { "Retention and floods" } (parts::fresh())
             label { "Days to keep a thread after its last message, unless it is on hold"
                 input type="number" name="retention_days" value=(report.retention_days) min="1" max="3650" required; }
             label { "Bits of work for a first contact: 22 is about a second on a phone, and each more doubles it"
                 input type="number" name="work_bits" value=(report.work_bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
-            button name="verb" value="rules" disabled[!report.admin] data-confirm="Save? Threads past the new limit are deleted at once." { "Save" }
+            button #rules name="verb" value="rules" disabled[!report.admin] { "Save" }
         }
     }
 }
 
 fn backup(report: &Report) -> Markup {
     html! {
-        form.card method="post" {
+        form #backup.card method="post" {
             h2 { "Backup" }
             p.muted {
                 "One encrypted file with the newsroom's keys and every thread. It opens with today's passphrases, "
                 "and keeps threads that you delete later. Restore it with " code { "lanternwire desk restore" } "."
             }
             table { tr { th { "Last backup" } td { (date(report.backed_up, "Never. Without one, losing this disk loses the keys.")) } } }
+            @if report.admin { (your_passphrase()) }
             button name="verb" value="backup" disabled[!report.admin] { "Download a backup" }
         }
     }
@@ -164,22 +177,28 @@ fn staff(report: &Report) -> Markup {
     html! {
         section.card {
             h2 { "Staff" }
-            table {
-                @for (name, admin) in &report.staff {
-                    tr {
-                        td { (name) " " @if *admin { span.badge { "administrator" } } }
-                        td.end { @if report.admin { form method="post" {
-                            input type="hidden" name="name" value=(name);
-                            button.danger name="verb" value="remove" data-confirm={ "Remove " (name) " from this desk?" } { "Remove" }
-                        } } }
+            @for (name, admin) in &report.staff {
+                @let who = html! { span { bdi { (name) } " " @if *admin { span.badge { "administrator" } } } };
+                @if report.admin {
+                    details {
+                        summary { (who) span.button.danger { "Remove…" } }
+                        form method="post" {
+                            (parts::fresh()) input type="hidden" name="name" value=(name);
+                            (your_passphrase())
+                            button.danger name="verb" value="remove" { "Remove " bdi { (name) } " from this desk" }
+                        }
                     }
+                } @else {
+                    p { (who) }
                 }
             }
             @if report.admin {
-                form method="post" {
-                    label { "Name" input name="name" required autocomplete="off"; }
-                    label { "Their passphrase" input type="password" name="passphrase" required minlength=(MIN_PASSPHRASE) autocomplete="new-password"; }
+                form #add method="post" {
+                    h3 { "Add a colleague" } (parts::fresh())
+                    label { "Name" input name="name" required autocomplete="off" dir="auto"; }
+                    (new_passphrase("Their passphrase"))
                     label.inline { input type="checkbox" name="admin"; "Administrator" }
+                    (your_passphrase())
                     button name="verb" value="add" { "Add" }
                 }
             }
@@ -189,11 +208,9 @@ fn staff(report: &Report) -> Markup {
 
 fn passphrase() -> Markup {
     html! {
-        form.card method="post" {
-            h2 { "Your passphrase" }
-            label { "Current" input type="password" name="current" required autocomplete="current-password"; }
-            label { "New, of " (MIN_PASSPHRASE) " characters or more"
-                input type="password" name="passphrase" required minlength=(MIN_PASSPHRASE) autocomplete="new-password"; }
+        form #renew.card method="post" {
+            h2 { "Change your passphrase" } (parts::fresh())
+            (your_passphrase()) (new_passphrase("A new one"))
             button name="verb" value="passphrase" { "Change it" }
         }
     }

@@ -1,0 +1,109 @@
+//! Whether tips can reach the desk, and what needs doing, in plain words.
+
+use lanternwire_inbox::PERIODS_AHEAD;
+use serde::Serialize;
+
+use crate::{CanaryReport, Day, Desk, Report};
+
+/// How long after the last backup the desk asks for another.
+const BACKUP_DAYS: u32 = 30;
+
+/// How long a desk that has just opened waits for its mailbox before it calls that an outage.
+pub(crate) const REACHING_ROUNDS: u64 = 4;
+
+/// The worst thing that is known of the way from a phone to this desk's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Line {
+    DiskFailing,
+    MailboxUnreachable,
+    MailboxStalled,
+    Fetching,
+    CanaryMissing,
+    Reaching,
+    Untested,
+    Open,
+}
+
+impl Desk {
+    pub(crate) fn line(&self) -> (Line, CanaryReport) {
+        let inbox = self.inbox.summary();
+        let canary = self.canary.report(inbox.round);
+        let line = match canary {
+            _ if self.unsaved.failing => Line::DiskFailing,
+            _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
+                Line::MailboxUnreachable
+            }
+            _ if inbox.stalled => Line::MailboxStalled,
+            _ if inbox.caught_up && inbox.tips_waiting > 0 => Line::Fetching,
+            CanaryReport::Missing { .. } => Line::CanaryMissing,
+            _ if !inbox.caught_up => Line::Reaching,
+            CanaryReport::Arrived { .. } => Line::Open,
+            _ => Line::Untested,
+        };
+        let cut = matches!(line, Line::MailboxUnreachable | Line::MailboxStalled);
+        (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
+    }
+
+    fn has_tried(&self) -> bool {
+        self.inbox.summary().caught_up || self.waited
+    }
+
+    pub(crate) fn warnings(&self, report: &Report) -> Vec<String> {
+        let Report { replicas_up, replicas, canary, line, .. } = report;
+        let mut warnings = Vec::new();
+        if self.unsaved.failing {
+            warnings.push(
+                "The disk is full or failing. New tips wait at the mailbox until there is room."
+                    .into(),
+            );
+        }
+        if self.has_tried() && replicas_up < replicas {
+            warnings.push(format!(
+                "{replicas_up} of {replicas} mailbox replicas answer, and tips need two. Check \
+                 this machine's connection, then tell whoever runs them."
+            ));
+        }
+        if *line == Line::MailboxStalled {
+            warnings.push(
+                "The mailbox answers but can't store, so tips wait. Its disks may be full.".into(),
+            );
+        }
+        if let CanaryReport::Missing { .. } = canary {
+            warnings.push(format!(
+                "{canary}. Sources may not be getting through: check the coalition's status page."
+            ));
+        }
+        warnings.extend(self.store.damaged.iter().map(|file| {
+            format!(
+                "Some threads were lost in a damaged file. Tips that the mailbox still held are \
+                 back. For the rest, restore a backup into another folder. This warning stays \
+                 until data/{file} is moved out of the desk's folder."
+            )
+        }));
+        // Half of the least time that a desk in touch with its mailbox ever has in hand.
+        let params = &self.network.params;
+        let notice = Day::of(
+            params.round_ms * params.keep_rounds.min(PERIODS_AHEAD * params.key_rounds) / 2,
+        );
+        if let Some(day) = self.settings.lapses.filter(|day| day.0 < self.today.0 + notice.0) {
+            warnings.push(format!(
+                "The newsroom's keys last until {}, and then sources can't write. Leave the desk \
+                 unlocked until it reaches its mailbox, which renews them.",
+                day.in_words()
+            ));
+        }
+        match self.settings.backed_up {
+            _ if !report.admin => {}
+            None => warnings.push(
+                "No backup of this desk is on record. Make one: nobody can replace its keys."
+                    .into(),
+            ),
+            Some(day) if day.0 + BACKUP_DAYS < self.today.0 => {
+                warnings.push("The last backup is over a month old. Make another.".into())
+            }
+            Some(_) => {}
+        }
+        warnings
+    }
+}

@@ -1,0 +1,210 @@
+//! What the desk remembers of someone who is signed in, and how their forms are answered.
+
+use std::collections::VecDeque;
+use std::str::FromStr;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
+use axum::http::request::Parts;
+use axum::response::Redirect;
+use lanternwire_machine::Io;
+use lanternwire_protocol::codec;
+use serde::Deserialize;
+
+use super::confirm::Question;
+use super::{App, parts};
+use crate::draft::mark_of;
+use crate::service::hold;
+use crate::{Desk, Error, Login, ThreadId};
+
+/// A request from someone who is signed in.
+pub(super) struct Visit {
+    pub(super) app: App,
+    session: Arc<Session>,
+}
+
+/// One browser's. Its tabs share it, so whatever a page depends on has a number in that page.
+pub(super) struct Session {
+    memory: Mutex<Memory>,
+    /// How each form went. It is held while one acts.
+    acted: Mutex<Recent<Outcome>>,
+}
+
+pub(super) struct Memory {
+    pub(super) login: Login,
+    pub(super) searches: Recent<String>,
+    pub(super) questions: Recent<Arc<Question>>,
+    /// The threads of each deletion, for undoing it.
+    pub(super) deletions: Recent<Vec<ThreadId>>,
+    pub(super) flash: Option<Flash>,
+}
+
+/// Where a form leads, and what is said there.
+#[derive(Clone)]
+pub(super) struct Outcome {
+    pub(super) next: String,
+    pub(super) flash: Option<Flash>,
+}
+
+/// Shown once, on the next page.
+#[derive(Clone)]
+pub(super) enum Flash {
+    Good(String),
+    Bad(String),
+    /// With the deletion's number.
+    Deleted(String, u64),
+    /// Text whose thread has been erased.
+    Orphan(String),
+}
+
+/// The last few of something, each under a number.
+pub(super) struct Recent<T>(VecDeque<(u64, T)>);
+
+#[derive(Deserialize)]
+#[serde(transparent)]
+pub(super) struct Fields(Vec<(String, String)>);
+
+impl Session {
+    pub(super) fn new(login: Login, flash: Option<Flash>) -> Arc<Self> {
+        let (searches, questions, deletions, acted) = Default::default();
+        let memory = Mutex::new(Memory { login, searches, questions, deletions, flash });
+        Arc::new(Self { memory, acted })
+    }
+}
+
+impl FromRequestParts<App> for Visit {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
+        Self::of(app, &parts.headers)
+    }
+}
+
+impl Visit {
+    pub(super) fn of(app: &App, headers: &HeaderMap) -> Result<Self, Error> {
+        // The page's own refreshes must not keep an abandoned session alive.
+        let sessions = &app.sessions;
+        let session =
+            if is_background(headers) { sessions.peek(headers) } else { sessions.get(headers) };
+        Ok(Self { app: app.clone(), session: session.ok_or(Error::Locked)? })
+    }
+
+    pub(super) fn memory(&self) -> MutexGuard<'_, Memory> {
+        hold(&self.session.memory)
+    }
+
+    /// It blocks, so it belongs inside [`super::blocking`].
+    pub(super) fn with<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Desk, &Login, &mut Io) -> Result<R, Error> + Send + 'static,
+    ) -> Result<R, Error> {
+        let login = self.memory().login.clone();
+        self.app.service.with(move |desk, io| work(desk, &login, io))
+    }
+
+    /// Acts on a form once. If the same form comes again, it is answered as it was the first time.
+    /// One that is refused leads `back`, where it says why.
+    pub(super) fn once(
+        &self,
+        form: &Fields,
+        back: String,
+        act: impl FnOnce() -> Result<Outcome, Error>,
+    ) -> Result<Redirect, Error> {
+        let (mut acted, number) = (hold(&self.session.acted), mark_of(&codec::bare(&form.0)));
+        let outcome = match acted.get(number).cloned().map_or_else(act, Ok) {
+            Ok(outcome) => acted.put(number, outcome).clone(),
+            Err(Error::Locked) => return Err(Error::Locked),
+            Err(error) => Outcome::to(back).with(Flash::Bad(parts::sentence(&error))),
+        };
+        self.memory().flash = outcome.flash;
+        Ok(Redirect::to(&outcome.next))
+    }
+
+    /// For what would let whoever finds an unlocked screen keep the desk's secrets.
+    pub(super) fn check(&self, passphrase: &str) -> Result<(), Error> {
+        let me = self.memory().login.name().to_owned();
+        self.app.service.check(&me, passphrase).map(drop).map_err(|error| match error {
+            Error::Login => Error::WrongPassphrase,
+            error => error,
+        })
+    }
+}
+
+impl Outcome {
+    pub(super) fn to(next: String) -> Self {
+        Self { next, flash: None }
+    }
+
+    pub(super) fn with(self, flash: Flash) -> Self {
+        Self { flash: Some(flash), ..self }
+    }
+
+    pub(super) fn saying(self, news: impl Into<String>) -> Self {
+        self.with(Flash::Good(news.into()))
+    }
+}
+
+impl<T> Recent<T> {
+    const MOST: usize = 64;
+
+    pub(super) fn add(&mut self, value: T) -> u64 {
+        let number = rand::random();
+        self.put(number, value);
+        number
+    }
+
+    pub(super) fn put(&mut self, number: u64, value: T) -> &T {
+        self.take(number);
+        self.0.truncate(Self::MOST - 1);
+        self.0.push_front((number, value));
+        &self.0[0].1
+    }
+
+    pub(super) fn get(&self, number: u64) -> Option<&T> {
+        self.iter().find(|(held, _)| *held == number).map(|(_, value)| value)
+    }
+
+    pub(super) fn take(&mut self, number: u64) -> Option<T> {
+        let place = self.0.iter().position(|(held, _)| *held == number)?;
+        self.0.remove(place).map(|(_, value)| value)
+    }
+
+    /// The oldest first.
+    pub(super) fn iter(&self) -> impl Iterator<Item = &(u64, T)> {
+        self.0.iter().rev()
+    }
+}
+
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl Fields {
+    pub(super) fn all(&self, wanted: &'static str) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(move |(name, _)| name == wanted).map(|(_, value)| value.as_str())
+    }
+
+    pub(super) fn get(&self, wanted: &'static str) -> &str {
+        self.all(wanted).next().unwrap_or_default()
+    }
+
+    pub(super) fn has(&self, wanted: &'static str) -> bool {
+        !self.get(wanted).is_empty()
+    }
+
+    pub(super) fn parse<T: FromStr>(&self, wanted: &'static str) -> Option<T> {
+        self.get(wanted).trim().parse().ok()
+    }
+
+    /// Browsers send each line break as CRLF, whatever was typed.
+    pub(super) fn text(&self, wanted: &'static str) -> String {
+        self.get(wanted).replace("\r\n", "\n")
+    }
+}
+
+pub(super) fn is_background(headers: &HeaderMap) -> bool {
+    headers.contains_key("x-background")
+}

@@ -1,0 +1,129 @@
+//! A disk that is full, damaged or lost.
+
+use super::*;
+
+impl Office {
+    fn set_full(&mut self, full: bool) {
+        self.rig.world.disk(self.desk).set_full(full);
+    }
+
+    /// A copy of the disk with the first file of that name cut to half its length.
+    fn damaged(&mut self, name: &str) -> MemoryDisk {
+        let mut disk = self.disk();
+        let (file, bytes) =
+            files(&mut disk).into_iter().find(|(file, _)| file.starts_with(name)).unwrap();
+        disk.truncate(&file, (bytes.len() as u64 / 2).min(12)).unwrap();
+        disk.sync(&file).unwrap();
+        disk
+    }
+
+    pub fn reopen_damaged(&mut self, name: &str) {
+        let disk = self.damaged(name);
+        self.opens(disk.clone(), "Ada", PASSPHRASE).unwrap();
+        self.rig.restart_on(self.desk, disk);
+        self.rig.run(4);
+    }
+}
+
+#[test]
+fn a_reply_that_a_full_disk_refuses_is_never_sent_and_no_promise_is_made() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    office.set_full(true);
+    let error = office.with(|desk, ada, io| desk.reply(ada, thread, "refused", io)).unwrap_err();
+    assert!(!error.to_string().contains("will be saved"), "{error}");
+    office.set_full(false);
+    office.with(|desk, ada, io| desk.reply(ada, thread, "again", io)).unwrap();
+    office.rig.run(6);
+    assert_eq!(office.rig.replies(0, &mut source), ["again"]);
+}
+
+#[test]
+fn no_change_that_a_full_disk_refuses_seems_to_have_been_made() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    let [bo, cy] = ["Bo", "Cy"].map(|name| Member::new(name, PASSPHRASE, false).unwrap());
+    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+    office.set_full(true);
+    office.with(|desk, ada, io| {
+        assert!(desk.change(ada, &[thread], Change::Hold(true), io).is_err());
+        assert!(desk.configure(ada, 365, 8, io).is_err());
+        assert!(desk.add_member(ada, cy, io).is_err());
+        assert!(desk.remove_member(ada, "Bo", io).is_err());
+    });
+    office.set_full(false);
+    office.rig.run(1);
+    let report = office.with(|desk, ada, _| desk.report(ada)).unwrap();
+    assert_eq!(report.staff, [("Ada".into(), true), ("Bo".into(), false)]);
+    assert_eq!((report.retention_days, office.list(Folder::Held, "").total), (90, 0));
+    let disk = office.disk();
+    office.opens(disk, "Bo", PASSPHRASE).unwrap();
+}
+
+#[test]
+fn a_desk_on_a_full_disk_can_be_backed_up() {
+    let mut office = office();
+    office.tip("tip");
+    office.set_full(true);
+    let backup = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
+    office.restore(&backup);
+    assert_eq!(office.previews(Folder::All, ""), ["tip"]);
+}
+
+#[test]
+fn a_damaged_cache_is_rebuilt_and_no_tip_is_doubled() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    for cache in ["owed", "ledger"] {
+        office.reopen_damaged(cache);
+        assert_eq!(office.states(thread), [State::Read], "{cache}");
+    }
+}
+
+#[test]
+fn a_damaged_page_is_set_aside_and_its_tips_return_from_the_mailbox() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.reopen_damaged("threads");
+    assert_eq!(office.states(thread), [State::Recovered]);
+    let warnings = office.with(|desk, ada, _| desk.report(ada)).unwrap().warnings;
+    assert!(warnings.iter().any(|one| one.contains("damaged-threads")), "{warnings:?}");
+}
+
+#[test]
+fn damaged_keys_point_to_the_backup_and_not_to_starting_again() {
+    let mut office = office();
+    for name in ["settings", "staff"] {
+        let disk = office.damaged(name);
+        let advice = office.opens(disk, "Ada", PASSPHRASE).unwrap_err().to_string();
+        assert!(advice.contains("backup") && !advice.contains("aside"), "{advice}");
+    }
+}
+
+#[test]
+fn a_tip_that_nobody_opened_is_still_unread_after_a_restore() {
+    let mut office = office();
+    let backup = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
+    office.tip("never opened");
+    office.restore(&backup);
+    assert_eq!(office.previews(Folder::Unread, ""), ["never opened"]);
+}
+
+#[test]
+fn after_a_power_cut_in_a_change_of_passphrase_the_one_that_opens_the_desk_goes_on_opening_it() {
+    const NEW: &str = "a quite different passphrase";
+    let mut office = office();
+    let before = office.disk();
+    // After the settings list both, and the staff file only the new one.
+    office.rig.world.crash_after(office.desk, 8);
+    let renewed = Member::new("Ada", NEW, true).unwrap();
+    office.with(|desk, ada, io| desk.change_passphrase(ada, renewed, io)).ok();
+    let mut disk = office.disk();
+    assert_ne!(files(&mut disk), files(&mut before.clone()));
+    for _ in 0..2 {
+        on_disk(&mut disk, &mut office.rig, |io| {
+            Desk::unlock("Ada", NEW, io).and_then(|(mut desk, _)| desk.take(&[], io)).unwrap();
+        });
+    }
+}

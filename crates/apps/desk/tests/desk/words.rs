@@ -1,0 +1,86 @@
+//! Names, searches and exports, in the forms in which people really type and open them.
+
+use super::*;
+
+#[test]
+fn search_finds_a_word_however_its_accents_and_apostrophes_were_typed() {
+    let mut office = office();
+    let text =
+        format!("{}Ask Muñoz, O’Dwyer and D`Arcy in İzmir, cafe\u{301}.", "Well. ".repeat(40));
+    let (_, thread) = office.tip(&text);
+    office.tip("plain resume of O'Neill");
+    for words in
+        ["MUÑOZ", "Munoz", "café", "O'Dwyer", "d’arcy", "izmir", "résumé", "O’Neill", "ｐｌａｉｎ"]
+    {
+        assert_eq!(office.list(Folder::All, words).total, 1, "{words}");
+    }
+    assert!(office.previews(Folder::All, "munoz")[0].contains("Muñoz"));
+    office.change(thread, Change::Notes("See Łukasz".into()));
+    assert_eq!(office.list(Folder::All, "lukasz").total, 1);
+}
+
+#[test]
+fn staff_may_have_any_real_name_and_spellings_of_one_name_are_one_member() {
+    let mut office = office();
+    let mut add = |name| {
+        office.with(|desk, ada, io| desk.add_member(ada, Member::new(name, PASSPHRASE, false)?, io))
+    };
+    add("Siobhán O'Brien").unwrap();
+    add("लक्ष्मी").unwrap();
+    assert!(matches!(add("siobhan  o’brien"), Err(Error::NameTaken)));
+    let disk = office.disk();
+    let login = office.opens(disk, "SIOBHAN O’BRIEN", "ｌａｎｔｅｒｎ\u{3000}wire harbour heron");
+    assert_eq!(login.unwrap().name(), "Siobhán O'Brien");
+}
+
+#[test]
+fn a_name_that_is_blank_or_commands_the_display_is_refused() {
+    for name in ["", " ", "\u{3164}", "\u{200b}", ". .", "Ada\u{202e}", "Ada\x1b[2J"] {
+        assert!(matches!(Member::new(name, PASSPHRASE, false), Err(Error::BadName)), "{name:?}");
+    }
+}
+
+#[test]
+fn no_cell_of_an_export_is_a_formula_whichever_separator_opens_it() {
+    let mut office = office();
+    let (_, thread) = office.tip("a;=1+1\n=2+2\r\n +3\t@x;\"=4\";-5");
+    let csv = Format::Csv.write(&[office.with(|desk, ada, _| desk.thread(ada, thread)).unwrap()]);
+    for cell in csv.split([';', '\t', '\n']) {
+        let start = cell.trim_start_matches([' ', '"']);
+        assert!(!start.starts_with(['=', '+', '-', '@']), "{cell}");
+    }
+}
+
+#[test]
+fn every_export_says_which_zone_its_days_are_in() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    let view = [office.with(|desk, ada, _| desk.thread(ada, thread)).unwrap()];
+    for format in [Format::Txt, Format::Json, Format::Csv] {
+        assert!(format.write(&view).contains("UTC"), "{format:?}");
+    }
+}
+
+#[test]
+fn a_reply_with_nothing_to_see_is_refused() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    for blank in [" \n", "\u{feff}", "\u{200b}\u{3164}"] {
+        assert!(office.with(|desk, ada, io| desk.reply(ada, thread, blank, io)).is_err());
+    }
+}
+
+#[test]
+fn notes_replace_your_own_but_not_a_colleagues() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
+    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+    let disk = office.disk();
+    let bo = office.opens(disk, "Bo", PASSPHRASE).unwrap();
+    office.change(thread, Change::Notes("a first try".into()));
+    office.change(thread, Change::Notes("hers".into()));
+    let mut write = |change| office.with(|desk, _, io| desk.change(&bo, &[thread], change, io));
+    assert!(matches!(write(Change::Notes("his".into())), Err(Error::ColleaguesNotes)));
+    write(Change::Notes("hers, and his".into())).unwrap();
+}
