@@ -3,7 +3,8 @@
 use std::io::Result;
 
 /// A flat folder of files. Any call may fail, and after a crash any write that was not followed
-/// by [`Disk::sync`] may be missing or torn.
+/// by [`Disk::sync`] may be missing or torn. A failed sync may lose such writes for good, even if
+/// they can still be read and the next sync succeeds.
 pub trait Disk {
     /// The names of all files, in order.
     fn list(&mut self) -> Result<Vec<String>>;
@@ -27,6 +28,40 @@ pub trait Disk {
 
     /// Removes a file, if it exists.
     fn remove(&mut self, name: &str) -> Result<()>;
+}
+
+impl<D: Disk + ?Sized> Disk for &mut D {
+    fn list(&mut self) -> Result<Vec<String>> {
+        (**self).list()
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        (**self).size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        (**self).read(name, offset, len)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        (**self).write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        (**self).truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        (**self).sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        (**self).rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        (**self).remove(name)
+    }
 }
 
 /// A disk that shows each change to a closure first. An error from the closure stops the change.

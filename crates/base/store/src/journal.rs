@@ -22,13 +22,15 @@ pub struct Journal<R> {
     name: String,
     version: u16,
     first: u64,
+    /// The first segment that may still have a file, after a deletion that failed.
+    undeleted: u64,
     /// Where the next record goes.
     end: Position,
     /// How much of the last segment is durable.
     durable: u64,
     /// The records past `durable`. An operating system may drop the pages of a failed sync and
-    /// report the next sync as good, so they are written again.
-    unsynced: Vec<Vec<u8>>,
+    /// report the next sync as good, so they are read from here, and written again.
+    unsynced: Vec<(Position, Vec<u8>)>,
     /// A call failed, so the file past `durable` may hold anything.
     in_doubt: bool,
     /// A roll failed, so the next segment may exist and this one must not grow.
@@ -73,6 +75,7 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
             name: name.to_owned(),
             version,
             first: first.unwrap_or(0),
+            undeleted: first.unwrap_or(0),
             end: Position { segment: last.unwrap_or(0), offset: FIRST_RECORD },
             durable: FIRST_RECORD,
             unsynced: Vec::new(),
@@ -99,10 +102,8 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         if self.end.offset < last.len {
             let bytes = last.len - self.end.offset;
             tracing::warn!(file = last.file, bytes, "dropped a write that a crash left unfinished");
-            disk.truncate(&last.file, self.end.offset).map_err(Error::disk(&last.file))?;
         }
-        // What a killed process wrote but never synced is about to be acted on.
-        disk.sync(&last.file).map_err(Error::disk(&last.file))?;
+        last.settle(disk, durable..self.end.offset)?;
         self.durable = self.end.offset;
         if version < self.version {
             self.roll(disk)?;
@@ -120,13 +121,16 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         for number in from.max(self.first)..=self.end.segment {
             let segment = self.segment(disk, number)?;
             let (_, durable) = segment.header(disk, self.version)?;
-            let end = if number == self.end.segment { self.end.offset } else { segment.len };
+            let end = if number == self.end.segment { self.durable } else { segment.len };
             let mut offset = FIRST_RECORD;
             while offset < end.max(durable) {
                 let (record, len) = decode(&segment, disk, offset)?;
                 visit(Position { segment: number, offset }, record);
                 offset += len;
             }
+        }
+        for (at, frame) in self.unsynced.iter().filter(|(at, _)| at.segment >= from) {
+            visit(*at, decode_body(&self.file(at.segment), at.offset, &frame[RECORD_HEADER..])?);
         }
         Ok(())
     }
@@ -144,7 +148,7 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         let frame = segment::frame(at, record).map_err(Error::disk(&file))?;
         self.attempt(disk, |disk| disk.write(&file, at.offset, &frame))?;
         self.end.offset += frame.len() as u64;
-        self.unsynced.push(frame);
+        self.unsynced.push((at, frame));
         Ok(at)
     }
 
@@ -174,10 +178,8 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         let file = self.file(self.end.segment);
         if std::mem::replace(&mut self.in_doubt, true) {
             disk.truncate(&file, self.end.offset).map_err(Error::disk(&file))?;
-            let mut offset = self.durable;
-            for frame in &self.unsynced {
-                disk.write(&file, offset, frame).map_err(Error::disk(&file))?;
-                offset += frame.len() as u64;
+            for (at, frame) in &self.unsynced {
+                disk.write(&file, at.offset, frame).map_err(Error::disk(&file))?;
             }
         }
         step(disk).map_err(Error::disk(&file))?;
@@ -187,6 +189,10 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
 
     /// Reads the record that `append` or a replay placed at `at`.
     pub fn read(&self, disk: &mut dyn Disk, at: Position) -> Result<R, Error> {
+        if let Ok(index) = self.unsynced.binary_search_by_key(&at, |(at, _)| *at) {
+            let body = &self.unsynced[index].1[RECORD_HEADER..];
+            return decode_body(&self.file(at.segment), at.offset, body);
+        }
         Ok(decode(&self.segment(disk, at.segment)?, disk, at.offset)?.0)
     }
 
@@ -207,10 +213,11 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
     /// Deletes the segments numbered below `segment`, but never the last. Sync any record that
     /// replaces theirs first. This needs no free space.
     pub fn drop_before(&mut self, disk: &mut dyn Disk, segment: u64) -> Result<(), Error> {
-        while self.first < segment.min(self.end.segment) {
-            let file = self.file(self.first);
+        self.first = segment.clamp(self.first, self.end.segment);
+        while self.undeleted < self.first {
+            let file = self.file(self.undeleted);
             disk.remove(&file).map_err(Error::disk(&file))?;
-            self.first += 1;
+            self.undeleted += 1;
         }
         Ok(())
     }
@@ -244,8 +251,11 @@ fn decode<R: BorshDeserialize>(
     disk: &mut dyn Disk,
     offset: u64,
 ) -> Result<(R, u64), Error> {
-    let damaged = |what| Error::damaged(&segment.file, offset, what);
-    let body = segment.record(disk, offset)?.ok_or_else(|| damaged("a stored record is wrong"))?;
-    let record = borsh::from_slice(&body).map_err(|_| damaged("a record doesn't decode"))?;
-    Ok((record, (RECORD_HEADER + body.len()) as u64))
+    let wrong = || Error::damaged(&segment.file, offset, "a stored record is wrong");
+    let body = segment.record(disk, offset)?.ok_or_else(wrong)?;
+    Ok((decode_body(&segment.file, offset, &body)?, (RECORD_HEADER + body.len()) as u64))
+}
+
+fn decode_body<R: BorshDeserialize>(file: &str, offset: u64, body: &[u8]) -> Result<R, Error> {
+    borsh::from_slice(body).map_err(|_| Error::damaged(file, offset, "a record doesn't decode"))
 }

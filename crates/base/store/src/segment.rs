@@ -4,6 +4,9 @@
 //! torn tail (bad bytes at or past the mark) from damage (bad bytes before it). Every checksum
 //! covers its own position, so bytes that were right somewhere else are wrong here.
 
+use std::io::ErrorKind;
+use std::ops::Range;
+
 use borsh::BorshSerialize;
 use lanternwire_machine::Disk;
 
@@ -14,6 +17,8 @@ pub const MARK_AT: u64 = 8;
 pub const FIRST_RECORD: u64 = 20;
 /// A record's length and checksum.
 pub const RECORD_HEADER: usize = 8;
+/// How much is copied at a time.
+const PIECE: u64 = 1 << 20;
 
 /// The contents of a segment without records.
 pub fn empty(segment: u64, version: u16) -> Vec<u8> {
@@ -80,6 +85,23 @@ impl Segment {
         let body = self.read(disk, offset + RECORD_HEADER as u64, len as usize)?;
         let sum = checksum(Position { segment: self.number, offset }, &body);
         Ok((sum == header[4..]).then_some(body))
+    }
+
+    /// Makes the bytes in `tail` durable, and the file's last.
+    ///
+    /// A killed process may have left them unsynced, and they are about to be acted on. If its last
+    /// sync failed they may be readable and yet never reach the disk, so they are written again.
+    pub fn settle(&self, disk: &mut dyn Disk, tail: Range<u64>) -> Result<(), Error> {
+        disk.truncate(&self.file, tail.end).map_err(Error::disk(&self.file))?;
+        for at in tail.clone().step_by(PIECE as usize) {
+            let bytes = self.read(disk, at, PIECE.min(tail.end - at) as usize)?;
+            match disk.write(&self.file, at, &bytes) {
+                // Where even an overwrite needs room, a server must still start: it owes answers.
+                Err(error) if error.kind() == ErrorKind::StorageFull => break,
+                written => written.map_err(Error::disk(&self.file))?,
+            }
+        }
+        disk.sync(&self.file).map_err(Error::disk(&self.file))
     }
 
     fn read(&self, disk: &mut dyn Disk, offset: u64, len: usize) -> Result<Vec<u8>, Error> {

@@ -4,6 +4,7 @@
 //! sequence of calls, every run is the same.
 
 mod faults;
+mod flaky;
 mod host;
 mod line;
 mod traffic;
@@ -16,6 +17,7 @@ use lanternwire_machine::{Address, Duration, Io, Machine, NodeId, Origin, Rng};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
+pub use flaky::{Cache, Flaky, Odds};
 use host::{Hosted, Server};
 pub use line::Line;
 use traffic::{Arrival, Traffic};
