@@ -25,7 +25,7 @@ LIES = {
     "target_source",
     "drop_then_notice",
 }
-DISK_FAULTS = {"wipe_disk", "old_disk", "full_disk"}
+DISK_FAULTS = {"wipe_disk", "old_disk", "full_disk", "sync_fails", "flaky_disk"}
 # A host that is short of CPU can break these, and no others.
 TIMED = {"delivered late", "sound link named", "sound relay suspended", "liar expelled late"}
 # A batch of this many packets crosses a link in pieces, on side connections.

@@ -11,11 +11,11 @@ use lanternwire_machine::{Disk, Machine, Wall};
 use lanternwire_node::{Handle, Options};
 use lanternwire_store::FileDisk;
 use lanternwire_trial::{Cast, Cue, FaultKind, Node, Phase, Role, Stage, Usage};
+use lanternwire_world::{Cache, Flaky};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::Signal;
 use nix::sys::time::TimeValLike as _;
 
-use crate::forgetful::Forgetful;
 use crate::setup::{Bulletin, Folder, Setup};
 use crate::{now_ms, tape};
 
@@ -63,7 +63,9 @@ impl Args {
 
         let disk = FileDisk::open(folder.disk(node))?;
         let driver = if cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Restart) {
-            open(&stage, node, options, Forgetful::new(disk))?
+            // Killing the process then loses unsynced writes, as a power cut would.
+            let cache = Cache::holding_every_write(cast.plan.rng("disk"));
+            open(&stage, node, options, Flaky { disk, cache })?
         } else {
             open(&stage, node, options, disk)?
         };

@@ -9,7 +9,6 @@
 mod anonymity;
 mod chart;
 mod child;
-mod forgetful;
 mod hosts;
 mod hub;
 mod output;

@@ -124,6 +124,20 @@ fn a_dropper_is_expelled_and_the_files_say_so() {
 }
 
 #[test]
+fn relays_whose_syncs_fail_live_on_and_accept_nothing_meanwhile() {
+    let folder = folder_with(&format!(
+        r#"{QUIET}
+        fault = [{{ at_s = 0, for_s = 4, kind = "sync_fails", role = "relay", count = 10 }}]"#
+    ));
+    let said = Lab::start(folder.path(), "out", &[]).ends_with(0);
+    assert!(!said.contains("processes that ended"), "{said}");
+    let report = json(folder.path().join("out/report.json")).remove(0);
+    // The first round's packets can get no receipt until the fault has ended.
+    assert!(report["wait_rounds"]["max"].as_f64() > Some(3.0), "{said}");
+    assert!(report["messages_shown"].as_u64() > Some(0), "{said}");
+}
+
+#[test]
 fn a_host_that_is_killed_takes_its_nodes_with_it_and_can_rejoin() {
     let folder = folder_with(QUIET);
     // These hosts listen on every address, so they keep below the ports that other tests' labs draw.

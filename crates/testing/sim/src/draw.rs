@@ -25,11 +25,12 @@ pub fn draw(seed: u64) -> Scenario {
     };
     let round_s = network.round_ms as f64 / 1000.0;
     let adversaries = adversaries(&network, round_s, rng);
-    let faults = faults(&network, &adversaries, round_s, rng);
+    let mut faults = faults(&network, &adversaries, round_s, rng);
     // Long enough for several repairs.
     if network.epoch_rounds == 30 && rng.random() {
         network.epoch_rounds = 50;
     }
+    faults.extend(failing_disks(&network, &adversaries, round_s, rng));
     Scenario {
         name: format!("seed-{seed}"),
         seed,
@@ -89,8 +90,6 @@ fn adversaries(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<Adversary> {
 
 fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -> Vec<FaultBlock> {
     use FaultRole::{Authority, Mailbox, Newsroom, Relay};
-    let liars = hostile.iter().filter(|block| block.role == HostileRole::Authority);
-    let honest_seats = network.authorities - liars.map(|block| block.count).sum::<u32>();
     let mut blocks: Vec<FaultBlock> = Vec::new();
     for _ in 0..rng.random_range(0..=5) {
         let role = pick(rng, &[Relay, Relay, Relay, Authority, Authority, Mailbox, Newsroom]);
@@ -101,13 +100,7 @@ fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -
         if kind == FaultKind::Drain && role != Relay || loses_only_copy && second_loss {
             continue;
         }
-        let most = match role {
-            _ if loses_only_copy => 1,
-            Relay => 6,
-            Authority => honest_seats,
-            Mailbox => 3,
-            _ => network.newsrooms,
-        };
+        let most = if loses_only_copy { 1 } else { most_at_once(role, network, hostile) };
         let rounds = pick(rng, &[0.3, 0.45, 1.0, 2.5, 6.0, 15.0]);
         let repeats = !loses_only_copy && rng.random_bool(0.25);
         let sign = pick(rng, &[-1.0, 1.0]);
@@ -124,4 +117,40 @@ fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -
         });
     }
     blocks
+}
+
+/// Up to two spells in which disk calls fail and the processes live on.
+fn failing_disks(
+    network: &Sizes,
+    hostile: &[Adversary],
+    round_s: f64,
+    rng: &mut Rng,
+) -> Vec<FaultBlock> {
+    use FaultRole::{Authority, Mailbox, Newsroom, Relay};
+    let spells = pick(rng, &[0, 0, 1, 2]);
+    let spell = |_| {
+        let role = pick(rng, &[Relay, Authority, Mailbox, Newsroom]);
+        FaultBlock {
+            at_s: rng.random_range(0..ROUNDS * 80) as f64 * round_s / 100.0,
+            kind: pick(rng, &[FaultKind::SyncFails, FaultKind::FlakyDisk]),
+            role,
+            count: rng.random_range(1..=most_at_once(role, network, hostile)),
+            for_s: Some(pick(rng, &[0.45, 2.5, 6.0, 15.0, 30.0]) * round_s),
+            every_s: None,
+            ms: None,
+            ppm: None,
+            in_turn: false,
+        }
+    };
+    (0..spells).map(spell).collect()
+}
+
+fn most_at_once(role: FaultRole, network: &Sizes, hostile: &[Adversary]) -> u32 {
+    let liars = hostile.iter().filter(|block| block.role == HostileRole::Authority);
+    match role {
+        FaultRole::Relay => 6,
+        FaultRole::Authority => network.authorities - liars.map(|block| block.count).sum::<u32>(),
+        FaultRole::Mailbox => 3,
+        _ => network.newsrooms,
+    }
 }

@@ -123,10 +123,10 @@ impl Simulation {
         let (Down { since_ms, is_drained, .. }, now_ms) = (self.faults.down[&node], self.now_ms());
         let kind = if is_drained { FaultKind::Drain } else { FaultKind::Restart };
         if let Err(error) = self.world.start(self.nodes[&node]) {
-            // A server may refuse to start on a full disk. Its supervisor tries again.
+            // A server may refuse to start on a full or failing disk. Its supervisor tries again.
             let time = self.time().unwrap_or_default();
             let mut faults = self.stage.cast.plan.faults_of(node);
-            if faults.any(|fault| fault.kind == FaultKind::FullDisk && fault.covers(time)) {
+            if faults.any(|fault| fault.kind.fails_disk() && fault.covers(time)) {
                 return;
             }
             self.broken.push(format!("{node} can't start again: {error}"));

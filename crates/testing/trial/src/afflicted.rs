@@ -1,15 +1,20 @@
-//! The faults that need no help from outside a process: partitions, blocked ports, full disks and
-//! wrong clocks.
+//! The faults that need no help from outside a process: partitions, blocked ports, full or
+//! failing disks, and wrong clocks.
 //!
 //! The driver's wall clock is taken as true. Kills, pauses and lost disks are the driver's job.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use lanternwire_machine::{Action, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk};
+use lanternwire_world::{Cache, Flaky, Odds};
 
 use crate::{Cast, Cue, Fault, FaultKind, Node};
+
+/// The share of its calls that a flaky disk fails. Most tasks take several, so some get through.
+const FLAKINESS: f64 = 0.05;
 
 /// A machine that suffers its share of a plan's faults.
 pub struct Afflicted<M> {
@@ -24,6 +29,7 @@ pub struct Afflictions {
     faults: Vec<(Fault, BTreeSet<NodeId>)>,
     /// The drift from before this start, which a monotonic clock doesn't remember.
     drift_at_start: f64,
+    cache: RefCell<Cache>,
 }
 
 impl Afflictions {
@@ -35,7 +41,8 @@ impl Afflictions {
             .filter(|fault| !fault.kind.stops() && fault.kind != FaultKind::Pause)
             .map(|fault| (fault.clone(), group(fault)))
             .collect();
-        let mut new = Self { cue, faults, drift_at_start: 0.0 };
+        let cache = Cache::new(cast.plan.rng(&format!("disk of {node} at {:?}", now.wall))).into();
+        let mut new = Self { cue, faults, drift_at_start: 0.0, cache };
         new.drift_at_start = new.drift(now);
         new
     }
@@ -50,8 +57,13 @@ impl Afflictions {
 
     /// Makes a call with the clocks, disk and links as the faults leave them.
     pub fn during<T>(&self, io: &mut Io, call: impl FnOnce(&mut Io) -> T) -> T {
-        let full = self.active(FaultKind::FullDisk, io.now).next().is_some();
-        let mut disk = WatchedDisk::new(io.disk, |_, change| match change {
+        let suffers = |kind| self.active(kind, io.now).next().is_some();
+        let (full, cache) = (suffers(FaultKind::FullDisk), &mut *self.cache.borrow_mut());
+        let other_calls = if suffers(FaultKind::FlakyDisk) { FLAKINESS } else { 0.0 };
+        let sync = if suffers(FaultKind::SyncFails) { 1.0 } else { other_calls };
+        cache.odds = Odds { sync, other_calls };
+        let mut flaky = Flaky { disk: &mut *io.disk, cache };
+        let mut disk = WatchedDisk::new(&mut flaky, |_, change| match change {
             DiskChange::Write { .. } if full => Err(ErrorKind::StorageFull.into()),
             _ => Ok(()),
         });

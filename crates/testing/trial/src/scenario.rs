@@ -186,6 +186,8 @@ words! {
         SyncFails,
         /// Nothing from outside reaches a relay's public port.
         BlockPublicPort,
+        /// Any disk call fails now and then, and the process lives on.
+        FlakyDisk,
     }
 }
 

@@ -67,6 +67,11 @@ impl FaultKind {
         matches!(self, Self::WipeDisk | Self::OldDisk)
     }
 
+    /// Whether disk calls fail under a running process. One that is starting may refuse to.
+    pub fn fails_disk(self) -> bool {
+        matches!(self, Self::FullDisk | Self::SyncFails | Self::FlakyDisk)
+    }
+
     pub fn is_of_clock(self) -> bool {
         matches!(self, Self::ClockSkew | Self::ClockDrift)
     }
@@ -116,7 +121,7 @@ fn end(block: &FaultBlock, start: Duration, duration: Duration) -> Option<Durati
     let length = match block.kind {
         FaultKind::Kill | FaultKind::ClockSkew | FaultKind::ClockDrift => given?,
         FaultKind::BlockPublicPort => given?,
-        FaultKind::Pause | FaultKind::FullDisk | FaultKind::SyncFails | FaultKind::Partition => {
+        kind if kind.fails_disk() || matches!(kind, FaultKind::Pause | FaultKind::Partition) => {
             let in_ms = block.ms.map(|ms| Duration::from_secs_f64(ms.abs() / 1000.0));
             given.or(in_ms).unwrap_or(duration)
         }

@@ -39,7 +39,7 @@ impl Run<'_> {
             FaultKind::ClockSkew | FaultKind::ClockDrift => return None,
             FaultKind::Pause if end.saturating_sub(start) <= round_ms / 2 => return None,
             FaultKind::Pause | FaultKind::Partition | FaultKind::FullDisk => end,
-            FaultKind::SyncFails | FaultKind::BlockPublicPort => end,
+            FaultKind::SyncFails | FaultKind::FlakyDisk | FaultKind::BlockPublicPort => end,
             FaultKind::Kill | FaultKind::Restart | FaultKind::Drain => started,
             // The disk held the mix keys of the running epoch and of the next.
             FaultKind::WipeDisk | FaultKind::OldDisk => {

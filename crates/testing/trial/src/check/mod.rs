@@ -22,7 +22,7 @@ pub use messages::Messages;
 pub use packets::{NEVER, Packets, Sample, Waits};
 pub use sanctions::{Caught, Sanction, Sanctions};
 
-use crate::{BatchKey, Cast, Document, FaultKind, Record, Role};
+use crate::{BatchKey, Cast, Document, Record, Role};
 
 /// How many cases of one broken promise a report spells out.
 const EXAMPLES: usize = 5;
@@ -135,19 +135,19 @@ impl<'a> Run<'a> {
         longest.into_values().collect()
     }
 
-    /// A node may refuse to start on a full disk. Any other end that nobody asked for is a bug.
+    /// A node may refuse to start on a full or failing disk. Any other unasked end is a bug.
     fn crashes(&self, findings: &mut Findings) {
         let (plan, mut refusals, mut crashes) = (&self.cast.plan, Vec::new(), Vec::new());
         for (node, at_ms, how) in &self.record.crashes {
             let at = Duration::from_millis(at_ms.saturating_sub(self.zero_ms));
-            let mut full = plan.faults_of(*node).filter(|one| one.kind == FaultKind::FullDisk);
+            let mut full = plan.faults_of(*node).filter(|one| one.kind.fails_disk());
             let just_before = at.saturating_sub(plan.params.round());
             let was_full = full.any(|fault| fault.covers(at) || fault.covers(just_before));
             let cases = if was_full { &mut refusals } else { &mut crashes };
             cases.push(format!("{node} at {:.1} s ({how})", at.as_secs_f64()));
         }
         findings.broke("processes that crashed", crashes);
-        findings.notes.extend(list("processes that ended on a full disk", refusals));
+        findings.notes.extend(list("processes that ended on a full or failing disk", refusals));
     }
 
     fn bounds(&self, report: &Report, findings: &mut Findings) {
