@@ -25,21 +25,25 @@ The way out was that most old disks do give themselves away. An authority syncs 
 in the documents that it fetches. One that finds its own report for an epoch that its disk knows nothing of has proof.
 It still takes five peers if it started before the reports were due, since it then has no votes to forget.
 
-## The case that is left
+## The copy from the same epoch
 
-A copy from the same epoch still allows a fork. [The specification](../docs/spec/documents.md#agreement) gives two
-runs that look alike to the restarted authority, so no rule closes it and keeps the first column above. These ways
-out were weighed on paper, and none was built:
+That left a fork for a copy made within the epoch. The restarted authority and its three honest peers see the same in both of these runs:
 
-| Way out | Why not |
+| | The three that don't answer | Two of the five that do | Its disk |
+| --- | --- | --- | --- |
+| A sound network | Are down for good | Truly know of no decision | Is sound, and shows no vote |
+| The attack | Are cut off, and have decided with it | Voted for that decision, and deny it | Is a copy from before its vote |
+
+So no rule keeps both columns above. We first kept the first, and have now taken the second: a fork can't be undone, while
+a wait ends when one of three comes back, and the old epoch carries tips meanwhile. The test above got two documents from such a copy,
+and now gets one.
+
+| Way out | Why, or why not |
 | --- | --- |
-| Always six | It keeps "three down" only until one of the other six restarts. With four authorities, one down and one restart would stop every epoch and expulsion |
+| **Six, unless it started before the agreement could** | Chosen. Two silent liars leave exactly six peers, so they can't stop it alone |
+| The same for every number of seats | With 3*f* + 1 it needs a liar's answer. One silent seat of four and one restart would stop every epoch and expulsion for good, so those sizes keep the older rule |
 | Its own witness remembers that it has voted | It helps only if the witness isn't restored with it, and an operator's backup will often hold both |
 | The relays remember | Every agreement would wait on a majority of 300 volunteers, through servers that authorities don't admit |
-
-[Repairs](repairs.md) changed the price of the chosen rule. Agreement may now begin at almost any time, so an authority that
-starts on a disk known to be old needs six peers for most of an epoch, and not only in its last rounds. With three
-others down it waits until one returns, and the old epoch goes on. The alternative was to let a wiped disk fork a repair.
 
 ## For what
 

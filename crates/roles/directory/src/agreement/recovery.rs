@@ -8,9 +8,11 @@
 //! 2. Otherwise it votes for nothing in every view that it could have reached, waits until six
 //!    peers have left those views behind, and takes the latest of their locks.
 //!
-//! Six can't answer while three are down, so after a wait five will do. That is still safe with a
-//! sound disk, and with a lost one it tolerates one liar and not two. So five never do for an
-//! authority that may have voted and whose disk is known to be out of date.
+//! Until six answer it sits out, unless it started before this agreement could begin. Then it has
+//! no vote to forget, and after a wait five will do.
+//!
+//! With 4, 7 or any 3f + 1 seats that rule would need a liar's answer, so liars could stop every
+//! epoch after one restart. There it holds only for a disk that is known to be out of date.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,7 +88,9 @@ impl Recovery {
         now: Steady,
     ) {
         let (network, epoch) = (ledger.network(), ledger.epoch());
-        self.is_strict = self.disk_is_old && may_have_voted;
+        let honest_peers = network.seats.len() - 1 - network.liars();
+        self.is_strict =
+            may_have_voted && (self.disk_is_old || Self::peers(network) <= honest_peers);
         if self.stage == Stage::Done {
             return;
         }
@@ -108,11 +112,15 @@ impl Recovery {
         }
     }
 
-    fn is_enough(&mut self, peers: usize, network: &Network, now: Steady) -> bool {
+    /// How many peers must include an honest one that knows of any vote that matters.
+    pub fn peers(network: &Network) -> usize {
         let seats = network.seats.len();
-        let safe = (seats - network.quorum() + network.some_honest()).min(seats - 1);
+        (seats - network.quorum() + network.some_honest()).min(seats - 1)
+    }
+
+    fn is_enough(&mut self, peers: usize, network: &Network, now: Steady) -> bool {
         let patience = network.params.rounds(PATIENCE_ROUNDS).max(LEAST_PATIENCE);
-        peers >= safe
+        peers >= Self::peers(network)
             || !self.is_strict
                 && peers + 1 >= network.quorum()
                 && now - *self.short_since.get_or_insert(now) >= patience

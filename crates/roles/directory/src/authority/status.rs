@@ -58,7 +58,7 @@ fn state(authority: &Authority) -> &'static str {
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
         (Stage::Asking | Stage::Abstaining(_), _) if authority.recovery.is_strict => {
-            "its disk is out of date, so it needs more peers than a quorum to recover its votes"
+            "recovering its votes, which takes more peers than a quorum; it sits out until then"
         }
         (Stage::Asking | Stage::Abstaining(_), _) => "recovering its votes from its peers",
         (_, Some(Holdup::NoWitness)) => "waiting for its witness",

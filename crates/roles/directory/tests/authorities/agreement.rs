@@ -67,15 +67,29 @@ fn with_three_authorities_down_epochs_stay_on_schedule() {
 }
 
 #[test]
-fn with_three_down_a_fourth_that_restarts_votes_again() {
+fn with_three_down_a_fourth_that_restarts_before_it_could_have_voted_votes_again() {
     let mut rig = Rig::honest(4);
-    rig.crash(0..3);
-    rig.next_within(3);
-    rig.run_to_reports(Duration::ZERO);
-    rig.run(Duration::from_millis(15));
-    rig.crash([5]);
+    rig.next();
+    rig.crash([0, 1, 2, 5]);
     rig.start([5]);
     rig.next_within(2);
+    rig.next();
+}
+
+#[test]
+fn with_three_down_a_fourth_that_may_have_voted_waits_for_one_of_them() {
+    let mut rig = Rig::honest(4);
+    rig.next();
+    rig.crash(0..3);
+    rig.run_to_reports(Duration::ZERO);
+    rig.run(Duration::from_millis(5));
+    rig.crash([5]);
+    rig.start([5]);
+    rig.run(EPOCH * 3);
+    assert_eq!(rig.latest().epoch(), Epoch(1));
+    rig.start([0]);
+    rig.next_within(1);
+    rig.crash([0]);
     rig.next();
 }
 

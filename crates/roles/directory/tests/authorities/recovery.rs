@@ -1,6 +1,6 @@
 //! The attack that vote recovery exists to stop.
 
-use lanternwire_adversary::authority::Behaviour::Equivocate;
+use lanternwire_adversary::authority::Behaviour::{Equivocate, Silent};
 use lanternwire_directory::talk::Step;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::Epoch;
@@ -9,14 +9,17 @@ use lanternwire_world::Fate;
 
 use crate::rig::{EPOCH, ROUND, Rig, spec};
 
+/// An authority's and its witness's.
+type Disks = [MemoryDisk; 2];
+
 /// Seats 0, 1, 4 and 5 and the two liars certify epoch 3, unknown to seats 6 to 8. Seat 5 then
-/// gets `disk`, and finds itself with those three and the liars, who deny it all: a second quorum.
-fn second_quorum(disk: impl Fn(&[MemoryDisk]) -> MemoryDisk) -> Rig {
+/// gets `disks`, and finds itself with those three and the liars, who deny it all: a second quorum.
+fn second_quorum(disks: impl Fn(&[Disks]) -> Disks) -> Rig {
     let mut rig = Rig::new(1, spec(9, 10), &[(2, Equivocate), (3, Equivocate)]);
     let mut copies = Vec::new();
     for _ in 0..2 {
         rig.next();
-        copies.push(rig.world.disk(rig.authorities[5]).clone());
+        copies.push(rig.seat(5).map(|node| rig.world.disk(node).clone()));
     }
     let liars = rig.seats([2, 3]).into_iter().map(|node| (node, rig.world.disk(node).clone()));
     let liars: Vec<_> = liars.collect();
@@ -26,8 +29,9 @@ fn second_quorum(disk: impl Fn(&[MemoryDisk]) -> MemoryDisk) -> Rig {
 
     rig.crash([2, 3, 5]);
     liars.into_iter().for_each(|(node, disk)| *rig.world.disk(node) = disk);
-    let [authority, witness] = rig.seat(5);
-    (*rig.world.disk(authority), *rig.world.disk(witness)) = (disk(&copies), MemoryDisk::new());
+    for (node, disk) in rig.seat(5).into_iter().zip(disks(&copies)) {
+        *rig.world.disk(node) = disk;
+    }
     rig.world.heal();
     rig.world.partition(rig.seats([0, 1, 4]));
     rig.start([2, 3, 5]);
@@ -36,11 +40,12 @@ fn second_quorum(disk: impl Fn(&[MemoryDisk]) -> MemoryDisk) -> Rig {
 
 #[test]
 fn an_authority_that_forgot_its_votes_does_not_join_a_second_quorum() {
-    for mut rig in [second_quorum(|_| MemoryDisk::new()), second_quorum(|copies| copies[0].clone())]
-    {
+    let empty = second_quorum(|_| [(); 2].map(|()| MemoryDisk::new()));
+    let [old, from_this_epoch] = [0, 1].map(|at| second_quorum(|copies| copies[at].clone()));
+    for mut rig in [empty, old, from_this_epoch] {
         rig.run(EPOCH * 6);
         assert_eq!([5, 6].map(|seat| rig.epoch_at(seat)), [Epoch(2); 2]);
-        assert!(rig.status(5)["state"].as_str().unwrap().contains("disk is out of date"));
+        assert!(rig.status(5)["state"].as_str().unwrap().contains("sits out"));
         rig.world.heal();
         rig.next();
     }
@@ -74,6 +79,22 @@ fn a_forgotten_lock_comes_back_from_the_one_peer_that_holds_it() {
     rig.seat(4).into_iter().for_each(|node| rig.world.rejoin(node));
     rig.run(EPOCH);
     assert_eq!(rig.documents[&Epoch(2)].record.basis.digest().to_string(), decision);
+}
+
+#[test]
+fn liars_that_answer_nothing_can_not_keep_a_restarted_authority_out() {
+    for seats in 4..=10 {
+        let liars: Vec<_> = (0..(seats - 1) / 3).map(|seat| (seat + 1, Silent)).collect();
+        let mut rig = Rig::new(3, spec(seats, 10), &liars);
+        rig.next_within(3);
+        rig.run_to_reports(Duration::ZERO);
+        rig.run(Duration::from_millis(5));
+        rig.crash([0]);
+        rig.start([0]);
+        rig.next_within(3);
+        rig.next();
+        assert_eq!(rig.status(0)["state"], "waiting for the next epoch", "{seats} seats");
+    }
 }
 
 fn has_precommits(message: &[u8]) -> bool {
