@@ -185,6 +185,8 @@ impl Follower {
         self.shelf.save(io.disk);
         self.admit(io);
         if self.newest().epoch > before.epoch {
+            // A seat has one voice, so a witness that has been replaced loses its own at once.
+            self.heard.retain(|id, _| self.shelf.newest().is_witness(*id));
             self.merge_published(io.now);
             self.tell_neighbours(&before, io);
         }

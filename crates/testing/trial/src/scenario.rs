@@ -229,6 +229,7 @@ words! {
         Silent,
         Censor,
         Frame,
+        RotateKeys,
         FalseIsolation,
         Malformed,
     }
@@ -239,7 +240,7 @@ impl HostileRole {
         use Behaviour::*;
         match self {
             Self::Relay => &Behaviour::ALL[..=Replay as usize],
-            Self::Authority => &[Silent, Equivocate, Censor, Frame],
+            Self::Authority => &[Silent, Equivocate, Censor, Frame, RotateKeys],
             Self::Client => &[FalseIsolation, Malformed, Replay],
         }
     }

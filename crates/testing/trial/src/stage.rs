@@ -167,6 +167,7 @@ impl Stage {
                 behaviour: block.behaviour.to_string().parse()?,
                 rounds: NOT_YET,
                 witness: self.identity(Role::Witness.node(node.index))?,
+                root: self.cast.coalition.authorities[node.index as usize].root.clone(),
                 colluders: self.colluders(),
             };
             let authority = HostileAuthority::open(config, plan, io)?;
@@ -188,7 +189,11 @@ impl Stage {
         let Some(block) = self.cast.plan.hostile.get(&node) else {
             return self.honest_witness(node, Witness::open(config, io)?);
         };
-        let behaviour = block.behaviour.to_string().parse()?;
+        let behaviour = match block.behaviour {
+            // Its authority has the later keys.
+            Behaviour::RotateKeys => hostile_witness::Behaviour::Censor,
+            other => other.to_string().parse()?,
+        };
         let plan =
             hostile_witness::Plan { behaviour, rounds: NOT_YET, colluders: self.colluders() };
         self.cued(HostileWitness::open(config, plan, io)?, block, HostileWitness::set_rounds)

@@ -103,6 +103,7 @@ impl Rig {
             behaviour: lie.unwrap_or(Behaviour::Silent),
             rounds: Round(0)..Round(lie.map_or(0, |_| u64::MAX)),
             witness: keys.witness.clone(),
+            root: keys.root,
             colluders: BTreeSet::new(),
         };
         let place = Place::server(config.identity.id());

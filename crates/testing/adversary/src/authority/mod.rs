@@ -2,6 +2,7 @@
 
 mod mirror;
 mod reports;
+mod rotation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,6 +24,8 @@ pub struct HostileAuthority {
     /// For each basis that the honest code proposed, what to propose in its place.
     twins: BTreeMap<Digest, Basis>,
     mirror: Mirror,
+    /// The last epoch in which it asked for a new key.
+    rotated: Option<Epoch>,
     lies: u64,
 }
 
@@ -33,6 +36,8 @@ pub struct Plan {
     pub rounds: Range<Round>,
     /// Its witness's key, with which a censor signs false reports of silence.
     pub witness: Identity,
+    /// Its seat's root key, with which it changes the witness's.
+    pub root: Identity,
     /// Relays that a censor spares.
     pub colluders: BTreeSet<NodeId>,
 }
@@ -47,6 +52,9 @@ behaviours! {
     /// Passes on no evidence, proposes the quorum of reports that holds the least, and reports
     /// every relay but its colluders as silent.
     Censor = "censor",
+    /// Takes a new witness key with every document, and under each reports every relay but its
+    /// colluders as silent.
+    RotateKeys = "rotate_keys",
 }
 
 impl HostileAuthority {
@@ -54,7 +62,7 @@ impl HostileAuthority {
         let honest = Authority::open(config.clone(), io)?;
         let epoch = honest.ledger().epoch();
         let (twins, mirror) = Default::default();
-        Ok(Self { honest, config, plan, epoch, twins, mirror, lies: 0 })
+        Ok(Self { honest, config, plan, epoch, twins, mirror, rotated: None, lies: 0 })
     }
 
     pub fn honest(&self) -> &Authority {
@@ -115,6 +123,7 @@ impl HostileAuthority {
             Behaviour::Silent => return None,
             Behaviour::Equivocate => seat.is_some_and(|seat| seat % 2 == 1),
             Behaviour::Censor => true,
+            Behaviour::RotateKeys => return Some(talk),
         };
         Some(match talk {
             Talk::Report(report) if deceived => Talk::Report(self.twin_report(&report)),
@@ -172,6 +181,9 @@ impl Machine for HostileAuthority {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        if self.plan.behaviour == Behaviour::RotateKeys && self.is_on(io) {
+            self.rotate(io);
+        }
         self.filtered(io, Authority::poll)
     }
 

@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 
 use lanternwire_directory::{Basis, Checked, Item};
-use lanternwire_protocol::{Evidence, Hop, Owed, Signed, Silence};
+use lanternwire_protocol::{Evidence, Hop, Identity, Owed, Signed, Silence};
 
 use super::{Behaviour, HostileAuthority};
 
@@ -13,7 +13,8 @@ impl HostileAuthority {
     pub(super) fn twin_report(&self, report: &Basis) -> Basis {
         let kept = report.items.iter().filter(|item| !matches!(item, Item::Evidence(_))).cloned();
         let items: Vec<_> = match self.plan.behaviour {
-            Behaviour::Censor => kept.chain(self.false_silence()).collect(),
+            Behaviour::Censor => kept.chain(self.false_silence(&self.plan.witness)).collect(),
+            Behaviour::RotateKeys => kept.collect(),
             Behaviour::Silent | Behaviour::Equivocate => kept.step_by(2).collect(),
         };
         Basis::sign(report.reports[0].0.body.clone(), items, &self.config.identity)
@@ -39,7 +40,7 @@ impl HostileAuthority {
         Some(Checked::merge(&checked.iter().collect::<Vec<_>>()).basis().clone())
     }
 
-    fn false_silence(&self) -> Vec<Item> {
+    pub(super) fn false_silence(&self, witness: &Identity) -> Vec<Item> {
         let roster = self.honest.ledger().roster();
         let places = (0..).zip(&roster.cascades).flat_map(|(cascade, relays)| {
             let framed =
@@ -49,7 +50,7 @@ impl HostileAuthority {
         let report = |(cascade, hop)| {
             let batch = roster.batch(cascade, roster.starts);
             let silence = Silence { batch, hop, owed: Owed::Receipt };
-            Item::Evidence(Evidence::Silence(Signed::new(silence, &self.plan.witness)))
+            Item::Evidence(Evidence::Silence(Signed::new(silence, witness)))
         };
         places.map(report).collect()
     }
