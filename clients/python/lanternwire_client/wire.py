@@ -63,7 +63,7 @@ class Judged:
     verdict: Verdict
 
 
-Why = IntEnum("Why", "INVALID WRONG_EPOCH WRONG_ROUND CLOSED BUSY PENDING UNKNOWN", start=0)
+Why = IntEnum("Why", "INVALID WRONG_EPOCH WRONG_ROUND CLOSED BUSY PENDING UNKNOWN TAKEN", start=0)
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use lanternwire_node::files;
-use lanternwire_protocol::codec;
 use lanternwire_status::Account;
 use serde_json::json;
 
@@ -44,11 +43,7 @@ impl Args {
 
     fn check(&self) -> Result<Account> {
         let (network, name) = (files::read_genesis(&self.genesis)?, self.file.display());
-        let exhibit = codec::decode(&files::read(&self.file)?).with_context(|| {
-            format!(
-                "{name} is not a receipt, verdict or proof (download it again, as a binary file)"
-            )
-        })?;
+        let exhibit = files::read_value(&self.file, "a receipt, verdict or proof")?;
         Account::check(&network, exhibit)
             .with_context(|| format!("{name} does NOT hold, and shows nothing against anyone"))
     }

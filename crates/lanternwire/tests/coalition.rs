@@ -121,7 +121,14 @@ fn invite_relays(it: &mut Coalition) {
 
 fn admit_newsroom(it: &mut Coalition) {
     let replicas = [(); 3].map(|()| format!("--replica {}", it.address())).join(" ");
-    it.step(&format!("newsroom --genesis genesis.bin --name Post {replicas} --out post"));
+    let newsroom = format!("newsroom --genesis genesis.bin --name Post {replicas} --out post");
+    it.step(&newsroom);
+    let (key, safe) = (it.path().join("post/root.key"), it.path().join("safe.key"));
+    fs::rename(&key, &safe).unwrap();
+    it.refused(&format!("coalition {newsroom}"), "put it back");
+    assert!(!key.exists());
+    fs::rename(&safe, &key).unwrap();
+    it.step(&newsroom);
     for name in ["cleo", "dev"] {
         it.step(&format!("endorse --home {name}/authority post/newsroom.petition"));
     }

@@ -95,6 +95,7 @@ fn an_invitation_enrols_one_relay_whose_backup_restores_it() {
     assert!(fails(folder, &init("new")).contains("ask more to endorse it"));
     passes(folder, "coalition endorse --home authority-1 ticket");
     assert!(passes(folder, &init("new")).contains("is redeemed"));
+    assert!(fails(folder, &init("rival")).contains("another relay"));
 
     passes(folder, "backup --home new saved.key");
     assert!(fails(folder, "backup --home relay-0 saved.key").contains("already exists"));
@@ -109,4 +110,5 @@ fn an_invitation_enrols_one_relay_whose_backup_restores_it() {
     let standing = || String::from_utf8(run(folder, "status --home moved").stdout).unwrap();
     eventually("it is a member", || standing().contains("standing   good"));
     assert!(fails(folder, &init("second")).contains("used by another relay"));
+    assert!(fails(folder, "status --home rival").contains("another relay used its invitation"));
 }

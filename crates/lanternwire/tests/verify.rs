@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::{Command, Output};
 
+use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::Value;
 
 const VECTORS: &str = include_str!("../../../vectors/evidence.json");
@@ -54,6 +55,30 @@ fn a_proof_is_explained_and_a_cut_or_foreign_file_is_named() {
         let output = verify(folder.path(), bad, &[]);
         let said = String::from_utf8(output.stderr).unwrap();
         assert_eq!(output.status.code(), Some(1));
-        assert!(said.contains("exhibit is not a receipt, verdict or proof"), "{said}");
+        assert!(said.contains("exhibit: this is not a receipt, verdict or proof"), "{said}");
+    }
+}
+
+#[test]
+fn a_mailed_file_is_read_or_its_damage_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let proof =
+        bytes(&exhibits().iter().find(|case| case["name"] == "an omission").unwrap()["bytes"]);
+    let encoded = BASE64_STANDARD.encode(&proof).into_bytes();
+    let wrapped = encoded.chunks(76).flat_map(|line| [line, b"\r\n"].concat()).collect();
+    let marked = ["\u{feff}".as_bytes(), &encoded].concat();
+    for whole in [wrapped, marked, [&proof[..], b"\r\n"].concat(), [&proof[..], b"\n"].concat()] {
+        assert!(verify(folder.path(), &whole, &[]).status.success());
+    }
+    let pasted = String::from_utf8_lossy(&proof).into_owned().into_bytes();
+    let later = [&[2], &proof[1..]].concat();
+    for (file, cause) in [
+        (&pasted[..], "pasted or saved as text"),
+        (&encoded[..encoded.len() / 8 * 4], "damaged"),
+        (b"Dear Ada,", "it is text"),
+        (&later, "upgrade"),
+    ] {
+        let said = String::from_utf8(verify(folder.path(), file, &[]).stderr).unwrap();
+        assert!(said.contains(cause) && said.contains("upgrade") == (file == later), "{said}");
     }
 }

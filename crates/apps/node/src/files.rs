@@ -8,13 +8,18 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use borsh::BorshDeserialize;
 use lanternwire_crypto::{Identity, NodeId};
+use lanternwire_protocol::codec::DecodeError;
 use lanternwire_protocol::{Network, SignedGenesis, codec};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 /// The longest file read. The largest genesis is under a megabyte.
 const MAX_FILE: u64 = 64 << 20;
+
+const FRESH_COPY: &str = "get a fresh copy, sent as an attachment or as base64";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", path.display())]
@@ -110,13 +115,35 @@ fn put(
     })
 }
 
+/// Reads an encoded value that may have come by mail or chat: as it was written, with a line ending
+/// added, or as base64. `what` names it, as in "a genesis".
+pub fn read_value<T: BorshDeserialize>(path: &Path, what: &str) -> Result<T, FileError> {
+    let mut bytes = Zeroizing::new(read(path)?);
+    let letters = bytes.iter().copied().filter(u8::is_ascii_graphic);
+    if !bytes.starts_with(&[codec::VERSION])
+        && let Ok(decoded) = BASE64_STANDARD.decode(Zeroizing::new(letters.collect::<Vec<_>>()))
+        && decoded.starts_with(&[codec::VERSION])
+    {
+        bytes = Zeroizing::new(decoded);
+    }
+    let without = |ending: &&[u8]| codec::decode(bytes.strip_suffix(*ending)?).ok();
+    let unended = || [&b"\r\n"[..], b"\n"].iter().find_map(without);
+    codec::decode(&bytes).or_else(|cause| unended().ok_or(cause)).map_err(|cause| {
+        let problem = match cause {
+            DecodeError::Version(_) => cause.to_string(),
+            _ if bytes.utf8_chunks().any(|chunk| chunk.valid().contains('\u{fffd}')) => {
+                format!("it was damaged by being pasted or saved as text; {FRESH_COPY}")
+            }
+            _ => format!("{cause}; {FRESH_COPY}"),
+        };
+        FileError::new(path, format!("this is not {what}: {problem}"))
+    })
+}
+
 pub fn read_genesis(path: &Path) -> Result<Network, FileError> {
-    let bad = |cause: &dyn std::fmt::Display| {
-        let advice = "get a fresh copy from the coalition";
-        FileError::new(path, format!("this is not a valid genesis: {cause}; {advice}"))
-    };
-    let signed: SignedGenesis = codec::decode(&read(path)?).map_err(|cause| bad(&cause))?;
-    signed.verify().map_err(|cause| bad(&cause))
+    read_value::<SignedGenesis>(path, "a valid genesis")?.verify().map_err(|cause| {
+        FileError::new(path, format!("this is not a valid genesis: {cause}; {FRESH_COPY}"))
+    })
 }
 
 pub fn write_genesis(path: &Path, network: &Network) -> Result<(), FileError> {

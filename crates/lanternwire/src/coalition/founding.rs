@@ -39,7 +39,7 @@ impl Founder {
         let inside =
             std::path::absolute(&self.keys)?.starts_with(std::path::absolute(&self.ceremony)?);
         ensure!(!inside, "the ceremony folder is passed round, so keep the keys outside it");
-        let root = keys.key("root")?;
+        let root = keys.first_root()?;
         let card = Card::sign(keys.seat(0, name, authority, witness)?, &root);
         self.publish(&root, "card", &card)?;
         println!("Your root key is {}.", root.id());

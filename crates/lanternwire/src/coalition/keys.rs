@@ -45,6 +45,19 @@ impl Keys<'_> {
         Ok(files::read_identity(&path)?)
     }
 
+    /// Makes a root key only in a folder that never had one: its owner may just have put it away.
+    pub fn first_root(&self) -> Result<Identity> {
+        let holds = |name: &&str| self.0.join(name).exists();
+        let made_with_it = [Self::SEAT, "newsroom.petition", "mailbox-1", "mailbox-2", "mailbox-3"];
+        ensure!(
+            holds(&"root.key") || !made_with_it.iter().any(holds),
+            "{} was set up with a root.key that is no longer there; put it back, or name a new \
+             folder to start again with a new key",
+            self.0.display()
+        );
+        self.key("root")
+    }
+
     pub fn root(&self) -> Result<Identity> {
         files::read_identity(&self.0.join("root.key")).context("name the folder that `join` made")
     }

@@ -9,15 +9,15 @@ mod witnesses;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use lanternwire_crypto::Rng;
 use lanternwire_directory::{MAX_NAME, is_name};
 use lanternwire_node::files;
-use lanternwire_protocol::{Address, codec};
+use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
-pub use witnesses::{Witnesses, in_parallel};
+pub use witnesses::{Handed, Witnesses, in_parallel};
 pub use {petitions::read_ticket, witnesses::submit};
 
 #[derive(Subcommand)]
@@ -163,9 +163,7 @@ fn name(text: &str) -> Result<String, String> {
 }
 
 fn read_value<T: borsh::BorshDeserialize>(path: &Path, what: &str) -> Result<T> {
-    let bad =
-        |cause| anyhow!("{} is not {what}: {cause}; copy it as a binary file", path.display());
-    codec::decode(&files::read(path)?).map_err(bad)
+    Ok(files::read_value(path, what)?)
 }
 
 fn make_folder(path: &Path, mode: u32) -> Result<()> {

@@ -9,7 +9,7 @@ use lanternwire_node::{Home, Role, Settings, files};
 use lanternwire_protocol::{Address, Admission, Change, Network, Replica, Round, codec};
 
 use super::keys::{Keys, listen};
-use super::{Genesis, Sponsor, name, now_ms, quoted, read_value, rng, witnesses};
+use super::{Genesis, Handed, Sponsor, name, now_ms, quoted, read_value, rng, witnesses};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -37,7 +37,7 @@ impl Newsroom {
             "give --replica three times, with three different addresses"
         );
         let keys = Keys(&self.out);
-        let root = keys.key("root")?.id();
+        let root = keys.first_root()?.id();
         let mut replicas = Vec::new();
         for (number, address) in (1..).zip(self.replicas) {
             let path = self.out.join(format!("mailbox-{number}"));
@@ -112,13 +112,14 @@ pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
         Petition::Newsroom { sponsors, .. } => Change::Newsroom(sponsors),
         Petition::Seat(seat) => Change::Seat(seat),
     };
-    let mut applied = witnesses::submit(network, &change).with_context(|| told.clone())?;
+    let has_applied = || witnesses::submit(network, &change).map(|one| one == Handed::Applied);
+    let mut applied = has_applied().with_context(|| told.clone())?;
     if wait && !applied {
         eprintln!("The witnesses have it. Waiting for the next document...");
     }
     while wait && !applied {
         std::thread::sleep(network.params.rounds(3));
-        applied = witnesses::submit(network, &change)?;
+        applied = has_applied()?;
     }
     match applied {
         true => println!("It has taken effect."),

@@ -80,8 +80,18 @@ impl Witnesses {
     }
 }
 
-/// Hands a change to every witness that answers. Returns whether it had already taken effect.
-pub fn submit(network: &Network, change: &Change) -> Result<bool> {
+/// What became of a change that was handed in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Handed {
+    Applied,
+    /// The witnesses hold it for the next document.
+    Waiting,
+    /// Some hold it, and some hold another relay's use of the same invitation.
+    Contested,
+}
+
+/// Hands a change to every witness that answers.
+pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
     let witnesses = Witnesses::find(network)?;
     let has_applied = |witnesses: &Witnesses| match witnesses.ledger(network)?.check_change(change)
     {
@@ -90,16 +100,19 @@ pub fn submit(network: &Network, change: &Change) -> Result<bool> {
         Err(refused) => Err(anyhow!(refused)),
     };
     if has_applied(&witnesses)? {
-        return Ok(true);
+        return Ok(Handed::Applied);
     }
     let request = Request::Change(Box::new(change.clone()));
-    let takes = |at: &Address| matches!(patiently(at, &request), Ok(Response::Done));
-    if in_parallel(&witnesses.addresses, takes).contains(&true) {
-        return Ok(false);
+    let answers = in_parallel(&witnesses.addresses, |at| patiently(at, &request).ok());
+    let mut answers = answers.iter().flatten();
+    let taken = answers.clone().any(|one| matches!(one, Response::Declined(Decline::Taken, _)));
+    if answers.any(|one| matches!(one, Response::Done)) {
+        return Ok(if taken { Handed::Contested } else { Handed::Waiting });
     }
+    ensure!(!taken, BadChange::Taken);
     // A document may have applied it in the meantime.
     ensure!(has_applied(&Witnesses::find(network)?)?, "no witness took it; try again");
-    Ok(true)
+    Ok(Handed::Applied)
 }
 
 pub fn show(network: &Network) -> Result<()> {

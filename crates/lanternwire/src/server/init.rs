@@ -10,12 +10,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::{Identity, Rng};
 use lanternwire_node::{Home, Role, Settings, files};
-use lanternwire_protocol::{Address, Network};
+use lanternwire_protocol::{Address, Network, codec};
 use lanternwire_web::inert;
 use rand::SeedableRng;
 
 use super::At;
-use crate::coalition;
+use crate::coalition::{self, Handed};
+
+/// The file in a relay's home that names its invitation. It holds nothing secret.
+pub const TICKET: &str = "invitation.id";
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -55,13 +58,20 @@ impl Init {
         println!("Network  {}, with the id {}", inert::terminal(&network.name), network.id());
         println!("Relay    {}, in {}", home.identity.id(), home.path.display());
         if let Some(ticket) = ticket {
-            let member = coalition::submit(&network, &ticket.redeem(home.identity.id()))
+            files::write(&home.path.join(TICKET), &codec::encode(&ticket.invitation.ticket))?;
+            let handed = coalition::submit(&network, &ticket.redeem(home.identity.id()))
                 .context("the relay's key is kept, but the invitation was not redeemed")?;
-            if member {
-                println!("It is a member already.");
-            } else {
-                println!("The invitation is redeemed. It becomes a member in the next epoch.");
-            }
+            let told = match handed {
+                Handed::Applied => "It is a member already.",
+                Handed::Waiting => {
+                    "The invitation is redeemed. It becomes a member in the next epoch."
+                }
+                Handed::Contested => {
+                    "Another relay handed in this invitation at the same time. The next epoch \
+                     admits one of the two, and `lanternwire status` then says if it is this one."
+                }
+            };
+            println!("{told}");
         }
         println!(
             "Next: start it (`lanternwire run`, or its service), then run `doctor` and `backup`."

@@ -2,13 +2,16 @@
 
 use anyhow::{Result, ensure};
 use lanternwire_directory::{Cut, Document};
-use lanternwire_node::{Home, Role};
-use lanternwire_protocol::{Epoch, Network, NodeId, Standing};
+use lanternwire_node::{Home, Role, files};
+use lanternwire_protocol::{Epoch, NodeId, Standing};
 use lanternwire_web::inert;
 use serde_json::Value;
 
 use super::Process;
+use super::init::TICKET;
 use crate::coalition::Witnesses;
+
+const NO_MEMBER: &str = "not a member";
 
 #[derive(serde::Serialize)]
 struct Status {
@@ -39,13 +42,20 @@ struct CutLink {
 pub fn run(home: &Home, json: bool) -> Result<()> {
     let process = Process::find(&home.path)?;
     let (role, id) = (home.settings.role, home.identity.id());
-    let status = Status {
+    let mut status = Status {
         role,
         id,
         pid: process.as_ref().map(|process| process.pid),
         node: process.as_ref().map(Process::status).transpose()?,
-        listing: (role == Role::Relay).then(|| Listing::of(id, &home.network)).flatten(),
+        listing: (role == Role::Relay).then(|| Listing::of(home)).flatten(),
     };
+    // Witnesses hear only members, and a relay can't tell that from a blocked line.
+    if let (Some(Listing { standing: NO_MEMBER, why, .. }), Some(node)) =
+        (&status.listing, &mut status.node)
+    {
+        node["advice"] =
+            format!("It is not a member: {}.", why.as_deref().unwrap_or_default()).into();
+    }
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
@@ -64,7 +74,8 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
 }
 
 impl Listing {
-    fn of(id: NodeId, network: &Network) -> Option<Self> {
+    fn of(home: &Home) -> Option<Self> {
+        let (id, network) = (home.identity.id(), &home.network);
         let witnesses = Witnesses::find(network).ok()?;
         let document = |epoch| {
             let holds =
@@ -76,9 +87,20 @@ impl Listing {
         let (standing, why) = match newest.standing(id) {
             Standing::Good => ("good", None),
             Standing::Unknown => {
-                let why = "a redeemed invitation takes effect in the next epoch; if one has \
-                           passed, run `lanternwire init` again";
-                ("not a member", Some(why.into()))
+                let ticket = files::read_value(&home.path.join(TICKET), "an invitation's id").ok();
+                let why = match ticket.is_some()
+                    && newest.record.members.iter().any(|one| one.ticket == ticket)
+                {
+                    true => {
+                        "another relay used its invitation; ask the coalition for a new one, \
+                             and run `lanternwire init` with that"
+                    }
+                    false => {
+                        "a redeemed invitation takes effect in the next epoch; if one has \
+                              passed, run `lanternwire init` again"
+                    }
+                };
+                (NO_MEMBER, Some(why.into()))
             }
             Standing::Suspended { until } => ("suspended", Some(format!("until epoch {until}"))),
             Standing::Expelled { epoch } => {

@@ -31,6 +31,8 @@ pub enum BadChange {
     Expired,
     #[error("the invitation was used by another relay; ask for a new one")]
     Used,
+    #[error("another relay has just used the invitation; ask for a new one")]
+    Taken,
     #[error("it has already taken effect")]
     Applied,
     #[error("a later change has replaced it; make a new one, with new keys")]

@@ -113,6 +113,13 @@ impl Liaison {
     pub fn change(&mut self, change: Change) -> Result<(), BadChange> {
         let Clerk { pool, ledger, me, .. } = &mut self.clerk;
         ledger.check_change(&change)?;
+        if let Change::Relay { redemption, .. } = &change
+            && let Some(Item::Change(Change::Relay { redemption: first, .. })) =
+                pool.get(&Slot::Ticket(redemption.signer))
+            && first.body != redemption.body
+        {
+            return Err(BadChange::Taken);
+        }
         pool.offer(ledger, *me, Item::Change(change));
         Ok(())
     }

@@ -150,7 +150,10 @@ impl Witness {
             Request::Proof(proof) => self.take_proof(&proof, io).map(|()| Response::Done)?,
             Request::Show(evidence) => self.take_shown(*evidence, io).map(|()| Response::Done)?,
             Request::Change(change) => {
-                self.station.liaison.change(*change).map_err(|_| Decline::Invalid)?;
+                self.station.liaison.change(*change).map_err(|refused| match refused {
+                    lanternwire_directory::BadChange::Taken => Decline::Taken,
+                    _ => Decline::Invalid,
+                })?;
                 Response::Done
             }
             Request::Document(epoch) => {

@@ -15,6 +15,8 @@ pub enum DecodeError {
     Empty,
     #[error("it has format version {0} and this program reads {VERSION}; upgrade the older side")]
     Version(u8),
+    #[error("it is text, or a binary file of another kind")]
+    Foreign,
     #[error("it is damaged or of another kind ({0})")]
     Malformed(#[from] std::io::Error),
 }
@@ -31,7 +33,9 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     match bytes.split_first() {
         None => Err(DecodeError::Empty),
         Some((&VERSION, rest)) => Ok(borsh::from_slice(rest)?),
-        Some((&other, _)) => Err(DecodeError::Version(other)),
+        // No text begins with a byte below a tab.
+        Some((&other @ ..b'\t', _)) if other > VERSION => Err(DecodeError::Version(other)),
+        Some(_) => Err(DecodeError::Foreign),
     }
 }
 

@@ -169,4 +169,6 @@ pub enum Decline {
     /// The inquiry is still open. Ask again in a round.
     Pending,
     Unknown,
+    /// Another relay has handed in the same invitation.
+    Taken,
 }

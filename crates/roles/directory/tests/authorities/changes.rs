@@ -47,6 +47,8 @@ fn an_invitation_takes_three_of_nine_and_works_once() {
 
     let good = ticket(&mut rig, "newcomer", 999, &[0, 4, 8]);
     rig.hand_in(0, good.redeem(first)).unwrap();
+    assert_eq!(rig.hand_in(0, good.redeem(second)), Err(BadChange::Taken));
+    rig.hand_in(0, good.redeem(first)).unwrap();
     rig.hand_in(5, good.redeem(second)).unwrap();
     assert_eq!(rig.next().record.members.len(), 10);
     assert_eq!(rig.hand_in(0, good.redeem(third)), Err(BadChange::Used));
