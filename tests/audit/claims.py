@@ -19,6 +19,9 @@ from .onion import (
     require_placed,
 )
 
+P = 2**255 - 19
+ORDER_8 = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+
 
 @cache
 def is_signed(key: bytes, signature: bytes, digest: bytes) -> bool:
@@ -26,7 +29,8 @@ def is_signed(key: bytes, signature: bytes, digest: bytes) -> bool:
         Ed25519PublicKey.from_public_bytes(key).verify(signature, digest)
     except InvalidSignature:
         return False
-    return True
+    y = int.from_bytes(key, "little") % 2**255
+    return 1 < y < P - 1 and ORDER_8 not in (y, P - y)
 
 
 def digest_of(statement: Value) -> bytes:

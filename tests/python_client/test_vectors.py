@@ -8,8 +8,10 @@ from lanternwire_client.codec import U16, Invalid, decode, decode_padded, encode
 from lanternwire_client.documents import read_genesis
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
+from lanternwire_client.signed import verifies
 from lanternwire_client.verdicts import verify_exhibit
 
+from audit.claims import is_signed
 from support import ROOT
 
 PROSE = {"name", "why", "result", "text"}
@@ -44,6 +46,13 @@ def receive(link, data):
     if link == HOPS:
         return packet.open_at_mailbox(BATCH, JOURNEY["mailbox"], secret, data)
     return LAYERS[link].peel(data, secret)
+
+
+@pytest.mark.parametrize("verifier", [verifies, is_signed], ids=["client", "audit"])
+def test_every_odd_signature_is_judged_by_the_stated_rule(verifier):
+    cases = load("signatures")
+    results = [verifier(case["id"], case["signature"], case["message"]) for case in cases]
+    assert cases and results == [case["valid"] for case in cases]
 
 
 @pytest.mark.parametrize("hop", range(HOPS))

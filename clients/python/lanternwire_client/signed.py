@@ -11,13 +11,22 @@ from .codec import Bytes32, Signature, digest, encode, require
 
 T_co = TypeVar("T_co", covariant=True)
 
+P = 2**255 - 19
+ORDER_8 = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+
+
+def is_sound(key: bytes) -> bool:
+    """Whether the encoding is canonical, and not that of a point of small order."""
+    y = int.from_bytes(key, "little") % 2**255
+    return y < P and y not in (0, 1, P - 1, ORDER_8, P - ORDER_8)
+
 
 def verifies(key: bytes, signature: bytes, message: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(key).verify(signature, message)
     except InvalidSignature:
         return False
-    return True
+    return is_sound(key)
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,9 @@
 //! Ed25519 identities. A node's name is its public key.
+//!
+//! Libraries disagree about odd points, and whoever could show two verifiers one signature with
+//! two results could split the directory. `docs/spec/statements.md` states the one rule.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
@@ -8,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
+use crate::x25519::number;
 use crate::{Digest, Rng};
 
 /// How many good signatures each thread remembers, in 129 bytes each.
@@ -19,6 +23,9 @@ thread_local! {
     /// One statement reaches a node in many messages, and the simulator's nodes share a thread.
     /// Each signature has one place here, and replaces whatever was in it.
     static GOOD: RefCell<Vec<Option<Good>>> = RefCell::new(vec![None; REMEMBERED]);
+
+    /// Set only inside [`with_unsound_ids`].
+    static LENIENT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A signing key. Clones share one copy, which is wiped when the last is dropped.
@@ -65,8 +72,17 @@ impl std::fmt::Debug for Identity {
 }
 
 impl NodeId {
+    /// False for a point of small order, in whose name anybody could sign, and for a second
+    /// encoding of any point. No [`Identity`] has such an id.
+    pub fn is_sound(&self) -> bool {
+        is_sound_point(self.0) || LENIENT.get()
+    }
+
     /// Whether this node made `signature` over `digest`.
     pub fn signed(&self, digest: &Digest, signature: &Signature) -> bool {
+        if !self.is_sound() {
+            return false;
+        }
         let claim = Some((*self, *digest, *signature));
         let place = usize::from(u16::from_le_bytes([signature.0[0], signature.0[1]])) % REMEMBERED;
         if GOOD.with_borrow(|good| good[place] == claim) {
@@ -81,9 +97,45 @@ impl NodeId {
     }
 }
 
+/// Runs `check` with every id taken as sound, as version 0.1.0 took it. This is for auditing that
+/// version's documents, and for nothing that acts on its result.
+pub fn with_unsound_ids<T>(check: impl FnOnce() -> T) -> T {
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            LENIENT.set(self.0);
+        }
+    }
+    let _restore = Restore(LENIENT.replace(true));
+    check()
+}
+
+/// Whether the point's `y` is below p, and is not that of a point whose order divides 8.
+fn is_sound_point(mut y: [u8; 32]) -> bool {
+    const P: [u8; 32] = number(u128::MAX >> 1, u128::MAX - 18);
+    const SMALL_ORDER: [[u8; 32]; 5] = [
+        number(0, 0),
+        number(0, 1),
+        number(u128::MAX >> 1, u128::MAX - 19),
+        number(0x05fc536d880238b13933c6d305acdfd5, 0xf098eff289f4c345b027b2c28f95e826),
+        number(0x7a03ac9277fdc74ec6cc392cfa53202a, 0x0f67100d760b3cba4fd84d3d706a17c7),
+    ];
+    y[31] &= 0x7f;
+    y.iter().rev().lt(P.iter().rev()) && !SMALL_ORDER.contains(&y)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_signature_that_anybody_could_make_holds_only_in_an_old_documents_audit() {
+        let neutral = |at: usize| u8::from(at == 0);
+        let (id, forged) = (NodeId(std::array::from_fn(neutral)), std::array::from_fn(neutral));
+        let holds = || id.signed(&Digest([3; 32]), &Signature(forged));
+        assert!(with_unsound_ids(holds));
+        assert!(!holds());
+    }
 
     #[test]
     fn a_remembered_signature_vouches_for_no_other_signer_digest_or_bytes() {

@@ -3,9 +3,10 @@
 
 use std::collections::HashSet;
 
+use lanternwire_crypto::with_unsound_ids;
 use lanternwire_evidence::{BadClaim, Conviction, judge};
 use lanternwire_founding::Beacon;
-use lanternwire_protocol::{BadDirectory, NodeId};
+use lanternwire_protocol::{BadDirectory, NodeId, Rules};
 
 use crate::{BadBasis, BadDocument, Document, Ledger, build};
 
@@ -45,12 +46,20 @@ pub fn audit(
     if rules < ledger.roster().params.rules {
         return Err(BadDocument::Superseded.into());
     }
-    let ledger = &ledger.under(rules);
+    let rebuild = || rebuild(&ledger.under(rules), beacon, document);
+    if rules == Rules::RELEASED { with_unsound_ids(rebuild) } else { rebuild() }
+}
+
+fn rebuild(
+    ledger: &Ledger,
+    beacon: &Beacon,
+    document: &Document,
+) -> Result<Vec<Conviction>, Fault> {
     let convictions = convictions(ledger, document)?;
     let record = &document.record;
     let checked =
         record.basis.clone().check(ledger, ledger.network().quorum(), &mut HashSet::new())?;
-    if !beacon.verify(got, &record.beacon) {
+    if !beacon.verify(document.epoch(), &record.beacon) {
         return Err(Fault::Seed);
     }
     match difference(&build(ledger, &checked, record.beacon), document) {

@@ -62,6 +62,9 @@ impl Ledger {
     }
 
     pub(crate) fn change_slot(&self, change: &Change) -> Result<Slot, BadChange> {
+        if !change.has_sound_ids() {
+            return Err(BadChange::Malformed("it names a key that anybody could sign with"));
+        }
         match change {
             Change::Relay { invitations, redemption } => {
                 let invitation = self.common(invitations)?;

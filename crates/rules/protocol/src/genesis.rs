@@ -44,6 +44,12 @@ pub struct Seat {
     pub witness_address: Endpoint,
 }
 
+impl Seat {
+    pub fn has_sound_ids(&self) -> bool {
+        self.authority.is_sound() && self.witness.is_sound()
+    }
+}
+
 /// A server that has both a port for other servers and a port for the public.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endpoint {

@@ -75,6 +75,20 @@ pub enum Change {
     Seat(Signed<Seat>),
 }
 
+impl Change {
+    /// Whether every id that it brings in [is sound](NodeId::is_sound).
+    pub fn has_sound_ids(&self) -> bool {
+        match self {
+            Self::Relay { redemption, .. } => redemption.body.relay.is_sound(),
+            Self::Newsroom(admissions) => admissions.iter().all(|admission| {
+                let Newsroom { root, replicas, .. } = &admission.body.newsroom;
+                root.is_sound() && replicas.iter().all(|replica| replica.id.is_sound())
+            }),
+            Self::Seat(seat) => seat.body.has_sound_ids(),
+        }
+    }
+}
+
 /// Where a relay stands in the current document, as a witness tells it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Standing {

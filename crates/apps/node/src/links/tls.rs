@@ -97,7 +97,7 @@ pub fn is_side(connection: &Connection) -> bool {
 
 fn id_in(key: &CertificateDer) -> Result<NodeId, Error> {
     let id = key.strip_prefix(PUBLIC_PREFIX).and_then(|id| id.try_into().ok());
-    id.map(NodeId).ok_or(CertificateError::BadEncoding.into())
+    id.map(NodeId).filter(NodeId::is_sound).ok_or(CertificateError::BadEncoding.into())
 }
 
 /// Accepts any Ed25519 key whose holder signs the handshake.
@@ -165,5 +165,18 @@ impl ClientCertVerifier for RawKey {
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         id_in(key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_of_small_order_is_no_peer() {
+        let shown = |id: NodeId| id_in(&[PUBLIC_PREFIX, &id.0].concat().into()).ok();
+        let sound = Identity::from_seed([1; 32]).id();
+        assert_eq!(shown(sound), Some(sound));
+        assert_eq!(shown(NodeId(std::array::from_fn(|at| u8::from(at == 0)))), None);
     }
 }

@@ -118,7 +118,7 @@ const LOW_ORDER: [[u8; 32]; 7] = [
 ];
 
 /// Little-endian bytes, from a number's two halves.
-const fn number(high: u128, low: u128) -> [u8; 32] {
+pub(crate) const fn number(high: u128, low: u128) -> [u8; 32] {
     let mut bytes = [0; 32];
     let (first, second) = bytes.split_at_mut(16);
     first.copy_from_slice(&low.to_le_bytes());

@@ -137,3 +137,20 @@ fn a_newsroom_can_not_take_another_spelling_of_a_listed_name() {
     assert!(rig.hand_in(0, admission(&rig, "\u{200b} ", root, 1)).is_err());
     rig.hand_in(0, admission(&rig, "Newsroom 00", root, 1)).unwrap();
 }
+
+#[test]
+fn no_change_brings_in_a_key_of_small_order() {
+    let mut rig = Rig::new(1, spec(4, 9), &[]);
+    rig.next();
+    let weak = NodeId(std::array::from_fn(|at| u8::from(at == 0)));
+    let seat = Seat { serial: 1, witness: weak, ..rig.coalition.network.seats[0].body.clone() };
+    let changes = [
+        ticket(&mut rig, "anybody", 999, &[0, 1]).redeem(weak),
+        admission(&rig, "Anybody's Post", weak, 1),
+        Change::Seat(Signed::new(seat, &rig.coalition.authorities[0].root)),
+    ];
+    for change in changes {
+        let refusal = BadChange::Malformed("it names a key that anybody could sign with");
+        assert_eq!(rig.hand_in(0, change), Err(refusal));
+    }
+}

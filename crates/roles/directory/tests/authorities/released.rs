@@ -57,6 +57,7 @@ fn released_archives_pass_the_audit_only_under_their_own_rules() {
     assert!(relabelled(1).contains("cascades differ"), "one operator has five spellings");
     assert!(relabelled(4).contains("reports don't check"), "one seat reports under three keys");
     assert!(relabelled(6).contains("sanctions differ"), "silence is reported in a future round");
+    assert!(relabelled(22).contains("reports don't check"), "a key of small order signs");
 }
 
 #[test]
