@@ -12,6 +12,7 @@ from .onion import (
     Layer,
     Loop,
     answer_digest,
+    bound_secret,
     hashed,
     open_answer,
     packet_digest,
@@ -93,7 +94,10 @@ def opened(opening: Value) -> tuple[Layer, bytes]:
     inner = layer.peel(opening.packet)
     known = receipt.hop < HOPS - 1 or int.from_bytes(inner[:2], "big") < receipt.mailboxes
     require(known, "the packet names no mailbox")
-    return layer, packet_digest(receipt.hop + 1, inner)
+    peeled = packet_digest(receipt.hop + 1, inner)
+    is_bound = opening.secret == bound_secret(opening.secret[:16], peeled)
+    require(is_bound or not receipt.boot.startswith(b"lw/2"), "the secret isn't bound")
+    return layer, peeled
 
 
 def convicts(proof: tuple[str, Any]) -> Value:

@@ -96,6 +96,10 @@ def relay_layer(batch: bytes, hop: int, mailboxes: int, mix_key: bytes, secret: 
     return Layer(0x0020, enc, expand(kem, key, b"shared_secret", enc + mix_key), info)
 
 
+def bound_secret(salt: bytes, inner_digest: bytes) -> bytes:
+    return salt + hashed("lanternwire/1/ephemeral", salt + inner_digest)[:16]
+
+
 def mailbox_layer(batch: bytes, mailbox: int, key: bytes) -> Layer:
     secret, curve_key = os.urandom(32), key[1184:]
     lattice, sealed = MLKEM768PublicKey.from_public_bytes(key[:1184]).encapsulate()
@@ -136,7 +140,8 @@ def build(batch: bytes, directory: Value, cascade: int, key: Value) -> tuple[Loo
     loop = Loop(batch, key.mailbox, [packet_digest(HOPS, packet)], [layer.answer_key])
     mailboxes = len(directory.seats) + len(directory.newsrooms)
     for hop, relay in reversed(list(enumerate(directory.cascades[cascade]))):
-        layer = relay_layer(batch, hop, mailboxes, relay.mix_key, os.urandom(32))
+        secret = bound_secret(os.urandom(16), loop.digests[0])
+        layer = relay_layer(batch, hop, mailboxes, relay.mix_key, secret)
         packet = layer.wrap(packet)
         loop.digests.insert(0, packet_digest(hop, packet))
         loop.answer_keys.insert(0, layer.answer_key)

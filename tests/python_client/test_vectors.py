@@ -60,6 +60,7 @@ def test_sender_relay_and_judge_agree_on_each_layer(hop):
     link, inner = LINKS[hop], LINKS[hop + 1]["packet"]
     secret, key = link["ephemeral_secret"], link["answer_key"]
     assert hpke.public_key(link["secret_key"]) == link["public_key"]
+    assert secret == packet.bound_secret(secret[:16], LINKS[hop + 1]["packet_digest"])
     assert LAYERS[hop].wrap(inner, secret) == (link["packet"], key)
     assert receive(hop, link["packet"]) == (inner, key)
     assert LAYERS[hop].peel_revealed(link["packet"], secret) == (inner, key)

@@ -88,9 +88,15 @@ def build(layers: list[Layer], mailbox: int, mailbox_key: bytes, padded_payload:
     packet = mailbox.to_bytes(2, "big") + enc + context.seal(padded_payload)
     keys = [context.export(b"answer")]
     for layer in reversed(layers):
-        packet, key = layer.wrap(packet, os.urandom(32))
+        secret = bound_secret(os.urandom(16), packet_digest(layer.hop + 1, packet))
+        packet, key = layer.wrap(packet, secret)
         keys.insert(0, key)
     return Sent(packet, keys)
+
+
+def bound_secret(salt: bytes, inner_digest: bytes) -> bytes:
+    """A relay layer's ephemeral secret. With no other kind can its sender convict a relay."""
+    return salt + digest("ephemeral", salt, inner_digest)[:16]
 
 
 def open_at_mailbox(

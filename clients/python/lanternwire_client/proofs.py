@@ -5,11 +5,12 @@ from typing import TypeVar
 
 from .codec import Bytes32, encode, require
 from .merkle import Absence, Path
-from .packet import answer_digest, open_answer, packet_digest
+from .packet import answer_digest, bound_secret, open_answer, packet_digest
 from .signed import Signed
 from .statements import Receipt, Return, check_return
 
 MAX_PROOF = 20480
+BOOT_MARK = b"lw/2"
 
 
 @dataclass(frozen=True)
@@ -25,7 +26,10 @@ class Opening:
         taken = packet_digest(receipt.hop, self.packet)
         require(self.path.places([taken], receipt.input), "the relay didn't sign for the packet")
         inner, key = receipt.layer.peel_revealed(self.packet, self.secret)
-        return packet_digest(receipt.hop + 1, inner), key
+        peeled = packet_digest(receipt.hop + 1, inner)
+        if receipt.boot.startswith(BOOT_MARK):
+            require(self.secret == bound_secret(self.secret[:16], peeled), "the secret isn't bound")
+        return peeled, key
 
 
 @dataclass(frozen=True)

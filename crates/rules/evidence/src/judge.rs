@@ -121,6 +121,8 @@ fn open(opening: &Opening) -> Result<(Peeled, Digest), BadClaim> {
     let peeled = peel_revealed(&Layer::of(receipt.check()?), secret, packet);
     let peeled = peeled.ok_or(BadClaim::NotShown("the packet opens"))?;
     let digest = packet_digest(link + 1, &peeled.packet);
+    let bound = secret.is_bound_to(&digest) || !receipt.body.boot.needs_bound_secrets();
+    require(bound, BadClaim::NotShown("the secret is bound to the packet"))?;
     Ok((peeled, digest))
 }
 

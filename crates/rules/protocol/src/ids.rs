@@ -143,3 +143,19 @@ impl fmt::Display for BatchId {
     BorshDeserialize,
 )]
 pub struct BootId(pub [u8; 16]);
+
+impl BootId {
+    /// A proof needs no directory, so the receipt itself must say which rule judges it.
+    const MARK: [u8; 4] = *b"lw/2";
+
+    pub fn new(mut random: [u8; 16]) -> Self {
+        random[..Self::MARK.len()].copy_from_slice(&Self::MARK);
+        Self(random)
+    }
+
+    /// Whether only a [bound](crate::packet::LayerSecret::is_bound_to) secret can convict under
+    /// this id. The ids in proofs of format 1 are all random, and so are their secrets.
+    pub fn needs_bound_secrets(&self) -> bool {
+        self.0.starts_with(&Self::MARK)
+    }
+}

@@ -119,7 +119,7 @@ impl Worked {
         let receipt = Receipt {
             batch: *self.chain.batch(),
             hop,
-            boot: BootId([1; 16]),
+            boot: BootId::new([1; 16]),
             mix_key: secret.public(),
             mailboxes: 4,
             input: input.commitment(),
@@ -189,7 +189,7 @@ impl Worked {
         let returned = Return {
             batch: *self.chain.batch(),
             hop,
-            boot: BootId([1; 16]),
+            boot: BootId::new([1; 16]),
             receipt: self.chain.receipts()[link].digest(),
             onward: next.map_or(Delivery::digest_all(deliveries), Signed::digest),
             failed: mailboxes.filter(|mailbox| *mailbox == DOWN).collect(),

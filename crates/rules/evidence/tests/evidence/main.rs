@@ -4,5 +4,6 @@ mod cascade;
 mod chains;
 mod lies;
 mod mutation;
+mod two_keys;
 mod vectors;
 mod verdicts;

@@ -4,6 +4,9 @@
 //! on the same bytes and context, and the judge goes on only if the packet's ephemeral value is,
 //! byte for byte, the public half of the revealed secret. That value is then a canonical point of
 //! prime order, so the two sides of the exchange agree.
+//!
+//! That holds even if the relay's batched arithmetic is wrong. A packet that fails is tried again
+//! by the library, and one whose [`LayerSecret`] is bound opens under no second key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::aead::TAG_LEN;
@@ -11,7 +14,7 @@ use lanternwire_crypto::hpke::{self, Context, Kem, Schedule};
 use lanternwire_crypto::{HYBRID_ENC_LEN, HybridSecret, MixKey, MixSecret, Offer, Secret};
 
 use super::AnswerKey;
-use crate::{BatchId, Hop, MailboxId, Receipt, codec};
+use crate::{BatchId, Digest, Hop, MailboxId, Receipt, codec};
 
 /// All that peeling depends on, besides the packet and a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +117,24 @@ fn retry<T>(
     open: impl Fn(&Secret) -> Option<T>,
 ) -> Option<T> {
     open(batched).or_else(|| open(&secret.agree(peer)))
+}
+
+impl LayerSecret {
+    /// Keeps the first half of `random`. The second is a hash of that and of `inner`, the digest
+    /// of the packet that the layer will hold.
+    ///
+    /// AES-GCM doesn't commit to its key: a sender who fixes two keys can choose a plaintext whose
+    /// ciphertext opens under both. Here the keys follow from the plaintext, so none can.
+    pub fn bound(random: &Secret, inner: &Digest) -> Self {
+        let mut secret = random.clone();
+        let (salt, rest) = secret.0.split_at_mut(16);
+        rest.copy_from_slice(&Digest::of("lanternwire/1/ephemeral", &[salt, &inner.0]).0[..16]);
+        Self(secret)
+    }
+
+    pub fn is_bound_to(&self, inner: &Digest) -> bool {
+        *self == Self::bound(&self.0, inner)
+    }
 }
 
 impl Layer {

@@ -63,3 +63,14 @@ fn a_damaged_answer_names_its_link_and_the_complaint_opens_both_ends() {
     assert_eq!(sent.open(&[]), Err(Damage { layer: 0 }));
     assert!(sent.complaint(Hop::EXIT, &[]).answer.is_empty());
 }
+
+#[test]
+fn a_packet_in_a_vault_of_format_1_is_made_again_as_it_was_sent() {
+    let stored = include_bytes!("../../../../../vectors/sent-1.bin");
+    let (net, sent) = (Fixture::new(), codec::decode::<Sent>(stored).unwrap());
+    assert_eq!(packet_digest(0, &sent.packet(0)), sent.digest(0));
+    for hop in Hop::all() {
+        let peeled = peel_revealed(&net.layer(hop), &sent.secret(hop), &sent.packet(hop.index()));
+        assert_eq!(peeled.unwrap().packet, sent.packet(hop.index() + 1));
+    }
+}

@@ -23,7 +23,7 @@ fn network() -> Fixture {
 }
 
 fn journey(net: &Fixture, sent: &Sent) -> Value {
-    // A sender draws a seed, and from it six ephemeral secrets and ML-KEM's randomness.
+    // A sender draws a seed, and from it the randomness of six layers and of ML-KEM.
     let mut coins = [[0; 32]; HOPS + 2];
     Rng::from_seed(rng().random()).fill(coins.as_flattened_mut());
     let offer = Offer::new(&Secret(coins[HOPS]), &net.mailbox_key.curve());
@@ -39,7 +39,7 @@ fn journey(net: &Fixture, sent: &Sent) -> Value {
         json!({
             "secret_key": hex::encode(secret),
             "public_key": hex::encode(public),
-            "ephemeral_secret": hex::encode(coins[link]),
+            "ephemeral_secret": hex::encode(Hop::new(link).map_or(coins[link], |hop| sent.secret(hop).0.0)),
             "packet_digest": sent.digest(link),
             "answer_key": hex::encode(codec::bare(&net.peel(link, &packet).unwrap().key)),
             "answer_digest": answer_digest(&answer),

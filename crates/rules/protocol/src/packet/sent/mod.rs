@@ -3,15 +3,14 @@
 //! A packet is a function of its route, its payload and a seed. The sender keeps those and the
 //! answer keys, and builds the packet again on the rare day that it has to show it.
 
-use std::collections::HashMap;
+mod onion;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::hpke::{self, Schedule};
-use lanternwire_crypto::{HybridKey, MixKey, Offer, Rng, Secret};
-use rand::{Rng as _, SeedableRng};
+use lanternwire_crypto::{HybridKey, MixKey, Rng, Secret};
+use rand::Rng as _;
 
-use super::layer::mailbox_schedule;
-use super::{AnswerKey, Layer, LayerSecret, packet_digest, sealed_len};
+use self::onion::{Onion, wrap_all};
+use super::{AnswerKey, LayerSecret, packet_digest};
 use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, MailboxId, Params};
 
 /// Where a packet goes.
@@ -65,19 +64,14 @@ pub fn build(params: &Params, route: &Route, payload: &[u8], rng: &mut Rng) -> S
     build_all(params, &[(*route, payload)], rng).remove(0)
 }
 
-/// As [`build`] for each, with the key exchanges in one batch.
+/// As [`build`] for each, with each layer's key exchanges in one batch.
 pub fn build_all(params: &Params, packets: &[(Route, &[u8])], rng: &mut Rng) -> Vec<Sent> {
     let draft = |(route, payload): &(Route, &[u8])| Sent::draft(params, route, payload, rng);
     let mut all: Vec<Sent> = packets.iter().map(draft).collect();
-    let coins: Vec<Coins> = all.iter().map(Sent::coins).collect();
-    let exchanges = all.iter().zip(&coins).flat_map(|(one, coins)| one.exchanges(one.first, coins));
-    let offers = Offer::all(&exchanges.collect::<Vec<_>>());
-    let (mut offers, mut schedules) = (&offers[..], Schedules::default());
-    for (sent, coins) in all.iter_mut().zip(&coins) {
-        let own = offers.split_off(..HOPS + 1 - sent.first).expect("one offer a layer");
-        let (packet, answer_keys) = sent.wrap(sent.first, coins, own, &mut schedules);
+    let onions = wrap_all(all.iter().map(|sent| (sent, sent.first)), LayerSecret::bound);
+    for (sent, Onion { packet, keys, .. }) in all.iter_mut().zip(onions) {
         sent.digest = packet_digest(sent.first, &packet);
-        (sent.built, sent.answer_keys) = (Some(packet), answer_keys);
+        (sent.built, sent.answer_keys) = (Some(packet), keys);
     }
     all
 }
@@ -94,9 +88,7 @@ impl Sent {
         if let Some(built) = self.built.as_ref().filter(|_| link == self.first) {
             return built.clone();
         }
-        let coins = self.coins();
-        let offers = Offer::all(&self.exchanges(link, &coins).collect::<Vec<_>>());
-        self.wrap(link, &coins, &offers, &mut Schedules::default()).0
+        self.rebuild(link).packet
     }
 
     /// Free on the first link. On any other it costs as much as [`Self::packet`].
@@ -104,8 +96,9 @@ impl Sent {
         if link == self.first { self.digest } else { packet_digest(link, &self.packet(link)) }
     }
 
+    /// This costs as much as [`Self::packet`].
     pub fn secret(&self, hop: Hop) -> LayerSecret {
-        LayerSecret(self.coins().ephemeral[hop.index()].clone())
+        self.rebuild(hop.index()).secret(hop)
     }
 
     /// The mailbox's answer, from the one that came back on the first link.
@@ -116,12 +109,13 @@ impl Sent {
     /// A complaint about `hop` and the next, given the answer on the first link (empty if none
     /// came). It never holds the mailbox layer's secret.
     pub fn complaint(&self, hop: Hop, answer: &[u8]) -> Complaint {
+        let onion = self.rebuild(hop.index());
         Complaint {
             batch: self.batch,
             hop,
-            packet: self.packet(hop.index()),
             answer: self.unseal(answer, hop.index()).unwrap_or_default(),
-            secrets: [hop].into_iter().chain(hop.next()).map(|hop| self.secret(hop)).collect(),
+            secrets: [hop].into_iter().chain(hop.next()).map(|hop| onion.secret(hop)).collect(),
+            packet: onion.packet,
         }
     }
 
@@ -153,77 +147,15 @@ impl Sent {
         }
     }
 
-    /// A stream cipher's output, so one revealed secret says nothing about the others.
-    fn coins(&self) -> Coins {
-        let mut stream = Rng::from_seed(self.seed.0);
-        let mut draw = || {
-            let mut secret = Secret::default();
-            stream.fill(&mut secret.0);
-            secret
-        };
-        Coins { ephemeral: std::array::from_fn(|_| draw()), mlkem: draw() }
-    }
-
-    /// The key exchange of each layer from `link` inwards.
-    fn exchanges<'a>(
-        &'a self,
-        link: usize,
-        coins: &'a Coins,
-    ) -> impl Iterator<Item = (&'a Secret, MixKey)> {
-        let recipients = self.mix_keys.into_iter().chain([self.mailbox_key.curve()]);
-        coins.ephemeral.iter().zip(recipients).skip(link)
-    }
-
-    /// Seals the layers from the mailbox's out to `link`, given the results of their exchanges.
-    fn wrap(
-        &self,
-        link: usize,
-        coins: &Coins,
-        offers: &[Offer],
-        schedules: &mut Schedules,
-    ) -> (Vec<u8>, [AnswerKey; HOPS + 1]) {
-        let Self { batch, mailbox, mailboxes, .. } = *self;
-        let (last, offers) = offers.split_last().expect("every packet has a mailbox layer");
-        let mut keys: [AnswerKey; HOPS + 1] = Default::default();
-        // Each layer is sealed where it lies, with its header before it and its tag after it.
-        let mut start = (HOPS - link) * size_of::<MixKey>();
-        let mut packet = Vec::with_capacity(sealed_len(self.room, link));
-        packet.resize(start, 0);
-
-        let (enc, kem_secret) = self.mailbox_key.encapsulate(&coins.mlkem, last);
-        let schedule = schedules.entry((batch, HOPS, mailbox.0));
-        let schedule = schedule.or_insert_with(|| mailbox_schedule(&batch, mailbox));
-        let context = schedule.context(&kem_secret);
-        packet.extend_from_slice(&mailbox.0.to_be_bytes());
-        packet.extend_from_slice(&enc);
-        let plain = packet.len();
-        packet.extend_from_slice(&self.payload);
-        packet.resize(plain + usize::from(self.room), 0);
-        context.seal_tail(&mut packet, plain);
-        keys[HOPS] = AnswerKey::of(&context);
-
-        for (hop, offer) in Hop::all().rev().zip(offers.iter().rev()).take(HOPS - link) {
-            let layer = Layer { batch, hop, mix_key: self.mix_keys[hop.index()], mailboxes };
-            let schedule = schedules.entry((batch, hop.index(), mailboxes));
-            let kem_secret = hpke::x25519_secret(&offer.shared, &offer.public, &layer.mix_key);
-            let context = schedule.or_insert_with(|| layer.schedule()).context(&kem_secret);
-            context.seal_tail(&mut packet, start);
-            start -= size_of::<MixKey>();
-            packet[start..][..size_of::<MixKey>()].copy_from_slice(&offer.public.0);
-            keys[hop.index()] = AnswerKey::of(&context);
+    fn rebuild(&self, link: usize) -> Onion {
+        let onion = wrap_all([(self, link)], LayerSecret::bound).remove(0);
+        if onion.keys[link] == self.answer_keys[link] {
+            return onion;
         }
-        (packet, keys)
+        // A vault of format 1 can hold a packet whose secrets were not bound.
+        wrap_all([(self, link)], |random, _| LayerSecret(random.clone())).remove(0)
     }
 }
-
-/// All of a packet's randomness.
-struct Coins {
-    ephemeral: [Secret; HOPS + 1],
-    mlkem: Secret,
-}
-
-/// Key schedules by what their `info` holds: batch, layer, and mailbox count or id.
-type Schedules = HashMap<(BatchId, usize, u16), Schedule>;
 
 /// Shows neither the destination nor the payload.
 impl std::fmt::Debug for Sent {
