@@ -6,7 +6,8 @@ use lanternwire_protocol::{
     Seat, Signed, SignedGenesis,
 };
 
-use crate::beacon::{self, BeaconShare};
+use crate::BeaconShare;
+use crate::sharing::Polynomial;
 
 /// A signed genesis and every secret behind it, each list in the order of its [`Spec`].
 #[derive(Clone, Debug)]
@@ -117,8 +118,8 @@ impl Coalition {
             newsrooms: spec.newsrooms.into_iter().zip(&newsrooms).map(newsroom).collect(),
             relays: spec.relays.into_iter().zip(&relays).map(member).collect(),
         };
-        let secret = beacon::deal(genesis.quorum(), rng);
-        genesis.beacon = secret.public_keys().to_bytes();
+        let secret = Polynomial::random(genesis.quorum(), rng);
+        genesis.beacon = secret.commitment().to_bytes();
 
         let digest = genesis.digest();
         let signatures = roots.iter().map(|root| root.sign(&digest)).collect();
@@ -127,7 +128,7 @@ impl Coalition {
             root: roots[n].clone(),
             authority: online[n].clone(),
             witness: witnesses[n].clone(),
-            beacon: BeaconShare::new(n as u8, &secret.secret_key_share(n)),
+            beacon: BeaconShare::new(n as u8, &secret.share(n as u8)),
         };
         Ok(Self { network, authorities: (0..roots.len()).map(keys).collect(), newsrooms, relays })
     }

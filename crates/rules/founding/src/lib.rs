@@ -7,6 +7,7 @@ mod beacon;
 mod ceremony;
 mod coalition;
 mod petition;
+mod sharing;
 
 pub use beacon::{BadBeacon, Beacon, BeaconShare, SeedSignature};
 pub use ceremony::{BadCeremony, Card, Ceremony, Charter, Deal};

@@ -3,12 +3,14 @@
 //! Each authority publishes a [`Card`]. Each then deals a secret of its own to all, with a
 //! commitment that lets every share be checked (Pedersen's key generation). The beacon's key is the
 //! sum of those secrets, which nobody ever holds. Each signs the genesis only once its own shares
-//! check, so a bad dealer can stop the ceremony, by name, but can't weaken the key.
+//! check, and every dealer has proved that it knows its own secret. So a bad dealer can stop the
+//! ceremony, by name, but can't cancel the others' secrets with its own.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 
-use blsttc::poly::{Commitment, Poly};
-use blsttc::{Fr, PK_SIZE, PublicKeySet, SecretKeyShare};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, MixSecret, Rng, Secret, hpke};
 use lanternwire_protocol::{
@@ -16,7 +18,8 @@ use lanternwire_protocol::{
 };
 use rand::SeedableRng;
 
-use crate::beacon::{self, BeaconShare};
+use crate::BeaconShare;
+use crate::sharing::{Commitment, Polynomial, SIGNATURE_LEN, Share};
 
 lanternwire_protocol::statements! {
     Card => "ceremony-card",
@@ -57,6 +60,8 @@ pub struct Deal {
     charter: Charter,
     cards: Digest,
     commitment: Vec<u8>,
+    /// That the dealer knows the commitment's constant term.
+    proof: [u8; SIGNATURE_LEN],
     /// Sealed, in order of seat.
     shares: Vec<Vec<u8>>,
 }
@@ -75,6 +80,8 @@ pub enum BadCeremony {
     Size(usize),
     #[error("the card of {0:?} is not signed by its root key; have it join again")]
     Forged(String),
+    #[error("{0:?} gave a key that anybody could sign with; have it join again with new keys")]
+    Unsound(String),
     #[error("two cards have the name or the root key of {0:?}; remove one")]
     Twice(String),
     #[error("{0:?} gave an address that is malformed or another founder's; have it join again")]
@@ -87,6 +94,8 @@ pub enum BadCeremony {
     Differs { dealer: String, what: String },
     #[error("{0:?} dealt a share that doesn't match its commitment; start again without it")]
     BadDeal(String),
+    #[error("{0:?} has not proved that it knows the secret that it dealt; start again without it")]
+    Unproved(String),
 }
 
 impl Card {
@@ -108,6 +117,9 @@ impl Ceremony {
         for (index, card) in cards.iter().enumerate() {
             if card.check().is_err() || card.body.seat.check_from(card.signer).is_err() {
                 return Err(BadCeremony::Forged(name(card)));
+            }
+            if !card.body.seat.body.has_sound_ids() {
+                return Err(BadCeremony::Unsound(name(card)));
             }
             if cards[..index].iter().any(|one| one.signer == card.signer || name(one) == name(card))
             {
@@ -137,19 +149,20 @@ impl Ceremony {
     /// The same root and ceremony always give the same deal, so the step can be run again.
     pub fn deal(&self, root: &Identity) -> Result<Signed<Deal>, BadCeremony> {
         self.seat_of(root.id())?;
-        let context = codec::bare(&(&self.charter, self.cards_digest()));
+        let context = self.context();
         let mut rng =
             Rng::from_seed(Digest::of("lanternwire/1/dealing", &[root.seed(), &context]).0);
-        let secret = beacon::deal(self.draft().quorum(), &mut rng);
-        let seal = |(seat, card): (usize, &Signed<Card>)| {
-            let share = Secret(secret.secret_key_share(seat).to_bytes());
+        let secret = Polynomial::random(self.draft().quorum(), &mut rng);
+        let seal = |(seat, card): (u8, &Signed<Card>)| {
+            let share = secret.share(seat).to_secret();
             hpke::seal(&card.body.sealing_key, &self.sealing_info(root.id()), &share.0, &mut rng)
         };
         let deal = Deal {
             charter: self.charter.clone(),
             cards: self.cards_digest(),
-            commitment: secret.public_keys().to_bytes(),
-            shares: self.cards.iter().enumerate().map(seal).collect(),
+            commitment: secret.commitment().to_bytes(),
+            proof: secret.prove(&self.proof_context(root.id())),
+            shares: (0..).zip(&self.cards).map(seal).collect(),
         };
         Ok(Signed::new(deal, root))
     }
@@ -161,36 +174,34 @@ impl Ceremony {
         root: &Identity,
     ) -> Result<(Genesis, BeaconShare), BadCeremony> {
         let seat = self.seat_of(root.id())?;
-        let mut key = Poly::zero().commitment();
-        let mut share = Fr::from(0);
-        for card in &self.cards {
+        let mut dealt = self.cards.iter().map(|card| {
             let deal = deals.iter().find(|deal| deal.check_from(card.signer).is_ok());
             let deal = deal.ok_or_else(|| BadCeremony::NoDeal(name(card)))?;
             if let Some(what) = self.difference(&deal.body) {
                 return Err(BadCeremony::Differs { dealer: name(card), what });
             }
-            let (commitment, part) =
+            let (commitment, share) =
                 self.open(deal, seat, root).ok_or_else(|| BadCeremony::BadDeal(name(card)))?;
-            key += commitment;
-            share += part;
+            if !commitment.is_proved(&self.proof_context(card.signer), &deal.body.proof) {
+                return Err(BadCeremony::Unproved(name(card)));
+            }
+            Ok((commitment, share))
+        });
+        let (mut key, mut share) = dealt.next().expect("a ceremony has a founder")?;
+        for one in dealt {
+            let (commitment, part) = one?;
+            (key, share) = (key.plus(&commitment), share.plus(&part));
         }
-        let share = BeaconShare::new(seat as u8, &SecretKeyShare::from_mut(&mut share));
-        Ok((Genesis { beacon: key.to_bytes(), ..self.draft() }, share))
+        Ok((Genesis { beacon: key.to_bytes(), ..self.draft() }, BeaconShare::new(seat, &share)))
     }
 
-    fn open(&self, deal: &Signed<Deal>, seat: usize, root: &Identity) -> Option<(Commitment, Fr)> {
+    fn open(&self, deal: &Signed<Deal>, seat: u8, root: &Identity) -> Option<(Commitment, Share)> {
         let Deal { commitment, shares, .. } = &deal.body;
-        // A longer commitment would raise the threshold.
-        if commitment.len() != self.draft().quorum() * PK_SIZE {
-            return None;
-        }
-        let commitment = Commitment::from_bytes(commitment.clone()).ok()?;
+        let commitment = Commitment::from_bytes(commitment, self.draft().quorum())?;
         let info = self.sealing_info(deal.signer);
-        let part = hpke::open(&sealing_secret(root), &info, shares.get(seat)?)?;
-        let part = Secret(part.try_into().ok()?);
-        let promised = PublicKeySet::from(commitment.clone()).public_key_share(seat);
-        let kept = SecretKeyShare::from_bytes(part.0).ok()?.public_key_share() == promised;
-        Some((commitment, Option::from(Fr::from_bytes_be(&part.0)).filter(|_| kept)?))
+        let share = hpke::open(&sealing_secret(root), &info, shares.get(usize::from(seat))?)?;
+        let share = Share::from_secret(&Secret(share.try_into().ok()?))?;
+        commitment.promises(seat, &share).then_some((commitment, share))
     }
 
     fn difference(&self, deal: &Deal) -> Option<String> {
@@ -220,8 +231,17 @@ impl Ceremony {
         }
     }
 
-    fn seat_of(&self, root: NodeId) -> Result<usize, BadCeremony> {
-        self.cards.iter().position(|card| card.signer == root).ok_or(BadCeremony::Stranger)
+    fn seat_of(&self, root: NodeId) -> Result<u8, BadCeremony> {
+        let seat = self.cards.iter().position(|card| card.signer == root);
+        seat.map(|seat| seat as u8).ok_or(BadCeremony::Stranger)
+    }
+
+    fn context(&self) -> Vec<u8> {
+        codec::bare(&(&self.charter, self.cards_digest()))
+    }
+
+    fn proof_context(&self, dealer: NodeId) -> [u8; 32] {
+        Digest::of("lanternwire/1/ceremony-proof", &[&dealer.0, &self.context()]).0
     }
 
     fn cards_digest(&self) -> Digest {
@@ -239,72 +259,4 @@ fn name(card: &Signed<Card>) -> String {
 
 fn sealing_secret(root: &Identity) -> MixSecret {
     MixSecret::from_bytes(Digest::of("lanternwire/1/ceremony-key", &[root.seed()]).0)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use lanternwire_protocol::{Epoch, SignedGenesis};
-
-    use super::*;
-    use crate::{Beacon, Coalition, Spec};
-
-    fn founders() -> (Ceremony, Vec<Identity>, Vec<Signed<Deal>>) {
-        let spec = Spec::named(Params::default(), 9, 0, 0);
-        let made = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
-        let roots: Vec<_> = made.authorities.iter().map(|keys| keys.root.clone()).collect();
-        let seats = made.network.seats.iter().zip(&roots);
-        let cards = seats.map(|(seat, root)| Card::sign(seat.body.clone(), root)).collect();
-        let charter = Charter { name: "Test".into(), start_ms: 0, params: Params::default() };
-        let ceremony = Ceremony::new(charter, cards).unwrap();
-        let deals = roots.iter().map(|root| ceremony.deal(root).unwrap()).collect();
-        (ceremony, roots, deals)
-    }
-
-    #[test]
-    fn any_quorum_of_dealt_shares_makes_the_same_seed_and_fewer_make_none() {
-        let (ceremony, roots, deals) = founders();
-        let ends: Vec<_> =
-            roots.iter().map(|root| ceremony.conclude(&deals, root).unwrap()).collect();
-        let signatures = roots.iter().zip(&ends).map(|(root, end)| root.sign(&end.0.digest()));
-        let signed = SignedGenesis { genesis: ends[0].0.clone(), signatures: signatures.collect() };
-        let beacon = Beacon::of(&signed.verify().unwrap()).unwrap();
-        let parts = |seats: std::ops::Range<usize>, epoch| -> BTreeMap<_, _> {
-            ends[seats].iter().map(|(_, share)| (share.seat, beacon.sign(share, epoch))).collect()
-        };
-        let seed = beacon.combine(Epoch(1), &mut parts(0..6, Epoch(1))).unwrap();
-        assert_eq!(beacon.combine(Epoch(1), &mut parts(3..9, Epoch(1))), Some(seed));
-        assert_eq!(beacon.combine(Epoch(1), &mut parts(0..5, Epoch(1))), None);
-        assert!(!beacon.verify(Epoch(2), &seed));
-
-        let mut with_liars = parts(2..8, Epoch(1));
-        with_liars.extend(parts(0..2, Epoch(2)));
-        assert_eq!(beacon.combine(Epoch(1), &mut with_liars), Some(seed));
-    }
-
-    #[test]
-    fn two_founders_can_not_share_an_address() {
-        let (Ceremony { charter, mut cards }, roots, _) = founders();
-        let authority_address = cards[0].body.seat.body.authority_address.clone();
-        cards[4] =
-            Card::sign(Seat { authority_address, ..cards[4].body.seat.body.clone() }, &roots[4]);
-        let refused = Ceremony::new(charter, cards).err();
-        assert!(matches!(refused, Some(BadCeremony::Address(name)) if name == "Authority 4"));
-    }
-
-    #[test]
-    fn a_bad_dealer_and_a_differing_parameter_are_named() {
-        let (ceremony, roots, deals) = founders();
-        let failure = |alter: &dyn Fn(&mut Deal)| {
-            let mut deals = deals.clone();
-            alter(&mut deals[4].body);
-            deals[4] = Signed::new(deals[4].body.clone(), &roots[4]);
-            ceremony.conclude(&deals, &roots[0]).unwrap_err().to_string()
-        };
-        let stolen = failure(&|deal| deal.commitment.clone_from(&deals[1].body.commitment));
-        assert!(stolen.starts_with("\"Authority 4\" dealt a share that doesn't match"));
-        let slower = failure(&|deal| deal.charter.params.round_ms = 8000);
-        assert!(slower.contains("round_ms (8000 there, 4000 here) differs"), "{slower}");
-    }
 }
