@@ -177,12 +177,14 @@ class Batch:
         return Fate(body.stall[0].lower(), tuple(self.relays[hop] for hop in hops))
 
     def stalled_at(self, kind: str, stall: Any) -> list[int]:
-        if kind == "Silence":
+        if kind in ("Silence", "Unaccounted"):
             for report in stall:
                 require_signed(report, *(seat.witness for seat in self.directory.seats))
                 require(report.batch == self.id, "a report is for another batch")
-            require(len({(one.hop, one.owed) for one in stall}) == 1, "the reports differ")
             require(len({one.signer for one in stall}) > self.network.liars, "too few reports")
+            if kind == "Unaccounted":
+                return [0]
+            require(len({(one.hop, one.owed) for one in stall}) == 1, "the reports differ")
             return [stall[0].hop]
         self.require_own(stall)
         if kind == "Refusal" or stall.missing[0] == "Batch":

@@ -215,6 +215,7 @@ STALL = choice(
     Refusal=signed("refusal", batch=BATCH, hop=U8, reason=U8),
     Silence=many(signed("silence", batch=BATCH, hop=U8, owed=OWED)),
     Slice=record(returned=RETURN, mailbox=U16),
+    Unaccounted=many(signed("unaccounted", batch=BATCH)),
 )
 VERDICT = choice(
     Delivered=record(

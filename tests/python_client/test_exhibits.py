@@ -157,6 +157,16 @@ def test_silence_takes_equal_reports_from_more_witnesses_than_may_lie(court):
         assert court.hops_named(v.Silent([first, *false])) is None
 
 
+def test_a_batch_that_is_unaccounted_for_names_its_entry(court):
+    first, second, relay = (
+        court.sign(signer, s.Unaccounted(court.batch))
+        for signer in (*court.witnesses[:2], court.relays[0])
+    )
+    assert court.hops_named(v.NoAccount([first, second])) == [0]
+    for false in ([], [first], [relay]):
+        assert court.hops_named(v.NoAccount([first, *false])) is None
+
+
 def test_a_failed_slice_needs_the_exits_word(court):
     assert court.hops_named(v.FailedSlice(court.returned(4, failed=[1]), 1), receipts=4) == [4]
     assert court.hops_named(v.FailedSlice(court.returned(4, failed=[1]), 2)) is None

@@ -98,7 +98,12 @@ class Silence:
     owed: Owed
 
 
-S = TypeVar("S", bound=Receipt | Delivery | Return | Refusal | Notice | Silence)
+@dataclass(frozen=True)
+class Unaccounted:
+    batch: BatchId
+
+
+S = TypeVar("S", bound=Receipt | Delivery | Return | Refusal | Notice | Silence | Unaccounted)
 
 
 def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
@@ -113,10 +118,10 @@ def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
     )
     if isinstance(body, Delivery):
         holders = directory.replicas(body.mailbox)
+    elif isinstance(body, Silence | Unaccounted):
+        holders = [seat.body.witness for seat in directory.seats]
     else:
         holders = [directory.cascades[batch.cascade][body.hop].id]
-    if isinstance(body, Silence):
-        holders = [seat.body.witness for seat in directory.seats]
     require(statement.signer in holders, f"a {label}'s signer doesn't hold that place")
     if isinstance(body, Receipt):
         require(body.layer == directory.layers(batch)[body.hop], "a receipt has the wrong keys")

@@ -18,6 +18,7 @@ from .statements import (
     Refusal,
     Return,
     Silence,
+    Unaccounted,
     belonging,
     check_return,
 )
@@ -126,9 +127,14 @@ class FailedSlice:
 
 
 @dataclass(frozen=True)
+class NoAccount:
+    reports: list[Signed[Unaccounted]]
+
+
+@dataclass(frozen=True)
 class Stalled:
     receipts: list[Signed[Receipt]]
-    stall: Noticed | Refused | Silent | FailedSlice
+    stall: Noticed | Refused | Silent | FailedSlice | NoAccount
 
     def check(self, genesis: Genesis, directory: Directory) -> Outcome:
         batch, hops, mailbox = self._place(genesis, directory)
@@ -154,14 +160,14 @@ class Stalled:
             case Refused(refused):
                 refusal = belonging(refused, directory, refused.body.batch)
                 return refusal.batch, sorted({max(refusal.hop - 1, 0), refusal.hop}), None
-            case Silent(reports):
+            case Silent(reports) | NoAccount(reports):
                 witnesses = {report.signer for report in reports}
                 require(len(witnesses) == len(reports), "a witness reports twice")
                 require(len(witnesses) > genesis.liars, "too few witnesses report silence")
                 first = reports[0].body
                 for report in reports:
                     require(belonging(report, directory, first.batch) == first, "reports differ")
-                return first.batch, [first.hop], None
+                return first.batch, [first.hop if isinstance(first, Silence) else 0], None
             case FailedSlice(exits, mailbox):
                 returned = belonging(exits, directory, exits.body.batch)
                 require(mailbox in returned.failed, "the return doesn't list the slice as failed")

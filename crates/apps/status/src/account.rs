@@ -228,6 +228,11 @@ fn stall_in_words(roster: &Roster, stall: &Stall) -> String {
                 report.hop
             )
         }
+        Stall::Unaccounted(reports) => format!(
+            "{} witnesses signed that the batch's time ran out, and its entry gave them no account \
+             of it.",
+            reports.len()
+        ),
         Stall::Slice(_, mailbox) => {
             format!("The exit signed that {} never answered it.", mailbox_name(roster, *mailbox))
         }

@@ -15,6 +15,7 @@ mod cohort;
 mod complaint;
 mod errand;
 mod event;
+mod exits;
 mod flight;
 mod inquiry;
 mod mail;

@@ -21,7 +21,7 @@ use crate::view::View;
 
 /// Every phone searches a batch of up to this many packets. The chance falls with the square of
 /// the size after that, so that a batch's phones fetch at most about 12 MiB between them.
-const SEARCHED_BY_ALL: f64 = 256.0;
+pub const SEARCHED_BY_ALL: u32 = 256;
 
 /// A batch's phones let this many rounds pass, in which they show its verdict to witnesses, and
 /// spread their first calls over as many again.
@@ -36,7 +36,7 @@ const PAUSE_ROUNDS: u64 = 2;
 const FETCH_ROUNDS: u64 = 2;
 
 /// The batches searched at once. Past this, newer ones go unsearched.
-const MAX_OPEN: usize = 256;
+pub const MAX_OPEN: usize = 256;
 
 pub struct Searches {
     errands: Errands<BatchId>,
@@ -74,7 +74,7 @@ impl Searches {
         io: &mut Io,
     ) {
         let batch = sent.batch;
-        let chance = (SEARCHED_BY_ALL / f64::from(size)).powi(2);
+        let chance = (f64::from(SEARCHED_BY_ALL) / f64::from(size)).powi(2);
         let drawn = io.rng.random::<f64>() < chance;
         if !drawn || self.open.len() >= MAX_OPEN && !self.open.contains_key(&batch) {
             return;

@@ -4,12 +4,14 @@
 //! Invariant: every statement held was signed by the relay or witness that it names. The first
 //! statement for each place stays, so a dossier is bounded.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 
-use lanternwire_evidence::{BadClaim, batch_of, check_evidence, check_verdict, voids};
+use lanternwire_evidence::{
+    BadClaim, batch_of, check_evidence, check_verdict, check_witnessed, voids,
+};
 use lanternwire_protocol::{
     BatchId, Evidence, HOPS, Hop, MailboxId, Network, NodeId, Notice, Owed, Proof, Receipt,
-    Refusal, Return, Roster, Signed, Silence, Stall, Verdict,
+    Refusal, Return, Roster, Signed, Silence, Stall, Unaccounted, Verdict,
 };
 
 /// Something that the relay at one position owes.
@@ -23,6 +25,7 @@ pub struct Dossier {
     /// Without those for slices, which the exit's return repeats.
     notices: BTreeMap<Debt, Signed<Notice>>,
     silences: BTreeMap<Debt, BTreeMap<NodeId, Signed<Silence>>>,
+    unaccounted: BTreeMap<NodeId, Signed<Unaccounted>>,
     /// A fork, or a doubled receipt.
     conflict: Option<(Evidence, Verdict)>,
 }
@@ -41,8 +44,8 @@ pub enum Position {
 
 impl Dossier {
     pub fn new(batch: BatchId) -> Self {
-        let (receipts, returns, refusals, notices, silences) = Default::default();
-        Self { batch, receipts, returns, refusals, notices, silences, conflict: None }
+        let (receipts, returns, refusals, notices, silences, unaccounted) = Default::default();
+        Self { batch, receipts, returns, refusals, notices, silences, unaccounted, conflict: None }
     }
 
     /// Adds a statement, and returns whether it was new. A repeat costs no signature check.
@@ -74,6 +77,33 @@ impl Dossier {
             Evidence::Doubled(_) | Evidence::Proof(_) | Evidence::Delivery(_) => {}
         }
         Ok(true)
+    }
+
+    /// Adds a report about this batch. A repeat costs no signature check.
+    pub fn add_unaccounted(
+        &mut self,
+        roster: &Roster,
+        report: Signed<Unaccounted>,
+    ) -> Result<(), BadClaim> {
+        if let Entry::Vacant(place) = self.unaccounted.entry(report.signer) {
+            check_witnessed(roster, &report)?;
+            place.insert(report);
+        }
+        Ok(())
+    }
+
+    /// The entry's receipt, while no return of the entry's accounts for the batch.
+    pub fn open_receipt(&self) -> Option<&Signed<Receipt>> {
+        self.receipt(Hop::ENTRY).filter(|_| self.returns[Hop::ENTRY.index()].is_none())
+    }
+
+    /// The verdict for a batch that has no other. The witnesses may be the ones who are cut off,
+    /// so it is never stored, and any other takes its place.
+    pub fn last_resort(&self, network: &Network) -> Option<Verdict> {
+        let receipts = vec![self.open_receipt()?.clone()];
+        let reports: Vec<_> = self.unaccounted.values().cloned().collect();
+        (reports.len() >= network.some_honest())
+            .then(|| Verdict::Stalled { receipts, stall: Box::new(Stall::Unaccounted(reports)) })
     }
 
     fn lacks(&self, roster: &Roster, evidence: &Evidence) -> bool {

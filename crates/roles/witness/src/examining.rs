@@ -24,11 +24,13 @@ const RETRY: Duration = Duration::from_millis(20);
 const EVIDENCE_THRIFT: usize = 8;
 
 /// In order of priority. A request for a trail costs a visitor far less than a complaint does, and
-/// the witness's own loops cost an enemy nothing, so the three share no budget.
+/// the witness's own loops cost an enemy nothing, so they share no budget.
 const OWN: usize = 0;
 const COMPLAINTS: usize = 1;
 const READERS: usize = 2;
-pub const LIMITS: [Limits; 3] = [
+/// While any mailbox is down, every batch may have one of these.
+const BLANKS: usize = 3;
+pub const LIMITS: [Limits; 4] = [
     Limits {
         jobs: 4096,
         bytes_a_second: 16 << 20,
@@ -47,6 +49,7 @@ pub const LIMITS: [Limits; 3] = [
         cascade_bytes_a_second: 512 << 10,
         kept_bytes: 16 << 20,
     },
+    Limits { jobs: 256, bytes_a_second: 2 << 20, cascade_bytes_a_second: 256 << 10, kept_bytes: 0 },
 ];
 
 /// The cheap checks, which cost at most one key exchange and no message. A complaint that fails
@@ -70,7 +73,7 @@ pub fn screen(complaint: &Complaint, roster: Option<&Roster>, round: Round) -> O
 impl Witness {
     pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {
         match sign {
-            Sign::Returned(pair, digest) => {
+            Sign::Returned(pair, digest, blank) => {
                 let batch = pair.0.body.batch;
                 // Under load a loop is often overdue, and then needs no tracing after all.
                 let other = |sent: &Sent| sent.digest(0) != digest;
@@ -83,6 +86,7 @@ impl Witness {
                     self.file(&Evidence::Receipt(Box::new(pair.0.clone())), io);
                 }
                 self.record(&batch, Verdict::Returned(pair), io);
+                blank.into_iter().for_each(|sent| self.want_trail(batch, Job::Blank(sent), io));
             }
             Sign::Damaged(sent, answer) => self.want_trail(sent.batch, Job::Loop(sent, answer), io),
             Sign::Missing(sent, _) if self.verdicts.has_returned(&sent.batch) => {
@@ -103,25 +107,26 @@ impl Witness {
             Job::Loop(..) | Job::Answers(_) => OWN,
             Job::Complaint(..) => COMPLAINTS,
             Job::Reader(_) => READERS,
+            Job::Blank(_) => BLANKS,
         };
         let Some(dropped) = self.trails[purpose].push(batch, job) else { return };
-        self.totals.shed += 1;
+        self.totals.shed += u64::from(purpose != BLANKS);
         match dropped {
             Job::Complaint(name, _) => self.docket.settle(name, &Finding::NoRecord),
             Job::Reader(request) => self.decline(request, Decline::Busy, io),
-            Job::Loop(..) | Job::Answers(_) => {}
+            Job::Loop(..) | Job::Blank(_) | Job::Answers(_) => {}
         }
     }
 
     /// Does jobs whose trails have come, and fetches more. Returns the time until it can go on.
     pub(crate) fn examine(&mut self, io: &mut Io) -> Duration {
         let mut wait = Duration::MAX;
-        for purpose in [OWN, COMPLAINTS, READERS] {
+        for purpose in [OWN, COMPLAINTS, READERS, BLANKS] {
             for conflict in self.trails[purpose].check(io.now.steady) {
                 self.weigh(conflict, io);
             }
             let _ = (0..JOBS_A_POLL).try_for_each(|_| self.do_job(purpose, io));
-            let most = if purpose == READERS { usize::MAX } else { EVIDENCE_THRIFT };
+            let most = if purpose >= READERS { usize::MAX } else { EVIDENCE_THRIFT };
             let thrift = self.strain.thrift().min(most);
             let Self { station, freight, cases, verdicts, .. } = self;
             let packets = |batch: &BatchId, io: &mut Io| {
@@ -162,6 +167,10 @@ impl Witness {
             Job::Answers(answers) => {
                 let chains = fetch.chains.clone();
                 self.pass_answers(chains, answers, io);
+            }
+            Job::Blank(sent) => {
+                let examined = examine_all(fetch, &sent.complaint(Hop::EXIT, &[]));
+                self.finding(examined, io);
             }
             Job::Loop(sent, answer) => {
                 let examined = trace_loop(fetch, &sent, &answer);

@@ -9,8 +9,8 @@ use lanternwire_evidence::{Blame, Conviction, Fact, accused, batch_of, check_evi
 use lanternwire_machine::{Disk, Io, NodeId};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Drain, Epoch, Evidence, Hop, Network, Notice, Owed, Params, Proof, Roster, Signed,
-    Standing, Trail, codec,
+    BatchId, Complaint, Drain, Epoch, Evidence, Finding, Hop, Network, Notice, Owed, Params, Proof,
+    Roster, Signed, Standing, Trail, Unaccounted, codec,
 };
 use lanternwire_store::snapshot;
 
@@ -18,6 +18,7 @@ use crate::Witness;
 use crate::cases::is_future;
 use crate::closures::{Cause, Closing};
 use crate::peers::Spending;
+use crate::station::Station;
 
 const PROOFS: (&str, u16) = ("proofs", 1);
 /// A drain may name a round this far ahead.
@@ -42,6 +43,19 @@ impl Charges {
 
     pub fn pending(&self) -> impl Iterator<Item = &Conviction> {
         self.convicted.values()
+    }
+
+    /// Whether either relay that a phone's question names is convicted.
+    pub fn answer(&self, question: &Complaint, station: &Station) -> Finding {
+        let Some(roster) = station.follower.roster_of(&question.batch) else {
+            return Finding::NoRecord;
+        };
+        let relays = roster.cascade(&question.batch).into_iter().flatten();
+        let is_convicted = relays.skip(question.hop.index()).take(2).any(|relay| {
+            self.convicted.contains_key(&relay.id)
+                || matches!(station.standing(relay.id), Standing::Expelled { .. })
+        });
+        if is_convicted { Finding::Convicted } else { Finding::NoFault }
     }
 
     /// What can't be written is tried again at the next call.
@@ -124,6 +138,13 @@ impl Witness {
         {
             let closing = Closing { cause: Cause::Drain, hop, round: batch.round };
             self.closures.close((batch.epoch, batch.cascade), closing, self.round, io.now);
+        }
+    }
+
+    pub(crate) fn hear_unaccounted(&mut self, from: NodeId, report: Signed<Unaccounted>) {
+        let case = self.cases.get(&report.body.batch).filter(|_| from == report.signer);
+        if case.is_some_and(|case| case.dossier.add_unaccounted(&case.roster, report).is_err()) {
+            self.strike(from);
         }
     }
 

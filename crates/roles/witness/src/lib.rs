@@ -76,7 +76,7 @@ pub struct Witness {
     intake: Intake,
     docket: Docket,
     loops: Loops,
-    trails: [Trails; 3],
+    trails: [Trails; 4],
     freight: Freight,
     cases: Cases,
     verdicts: Verdicts,
@@ -183,7 +183,7 @@ impl Witness {
         if let (Err(error), false) = (&stored, self.totals.disk_failing) {
             tracing::warn!("{error}");
         }
-        self.totals.disk_failing = stored.is_err();
+        self.totals.disk_failing = stored.is_err() || self.verdicts.is_failing;
         self.totals.in_touch = self.station.liaison.reaches_quorum(io.now);
     }
 }

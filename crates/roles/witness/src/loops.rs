@@ -17,7 +17,7 @@ use lanternwire_protocol::{
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
-use crate::closures::{Cause, Closures};
+use crate::closures::Closures;
 use crate::freight::transit_rounds;
 
 /// Loops leave at a random time in this part of the round, as phones' packets do.
@@ -59,8 +59,8 @@ struct Loop {
 /// What a loop shows.
 pub enum Sign {
     /// All five relays sealed its answer, so its batch went the whole way and back. With the
-    /// loop's digest.
-    Returned(Box<(Signed<Receipt>, Signed<Return>)>, Digest),
+    /// loop's digest, and the loop itself if its slice failed.
+    Returned(Box<(Signed<Receipt>, Signed<Return>)>, Digest, Option<Box<Sent>>),
     Damaged(Box<Sent>, Bytes),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
@@ -91,10 +91,9 @@ impl Loops {
         }
         for _ in 0..CASCADES_A_POLL {
             let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
-            let count = match closures.closing(roster.epoch, cascade).map(|closing| closing.cause) {
+            let count = match closures.closing(roster.epoch, cascade) {
                 None => self.wanted(roster),
-                Some(Cause::Proof) => 0,
-                // One is enough to see it reopen.
+                // One is enough to see it reopen, or to test an entry that ignores the closing.
                 Some(_) => roster.params.witness_loops.min(1),
             };
             self.send(follower, roster.batch(cascade, round), count.min(most), io);
@@ -192,16 +191,17 @@ impl Loops {
         let Some(answered) = answered.filter(|one| signed(one)) else {
             return Some(Sign::Missing(Box::new(sent), Box::new(acceptance.receipt)));
         };
+        let failed = answered.returned.body.failed.contains(&sent.mailbox);
         match sent.open(&answered.answer) {
             Ok(_) => self.intact += 1,
-            Err(Damage { layer: HOPS })
-                if answered.returned.body.failed.contains(&sent.mailbox) => {}
+            Err(Damage { layer: HOPS }) if failed => {}
             Err(_) => {
                 self.damaged += 1;
                 return Some(Sign::Damaged(Box::new(sent), answered.answer));
             }
         }
-        Some(Sign::Returned(Box::new((acceptance.receipt, answered.returned)), sent.digest(0)))
+        let pair = Box::new((acceptance.receipt, answered.returned));
+        Some(Sign::Returned(pair, sent.digest(0), failed.then(|| Box::new(sent))))
     }
 
     pub fn flying_in(&self, batch: &BatchId) -> impl Iterator<Item = &Sent> {

@@ -26,13 +26,17 @@ impl Witness {
     }
 
     fn answer_slice(&mut self, Waiting { from, slice, .. }: &Waiting, io: &mut Io) {
-        let Self { station, keys: Some(keys), intake, docket, round, totals, .. } = self else {
+        let Self { station, keys: Some(keys), intake, docket, round, totals, charges, .. } = self
+        else {
             return;
         };
         let mut jobs = Vec::new();
         let answer = |payload: Payload, _: &mut Io| -> Answer {
             docket.answer(payload, |name, complaint| {
                 totals.complaints += 1;
+                if complaint.is_question() {
+                    return Some(charges.answer(&complaint, station));
+                }
                 let finding =
                     screen(&complaint, station.follower.roster_of(&complaint.batch), *round);
                 if finding.is_none() {

@@ -56,6 +56,7 @@ impl Witness {
             }
             Message::Carried(batch, hop, owed) => self.note_carrier(from, &batch, (hop, owed)),
             Message::Evidence(evidence) => self.hear(from, evidence, io),
+            Message::Unaccounted(report) => self.hear_unaccounted(from, report),
             Message::Drain(drain) => self.hear_drain(from, &drain, io),
             Message::Trail(trail) => self.take_trail(from, *trail, bytes.len()),
             _ => {}

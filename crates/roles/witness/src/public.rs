@@ -7,7 +7,9 @@
 use lanternwire_evidence::{MAX_PROOF_BYTES, accused, batch_of, check_evidence, judge};
 use lanternwire_machine::{Bytes, Duration, FairQueue, Io, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Hop, Proof, Receipt, Signed, Verdict, codec};
+use lanternwire_protocol::{
+    BatchId, Evidence, Hop, Proof, Receipt, Schedule, Signed, Verdict, codec,
+};
 
 use crate::Witness;
 use crate::cases::Grounds;
@@ -189,7 +191,8 @@ impl Witness {
         let case = self.cases.admit(batch, grounds, follower, io.now).ok_or(Decline::Busy)?;
         // A full disk leaves a verdict only here.
         let none = if case.is_baseless() { Decline::Unknown } else { Decline::Pending };
-        case.verdict.clone().ok_or(none)
+        case.is_missed |= self.round >= batch.round + Schedule::DELIVERY_ROUNDS;
+        case.verdict.clone().or_else(|| case.dossier.last_resort(follower.network())).ok_or(none)
     }
 
     fn inquire(&mut self, receipt: Box<Signed<Receipt>>, io: &mut Io) -> Result<Verdict, Decline> {

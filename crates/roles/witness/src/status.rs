@@ -35,6 +35,9 @@ impl Witness {
             "document": self.station.liaison.latest().epoch(),
             "reaches_quorum": u8::from(totals.in_touch),
             "disk_failing": u8::from(totals.disk_failing),
+            "problems": Vec::from_iter(totals.disk_failing.then_some(
+                "Its disk is full or failing, so a restart would lose verdicts and proofs. Free some room."
+            )),
             "cascades": running.cascades.len(),
             "closed_cascades": self.closed().len(),
             "loops_sent": self.loops.sent,

@@ -49,6 +49,8 @@ pub enum Job {
     Complaint(MessageId, Box<Complaint>),
     /// One of this witness's loops, and the damaged answer that came back.
     Loop(Box<Sent>, Bytes),
+    /// One of its loops in a failed slice, whose blank answer would hide a change by the exit.
+    Blank(Box<Sent>),
     /// To be checked, and carried across a cut link.
     Answers(Answers),
     Reader(RequestId),

@@ -25,6 +25,8 @@ pub struct Verdicts {
     returned: Shelf,
     /// All the others, kept as long as signed statements.
     failed: Shelf,
+    /// Whether the last verdict could not be written.
+    pub is_failing: bool,
 }
 
 struct Shelf {
@@ -41,6 +43,7 @@ impl Verdicts {
         Ok(Self {
             returned: Shelf::open("returned", params.list_rounds, disk)?,
             failed: Shelf::open("failed", params.keep_rounds, disk)?,
+            is_failing: false,
         })
     }
 
@@ -53,11 +56,12 @@ impl Verdicts {
     }
 
     pub fn put(&mut self, batch: &BatchId, verdict: Verdict, now: Round, disk: &mut dyn Disk) {
-        match verdict {
-            Verdict::Returned(_) if self.has_returned(batch) => {}
-            Verdict::Returned(_) => self.returned.put(key(batch), verdict, now, disk),
-            _ => self.failed.put(key(batch), verdict, now, disk),
-        }
+        let shelf = match verdict {
+            Verdict::Returned(_) if self.has_returned(batch) => return,
+            Verdict::Returned(_) => &mut self.returned,
+            _ => &mut self.failed,
+        };
+        self.is_failing = shelf.put(key(batch), verdict, now, disk).is_err();
     }
 
     pub fn len(&self) -> usize {
@@ -100,11 +104,17 @@ impl Shelf {
         Some(self.journal.read(disk, *self.index.get(&key)?).ok()?.2)
     }
 
-    fn put(&mut self, key: Key, verdict: Verdict, now: Round, disk: &mut dyn Disk) {
-        if let Ok(at) = self.journal.append(disk, &(now, key, verdict)) {
-            self.index.insert(key, at);
-            self.begun.get_or_insert((at.segment, now));
-        }
+    fn put(
+        &mut self,
+        key: Key,
+        verdict: Verdict,
+        now: Round,
+        disk: &mut dyn Disk,
+    ) -> Result<(), Error> {
+        let at = self.journal.append(disk, &(now, key, verdict))?;
+        self.index.insert(key, at);
+        self.begun.get_or_insert((at.segment, now));
+        Ok(())
     }
 
     fn tidy(&mut self, now: Confirmed, disk: &mut dyn Disk) -> Result<(), Error> {

@@ -11,7 +11,7 @@ mod way_back;
 
 pub use chain::{BadTrail, Chain};
 pub use examine::{Examined, Trees, examine, examine_with, trace};
-pub use fact::{Blame, Fact, batch_of, check_evidence, voids};
+pub use fact::{Blame, Fact, batch_of, check_evidence, check_witnessed, voids};
 pub use judge::{BadClaim, Conviction, Lie, MAX_PROOF_BYTES, accused, judge};
 pub use list::{List, slices};
 pub use verdict::{Outcome, check_acceptance, check_answered, check_verdict};

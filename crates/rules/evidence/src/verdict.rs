@@ -8,11 +8,11 @@ use lanternwire_protocol::packet::{
 };
 use lanternwire_protocol::{
     Acceptance, BatchId, Delivered, Digest, HOPS, Hop, MailboxId, Network, NodeId, Receipt, Return,
-    Roster, Signed, Stall, Verdict,
+    Roster, Signed, Silence, Stall, Statement, Verdict,
 };
 
 use crate::chain::matches_directory;
-use crate::fact::{check_doubled, check_notice, check_refusal, check_silence};
+use crate::fact::{check_doubled, check_notice, check_refusal, check_witnessed};
 use crate::judge::{placed, require};
 use crate::{BadClaim, Blame, Chain, Conviction, judge};
 
@@ -134,16 +134,12 @@ fn check_stall(
             Ok((one.body.batch, first, check_refusal(roster, one)?))
         }
         Stall::Silence(reports) => {
-            let witnesses: BTreeSet<NodeId> = reports.iter().map(|one| one.signer).collect();
-            let enough = witnesses.len() == reports.len() && reports.len() >= network.some_honest();
-            require(enough, BadClaim::NotShown("an honest witness found the relay silent"))?;
-            let first = &reports[0];
-            for report in reports {
-                require(report.body == first.body, BadClaim::Unrelated)?;
-                check_silence(roster, report)?;
-            }
-            let relay = roster.relay(&first.body.batch, first.body.hop)?.id;
-            Ok((first.body.batch, first.body.hop, Blame::Relay(relay)))
+            let Silence { batch, hop, .. } = *check_reports(network, roster, reports)?;
+            Ok((batch, hop, Blame::Relay(roster.relay(&batch, hop)?.id)))
+        }
+        Stall::Unaccounted(reports) => {
+            let batch = check_reports(network, roster, reports)?.batch;
+            Ok((batch, Hop::ENTRY, Blame::Relay(roster.relay(&batch, Hop::ENTRY)?.id)))
         }
         Stall::Slice(returned, mailbox) => {
             let Return { batch, hop, failed, .. } = roster.check(returned)?;
@@ -152,6 +148,22 @@ fn check_stall(
             Ok((*batch, *hop, Blame::Slice { exit: returned.signer, mailbox: *mailbox }))
         }
     }
+}
+
+/// Gives what enough witnesses to include an honest one have all signed.
+fn check_reports<'a, T: Statement + PartialEq>(
+    network: &Network,
+    roster: &Roster,
+    reports: &'a [Signed<T>],
+) -> Result<&'a T, BadClaim> {
+    let witnesses: BTreeSet<NodeId> = reports.iter().map(|one| one.signer).collect();
+    let enough = witnesses.len() == reports.len() && reports.len() >= network.some_honest();
+    require(enough, BadClaim::NotShown("an honest witness found the relay silent"))?;
+    for report in reports {
+        require(report.body == reports[0].body, BadClaim::Unrelated)?;
+        check_witnessed(roster, report)?;
+    }
+    Ok(&reports[0].body)
 }
 
 fn check_delivered(roster: &Roster, delivered: &Delivered) -> Result<Outcome, BadClaim> {

@@ -6,7 +6,8 @@ use lanternwire_crypto::merkle::{Absence, Path};
 
 use crate::packet::LayerSecret;
 use crate::{
-    BatchId, Certified, Delivery, Hop, MailboxId, Notice, Receipt, Refusal, Return, Signed, Silence,
+    BatchId, Certified, Delivery, Hop, MailboxId, Notice, Receipt, Refusal, Return, Signed,
+    Silence, Unaccounted,
 };
 
 /// A claim that a relay signed a lie. Nothing else ever expels.
@@ -56,6 +57,18 @@ pub struct Complaint {
     pub answer: Vec<u8>,
     /// The secrets of this hop's layer and, before the exit, the next hop's.
     pub secrets: Vec<LayerSecret>,
+}
+
+impl Complaint {
+    /// "Is this hop, or the next, convicted?" It shows nothing of a packet. The nonce keeps a
+    /// witness from repeating what it told somebody else earlier.
+    pub fn question(&self, nonce: [u8; 16]) -> Self {
+        Self { packet: Vec::new(), answer: nonce.into(), secrets: Vec::new(), ..*self }
+    }
+
+    pub fn is_question(&self) -> bool {
+        self.packet.is_empty()
+    }
 }
 
 /// A witness's reply to a complaint.
@@ -116,6 +129,8 @@ pub enum Stall {
     Silence(Vec<Signed<Silence>>),
     /// The exit's return lists this slice as failed.
     Slice(Signed<Return>, MailboxId),
+    /// From enough witnesses to include an honest one.
+    Unaccounted(Vec<Signed<Unaccounted>>),
 }
 
 /// What relays show witnesses, and witnesses show authorities.

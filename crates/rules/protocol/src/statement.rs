@@ -14,6 +14,7 @@ crate::statements! {
     Notice => "notice",
     Drain => "drain",
     Silence => "silence",
+    Unaccounted => "unaccounted",
 }
 
 /// "I took this batch, and made that one of it." It names all that `peel` depends on, so a proof
@@ -119,6 +120,13 @@ pub struct Silence {
     /// The silent relay's position.
     pub hop: Hop,
     pub owed: Owed,
+}
+
+/// A witness's "This batch's time is up, and its entry has given me no account of it." The fault may
+/// lie between the two, so this is no [`Evidence`](crate::Evidence) and can sanction nobody.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Unaccounted {
+    pub batch: BatchId,
 }
 
 impl Delivery {

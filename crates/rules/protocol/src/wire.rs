@@ -46,6 +46,8 @@ pub enum Message {
     WantStatements(BatchId),
     /// One witness to the others: "this hop gave me what it owed, and I have passed it on."
     Carried(BatchId, Hop, Owed),
+    /// One witness to the others.
+    Unaccounted(Signed<crate::Unaccounted>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,7 +2,8 @@
 //!
 //! A phone complains alike whatever the packet held. Each witness gets a complaint at most once,
 //! and no single witness can end one: its word is checked, or must be repeated by enough others to
-//! include an honest one. A witness can link a complaint's packets, so it gets few of them.
+//! include an honest one. A witness can link a complaint's packets, so it gets few of them. Word
+//! of a conviction is checked with the others by a question that shows no packet.
 
 mod stored;
 
@@ -16,6 +17,7 @@ use lanternwire_protocol::{
     ByRelay, Complaint, Digest, Finding, HOPS, Hop, MailboxId, NodeId, Params, Roster, Round,
     Signed,
 };
+use rand::Rng as _;
 use rand::seq::SliceRandom;
 
 use crate::Event;
@@ -41,6 +43,8 @@ pub struct Complaints {
     out: bool,
     /// Cases that a witness says are won, each with the round by which a directory will show it.
     resting: Vec<(Round, Case)>,
+    /// The witnesses that have said yes to the question in hand.
+    assents: usize,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -134,6 +138,7 @@ impl Complaints {
                 Some(_) => case.next_witness(),
                 None => {
                     case.report(None, cx);
+                    self.assents = 0;
                     self.queue.pop_front();
                 }
             }
@@ -169,6 +174,10 @@ impl Complaints {
 
     fn found(&mut self, finding: Finding, cx: &mut Context) {
         let Some(mut case) = self.queue.pop_front() else { return };
+        if case.complaint.is_question() {
+            return self.answered(case, &finding, cx.view.network.some_honest());
+        }
+        let witness = case.witnesses.last().copied();
         let earlier = case.lies_earlier(&finding).then(|| case.earlier.pop()).flatten();
         let convicted = finding == Finding::Convicted;
         case.closings += usize::from(convicted || finding == Finding::NoFault);
@@ -179,11 +188,31 @@ impl Complaints {
         } else if case.closings < cx.view.network.some_honest() {
             // Only once: a second liar could make it wait until the relays' lists are gone.
             if convicted && case.closings == 1 {
+                let question = case.complaint.question(cx.rng.random());
+                let mut question = Case::new(question, Vec::new(), case.setting, cx.rng);
+                question.witnesses.retain(|other| Some(*other) != witness);
+                self.queue.push_front(question);
                 self.resting.push((cx.round + (2 * cx.view.params().lead_rounds), case));
             } else {
                 self.queue.push_front(case);
             }
         }
+    }
+
+    /// Takes a witness's answer to a question. Only `enough` denials wake the complaint, so that
+    /// liars alone can't have it shown to one more witness.
+    fn answered(&mut self, mut question: Case, finding: &Finding, enough: usize) {
+        self.assents += usize::from(*finding == Finding::Convicted);
+        question.closings += usize::from(*finding == Finding::NoFault);
+        question.next_witness();
+        if question.closings >= enough {
+            let place = |case: &Case| (case.complaint.batch, case.complaint.hop);
+            let denied = self.resting.extract_if(.., |(_, case)| place(case) == place(&question));
+            denied.for_each(|(_, case)| self.queue.push_front(case));
+        } else if 1 + self.assents < enough {
+            return self.queue.push_front(question);
+        }
+        self.assents = 0;
     }
 }
 
@@ -203,7 +232,8 @@ impl Case {
     }
 
     fn report(&self, finding: Option<Finding>, cx: &mut Context) {
-        cx.events.push(Event::Complained { phone: cx.phone, batch: self.complaint.batch, finding });
+        let event = Event::Complained { phone: cx.phone, batch: self.complaint.batch, finding };
+        cx.events.extend((!self.complaint.is_question()).then_some(event));
     }
 
     /// Whether a later directory gives the lie to a witness that spoke of a conviction.

@@ -49,6 +49,6 @@ impl Complaints {
         if let Some(case) = queue.front_mut().filter(unsure) {
             case.next_witness();
         }
-        Ok(Self { queue, out: false, resting })
+        Ok(Self { queue, out: false, resting, assents: 0 })
     }
 }

@@ -124,7 +124,27 @@ fn word_of_a_conviction_holds_only_if_a_relay_leaves_the_directory() {
     let (_, case) = &phone.complaints.resting[0];
     assert!(case.both_still_serve(&phone.roster));
     assert!(!case.both_still_serve(&Roster::founding(&phone.coalition.network)));
-    assert_eq!(phone.complaints.active(), 0);
+}
+
+#[test]
+fn word_of_a_conviction_is_put_to_other_witnesses_without_the_packet() {
+    use Finding::{Convicted, NoFault};
+    let denied = [Convicted, NoFault, NoFault, NoFault];
+    for (answers, active) in [([NoFault, NoFault, Convicted, Convicted], 0), (denied, 1)] {
+        let mut phone = Harmed::new();
+        let claimant = *phone.case().witnesses.last().unwrap();
+        phone.hear(Convicted);
+        for answer in answers {
+            let Case { complaint, witnesses, .. } = phone.case();
+            assert!(complaint.packet.is_empty() && complaint.secrets.is_empty());
+            assert!(!witnesses.contains(&claimant));
+            phone.hear(answer);
+        }
+        assert_eq!(
+            (phone.complaints.active(), phone.complaints.resting.len()),
+            (active, 1 - active)
+        );
+    }
 }
 
 #[test]
@@ -132,7 +152,7 @@ fn a_relay_that_sits_out_a_repair_ends_no_complaint() {
     for (is_back, active) in [(true, 1), (false, 0)] {
         let mut phone = Harmed::new();
         let (first, usual) = (Directory::clone(&phone.roster), Params::default());
-        phone.hear(Finding::Convicted);
+        (0..3).for_each(|_| phone.hear(Finding::Convicted));
         for (starts, epoch_rounds, placed) in [(20, 880, false), (900, 900, is_back)] {
             let cascades = if placed { first.cascades.clone() } else { Vec::new() };
             let (starts, params) = (Round(starts), Params { epoch_rounds, ..usual });

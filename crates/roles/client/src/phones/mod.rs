@@ -12,6 +12,7 @@ use lanternwire_store::snapshot;
 use rand::Rng as _;
 
 use crate::calendar::Calendar;
+use crate::exits::ExitChecks;
 use crate::flight::Flights;
 use crate::inquiry::Inquiries;
 use crate::mail::Context;
@@ -28,6 +29,7 @@ const COHORTS_FILE: &str = "cohorts";
 const VIEW_CALLS: u64 = 1 << 61;
 const INQUIRY_CALLS: u64 = 1 << 62;
 const SEARCH_CALLS: u64 = 3 << 61;
+const EXIT_CALLS: u64 = 7 << 60;
 
 /// Waking no oftener than this lets packets share their key exchanges.
 const TICK: Duration = Duration::from_millis(2);
@@ -61,6 +63,7 @@ pub struct Phones {
     tries: Tries,
     inquiries: Inquiries,
     searches: Searches,
+    exits: ExitChecks,
     outages: Outages,
     post: Post,
     /// A slot has begun, or a try or a search has ended, since the complaints were saved.
@@ -139,6 +142,7 @@ impl Phones {
             tries: Tries::new(0),
             inquiries: Inquiries::new(INQUIRY_CALLS),
             searches: Searches::new(SEARCH_CALLS),
+            exits: ExitChecks::new(EXIT_CALLS),
             outages: Outages::default(),
             awake: Box::new(|_, _| true),
             round: Round(0),
@@ -279,7 +283,11 @@ impl Phones {
 
     fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         if call.0 >= SEARCH_CALLS {
-            let omitted = self.searches.reply(call, response, &self.view, io);
+            let omitted = if call.0 >= EXIT_CALLS {
+                self.exits.reply(call, response, &self.view, io)
+            } else {
+                self.searches.reply(call, response, &self.view, io)
+            };
             self.unsaved = true;
             for Omitted { phone, packet, hop } in omitted.into_iter().flatten() {
                 self.post.complain(phone, packet, Bytes::new(), hop, io.rng);
@@ -331,7 +339,7 @@ impl Machine for Phones {
             self.tries.poll(&self.view, &clock, &mut self.inquiries, io);
             wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
             self.take_reports(io);
-            wakes.push(self.searches.poll(io));
+            wakes.extend([self.searches.poll(io), self.exits.poll(io)]);
             self.begin_slots(&clock, io);
             for (slot, flight) in self.flights.poll(&mut self.view, &clock, &mut self.tries, io) {
                 self.close(slot, flight, io.rng);

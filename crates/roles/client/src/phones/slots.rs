@@ -108,7 +108,13 @@ impl Phones {
                 }
                 return Some(Ending::Batch(verdict));
             }
-            Outcome::Answer { answer, failed } => (answer, failed),
+            Outcome::Answer { answer, failed, size } => {
+                let (sent, roster) = &packet;
+                if failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some()) {
+                    self.exits.begin(sent.batch, roster, size, &self.view, io);
+                }
+                (answer, failed)
+            }
         };
         let slice_failed = failed.contains(&packet.0.mailbox);
         let (cohort, round) = (self.calendar.cohort(phone), packet.0.batch.round);
@@ -130,7 +136,10 @@ impl Phones {
                 }
                 Some(Ending::Answered)
             }
-            Err(damage) if slice_failed && damage.layer == HOPS => Some(Ending::SliceFailed),
+            Err(damage) if slice_failed && damage.layer == HOPS => {
+                self.exits.add(phone, packet.0);
+                Some(Ending::SliceFailed)
+            }
             // A witness that spoilt its own answers could otherwise keep a phone complaining for ever.
             Err(damage) if damage.layer == HOPS && flight.cargo.purpose == Purpose::Complaint => {
                 Some(Ending::Damaged(damage))

@@ -56,6 +56,8 @@ pub enum Outcome {
     Answer {
         answer: Bytes,
         failed: Vec<MailboxId>,
+        /// The number of packets that the entry signed for.
+        size: u32,
     },
     /// With the number of packets that the entry signed for.
     Verdict(Option<Arc<Verdict>>, u32),
@@ -246,9 +248,9 @@ impl Tries {
         let batch = one.sent.batch;
         let checked = &mut self.checked.entry((batch.round, batch)).or_default().returned;
         if placed && (checked.as_ref() == Some(&returned) || one.is_by_entry(&returned)) {
-            let failed = returned.body.failed.clone();
+            let (failed, size) = (returned.body.failed.clone(), receipted.receipt.body.input.count);
             *checked = Some(returned);
-            self.finish(call, Outcome::Answer { answer, failed }, io);
+            self.finish(call, Outcome::Answer { answer, failed, size }, io);
         }
     }
 

@@ -64,6 +64,8 @@ pub struct Case {
     moved: (Round, Epoch),
     /// One of this witness's own loops has shown that the batch came back.
     pub came_back: bool,
+    /// Somebody has asked for its verdict since its time was up.
+    pub is_missed: bool,
 }
 
 /// What a case wants the rest of the witness to do.
@@ -94,6 +96,7 @@ impl Case {
             reported: false,
             moved: Default::default(),
             came_back: false,
+            is_missed: false,
         }
     }
 
@@ -186,6 +189,9 @@ impl Case {
             self.postponed += 1;
         } else {
             self.idle += 1;
+        }
+        if let Some(report) = self.report_unaccounted(outlook) {
+            outlook.follower.tell_witnesses(&Message::Unaccounted(report), io);
         }
         let many = outlook.network().suspenders() - 1;
         for debt in self.dossier.reported(outlook.me(), many) {

@@ -6,7 +6,7 @@
 
 use lanternwire_directory::Term;
 use lanternwire_machine::Awake;
-use lanternwire_protocol::{BatchId, Epoch, HOPS, Hop, Owed, Round, Signed, Silence};
+use lanternwire_protocol::{BatchId, Epoch, HOPS, Hop, Owed, Round, Signed, Silence, Unaccounted};
 
 use super::errands::Errand;
 use super::{ASKING, Case, TICKS_A_ROUND};
@@ -59,6 +59,28 @@ impl Case {
         Some(Signed::new(Silence { batch, hop, owed }, outlook.identity))
     }
 
+    /// Gives a phone a verdict when silence can't be reported. It needs no sign that this witness is
+    /// in touch, since it costs the entry nothing. It is repeated for as long as the case lasts.
+    pub(super) fn report_unaccounted(&mut self, outlook: &Outlook) -> Option<Signed<Unaccounted>> {
+        let batch = self.dossier.batch;
+        let is_due = self.is_missed
+            && self.verdict.is_none()
+            && !self.came_back
+            && self.dossier.open_receipt().is_some()
+            && outlook.round > batch.round + RETURN_ROUNDS
+            && self.age >= PATIENCE + self.stayed
+            && self.has_had_its_say(Hop::ENTRY, outlook);
+        let report = is_due.then(|| Signed::new(Unaccounted { batch }, outlook.identity))?;
+        self.dossier.add_unaccounted(&self.roster, report.clone()).ok().map(|()| report)
+    }
+
+    /// A holder can't plead a queue of questions unless it is seen to be working through one.
+    fn has_had_its_say(&self, hop: Hop, outlook: &Outlook) -> bool {
+        self.is_prompt(outlook.round)
+            || self.heard[hop.index()]
+            || !outlook.is_backlogged(self.relay(hop))
+    }
+
     /// Whether every honest relay still knows the batch's epoch, even after losing its disk, and
     /// otherwise still has the batch's trail.
     fn is_answerable(&self, outlook: &Outlook) -> bool {
@@ -85,12 +107,7 @@ impl Case {
         // A flood of false complaints can put this witness's question at the back of a long queue
         // of its own others. A relay that answers any of those is not silent.
         let mute = |hop: Hop| !self.heard[hop.index()] && outlook.is_mute(self.relay(hop));
-        // A holder can't plead that queue unless it is seen to be working through one.
-        let has_had_its_say = |hop: Hop| {
-            self.is_prompt(outlook.round)
-                || self.heard[hop.index()]
-                || !outlook.is_backlogged(self.relay(hop))
-        };
+        let has_had_its_say = |hop: Hop| self.has_had_its_say(hop, outlook);
         // A receiver that reads slowly can keep an honest holder waiting until its last timer, and
         // the notice that it then files would void no report.
         let is_overdue = |hop: Hop| {

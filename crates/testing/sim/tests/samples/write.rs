@@ -77,6 +77,7 @@ impl Samples {
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
             Message::Carried(batch, hop, Owed::Return),
             Message::WantStatements(batch),
+            Message::Unaccounted(Signed::new(Unaccounted { batch }, relay)),
         ];
         let requests = [
             Request::Collect { epoch: batch.epoch, round: batch.round, packet: batch.directory },

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Message;
-use lanternwire_sim::Simulation;
+use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Report, Role};
 use lanternwire_world::{Fate, Node, Via};
 
@@ -107,4 +107,31 @@ fn malformed_and_replayed_requests_and_mute_or_two_faced_witnesses_harm_nothing(
         adversary("authority", "silent", 1, "") + &adversary("authority", "equivocate", 1, "");
     let (report, _) = run(8, &(mobs + &liars), "requests");
     assert_eq!((report.sanctions.cuts.len(), report.messages.messages_arrived_share), (0, 1.0));
+}
+
+#[test]
+fn a_witness_that_claims_a_conviction_does_not_make_the_real_one_miss_a_document() {
+    let cheats = adversary("relay", "ack_then_drop", 1, "once = true")
+        + &adversary("authority", "censor", 2, "");
+    let failures = run_seeds(1..13, threads(), |seed| {
+        let (report, _) = run(seed, &(cheats.clone() + NO_LOOPS), "complaints");
+        let documents = report.sanctions.documents_to_expulsion;
+        Vec::from_iter(documents.filter(|count| *count > 1).map(|count| format!("took {count}")))
+    });
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn an_entry_that_goes_on_after_a_proof_against_another_hop_still_gets_loops() {
+    let mut sim = Simulation::of(&scenario(5, 30, &adversary("relay", "ack_then_drop", 1, "")));
+    sim.run_to(8 * ROUND);
+    let sent = |sim: &Simulation| {
+        let status = sim.world.status(sim.node(Role::Witness.node(0)));
+        assert_eq!(status["closings"][0]["cause"], "proof");
+        status["loops_sent"].as_u64().unwrap()
+    };
+    let before = sent(&sim);
+    sim.run_to(12 * ROUND);
+    let open = u64::from(sim.cast().plan.params.witness_loops);
+    assert_eq!(sent(&sim) - before, 4 * (open + 1));
 }

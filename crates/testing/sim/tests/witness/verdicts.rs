@@ -1,10 +1,14 @@
 //! Every batch that an entry signed for has a verdict, whoever dies or lies.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use lanternwire_evidence::{Blame, Outcome};
-use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
     BatchId, BootId, Evidence, Hop, Notice, Owed, Receipt, Signed, Verdict,
 };
+use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
 
@@ -127,4 +131,56 @@ fn a_witness_that_restarts_with_its_clock_a_week_ahead_keeps_its_mailbox_keys() 
     net.run(6);
     assert!(net.ask(Role::Witness.node(1), &Request::Keys) == before);
     assert!(net.sim.world.status(witness)["mailbox_packets"].as_u64() > Some(0));
+}
+
+#[test]
+fn with_every_relay_dead_for_good_each_accepted_packet_gets_a_verdict() {
+    let report =
+        Simulation::of(include_str!("../../../../../scenarios/dead-network.toml")).finish();
+    assert_eq!(report.broken, Vec::<String>::new());
+}
+
+#[test]
+fn witnesses_that_reach_nobody_name_the_entry_at_no_cost_to_it_and_only_until_it_answers() {
+    let mut net = Net::start("[params]\nwitness_loops = 0");
+    // No loop of a witness's is in the batch.
+    let (batch, entry) = (net.batch(), net.id(0));
+    let shown = Rc::new(RefCell::new(Vec::new()));
+    let seen = shown.clone();
+    net.lose(move |_, _, message| {
+        if let Message::Batch(one) = message {
+            let first = one.receipts.first().filter(|one| one.body.batch == batch);
+            seen.borrow_mut().extend(first.cloned());
+        }
+        false
+    });
+    let others = [net.all(Role::Relay), net.all(Role::Authority)].concat();
+    net.sever(net.all(Role::Witness), others);
+    net.run(2);
+    let inquiry = Request::Inquire(Box::new(shown.take().remove(0)));
+    for _ in 0..17 {
+        (1..3).for_each(|seat| drop(net.ask(Role::Witness.node(seat), &inquiry)));
+        net.outcome(&inquiry, 1);
+    }
+    let blame = Blame::Relay(entry);
+    assert_eq!(net.outcome(&inquiry, 1), Some(Outcome::Stalled { batch, blame }));
+    net.mend();
+    net.run(3);
+    assert!(matches!(net.outcome(&inquiry, 1), Some(Outcome::Returned { .. })));
+    net.run_to_next_epoch();
+    assert_eq!((net.sanctioned(), net.total("silences")), ([].into(), 0));
+}
+
+#[test]
+fn a_witness_s_status_tells_of_a_full_disk_for_as_long_as_it_is_full() {
+    for at_s in [3.0, 3.01, 3.4] {
+        let full = "kind = 'full_disk'\nrole = 'authority'\ncount = 9\nfor_s = 5";
+        let mut net = Net::start(&format!("[[fault]]\n{full}\nat_s = {at_s}"));
+        let failing = [2, 4, 1, 1, 4, 4].map(|rounds| {
+            net.run(rounds);
+            let status = net.sim.world.status(net.all(Role::Witness)[0]);
+            (status["disk_failing"] == 1, status["problems"].to_string().contains("disk is full"))
+        });
+        assert_eq!(failing, [false, true, true, true, true, false].map(|one| (one, one)), "{at_s}");
+    }
 }
