@@ -5,7 +5,9 @@ use std::sync::{Arc, LazyLock};
 
 use lanternwire_protocol::{Digest, NodeId, Verdict};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::{Cast, Document, Node, Plan, Record, Report, Role, Run, Showing, millis};
+use lanternwire_trial::{
+    Cast, Charge, ChargeKind, Document, Node, Plan, Record, Report, Role, Run, Showing, millis,
+};
 
 const SCENARIO: &str = r#"
     name = "checker"
@@ -47,6 +49,12 @@ fn assert_broke(report: &Report, promise: &str) {
 
 fn last_document(record: &mut Record) -> &mut Document {
     record.documents.values_mut().max_by_key(|one| one.certified.directory.epoch).unwrap()
+}
+
+fn recharge(document: &mut Document, change: fn(&mut Charge)) {
+    let mut charges = Vec::from_iter(std::mem::take(&mut document.charges));
+    charges.iter_mut().for_each(change);
+    document.charges.extend(charges);
 }
 
 fn sound_relay(cast: &Cast) -> NodeId {
@@ -138,6 +146,58 @@ fn a_dropper_must_be_expelled_and_stay_out() {
     };
     assert_broke(&check(pardon), "cheats that escaped");
     assert_broke(&check(|record, _| last_document(record).expelled.clear()), "came back");
+}
+
+#[test]
+fn an_outage_excuses_only_the_cuts_for_batches_that_it_could_have_stopped() {
+    assert!(!check(|_, _| {}).sanctions.cuts.is_empty());
+    let later = check(|record, _| {
+        for document in record.documents.values_mut() {
+            recharge(document, |charge| charge.batch.round = charge.batch.round + 12);
+        }
+    });
+    assert_broke(&later, "sound links cut");
+}
+
+#[test]
+fn a_short_outage_excuses_no_suspension() {
+    let suspend = |record: &mut Record, cast: &Cast| {
+        let killed = cast.plan.faults[0].nodes.iter().filter_map(|node| cast.id(*node));
+        let killed: Vec<_> = killed.collect();
+        for document in record.documents.values_mut().filter(|one| !one.charges.is_empty()) {
+            recharge(document, |charge| charge.kind = ChargeKind::Silence);
+            document.suspended.extend(&killed);
+        }
+    };
+    assert_broke(&check(suspend), "sound relays suspended");
+}
+
+#[test]
+fn a_verdict_must_come_in_time() {
+    let delay = |record: &mut Record, _: &Cast| {
+        record.verdicts.values_mut().for_each(|named| named.last = named.last + 30);
+        record.backlog.values_mut().for_each(|one| one.as_of.0 = one.as_of.0 + 30);
+    };
+    assert_broke(&check(delay), "late verdicts");
+}
+
+#[test]
+fn an_expulsion_must_be_in_the_first_document_that_could_hold_it() {
+    let put_off = |record: &mut Record, _: &Cast| {
+        let last = last_document(record).certified.directory.epoch;
+        let earlier =
+            record.documents.values_mut().filter(|one| one.certified.directory.epoch < last);
+        earlier.for_each(|document| document.expelled.clear());
+    };
+    assert_broke(&check(put_off), "late expulsions");
+}
+
+#[test]
+fn epochs_must_advance() {
+    let go_on = |record: &mut Record, _: &Cast| {
+        record.backlog.values_mut().for_each(|one| one.as_of.0 = one.as_of.0 + 40);
+    };
+    assert_broke(&check(go_on), "epochs that ran over");
 }
 
 #[test]

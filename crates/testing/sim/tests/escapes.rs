@@ -1,8 +1,11 @@
 //! Cheats that a stall or another cheat could hide, and the one that the checker excuses.
 
-use lanternwire_protocol::codec;
+use std::sync::Mutex;
+use std::time::Duration;
+
 use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_sim::Simulation;
+use lanternwire_protocol::{Epoch, HOPS, codec};
+use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Document, Record, Role, Run, Scenario, millis};
 use lanternwire_world::{Fate, Node, Passing, Via};
 
@@ -112,7 +115,12 @@ adversary = [
 }
 
 /// A scenario of two rounds, in which the cheats stand at hops that are `wanted`, counted from 1.
-fn placed(relays: u32, behaviour: &str, count: u32, wanted: fn(&[usize]) -> bool) -> Scenario {
+fn placed(
+    relays: u32,
+    (behaviour, count): (&str, u32),
+    params: &str,
+    wanted: fn(&[usize]) -> bool,
+) -> Scenario {
     let usual = Scenario::parse(&format!(
         r#"
 name = "placed"
@@ -120,6 +128,7 @@ seed = 1
 duration_s = 8
 network = {{ relays = {relays}, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }}
 traffic = {{ phones = 24, rate = 3, tip_share = 0.1, reply_share = 0.1, tip_bytes = [30, 200] }}
+params = {{ {params} }}
 adversary = [{{ role = "relay", behaviour = "{behaviour}", count = {count}, from_s = 0 }}]
 "#
     ))
@@ -148,15 +157,77 @@ fn a_garbler_is_excused_only_for_batches_that_the_hop_before_garbled_too() {
         record.cheats.values_mut().zip(0..).for_each(|(cheat, more)| cheat.offences += more);
     };
     let neighbours = |hops: &[usize]| matches!(hops, [a, b] if a.abs_diff(*b) == 1);
-    assert_eq!(escapes(placed(5, "garble_answer", 2, neighbours), unequal), [0, 1]);
+    assert_eq!(escapes(placed(5, ("garble_answer", 2), "", neighbours), unequal), [0, 1]);
 }
 
 #[test]
 fn an_entry_that_withholds_its_first_batches_must_lose_a_link_and_be_suspended() {
-    let scenario = placed(10, "withhold", 1, |hops| hops == [1]);
+    let scenario = placed(10, ("withhold", 1), "", |hops| hops == [1]);
     let pardons: [fn(&mut Document); 2] = [|one| one.suspended.clear(), |one| one.cuts.clear()];
     for pardon in pardons {
         let doctor = |record: &mut Record| record.documents.values_mut().for_each(pardon);
         assert_eq!(escapes(scenario.clone(), doctor), [0, 1]);
     }
+}
+
+#[test]
+fn witnesses_that_are_away_only_later_excuse_no_missing_suspension() {
+    let mut scenario = placed(10, ("withhold", 1), "", |hops| hops == [1]);
+    let pause = "at_s = 110\nkind = 'pause'\nrole = 'authority'\ncount = 4\nfor_s = 3";
+    scenario.faults.push(toml::from_str(pause).unwrap());
+    scenario.duration_s = 120.0;
+    let pardon = |record: &mut Record| {
+        record.documents.values_mut().for_each(|one| one.suspended.clear());
+    };
+    assert_eq!(escapes(scenario, pardon), [0, 1]);
+}
+
+#[test]
+fn a_relay_that_alters_one_packet_while_every_mailbox_is_down_is_expelled() {
+    let usual = Scenario::parse(include_str!("../../../../scenarios/exit-escapes.toml")).unwrap();
+    let hops = Mutex::new(Vec::new());
+    let failures = run_seeds(usual.seed..usual.seed + 14, threads(), |seed| {
+        let report = Simulation::new(Scenario { seed, ..usual.clone() }).unwrap().finish();
+        hops.lock().unwrap().extend(report.sanctions.cheats.iter().map(|cheat| cheat.hop));
+        report.broken
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(hops.into_inner().unwrap().contains(&Some(HOPS)), "no cheat was an exit");
+}
+
+/// Whether an exit is expelled that alters every packet, and never reaches a mailbox. Relays send no
+/// loops. `is_lost` is given each message and the second hop.
+fn is_exit_expelled(witness_loops: u16, is_lost: fn(&Passing, Node) -> bool) -> bool {
+    let params = format!("relay_loops = 0, witness_loops = {witness_loops}");
+    let scenario = placed(5, ("corrupt", 1), &params, |hops| hops == [HOPS]);
+    let mut simulation = Simulation::new(scenario).unwrap();
+    simulation.run_to(Duration::ZERO);
+    let first =
+        |record: &mut Record| record.epochs()[&Epoch(1)].certified.directory.cascades[0][1].id;
+    let second = simulation.world.node_of(simulation.stage.recorder.with(first)).unwrap();
+    let (cast, stage) = (simulation.stage.cast.clone(), simulation.stage.clone());
+    simulation.watch(move |passing| {
+        let cheating = cast.rounds_from(0.0, &stage.cue).unwrap();
+        let fails = matches!(message(passing), Some(Message::Slice(slice))
+            if cheating.contains(&slice.receipt.body.batch.round));
+        if fails || is_lost(passing, second) { Fate::Lose } else { Fate::Pass }
+    });
+    let sanctions = simulation.finish().sanctions;
+    assert!(sanctions.harmed > 0);
+    !sanctions.expelled.is_empty()
+}
+
+#[test]
+fn a_witnesss_loop_convicts_an_exit_that_altered_it_in_a_failed_slice() {
+    assert!(is_exit_expelled(1, is_search));
+}
+
+/// Otherwise an exit and one other could show a single phone a second receipt, and learn from its
+/// complaint where its packet went.
+#[test]
+fn a_phone_complains_of_an_exit_only_if_every_other_hop_shows_the_same_receipt() {
+    assert!(is_exit_expelled(0, |_, _| false));
+    assert!(!is_exit_expelled(0, |passing, second| {
+        matches!(passing.via, Via::Request(_)) && passing.to == second
+    }));
 }

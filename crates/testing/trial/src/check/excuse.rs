@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lanternwire_protocol::{Cascade, Params, Round};
+use lanternwire_protocol::{Cascade, Round, Schedule};
 
 use super::Run;
 use crate::{BatchKey, Fault, FaultKind, Node, Role};
@@ -59,6 +59,28 @@ impl Run<'_> {
             || self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
     }
 
+    /// Whether a node was honest, and had no outage in these rounds.
+    pub(super) fn is_sound(&self, node: Node, rounds: Range<Round>) -> bool {
+        !self.is_fair_game(node, &self.span(rounds))
+    }
+
+    /// How many nodes of a role were sound in these rounds.
+    pub(super) fn sound(&self, role: Role, rounds: Range<Round>) -> usize {
+        self.cast.plan.nodes_of(role).filter(|node| self.is_sound(*node, rounds.clone())).count()
+    }
+
+    /// A node's outages, with those that it had no time between to answer a question joined up.
+    pub(super) fn absences(&self, node: Node) -> Vec<Range<u64>> {
+        let mut all = self.outages.get(&node).cloned().unwrap_or_default();
+        all.sort_by_key(|one| one.start);
+        all.dedup_by(|next, last| {
+            let joins = next.start <= last.end.saturating_add(self.cast.plan.params.round_ms);
+            last.end = if joins { last.end.max(next.end) } else { last.end };
+            joins
+        });
+        all
+    }
+
     /// Whether every cascade under load had a relay that lost its disk, and in every round one that
     /// couldn't take the batch: it was stopped in that round, or wiped since its key was reported.
     /// A hostile relay is no excuse, nor is a directory without cascades.
@@ -88,9 +110,23 @@ impl Run<'_> {
         (cast.round_at(self.zero_ms).0..self.last_round().0).map(Round).all(is_shut)
     }
 
-    /// The time in which a batch may be on its way.
-    pub(super) fn life_of(&self, batch: &BatchKey) -> Range<u64> {
-        self.cast.start_of(batch.round)..self.cast.start_of(batch.round + Params::DELIVERY_ROUNDS)
+    pub(super) fn span(&self, rounds: Range<Round>) -> Range<u64> {
+        self.cast.start_of(rounds.start)..self.cast.start_of(rounds.end)
+    }
+
+    /// The time in which relays may hold a batch, and so fail it, up to the end of round `last`.
+    pub(super) fn life_until(&self, batch: &BatchKey, last: Round) -> Range<u64> {
+        self.span(batch.round..last.min(Schedule::last_held(batch.round)) + 1)
+    }
+
+    /// Whether a relay lost its disk before round `last`, while witnesses could still make it
+    /// answer for a batch. It then signs a refusal, even if the batch had come back.
+    pub(super) fn forgot(&self, node: Node, batch: &BatchKey, last: Round) -> bool {
+        let asked = self.span(batch.round..last.min(batch.round + Schedule::RECENT_ROUNDS) + 1);
+        self.cast.plan.faults_of(node).any(|fault| {
+            fault.kind.loses_disk()
+                && asked.contains(&(self.zero_ms + fault.start.as_millis() as u64))
+        })
     }
 
     /// Whether enough authorities outlive the run to agree on another document.

@@ -4,11 +4,13 @@
 //! sanctions come from checked signatures.
 
 mod carriage;
+mod cheats;
 mod cost;
 mod excuse;
 mod messages;
 mod packets;
 mod sanctions;
+mod timing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,12 +19,14 @@ use lanternwire_protocol::{BatchId, Cascade, Epoch, Round};
 use serde::Serialize;
 
 pub use carriage::{Carriage, Company, TipSlots};
+pub use cheats::Caught;
 pub use cost::{Cost, Cpu, Sent};
 pub use messages::Messages;
 pub use packets::{NEVER, Packets, Sample, Waits};
-pub use sanctions::{Caught, Sanction, Sanctions};
+pub use sanctions::{Sanction, Sanctions};
+pub use timing::Timing;
 
-use crate::{BatchKey, Cast, Document, Record, Role};
+use crate::{BatchKey, Cast, Document, Node, Record, Role};
 
 /// How many cases of one broken promise a report spells out.
 const EXAMPLES: usize = 5;
@@ -44,6 +48,8 @@ pub struct Report {
     pub messages: Messages,
     #[serde(flatten)]
     pub sanctions: Sanctions,
+    #[serde(flatten)]
+    pub timing: Timing,
     #[serde(flatten)]
     pub cost: Cost,
     /// For each epoch from the first of the run, the longest that an honest authority took.
@@ -87,6 +93,7 @@ impl<'a> Run<'a> {
             carriage: self.carriage(),
             messages: self.messages(&mut findings),
             sanctions: self.sanctions(&mut findings),
+            timing: self.timing(&mut findings),
             cost: self.cost(),
             agreement_ms: self.agreement_ms(),
             counts: self.record.counts.clone(),
@@ -120,6 +127,10 @@ impl<'a> Run<'a> {
     fn cascade(&self, batch: &BatchKey) -> Option<&'a Cascade> {
         let document = self.epochs.get(&batch.epoch)?;
         document.certified.directory.cascades.get(usize::from(batch.cascade))
+    }
+
+    fn relays_of(&self, batch: &BatchKey) -> impl Iterator<Item = Node> {
+        self.cascade(batch).into_iter().flatten().filter_map(|relay| self.cast.node(relay.id))
     }
 
     fn agreement_ms(&self) -> Vec<u64> {

@@ -117,8 +117,7 @@ impl Run<'_> {
             (tries.accepted > known).then(|| (batch, tries.accepted - known))
         });
         let cases = lost.clone().map(|(batch, count)| {
-            let relays = self.cascade(batch).into_iter().flatten();
-            let relays = names(relays.filter_map(|relay| self.cast.node(relay.id)));
+            let relays = names(self.relays_of(batch));
             format!("{count} in {batch}, at {:.1} s ({relays})", self.seconds(batch.round))
         });
         findings.broke("accepted packets lost without a verdict", cases);
@@ -133,10 +132,11 @@ impl Run<'_> {
     fn wrongly_named(&self, findings: &mut Findings) -> u64 {
         let nodes =
             |ends: &[NodeId]| Vec::from_iter(ends.iter().filter_map(|id| self.cast.node(*id)));
-        let is_wrong = |(batch, ends): &(BatchKey, Vec<NodeId>)| {
-            !nodes(ends).into_iter().any(|node| self.is_fair_game(node, &self.life_of(batch)))
+        let is_wrong = |((batch, ends), named): &(&(BatchKey, Vec<NodeId>), &Named)| {
+            let before = self.life_until(batch, named.first);
+            !nodes(ends).into_iter().any(|node| self.is_fair_game(node, &before))
         };
-        let wrong: Vec<_> = self.record.verdicts.iter().filter(|(key, _)| is_wrong(key)).collect();
+        let wrong: Vec<_> = self.record.verdicts.iter().filter(is_wrong).collect();
         let cases = wrong.iter().map(|((batch, ends), named)| {
             let (ends, at) = (names(nodes(ends)), self.seconds(batch.round));
             format!("{ends} in {batch}, at {at:.1} s ({})", gist(&named.verdict))
@@ -146,12 +146,13 @@ impl Run<'_> {
     }
 
     fn unmasked_replica_faults(&self, findings: &mut Findings) -> u64 {
-        let is_unmasked = |(batch, ends): &(BatchKey, Vec<NodeId>)| {
+        let is_unmasked = |((batch, ends), named): &(&(BatchKey, Vec<NodeId>), &Named)| {
+            let before = self.life_until(batch, named.first);
             let nodes = ends.iter().filter_map(|id| self.cast.node(*id));
-            let out = nodes.filter(|node| self.is_fair_game(*node, &self.life_of(batch)));
+            let out = nodes.filter(|node| self.is_fair_game(*node, &before));
             Vec::from_iter(out.map(|node| node.role)) == [Role::Mailbox]
         };
-        let unmasked = self.record.verdicts.iter().filter(|(key, _)| is_unmasked(key));
+        let unmasked = self.record.verdicts.iter().filter(is_unmasked);
         let tries = unmasked.map(|(_, named)| named.tries).sum();
         if tries > 0 {
             findings.notes.push(format!("{tries} tries failed at a newsroom with one replica out"));

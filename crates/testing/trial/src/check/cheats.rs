@@ -1,0 +1,156 @@
+//! Each cheat ends as its behaviour must.
+
+use std::ops::Range;
+
+use lanternwire_protocol::{Round, Schedule};
+use serde::Serialize;
+
+use super::{Run, Sanction};
+use crate::{BatchKey, Behaviour, Cheat, Document, Node, Role};
+
+/// One hostile relay that acted, and what came of it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Caught {
+    pub relay: String,
+    pub behaviour: Behaviour,
+    pub first_offence_s: f64,
+    /// Its position then, counted from 1.
+    pub hop: Option<usize>,
+    pub harmed: u64,
+    /// From its first offence to the first round from which that cascade took no phone's packet.
+    pub rounds_to_closed_cascade: Option<u64>,
+    /// From its first offence, in documents. 1 is the next.
+    pub documents_to_expulsion: Option<u64>,
+}
+
+impl Run<'_> {
+    /// The cheats that no document has yet dealt with as their behaviour demands.
+    pub fn escaped(&self) -> Vec<String> {
+        let case = |(node, cheat): (&Node, &Cheat)| {
+            let behaviour = self.cast.plan.hostile.get(node)?.behaviour;
+            let due = self.still_due(*node, behaviour, cheat)?;
+            let at = cheat.first.map_or(0.0, |round| self.seconds(round));
+            let Cheat { harmed, offences, .. } = cheat;
+            Some(format!(
+                "{node} ({behaviour} from {at:.1} s; {offences} offences, {harmed} harmed) {due}"
+            ))
+        };
+        self.record.cheats.iter().filter_map(case).collect()
+    }
+
+    fn still_due(&self, node: Node, behaviour: Behaviour, cheat: &Cheat) -> Option<&'static str> {
+        use Behaviour::*;
+        let id = self.cast.id(node)?;
+        let any = |test: &dyn Fn(&Document) -> bool| self.epochs.values().any(|one| test(one));
+        if any(&|one| one.expelled.contains(&id)) {
+            return None;
+        }
+        let cut = any(&|one| one.cuts.iter().any(|ends| ends.contains(&id)));
+        let suspended = any(&|one| one.suspended.contains(&id));
+        let place = self.place(node, cheat);
+        // Blame for a silence can fairly stop at a neighbour that is hostile or down as well.
+        let alone = place.is_some_and(|(batch, _)| {
+            self.is_alone(node, &batch, batch.round..batch.round + Schedule::DELIVERY_ROUNDS)
+        });
+        let is_entry = place.is_some_and(|(_, hop)| hop == 0);
+        match behaviour {
+            GarbleAnswer if self.is_garbled_over(place, cheat) => None,
+            AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource
+            | DropThenNotice => (cheat.harmed > 0).then_some("was not expelled"),
+            Equivocate => (cheat.offences > 0).then_some("was not expelled"),
+            DropNoAck if is_entry => None,
+            Withhold | DropNoAck | FalseNotice if alone && !cut => Some("lost no link"),
+            Withhold if alone && !suspended && self.could_suspend(cheat.first?) => {
+                Some("was not suspended")
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether every other relay of a batch was sound in these rounds.
+    pub(super) fn is_alone(&self, node: Node, batch: &BatchKey, rounds: Range<Round>) -> bool {
+        self.relays_of(batch).all(|other| other == node || self.is_sound(other, rounds.clone()))
+    }
+
+    /// Whether the hop before a garbler garbled all the same answers again, and was expelled. A
+    /// proof needs the bytes that passed between the two, which nobody else ever held.
+    fn is_garbled_over(&self, place: Option<(BatchKey, usize)>, cheat: &Cheat) -> bool {
+        let covers = |(batch, hop): (BatchKey, usize)| {
+            let id = self.cascade(&batch)?.get(hop.checked_sub(1)?)?.id;
+            let node = self.cast.node(id)?;
+            let (orders, other) =
+                (self.cast.plan.hostile.get(&node)?, self.record.cheats.get(&node)?);
+            Some(
+                orders.behaviour == Behaviour::GarbleAnswer
+                    && orders.share >= 1.0
+                    && !orders.once
+                    && (other.first, other.offences) == (cheat.first, cheat.offences)
+                    && self.epochs.values().any(|one| one.expelled.contains(&id)),
+            )
+        };
+        place.and_then(covers) == Some(true)
+    }
+
+    /// Suspension for a batch of `round` takes several witnesses, which reach a quorum of
+    /// authorities while its case lasts. It stops at a third of the live relays.
+    fn could_suspend(&self, round: Round) -> bool {
+        let (plan, network) = (&self.cast.plan, self.cast.network());
+        let case = round..round + Schedule::PROMPT_ROUNDS;
+        let live = plan.nodes_of(Role::Relay).filter(|node| !plan.stays_dead(*node)).count();
+        let has_room = |one: &Document| {
+            3 * (one.suspended.len() + 1) <= live.saturating_sub(one.expelled.len())
+        };
+        let mut later = self.epochs.values().filter(|one| one.certified.directory.starts > round);
+        self.sound(Role::Witness, case.clone()) >= network.suspenders()
+            && self.sound(Role::Authority, case) >= network.quorum()
+            && later.all(|one| has_room(one))
+    }
+
+    /// The batch of a relay's first offence, and its position there.
+    pub(super) fn place(&self, node: Node, cheat: &Cheat) -> Option<(BatchKey, usize)> {
+        let round = cheat.first?;
+        let directory = &self.running(round)?.certified.directory;
+        let (cascade, hop) = directory.place_of(self.cast.id(node)?)?;
+        Some((BatchKey { epoch: directory.epoch, cascade, round }, hop.index()))
+    }
+
+    pub(super) fn caught(
+        &self,
+        node: Node,
+        cheat: &Cheat,
+        expelled: &[Sanction],
+    ) -> Option<Caught> {
+        let place = self.place(node, cheat);
+        let closed = place.map(|(batch, _)| {
+            let rest = batch..=BatchKey { round: Round(u64::MAX), ..batch };
+            let last = self.record.batches.range(rest).next_back();
+            last.map_or(0, |(last, _)| last.round.0 + 1 - batch.round.0)
+        });
+        let expulsion = expelled.iter().find(|one| one.nodes.contains(&node)).zip(place);
+        Some(Caught {
+            relay: node.to_string(),
+            behaviour: self.cast.plan.hostile.get(&node)?.behaviour,
+            first_offence_s: self.seconds(cheat.first?),
+            hop: place.map(|(_, hop)| hop + 1),
+            harmed: cheat.harmed,
+            rounds_to_closed_cascade: closed,
+            documents_to_expulsion: expulsion
+                .map(|(one, (batch, _))| (one.epoch - batch.epoch.0).0),
+        })
+    }
+
+    /// The hostile relays that had no chance to cheat, so that the run shows nothing about them.
+    pub(super) fn benched(&self) -> impl Iterator<Item = String> {
+        let is_placed = |node: Node, from_s: f64| {
+            let first = self.cast.round_at(self.zero_ms + (from_s * 1000.0) as u64);
+            let mut running = (first.0..self.last_round().0).filter_map(|n| self.running(Round(n)));
+            let id = self.cast.id(node);
+            running.any(|one| id.and_then(|id| one.certified.directory.place_of(id)).is_some())
+        };
+        (self.cast.plan.hostile.iter())
+            .filter(move |(node, block)| {
+                node.role == Role::Relay && !is_placed(**node, block.from_s)
+            })
+            .map(|(node, _)| node.to_string())
+    }
+}
