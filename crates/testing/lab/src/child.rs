@@ -28,7 +28,7 @@ const STATUS_SECONDS: u64 = 10;
 /// With this, a process of phones gets a third of a server's share of a busy core.
 const PHONES_NICE: i32 = 5;
 
-type Driven = Box<dyn Machine>;
+type Driven = Box<dyn Machine + Send>;
 
 #[derive(clap::Args)]
 pub struct Args {

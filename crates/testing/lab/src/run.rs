@@ -153,7 +153,7 @@ impl Args {
         let mut report = run.check();
         report.notes.extend(wires::lateness(&record));
         if is_cut_short {
-            report.notes.push("--settle-s ended the run before it had settled".to_owned());
+            report.notes.push(lanternwire_trial::CUT_SHORT.to_owned());
         }
         if bulletin.phase != Phase::Over {
             report.broken.insert(0, format!("{INTERRUPTED}, so unfinished work counts as lost"));

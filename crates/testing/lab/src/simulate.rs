@@ -5,6 +5,7 @@ use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use lanternwire_sim::{Simulation, draw, run_seeds, threads};
@@ -29,13 +30,16 @@ pub struct Args {
     /// Writes the files that `run` does into this folder, in place of printing the report
     #[arg(long, value_name = "DIR", conflicts_with = "seeds")]
     out: Option<PathBuf>,
+    /// Ends the run at most this long after its load, whatever is left undone
+    #[arg(long, value_name = "SECONDS", conflicts_with = "seeds")]
+    settle_s: Option<u32>,
     /// Runs this many drawn scenarios, and prints the seeds that fail
     #[arg(long, value_name = "COUNT", group = "what")]
     seeds: Option<u32>,
     /// The first of those seeds
     #[arg(long, value_name = "SEED", default_value_t = 0, requires = "seeds")]
     from: u32,
-    /// How many of them run at once
+    /// How many seeds run at once, or how many nodes of a scenario with `[limits]`
     #[arg(long, value_name = "N", default_value_t = threads() as u16)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
@@ -58,7 +62,11 @@ impl Args {
     }
 
     fn one(&self, scenario: Scenario) -> Result<bool> {
+        rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build_global()?;
         let mut simulation = Simulation::new(scenario)?;
+        if let Some(seconds) = self.settle_s {
+            simulation.settle_within(Duration::from_secs(seconds.into()));
+        }
         if let Some(out) = &self.out {
             return into_folder(simulation, out);
         }

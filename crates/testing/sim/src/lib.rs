@@ -12,12 +12,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Machine, Wall};
-use lanternwire_protocol::{HOPS, Params};
+use lanternwire_protocol::{HOPS, Params, Round};
 use lanternwire_trial::{
-    BadScenario, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run, Scenario,
-    Stage,
+    BadScenario, CUT_SHORT, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run,
+    Scenario, Stage,
 };
-use lanternwire_world::{Fate, Handle, Passing, Place, World};
+use lanternwire_world::{Fate, Handle, Limits, Line, Passing, Place, World};
 use rand::Rng as _;
 
 pub use draw::draw;
@@ -33,7 +33,7 @@ const ASSEMBLY_ROUNDS: u64 = 6;
 /// Faults and the conductor are looked at this many times a round.
 const LOOKS_A_ROUND: u32 = 8;
 
-pub type Driven = Box<dyn Machine>;
+pub type Driven = Box<dyn Machine + Send>;
 
 /// One scenario, running.
 pub struct Simulation {
@@ -43,6 +43,8 @@ pub struct Simulation {
     conductor: Conductor,
     phase: Phase,
     faults: Faults,
+    /// The round from which the nodes' use is not yet on record.
+    metered: Round,
     tap: Rc<RefCell<Tap>>,
     /// What went wrong that the checker's record doesn't show.
     broken: Vec<String>,
@@ -54,15 +56,13 @@ impl Simulation {
         let plan = Plan::new(scenario)?;
         let cast = Cast::named(plan, START_MS).expect("a plan's genesis is valid");
         let (cast, cue, recorder) = (Arc::new(cast), Cue::default(), Recorder::default());
-        let mut world = World::new(cast.plan.scenario.seed, START_MS);
-        let slowest = cast.plan.params.round() / cast.plan.rng("delay").random_range(30..200);
-        world.set_delay(slowest / 4..=slowest);
         let early = cast.plan.nodes().filter(|node| !node.role.starts_late());
         let witnesses = early.enumerate().filter(|(_, node)| node.role == Role::Witness);
         let witnesses = witnesses.map(|(place, _)| lanternwire_world::Node(place).origin());
         let witnesses = Arc::new(witnesses.collect());
         let mut simulation = Self {
-            world,
+            world: world(&cast.plan),
+            metered: Round(0),
             nodes: BTreeMap::new(),
             conductor: Conductor::default(),
             phase: Phase::Starting,
@@ -85,10 +85,23 @@ impl Simulation {
         Scenario::parse(scenario).and_then(Self::new).expect("the scenario is valid")
     }
 
+    /// Ends the run at most this long after its load, whatever is left undone. Call it first.
+    pub fn settle_within(&mut self, limit: Duration) {
+        self.conductor = Conductor::with_limit(Some(limit.as_millis() as u64));
+    }
+
     fn add(&mut self, node: Node) {
         let stage = self.stage.clone();
         let place = Place { id: stage.cast.id(node), public: stage.cast.public(node) };
         let handle = self.world.add(place, move |io| stage.open_afflicted(node, io));
+        let plan = &self.stage.cast.plan;
+        if let Some(limits) = plan.scenario.limits {
+            self.world.run_apart(handle);
+            self.world.set_line(handle, Line::new(limits.mbit_s(node)));
+            if plan.is_crowd(node) {
+                self.world.set_crowd(handle);
+            }
+        }
         self.tap.borrow_mut().name(handle.into(), node);
         self.nodes.insert(node, handle);
     }
@@ -128,6 +141,7 @@ impl Simulation {
         let next_fault =
             self.faults.next().zip(self.time()).map(|(at, now)| at.saturating_sub(now));
         self.world.run_for(next_fault.unwrap_or(look).clamp(Duration::from_millis(1), look));
+        self.meter();
         self.apply_faults();
         self.question_relays();
         let (stage, now_ms) = (&self.stage, self.now_ms());
@@ -141,6 +155,26 @@ impl Simulation {
         let never_began = self.phase == Phase::Starting
             && self.world.elapsed() > params.rounds(40 + 2 * params.epoch_rounds);
         self.phase != Phase::Over && !never_began
+    }
+
+    /// Records what each node has used in a round, under the second in which that began.
+    fn meter(&mut self) {
+        let round = self.cast().round_at(self.now_ms());
+        let last = std::mem::replace(&mut self.metered, round);
+        if last == round {
+            return;
+        }
+        let second = self.cast().start_of(last) / 1000;
+        self.stage.recorder.with(|record| {
+            for (node, handle) in &self.nodes {
+                let (used, usage) = (
+                    self.world.take_used(*handle),
+                    record.usage.entry((*node, second)).or_default(),
+                );
+                usage.cpu_us += used.computing.as_micros() as u64;
+                usage.bytes_sent += used.bytes_sent;
+            }
+        });
     }
 
     /// Runs until this long after time 0.
@@ -167,6 +201,7 @@ impl Simulation {
         if self.phase == Phase::Starting {
             report.broken.push("no epoch with cascades began".to_owned());
         }
+        report.notes.extend(self.conductor.is_cut_short().then(|| CUT_SHORT.to_owned()));
         report.broken.append(&mut self.broken);
         report.broken.extend(self.tap.borrow().findings());
         report.broken.extend(self.progress(&report));
@@ -192,4 +227,17 @@ impl Simulation {
         (healed && left >= HOPS && share < 0.99)
             .then(|| format!("only {share:.3} of messages arrived after healing"))
     }
+}
+
+fn world(plan: &Plan) -> World {
+    let (seed, params) = (plan.scenario.seed, plan.params);
+    if let Some(limits) = plan.scenario.limits {
+        let round_trip = Duration::from_secs_f64(limits.rtt_ms / 1000.0);
+        let connection_bytes = limits.connection_bytes as usize;
+        return World::with_limits(seed, START_MS, Limits { params, round_trip, connection_bytes });
+    }
+    let mut world = World::new(seed, START_MS);
+    let slowest = params.round() / plan.rng("delay").random_range(30..200);
+    world.set_delay(slowest / 4..=slowest);
+    world
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Digest, Evidence, NodeId, Receipt, Signed, codec};
+use lanternwire_protocol::{BatchId, Digest, Evidence, NodeId, Receipt, Signed, bulk, codec};
 use lanternwire_trial::{Cast, Node, Role};
 use lanternwire_world::{Passing, Via};
 
@@ -71,7 +71,7 @@ impl Tap {
         let sender = self.names.get(&passing.from).filter(|node| self.relays.contains_key(node));
         let Some(&sender) = sender.filter(|_| passing.via == Via::Link) else { return };
         let id = self.cast.id(sender).expect("relays have ids");
-        match codec::decode(passing.bytes).expect("an honest relay's messages decode") {
+        match bulk::decode(passing.bytes).expect("an honest relay's messages decode") {
             Message::Batch(batch) => self.see_receipts(sender, batch.receipts.iter().rev().take(2)),
             Message::Progress(progress) => {
                 self.see_receipts(sender, progress.receipts.iter().map(|(one, _)| one));

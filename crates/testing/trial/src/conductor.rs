@@ -43,6 +43,9 @@ pub enum Phase {
     Over,
 }
 
+/// The report's note if [`Conductor::is_cut_short`].
+pub const CUT_SHORT: &str = "--settle-s ended the run before it had settled";
+
 #[derive(Debug, Default)]
 pub struct Conductor {
     phase: Phase,

@@ -24,7 +24,7 @@ mod timeline;
 pub use afflicted::{Afflicted, Afflictions};
 pub use cast::{Cast, millis};
 pub use check::*;
-pub use conductor::{Conductor, Phase};
+pub use conductor::{CUT_SHORT, Conductor, Phase};
 pub use cue::Cue;
 pub use fate::gist;
 pub use histogram::Histogram;

@@ -315,6 +315,11 @@ impl Scenario {
 }
 
 impl Limits {
+    /// The rate of a node's line, if it has one.
+    pub fn mbit_s(&self, node: crate::Node) -> Option<f64> {
+        self.relay_mbit_s.filter(|_| node.role == crate::Role::Relay)
+    }
+
     fn check(&self) -> Result<(), BadScenario> {
         let mbit_s = |rate| within("limits.relay_mbit_s", rate, 0.1, 100_000.0);
         self.relay_mbit_s.map_or(Ok(()), mbit_s)?;

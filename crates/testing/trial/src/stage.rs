@@ -29,7 +29,7 @@ const NOT_YET: Range<Round> = Round(0)..Round(0);
 
 pub type OpenError = Box<dyn std::error::Error + Send + Sync>;
 
-type Opened = Result<Box<dyn Machine>, OpenError>;
+type Opened = Result<Box<dyn Machine + Send>, OpenError>;
 
 /// What a run's machines share. Cheap to clone.
 #[derive(Clone)]
@@ -85,10 +85,10 @@ impl Stage {
     }
 
     /// Looks in on a machine a few times a round.
-    fn tend<M: Machine + 'static>(
+    fn tend<M: Machine + Send + 'static>(
         &self,
         machine: M,
-        visit: impl FnMut(&mut M, &Self, Now, &mut Value) + 'static,
+        visit: impl FnMut(&mut M, &Self, Now, &mut Value) + Send + 'static,
     ) -> Opened {
         let (stage, visit) = (self.clone(), Box::new(visit));
         Ok(Box::new(Tended { machine, stage, visit, due: Steady::default(), notes: Value::Null }))
@@ -243,7 +243,7 @@ impl Stage {
     }
 
     /// Tells a hostile machine when to cheat, once time 0 is known.
-    fn cued<M: Machine + 'static>(
+    fn cued<M: Machine + Send + 'static>(
         &self,
         machine: M,
         &Adversary { from_s, .. }: &Adversary,
@@ -257,7 +257,7 @@ impl Stage {
     }
 }
 
-type Visit<M> = Box<dyn FnMut(&mut M, &Stage, Now, &mut Value)>;
+type Visit<M> = Box<dyn FnMut(&mut M, &Stage, Now, &mut Value) + Send>;
 
 struct Tended<M> {
     machine: M,

@@ -24,6 +24,7 @@ impl World {
             machine: opened?,
             inputs: Vec::new(),
             paused_until: Duration::ZERO,
+            busy_until: Duration::ZERO,
             admitted: Default::default(),
             dialled: Default::default(),
         });
@@ -38,6 +39,7 @@ impl World {
         let server = &mut self.servers[node.0];
         (server.process, server.fuse, server.wakes) = (None, None, Duration::MAX);
         server.life += 1;
+        self.wires.iter_mut().for_each(|wires| wires.unplug(node));
         self.drop_calls(node);
     }
 

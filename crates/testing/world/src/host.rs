@@ -9,6 +9,8 @@ use lanternwire_machine::{
 };
 use lanternwire_store::MemoryDisk;
 
+use crate::work::{Portable, Used};
+
 pub trait Hosted: Machine + Any {}
 impl<M: Machine + Any> Hosted for M {}
 
@@ -35,12 +37,16 @@ pub struct Server {
     /// Its monotonic clock when the process started, and the time since spent paused.
     pub started: Duration,
     pub paused: Duration,
+    pub is_crowd: bool,
+    pub portable: Option<Portable>,
+    pub used: Used,
 }
 
 pub struct Process {
     pub machine: Box<dyn Hosted>,
     pub inputs: Vec<Input>,
     pub paused_until: Duration,
+    pub busy_until: Duration,
     /// Who may connect, and whether there is an address to dial.
     pub admitted: BTreeMap<NodeId, bool>,
     /// Who has dialled in, and in which life.
@@ -65,6 +71,9 @@ impl Server {
             ticked: Default::default(),
             started: Duration::ZERO,
             paused: Duration::ZERO,
+            is_crowd: false,
+            portable: None,
+            used: Used::default(),
         }
     }
 
@@ -103,6 +112,27 @@ impl Server {
         });
         let done = work(&mut Io { now, disk: &mut disk, rng, actions: &mut actions });
         (done, actions)
+    }
+
+    /// The waiting inputs and then a poll, as a job for any thread. The node is up and portable.
+    pub fn burst(
+        &mut self,
+        now: Duration,
+        began: Duration,
+    ) -> impl FnOnce() -> (Duration, Vec<Action>) + Send {
+        let now = self.read_clocks(now, began);
+        self.wakes = Duration::MAX;
+        let Self { disk, rng, process: Some(process), portable: Some(portable), .. } = self else {
+            unreachable!("the caller has checked");
+        };
+        let (inputs, machine) =
+            (std::mem::take(&mut process.inputs), portable(&mut *process.machine));
+        move || {
+            let mut actions = Vec::new();
+            let mut io = Io { now, disk, rng, actions: &mut actions };
+            inputs.into_iter().for_each(|input| machine.handle(input, &mut io));
+            (machine.poll(&mut io), actions)
+        }
     }
 
     pub fn has_blown(&self) -> bool {

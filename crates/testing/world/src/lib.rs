@@ -1,4 +1,4 @@
-//! Seeded clocks, links and disks that run any machines in one thread.
+//! Seeded clocks, links and disks that run any machines.
 //!
 //! The world keeps the promises of [`lanternwire_machine`] and no more. Given one seed and one
 //! sequence of calls, every run is the same.
@@ -8,6 +8,8 @@ mod flaky;
 mod host;
 mod line;
 mod traffic;
+mod wires;
+mod work;
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,17 +24,27 @@ use host::{Hosted, Server};
 pub use line::Line;
 use traffic::{Arrival, Traffic};
 pub use traffic::{Fate, Passing, Via};
+pub use wires::Limits;
+use wires::Wires;
+pub use work::Used;
 
-/// Time moves in steps of this size. Inputs that arrive in one step make one burst.
 const TICK: Duration = Duration::from_millis(1);
+
+/// With limits, a tick is as long as this allows, so that many nodes have work in each.
+const TICKS_A_ROUND: u32 = 400;
+const TICKS_A_TRIP: u32 = 8;
 
 pub struct World {
     /// What a right wall clock read when the world began.
     began: Duration,
     now: Duration,
+    /// Time moves in steps of this size. Inputs that arrive in one step make one burst.
+    tick: Duration,
     rng: Rng,
     servers: Vec<Server>,
     traffic: Traffic,
+    /// Without limits, messages take only their delay, and computing takes no time.
+    wires: Option<Wires>,
     /// By the time at which each is due. An arrival of `None` only wakes the node.
     due: BTreeMap<Duration, Vec<(Node, Option<Arrival>)>>,
 }
@@ -59,11 +71,32 @@ impl World {
         Self {
             began: Duration::from_millis(wall_ms),
             now: Duration::ZERO,
+            tick: TICK,
+            wires: None,
             rng: Rng::seed_from_u64(seed),
             servers: Vec::new(),
             traffic: Traffic::new(),
             due: BTreeMap::new(),
         }
+    }
+
+    /// A world in which bytes, connections and computing take time.
+    pub fn with_limits(seed: u64, wall_ms: u64, limits: Limits) -> Self {
+        let tick = (limits.params.round() / TICKS_A_ROUND).min(limits.round_trip / TICKS_A_TRIP);
+        let (tick, wires) = (tick.max(TICK), Some(Wires::new(limits)));
+        let mut world = Self { tick, wires, ..Self::new(seed, wall_ms) };
+        world.set_delay(limits.round_trip / 2..=limits.round_trip / 2);
+        world
+    }
+
+    /// Puts a node behind a line, in a world with limits.
+    pub fn set_line(&mut self, node: impl Into<Node>, line: Line) {
+        self.wires.as_mut().expect("the world has limits").set_line(node.into(), line);
+    }
+
+    /// Lets a node stand for many, each with its own address and processor, in a world with limits.
+    pub fn set_crowd(&mut self, node: impl Into<Node>) {
+        self.servers[node.into().0].is_crowd = true;
     }
 
     /// Adds a node and starts it. `open` runs again at each later start.
@@ -136,9 +169,10 @@ impl World {
 
     pub fn run_for(&mut self, time: Duration) {
         let end = self.now + time;
-        while let Some(entry) = self.due.first_entry().filter(|entry| *entry.key() <= end) {
-            let (at, events) = entry.remove_entry();
+        while let Some(at) = self.next_tick().filter(|at| *at <= end) {
             self.now = at;
+            let mut events = self.due.remove(&at).unwrap_or_default();
+            events.extend(self.take_deliveries());
             let mut woken = BTreeSet::new();
             for (node, arrival) in events {
                 let arrived = arrival.is_some_and(|arrival| self.arrive(node, arrival));
@@ -146,7 +180,10 @@ impl World {
                     woken.insert(node);
                 }
             }
-            woken.into_iter().for_each(|node| self.step(node));
+            match self.wires {
+                Some(_) => self.work(woken.into_iter().collect()),
+                None => woken.into_iter().for_each(|node| self.step(node)),
+            }
         }
         self.now = end;
     }
@@ -162,6 +199,17 @@ impl World {
             self.run_for(10 * TICK);
         }
         true
+    }
+
+    fn next_tick(&self) -> Option<Duration> {
+        let on_wires = self.wires.as_ref().and_then(Wires::next_event);
+        self.due
+            .keys()
+            .next()
+            .copied()
+            .into_iter()
+            .chain(on_wires.map(|at| self.tick_after(at)))
+            .min()
     }
 
     fn server(&self, node: impl Into<Node>) -> &Server {
@@ -181,9 +229,13 @@ impl World {
             self.lend(node, |machine, io| machine.handle(input, io));
         }
         if let Some(wait) = self.lend(node, |machine, io| machine.poll(io)) {
-            let wait = self.server(node).in_true_time(wait.min(Duration::from_secs(86_400)));
-            self.wake(node, self.now + wait);
+            self.poll_within(node, wait);
         }
+    }
+
+    fn poll_within(&mut self, node: Node, wait: Duration) {
+        let wait = self.server(node).in_true_time(wait.min(Duration::from_secs(86_400)));
+        self.wake(node, self.now + wait);
     }
 
     fn lend<T>(
@@ -210,8 +262,8 @@ impl World {
 
     /// The first tick that is not before `at`, and is after the present.
     fn tick_after(&self, at: Duration) -> Duration {
-        let ticks = at.max(self.now + TICK).as_nanos().div_ceil(TICK.as_nanos());
-        TICK * u32::try_from(ticks).expect("a world lasts under 49 days")
+        let ticks = at.max(self.now + TICK).as_nanos().div_ceil(self.tick.as_nanos());
+        self.tick * u32::try_from(ticks).expect("a world lasts under 49 days")
     }
 }
 

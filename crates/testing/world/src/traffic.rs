@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use lanternwire_machine::{Action, Address, Bytes, CallId, Duration, Input, NodeId, RequestId};
+use lanternwire_machine::{
+    Action, Address, Bytes, CallId, Duration, Input, NodeId, Origin, RequestId,
+};
 use rand::Rng as _;
 
+use crate::wires::{Delivery, FRAME_HEADER, Order, Request};
 use crate::{Node, Place, World};
 
 /// A message that is about to leave, as a watcher sees it.
@@ -122,23 +125,17 @@ impl World {
             }
             Action::Send { to, bytes } => self.send(node, to, bytes),
             Action::Call { call, to, bytes } => self.call(node, call, &to, bytes),
-            Action::Respond { request, bytes, last } => {
-                let open = self.traffic.requests.get(&request).filter(|c| c.server == Some(node));
-                let Some(&Call { caller, call, .. }) = open else { return };
-                let Some(extra) = self.ask_watcher(node, caller, Via::Response(request), &bytes)
-                else {
-                    return;
-                };
-                self.post(node, caller, extra, Some(request), Input::Reply { call, bytes });
-                if last {
-                    self.end_call(request);
+            Action::Respond { request, bytes, last } => self.respond(node, request, bytes, last),
+            Action::Reserve(_) => {}
+            Action::Withdraw(call) => {
+                if let Some(&request) = self.traffic.calls.get(&(node, call)) {
+                    self.order(node, Duration::ZERO, Order::Withdraw(request));
                 }
             }
-            // A simulated request leaves at once.
-            Action::Withdraw(_) | Action::Reserve(_) => {}
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
                     self.traffic.requests.remove(&request);
+                    self.order(node, Duration::ZERO, Order::HangUp(request));
                 }
             }
         }
@@ -154,7 +151,15 @@ impl World {
         if up.admitted.get(&to).is_some_and(|has_address| *has_address || dialled_in)
             && let Some(extra) = self.ask_watcher(node, peer, Via::Link, &bytes)
         {
-            self.post(node, peer, extra, None, Input::Peer { from, bytes });
+            match self.wires {
+                Some(_) if !self.is_up(peer) => {}
+                Some(_) => self.order(
+                    node,
+                    extra,
+                    Order::Send { from: (node, from), to: (peer, to), bytes },
+                ),
+                None => self.post(node, peer, extra, None, Input::Peer { from, bytes }),
+            }
         }
     }
 
@@ -167,11 +172,57 @@ impl World {
         let Some(server) = server.filter(|server| self.is_up(*server)) else {
             return self.end_call(request);
         };
-        if let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) {
-            let origin = caller.origin();
-            let input = Input::Request { request, origin, crowded: false, bytes };
-            self.post(caller, server, extra, None, input);
+        let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) else {
+            return;
+        };
+        let origin =
+            if self.server(caller).is_crowd { Origin(!request.0) } else { caller.origin() };
+        if self.wires.is_some() {
+            let request = Request { id: request, call, caller, origin, server, bytes };
+            return self.order(caller, extra, Order::Call(request));
         }
+        let input = Input::Request { request, origin, crowded: false, bytes };
+        self.post(caller, server, extra, None, input);
+    }
+
+    fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {
+        let open = self.traffic.requests.get(&request).filter(|c| c.server == Some(server));
+        let Some(&Call { caller, call, .. }) = open else {
+            // Its caller has gone, and this frees its place at the port.
+            return self.order(
+                server,
+                Duration::ZERO,
+                Order::Respond { server, request, bytes, last },
+            );
+        };
+        let Some(extra) = self.ask_watcher(server, caller, Via::Response(request), &bytes) else {
+            return;
+        };
+        if self.wires.is_some() {
+            return self.order(server, extra, Order::Respond { server, request, bytes, last });
+        }
+        self.post(server, caller, extra, Some(request), Input::Reply { call, bytes });
+        if last {
+            self.end_call(request);
+        }
+    }
+
+    /// Hands an order to the wires, if there are any, for when its node has finished its work.
+    fn order(&mut self, node: Node, extra: Duration, order: Order) {
+        let busy_until = self.server(node).process.as_ref().map(|up| up.busy_until);
+        if let Some(wires) = &mut self.wires {
+            wires.order(busy_until.unwrap_or_default().max(self.now) + extra, order);
+        }
+    }
+
+    /// What the wires have brought by now.
+    pub(crate) fn take_deliveries(&mut self) -> Vec<(Node, Option<Arrival>)> {
+        let delivered = self.wires.as_mut().map(|wires| wires.run_to(self.now));
+        let arrival = |Delivery { from, to, request, input }| {
+            let lives = (self.server(from).life, self.server(to).life);
+            (to, Some(Arrival { from, lives, request, input }))
+        };
+        delivered.into_iter().flatten().map(arrival).collect()
     }
 
     fn end_call(&mut self, request: RequestId) {
@@ -208,6 +259,12 @@ impl World {
         request: Option<RequestId>,
         input: Input,
     ) {
+        if let Input::Peer { bytes, .. }
+        | Input::Request { bytes, .. }
+        | Input::Reply { bytes, .. } = &input
+        {
+            self.servers[from.0].used.bytes_sent += (FRAME_HEADER + bytes.len()) as u64;
+        }
         if self.server(from).side != self.server(to).side {
             return;
         }
@@ -228,7 +285,13 @@ impl World {
         let same = reachable && server.life == lives.1;
         let Some(process) = server.process.as_mut().filter(|_| same) else { return false };
         match input {
-            Input::Peer { from, .. } if !process.admitted.contains_key(&from) => return false,
+            Input::Peer { from, .. }
+            | Input::Piece { from, .. }
+            | Input::Underway { peer: from, .. }
+                if !process.admitted.contains_key(&from) =>
+            {
+                return false;
+            }
             Input::Peer { from, .. } => _ = process.dialled.insert((from, lives.0)),
             Input::Request { .. } | Input::Underway { .. } | Input::Piece { .. } => {}
             Input::Reply { call, .. } | Input::Ended { call } => {
@@ -237,6 +300,7 @@ impl World {
                 }
                 if matches!(input, Input::Ended { .. }) {
                     self.traffic.calls.remove(&(node, call));
+                    request.inspect(|request| _ = self.traffic.requests.remove(request));
                 }
             }
         }

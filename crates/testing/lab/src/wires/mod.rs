@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 
 use anyhow::{Context as _, Result};
-use lanternwire_trial::{Limits, Node, Record, Recorder, Role};
+use lanternwire_trial::{Limits, Node, Record, Recorder};
 use netconfig_rs::Interface;
 use netconfig_rs::ipnet::Ipv4Net;
 use netconfig_rs::sys::InterfaceExt as _;
@@ -83,9 +83,7 @@ impl Wires {
         let made = std::thread::spawn(move || (0..count).map(plug).collect::<Result<Vec<_>>>());
         let made = made.join().expect("making namespaces doesn't panic").context(REFUSED)?;
         let (namespaces, devices): (Vec<_>, Vec<_>) = made.into_iter().unzip();
-        let port = |(node, device): (&Node, _)| {
-            Port::new(device, limits.relay_mbit_s.filter(|_| node.role == Role::Relay))
-        };
+        let port = |(node, device): (&Node, _)| Port::new(device, limits.mbit_s(*node));
         let ports = nodes.iter().zip(devices).map(port).collect();
         Ok(Self {
             _switch: Switch::start(ports, limits, recorder)?,

@@ -4,6 +4,8 @@ use std::io::{Read as _, Write as _};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
+use lanternwire_trial::Role;
+
 use super::*;
 
 const RELAY: Node = Node { role: Role::Relay, index: 0 };

@@ -1,0 +1,142 @@
+//! Public calls, each on a connection of its own, and the ports that hold them.
+
+use std::collections::BTreeMap;
+
+use lanternwire_machine::{Awake, Bytes, CallId, Input, Origin, RequestId};
+use lanternwire_transport::request_life;
+use lanternwire_transport::share::{Holder, Load, to_shed};
+
+use super::stream::State;
+use super::{Cargo, Delivery, FlowId, Wires};
+use crate::Node;
+
+/// The descriptors that each server may have.
+const DESCRIPTORS: usize = 20_000;
+
+/// What a request that the machine has not finished takes of its port.
+const HELD: Load = Load { connections: 1, requests: 1, bytes: 0 };
+
+pub struct Request {
+    pub id: RequestId,
+    pub call: CallId,
+    pub caller: Node,
+    pub origin: Origin,
+    pub server: Node,
+    pub bytes: Bytes,
+}
+
+pub struct Connection {
+    call: CallId,
+    caller: Node,
+    server: Node,
+    out: FlowId,
+    /// `None` until the request has arrived.
+    back: Option<FlowId>,
+    is_hung_up: bool,
+}
+
+/// The requests that a server has not finished. It doesn't notice that a caller has gone.
+#[derive(Default)]
+pub struct Port(BTreeMap<RequestId, (Origin, Awake)>);
+
+impl Port {
+    fn load(&self) -> Load {
+        Load { connections: self.0.len(), requests: self.0.len(), bytes: 0 }
+    }
+}
+
+impl Connection {
+    pub fn touches(&self, node: Node) -> bool {
+        self.caller == node || self.server == node
+    }
+}
+
+impl Wires {
+    pub(super) fn call(&mut self, request: Request) {
+        let Request { id, call, caller, server, .. } = request;
+        let out = self.open(caller, server, Some(id), State::New);
+        let connection = Connection { call, caller, server, out, back: None, is_hung_up: false };
+        self.connections.insert(id, connection);
+        self.push(out, request.bytes.len(), Cargo::Request(request));
+    }
+
+    pub(super) fn take_request(&mut self, request: Request) {
+        let Request { id, caller, origin, server, bytes, .. } = request;
+        let (now, limit) = (Awake(self.now), self.bounds.public(DESCRIPTORS));
+        if self.connections.get(&id).is_none_or(|one| one.is_hung_up) {
+            self.close(id);
+        } else {
+            let back = self.open(server, caller, Some(id), State::Open);
+            self.connections.entry(id).and_modify(|one| one.back = Some(back));
+        }
+        let life = request_life(self.limits.params.round());
+        let port = &mut self.end(server).port;
+        let crowded = port.load().is_crowded(&limit);
+        port.0.insert(id, (origin, now));
+        let mut closed = Vec::new();
+        while let Some(oldest) = port.0.first_entry().filter(|one| now - one.get().1 > life) {
+            closed.push(oldest.remove_entry().0);
+        }
+        if port.load().is_over(&limit) {
+            let holder =
+                |(&connection, &(origin, since))| Holder { connection, origin, load: HELD, since };
+            closed.extend(to_shed(port.0.iter().map(holder).collect(), port.load(), &limit));
+            closed.iter().for_each(|id| _ = port.0.remove(id));
+        }
+        let input = Input::Request { request: id, origin, crowded, bytes };
+        self.delivered.push(Delivery { from: caller, to: server, request: None, input });
+        closed.into_iter().for_each(|id| self.break_off(id));
+    }
+
+    pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {
+        let port = &mut self.end(server).port.0;
+        let is_open =
+            if last { port.remove(&request).is_some() } else { port.contains_key(&request) };
+        if let Some(back) =
+            self.connections.get(&request).and_then(|one| one.back).filter(|_| is_open)
+        {
+            self.push(back, bytes.len(), Cargo::Response { bytes, last });
+        }
+    }
+
+    pub(super) fn take_response(&mut self, id: RequestId, bytes: Bytes, last: bool) {
+        let Some(&Connection { call, caller, server, .. }) = self.connections.get(&id) else {
+            return;
+        };
+        let input = Input::Reply { call, bytes };
+        self.delivered.push(Delivery { from: server, to: caller, request: Some(id), input });
+        if last {
+            self.break_off(id);
+        }
+    }
+
+    /// A request that has begun to leave still arrives, as it does after a socket is closed.
+    pub(super) fn hang_up(&mut self, id: RequestId) {
+        match self.connections.get_mut(&id) {
+            Some(one) if one.back.is_none() && self.flows[&one.out].stream.is_open() => {
+                one.is_hung_up = true;
+            }
+            _ => drop(self.close(id)),
+        }
+    }
+
+    pub(super) fn withdraw(&mut self, id: RequestId) {
+        if self.connections.get(&id).is_some_and(|one| !self.flows[&one.out].stream.is_open()) {
+            self.break_off(id);
+        }
+    }
+
+    /// Closes a connection, and tells its caller.
+    pub(super) fn break_off(&mut self, id: RequestId) {
+        if let Some(Connection { call, caller, .. }) = self.close(id) {
+            let input = Input::Ended { call };
+            self.delivered.push(Delivery { from: caller, to: caller, request: Some(id), input });
+        }
+    }
+
+    fn close(&mut self, id: RequestId) -> Option<Connection> {
+        let connection = self.connections.remove(&id)?;
+        connection.back.iter().chain([&connection.out]).for_each(|id| _ = self.flows.remove(id));
+        Some(connection)
+    }
+}

@@ -1,0 +1,297 @@
+//! The network of a world with limits. Bytes cross in segments, through the sender's line, half a
+//! round trip and the receiver's line, as IP packets do in the lab.
+
+mod calls;
+mod links;
+mod stream;
+
+use std::collections::{BTreeMap, HashMap};
+
+use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId};
+use lanternwire_protocol::Params;
+use lanternwire_transport::freight::Frame;
+
+pub use self::calls::Request;
+use self::calls::{Connection, Port};
+use self::links::Link;
+use self::stream::{Next, Segment, State, Stream};
+use crate::{Line, Node};
+
+/// What a driver puts before each message.
+pub const FRAME_HEADER: usize = 8;
+
+/// A connection is given up when one segment has been lost this often.
+const MOST_LOSSES: u32 = 7;
+
+/// What holds for every connection in a world.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The drivers take their bounds from these.
+    pub params: Params,
+    pub round_trip: Duration,
+    /// Charged to both ends' lines, each way, for each new connection.
+    pub connection_bytes: usize,
+}
+
+pub struct Wires {
+    limits: Limits,
+    bounds: lanternwire_transport::Limits,
+    now: Duration,
+    /// By their times, and then in the order that they were set.
+    events: BTreeMap<(Duration, u64), Event>,
+    serial: u64,
+    ends: Vec<End>,
+    flows: HashMap<FlowId, Flow>,
+    links: BTreeMap<(Node, Node), Link>,
+    connections: HashMap<RequestId, Connection>,
+    delivered: Vec<Delivery>,
+}
+
+/// One node's place on the wires.
+#[derive(Default)]
+struct End {
+    up: Line,
+    down: Line,
+    port: Port,
+    sent: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct FlowId(u64);
+
+struct Flow {
+    from: Node,
+    to: Node,
+    /// `None` on a server link.
+    request: Option<RequestId>,
+    stream: Stream<Cargo>,
+    /// Whether a [`Event::Pace`] is set.
+    is_paced: bool,
+}
+
+enum Cargo {
+    Link(Frame),
+    Request(Request),
+    Response { bytes: Bytes, last: bool },
+}
+
+/// What a node asks of its driver.
+pub enum Order {
+    Send { from: (Node, NodeId), to: (Node, NodeId), bytes: Bytes },
+    Call(Request),
+    Respond { server: Node, request: RequestId, bytes: Bytes, last: bool },
+    HangUp(RequestId),
+    Withdraw(RequestId),
+}
+
+/// An input that has come for a node.
+pub struct Delivery {
+    pub from: Node,
+    pub to: Node,
+    /// For a reply or an ending, the call that it belongs to.
+    pub request: Option<RequestId>,
+    pub input: Input,
+}
+
+enum Event {
+    Order(Box<Order>),
+    Pace(FlowId),
+    Resend(FlowId, Segment),
+    Reach(FlowId, Segment, Way),
+    Pass(FlowId, Segment, Way),
+    Acknowledge(FlowId, Segment),
+}
+
+/// Only the answer to an opening is charged on its way back.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Out,
+    Back,
+}
+
+impl Wires {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            limits,
+            bounds: lanternwire_transport::Limits::new(&limits.params),
+            now: Duration::ZERO,
+            events: BTreeMap::new(),
+            serial: 0,
+            ends: Vec::new(),
+            flows: HashMap::new(),
+            links: BTreeMap::new(),
+            connections: HashMap::new(),
+            delivered: Vec::new(),
+        }
+    }
+
+    pub fn set_line(&mut self, node: Node, line: Line) {
+        let end = self.end(node);
+        (end.up, end.down) = (line, line);
+    }
+
+    /// The payload that a node has sent since this was last asked.
+    pub fn take_sent(&mut self, node: Node) -> u64 {
+        std::mem::take(&mut self.end(node).sent)
+    }
+
+    pub fn order(&mut self, at: Duration, order: Order) {
+        self.set(at, Event::Order(Box::new(order)));
+    }
+
+    pub fn next_event(&self) -> Option<Duration> {
+        self.events.first_key_value().map(|((at, _), _)| *at)
+    }
+
+    /// Returns what has arrived by `end`.
+    pub fn run_to(&mut self, end: Duration) -> Vec<Delivery> {
+        while let Some(first) = self.events.first_entry().filter(|first| first.key().0 <= end) {
+            let ((at, _), event) = first.remove_entry();
+            self.now = at;
+            self.happen(event);
+        }
+        std::mem::take(&mut self.delivered)
+    }
+
+    /// Closes every connection of a node that has stopped.
+    pub fn unplug(&mut self, node: Node) {
+        self.end(node).port = Port::default();
+        self.flows.retain(|_, flow| flow.from != node && flow.to != node);
+        self.links.retain(|(from, to), _| *from != node && *to != node);
+        self.connections.retain(|_, one| !one.touches(node));
+        self.events.retain(|_, event| match event {
+            Event::Order(order) => match &**order {
+                Order::Send { from, to, .. } => from.0 != node && to.0 != node,
+                Order::Call(request) => request.caller != node && request.server != node,
+                _ => true,
+            },
+            _ => true,
+        });
+    }
+
+    fn end(&mut self, node: Node) -> &mut End {
+        self.ends.resize_with(self.ends.len().max(node.0 + 1), End::default);
+        &mut self.ends[node.0]
+    }
+
+    fn set(&mut self, at: Duration, event: Event) {
+        self.serial += 1;
+        self.events.insert((at.max(self.now), self.serial), event);
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Order(order) => match *order {
+                Order::Send { from, to, bytes } => self.send(from, to, bytes),
+                Order::Call(request) => self.call(request),
+                Order::Respond { server, request, bytes, last } => {
+                    self.respond(server, request, bytes, last);
+                }
+                Order::HangUp(request) => self.hang_up(request),
+                Order::Withdraw(request) => self.withdraw(request),
+            },
+            Event::Pace(id) => {
+                self.flows.entry(id).and_modify(|flow| flow.is_paced = false);
+                self.pump(id);
+            }
+            Event::Resend(id, segment) => self.launch(id, segment, Way::Out),
+            Event::Reach(id, segment, way) => self.reach(id, segment, way),
+            Event::Pass(id, segment, way) => self.pass(id, segment, way),
+            Event::Acknowledge(id, segment) => self.acknowledge(id, segment),
+        }
+    }
+
+    fn open(&mut self, from: Node, to: Node, request: Option<RequestId>, state: State) -> FlowId {
+        self.serial += 1;
+        let (id, stream) = (FlowId(self.serial), Stream::new(state, self.limits.round_trip));
+        self.flows.insert(id, Flow { from, to, request, stream, is_paced: false });
+        id
+    }
+
+    fn push(&mut self, id: FlowId, len: usize, cargo: Cargo) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        flow.stream.push(FRAME_HEADER + len, cargo);
+        let from = flow.from;
+        self.end(from).sent += (FRAME_HEADER + len) as u64;
+        self.pump(id);
+    }
+
+    fn pump(&mut self, id: FlowId) {
+        while let Some(flow) = self.flows.get_mut(&id) {
+            match flow.stream.next(self.now) {
+                Next::Send(segment) => self.launch(id, segment, Way::Out),
+                Next::Wait(until) if !flow.is_paced => {
+                    flow.is_paced = true;
+                    return self.set(until, Event::Pace(id));
+                }
+                Next::Wait(_) | Next::Nothing => return,
+            }
+        }
+    }
+
+    /// A segment's sender and receiver, and what it costs their lines.
+    fn route(&self, id: FlowId, segment: Segment, way: Way) -> Option<(Node, Node, usize)> {
+        let Flow { from, to, .. } = *self.flows.get(&id)?;
+        let opening = usize::from(segment.opens()) * self.limits.connection_bytes;
+        let (from, to) = if way == Way::Out { (from, to) } else { (to, from) };
+        Some((from, to, segment.wire_bytes() + opening))
+    }
+
+    fn launch(&mut self, id: FlowId, segment: Segment, way: Way) {
+        let (Some((from, _, bytes)), now) = (self.route(id, segment, way), self.now) else {
+            return;
+        };
+        match self.end(from).up.carry(now, bytes) {
+            Some(left) => {
+                self.set(left + self.limits.round_trip / 2, Event::Reach(id, segment, way))
+            }
+            None => self.lose(id, segment),
+        }
+    }
+
+    fn reach(&mut self, id: FlowId, segment: Segment, way: Way) {
+        let (Some((_, to, bytes)), now) = (self.route(id, segment, way), self.now) else { return };
+        match self.end(to).down.carry(now, bytes) {
+            Some(passed) if passed == now => self.pass(id, segment, way),
+            Some(passed) => self.set(passed, Event::Pass(id, segment, way)),
+            None => self.lose(id, segment),
+        }
+    }
+
+    fn lose(&mut self, id: FlowId, segment: Segment) {
+        let flow = &self.flows[&id];
+        let (at, again) = flow.stream.lose(segment);
+        match flow.request {
+            _ if again.losses < MOST_LOSSES => self.set(at, Event::Resend(id, again)),
+            Some(request) => self.break_off(request),
+            None => self.break_link(flow.from, flow.to),
+        }
+    }
+
+    fn pass(&mut self, id: FlowId, segment: Segment, way: Way) {
+        match way {
+            Way::Back => return self.acknowledge(id, segment),
+            Way::Out if segment.opens() => return self.launch(id, segment, Way::Back),
+            Way::Out => {}
+        }
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let (from, to, request) = (flow.from, flow.to, flow.request);
+        for cargo in flow.stream.receive(segment) {
+            match cargo {
+                Cargo::Link(frame) => self.take_frame(from, to, frame),
+                Cargo::Request(request) => self.take_request(request),
+                Cargo::Response { bytes, last } => {
+                    self.take_response(request.expect("responses belong to calls"), bytes, last);
+                }
+            }
+        }
+        self.set(self.now + self.limits.round_trip / 2, Event::Acknowledge(id, segment));
+    }
+
+    fn acknowledge(&mut self, id: FlowId, segment: Segment) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.stream.acknowledge(segment, self.now);
+            self.pump(id);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! With limits, bytes, connections and computing take time.
+
+use std::convert::Infallible;
+
+use lanternwire_machine::{
+    Action, Address, Bytes, CallId, Duration, Input, Io, Machine, NodeId, Peer,
+};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Batch, Params, bulk, codec};
+use lanternwire_world::{Handle, Limits, Line, Place, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+const IDS: [NodeId; 2] = [NodeId([0; 32]), NodeId([1; 32])];
+
+/// Notes each input with its time in milliseconds. It answers empty requests and holds the rest.
+#[derive(Default)]
+struct Log(Vec<(u128, Input)>);
+
+impl Machine for Log {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Input::Request { request, bytes, .. } = &input
+            && bytes.is_empty()
+        {
+            io.finish(*request, Bytes::new());
+        }
+        self.0.push((io.now.steady.0.as_millis(), input));
+    }
+
+    fn poll(&mut self, _: &mut Io) -> Duration {
+        SECOND
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
+
+/// A sender, a relay behind a line, and a crowd, 100 ms apart.
+struct Net {
+    world: World,
+    sender: Handle<Log>,
+    relay: Handle<Log>,
+    crowd: Handle<Log>,
+    calls: u64,
+}
+
+impl Net {
+    fn new(mbit_s: Option<f64>, connection_bytes: usize) -> Self {
+        let limits =
+            Limits { params: Params::default(), round_trip: SECOND / 10, connection_bytes };
+        let mut world = World::with_limits(1, 0, limits);
+        let places = [Place::server(IDS[0]), Place::public(IDS[1], port()), Place::default()];
+        let [sender, relay, crowd] = places.map(|place| {
+            world.add(place, |io| {
+                let peers = IDS.map(|id| Peer { id, address: Some(port()) });
+                io.actions.push(Action::Admit(peers.into()));
+                Ok::<_, Infallible>(Log::default())
+            })
+        });
+        world.set_line(relay, Line::new(mbit_s));
+        world.set_crowd(crowd);
+        world.run_apart(relay);
+        Self { world, sender, relay, crowd, calls: 0 }
+    }
+
+    fn send(&mut self, bytes: Bytes) {
+        self.world.with(self.sender, |_, io| io.send(IDS[1], bytes));
+    }
+
+    fn call(&mut self, count: u64, len: usize) {
+        let calls = self.calls..self.calls + count;
+        self.calls = calls.end;
+        let call = |_: &mut _, io: &mut Io| {
+            calls.for_each(|call| io.call(CallId(call), port(), vec![0; len].into()));
+        };
+        self.world.with(self.crowd, call);
+    }
+
+    fn times(&self, node: Handle<Log>, of: impl Fn(&Input) -> bool) -> Vec<u128> {
+        let log = self.world.get(node).unwrap().0.iter();
+        log.filter(|(_, input)| of(input)).map(|(at, _)| *at).collect()
+    }
+}
+
+fn port() -> Address {
+    "relay:1".parse().unwrap()
+}
+
+fn batch(len: usize) -> Bytes {
+    let (receipts, lists, packets) = (Vec::new(), Vec::new(), vec![0; len].into());
+    codec::encode(&Message::Batch(Batch { receipts, lists, probe: false, packets }))
+}
+
+fn is_batch(input: &Input) -> bool {
+    matches!(input, Input::Peer { bytes, .. } if bulk::is_long(bytes))
+}
+
+fn is_ending(input: &Input) -> bool {
+    matches!(input, Input::Ended { .. })
+}
+
+#[test]
+fn a_long_message_comes_in_pieces_at_the_lines_rate_and_a_short_one_overtakes_it() {
+    let mut net = Net::new(Some(40.0), 0);
+    net.send(batch(20_000_000));
+    net.send("short".into());
+    net.world.run_for(10 * SECOND);
+    let whole = net.times(net.relay, is_batch)[0];
+    assert!((4000..7000).contains(&whole), "{whole}");
+    let pieces = net.times(net.relay, |one| matches!(one, Input::Piece { .. }));
+    assert_eq!(pieces.len(), 20_000_000usize.div_ceil(bulk::PIECE));
+    assert!(net.times(net.relay, |one| matches!(one, Input::Peer { .. }))[0] < whole - 1000);
+    let heard = net.times(net.sender, |one| matches!(one, Input::Underway { leaving: true, .. }));
+    assert!(heard.len() > 4 && heard[heard.len() - 1] > whole, "{heard:?}");
+}
+
+#[test]
+fn the_public_ports_connections_take_the_line_from_its_links() {
+    let arrives = |connection_bytes| {
+        let mut net = Net::new(Some(40.0), connection_bytes);
+        net.send(batch(10_000_000));
+        while net.times(net.relay, is_batch).is_empty() {
+            net.call(10, 0);
+            net.world.run_for(SECOND / 100);
+        }
+        net.world.elapsed().as_millis()
+    };
+    // The crowd takes a fiftieth of the line, or four fifths.
+    let (cheap, dear) = (arrives(0), arrives(4000));
+    assert!(cheap < 5000 && dear > 7000, "{cheap} {dear}");
+}
+
+#[test]
+fn a_call_takes_two_round_trips_and_can_be_withdrawn_only_in_the_first() {
+    let mut net = Net::new(None, 0);
+    net.call(3, 0);
+    for call in [0, 1] {
+        net.world.run_for(SECOND * 6 / 100);
+        net.world.with(net.crowd, |_, io| io.withdraw(CallId(call)));
+    }
+    net.world.run_for(SECOND);
+    assert_eq!(net.times(net.relay, |_| true), [150, 150]);
+    assert_eq!(net.times(net.crowd, is_ending), [70, 210, 210]);
+}
+
+#[test]
+fn a_port_that_fills_says_so_and_then_sheds() {
+    let mut net = Net::new(None, 0);
+    net.call(16_500, 1);
+    net.world.run_for(2 * SECOND);
+    let calm = net.times(net.relay, |one| matches!(one, Input::Request { crowded: false, .. }));
+    assert_eq!((calm.len(), net.times(net.crowd, is_ending).len()), (12_001, 1001));
+}
+
+#[test]
+fn a_server_answers_once_it_has_done_its_work_and_meanwhile_takes_nothing() {
+    let mut net = Net::new(None, 0);
+    net.call(10_000, 0);
+    net.world.run_for(SECOND / 10);
+    net.call(1, 0);
+    net.world.run_for(5 * SECOND);
+    let worked = net.world.take_used(net.relay).computing.as_millis();
+    assert!(worked > 200 && net.times(net.crowd, is_ending)[0] >= 200 + worked, "{worked}");
+    assert!(net.times(net.relay, |_| true)[10_000] >= 150 + worked);
+}
+
+#[test]
+fn a_kill_ends_its_calls_and_loses_what_was_on_its_way() {
+    let mut net = Net::new(Some(8.0), 0);
+    net.call(5, 1);
+    net.send(batch(3_000_000));
+    net.world.run_for(SECOND);
+    net.world.kill(net.relay);
+    net.world.start(net.relay).unwrap();
+    net.send(batch(1_000_000));
+    net.world.run_for(20 * SECOND);
+    assert_eq!(
+        (net.times(net.crowd, is_ending).len(), net.times(net.relay, is_batch).len()),
+        (5, 1)
+    );
+}
