@@ -39,7 +39,9 @@ pub fn wipe_folder(folder: String) -> Result<(), SourceError> {
 
 fn request(folder: &Path) -> io::Result<()> {
     let (request, began) = (folder.join(REQUEST), Instant::now());
-    std::fs::File::create(&request)?;
+    // Even an empty file needs an inode.
+    let ask = || std::fs::File::create(&request);
+    ask().or_else(|_| unlink(folder).and_then(|()| ask()))?;
     while request.try_exists()? && began.elapsed() < PATIENCE {
         std::thread::sleep(Duration::from_millis(20));
     }
@@ -47,6 +49,10 @@ fn request(folder: &Path) -> io::Result<()> {
         return Ok(());
     }
     // The process is frozen. It will find the request when it wakes.
+    unlink(folder)
+}
+
+fn unlink(folder: &Path) -> io::Result<()> {
     names().try_for_each(|name| match std::fs::remove_file(folder.join(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         other => other,

@@ -62,20 +62,22 @@ impl Session {
     fn wait_online(&self, limit: Duration, mut done: impl FnMut() -> Result<bool>) -> Result<bool> {
         let mut said = None;
         Self::wait(limit, || {
-            let trouble = self.source.status()?.trouble;
-            if std::mem::replace(&mut said, trouble) != said && !self.output.json {
+            if std::mem::replace(&mut said, self.trouble()?) != said && !self.output.json {
                 said.iter().for_each(|trouble| eprintln!("{trouble}"));
             }
             done()
         })
     }
 
+    fn trouble(&self) -> Result<Option<String>> {
+        let down = self.source.threads().into_iter().flatten().find(|one| one.mailbox_down);
+        let down = down.map(|one| format!("The mailbox of {:?} is not answering.", one.newsroom));
+        Ok(self.source.status()?.trouble.or(down))
+    }
+
     /// An error that ends with what stands in the way, if that is known.
     fn stuck(&self, what: &str) -> Result<()> {
-        bail!(
-            "{what}{}",
-            self.source.status()?.trouble.map_or(String::new(), |why| format!(". {why}"))
-        )
+        bail!("{what}{}", self.trouble()?.map_or(String::new(), |why| format!(". {why}")))
     }
 
     fn connect(&self) -> Result<()> {
@@ -199,12 +201,10 @@ impl Session {
         let status = self.source.status()?;
         let advice = "make room with `lanternwire source clear N` or `delete N`, and read again";
         ensure!(!status.full, "the vault is full, so replies wait at the newsroom; {advice}");
-        if let Some(Thread { newsroom, .. }) = threads.iter().find(|one| one.mailbox_down) {
-            bail!("the mailbox of {newsroom:?} is not answering; try again later");
-        }
+        let hindered = status.trouble.is_some() || threads.iter().any(|one| one.mailbox_down);
         if !done {
             self.stuck("the time ran out, so there may be more to come; try again later")?;
-        } else if status.trouble.is_some() || status.answered == 0 && !threads.is_empty() {
+        } else if hindered || status.answered == 0 && !threads.is_empty() {
             self.stuck("packets are not getting through, so replies may be waiting")?;
         }
         Ok(())
