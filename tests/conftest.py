@@ -1,4 +1,4 @@
-"""One demo network for all the tests."""
+"""Demo networks."""
 
 import json
 import signal
@@ -10,8 +10,7 @@ import pytest
 from support import PROGRAM
 
 
-@pytest.fixture(scope="session")
-def demo() -> Iterator[dict[str, str]]:
+def run_demo() -> Iterator[dict[str, str]]:
     """What `lanternwire demo --json` prints, while it runs."""
     with subprocess.Popen([PROGRAM, "demo", "--json"], stdout=subprocess.PIPE) as process:
         assert process.stdout is not None
@@ -19,3 +18,15 @@ def demo() -> Iterator[dict[str, str]]:
             yield json.loads(process.stdout.readline())
         finally:
             process.send_signal(signal.SIGINT)
+
+
+@pytest.fixture(scope="session")
+def demo() -> Iterator[dict[str, str]]:
+    """One network that the tests share."""
+    yield from run_demo()
+
+
+@pytest.fixture
+def own_demo() -> Iterator[dict[str, str]]:
+    """A network that a test may break."""
+    yield from run_demo()

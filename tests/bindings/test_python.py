@@ -1,11 +1,13 @@
 """The generated Python bindings, on a running network."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
-from lanternwire import Progress, Source, SourceError, new_passphrase
+from lanternwire import Draft, Progress, Source, SourceError, new_passphrase
 
-from support import AWKWARD, until
+from support import AWKWARD, ROOT, until
+from terminal import answer
 
 
 def start(demo, folder):
@@ -66,3 +68,29 @@ def test_a_full_vault_refuses_a_tip_until_one_is_deleted(demo, tmp_path):
     source.delete(first)
     source.send(newsroom, longest)
     source.save()
+
+
+def test_a_reply_arrives_in_a_vault_that_takes_no_more_writing(demo, tmp_path):
+    source = start(demo, tmp_path)
+    source.create(new_passphrase())
+    thread = source.send(source.newsrooms()[0].id, "About the overbrimming granary")
+    until(lambda: state(source) == Progress.STORED)
+    for length in (30_000, 2_000, 200):
+        filler = Draft(id=0, thread=None, newsroom=None, text="x" * length)
+        while not source.status().unsaved_drafts:
+            last = source.keep_draft(filler, None)
+        source.keep_draft(Draft(id=0, thread=None, newsroom=None, text=""), last)
+    with pytest.raises(SourceError.Full):
+        source.reply(thread, "y" * 1000)
+
+    reply = "z" * 10_000
+    answer(demo, "overbrimming", reply)
+    until(lambda: source.check_now() or source.threads()[0].unseen)
+    assert source.threads()[0].messages[1].text == reply
+
+
+def test_the_library_has_no_web_server():
+    tree = "cargo tree --locked --package lanternwire-source --features bindings --edges normal"
+    crates = subprocess.check_output([*tree.split(), "--prefix", "none"], cwd=ROOT, text=True)
+    names = {line.split()[0] for line in crates.splitlines()}
+    assert "mio" in names and not names & {"axum", "hyper", "tokio", "lanternwire-web"}

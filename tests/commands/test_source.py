@@ -2,34 +2,14 @@
 
 import json
 import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from support import AWKWARD, PROGRAM
-
-
-class Phone:
-    def __init__(self, demo, home):
-        self.home, self.passphrase = home, ""
-        self.passphrase = self.json("init", "--genesis", demo["genesis"])["passphrase"]
-
-    def run(self, *arguments, stdin=None):
-        command = [PROGRAM, "source", "--home", self.home, "--timeout", "60", *arguments]
-        environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": self.passphrase}
-        return subprocess.run(
-            command, env=environment, stdin=stdin, capture_output=True, text=True, check=False
-        )
-
-    def json(self, *arguments):
-        done = self.run("--json", *arguments)
-        assert done.returncode == 0, done.stderr
-        return json.loads(done.stdout)
-
-    def error(self, *arguments):
-        done = self.run(*arguments)
-        assert done.returncode == 1
-        return done.stderr
+from terminal import Phone
 
 
 @pytest.fixture
@@ -84,3 +64,108 @@ def test_mistakes_are_named_and_lose_nothing(demo, phone):
     assert "already a phone" in phone.error("init", "--genesis", demo["genesis"])
     assert "not a restore phrase" in phone.error("restore", phone.passphrase)
     assert phone.json("list") == []
+
+
+def test_a_tip_that_would_show_as_nothing_is_refused(demo, phone):
+    for blank in (" \n\t", "\u00a0\u200b\u3000"):
+        assert "empty" in phone.error("send", "--to", demo["newsroom"], blank)
+    assert phone.json("list") == []
+
+
+def test_a_passphrase_may_be_typed_with_its_numbers_or_in_full_width_letters(phone):
+    words = phone.passphrase.split()
+    numbered = " ".join(f"{number}. {word}" for number, word in enumerate(words, 1))
+    wide = "\u3000".join("".join(chr(ord(letter) + 0xFEE0) for letter in word) for word in words)
+    for phone.passphrase in (numbered, wide):
+        assert phone.json("list") == []
+
+
+def test_no_damaged_file_but_the_vault_locks_a_source_out(demo, phone):
+    phone.json("send", "--to", demo["newsroom"], "still here")
+    caches = {file.name for file in phone.home.iterdir()} - {"vault", "genesis"}
+    assert "directory" in caches
+    for name in caches:
+        for damage in (b"", b"not what was written" * 9):
+            (phone.home / name).write_bytes(damage)
+            assert phone.texts() == ["still here"]
+    assert phone.json("reply", "1", "and sending")["state"] == "stored"
+
+    (phone.home / "genesis").write_bytes(b"")
+    assert "your messages are safe" in phone.error("list")
+    assert "already a phone" in phone.error("init", "--genesis", demo["genesis"])
+
+
+def test_a_damaged_vault_is_left_for_repair(phone):
+    vault = phone.home / "vault"
+    damaged = vault.read_bytes()[:-1]
+    vault.write_bytes(damaged)
+    assert "left as it is" in phone.error("list")
+    assert vault.read_bytes() == damaged
+
+
+@pytest.mark.parametrize("name", ["genesis", "cohorts", "complaints", "vault"])
+def test_a_wipe_works_with_any_file_damaged(demo, phone, name):
+    (phone.home / name).write_bytes(b"damaged")
+    phone.json("wipe", "--yes")
+    (phone.home / "genesis").write_bytes(Path(demo["genesis"]).read_bytes())
+    assert "opens nothing" in phone.error("list")
+
+
+def test_a_wipe_is_not_undone_by_a_running_page(phone):
+    with phone.serving():
+        phone.json("wipe", "--yes")
+    assert "opens nothing" in phone.error("list")
+
+
+def test_a_wipe_draws_another_lane_and_phase(phone):
+    before = (phone.home / "cohorts").read_bytes()
+    phone.json("wipe", "--yes")
+    assert (phone.home / "cohorts").read_bytes() != before
+
+
+def test_a_running_phone_cannot_dump_core(phone):
+    with phone.serving():
+        limits = Path(f"/proc/{phone.pid}/limits").read_text()
+    assert "Max core file size 0 0 bytes" in " ".join(limits.split())
+
+
+def test_deleting_a_tip_that_is_still_leaving_needs_a_yes(demo, phone):
+    phone.json("newsrooms")
+    hurried = ["send", "--timeout", "2", "--to", demo["newsroom"], "forty packets " * 2500]
+    assert "stays queued" in phone.error(*hurried)
+    assert "still leaving" in phone.error("delete", "1")
+    phone.json("delete", "1", "--yes")
+    assert phone.json("list") == []
+
+
+def test_a_device_with_no_network_is_told_that_it_is_offline(phone):
+    alone = ["unshare", "--map-root-user", "--net"]
+    if subprocess.run([*alone, "true"], check=False).returncode != 0:
+        pytest.skip("this system allows no network namespace")
+    assert "is offline" in phone.run("newsrooms", "--timeout", "4", under=alone).stderr
+
+
+def test_a_source_is_told_of_a_dead_mailbox_and_of_an_outage(own_demo, tmp_path):
+    phone = Phone(own_demo, tmp_path / "phone")
+
+    def signal_all(servers, which):
+        for run in Path(own_demo["folder"]).glob(f"{servers}-*/run.json"):
+            os.kill(json.loads(run.read_text())["pid"], which)
+
+    def told(words):
+        """While the command still waits."""
+        command = phone.command("read", "--passphrase-file", tmp_path / "words")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as reading:
+            said = next((line for line in reading.stderr or () if words in line), None)
+            reading.terminate()
+        return said is not None and not said.startswith("lanternwire:")
+
+    (tmp_path / "words").write_text(phone.passphrase)
+    phone.json("send", "--to", own_demo["newsroom"], "before the outage")
+    try:
+        signal_all("mailbox", signal.SIGSTOP)
+        assert told("is not answering")
+        signal_all("relay", signal.SIGSTOP)
+        assert told("has an outage")
+    finally:
+        signal_all("*", signal.SIGCONT)

@@ -121,5 +121,5 @@ const session = (() => {
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
   pulse();
-  return { ask, end, get reachable() { return reachable; } };
+  return { ask, save, end, get reachable() { return reachable; } };
 })();

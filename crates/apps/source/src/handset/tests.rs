@@ -97,6 +97,46 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     assert_eq!(phone.threads().unwrap().len(), 1);
 }
 
+#[test]
+fn a_wipe_works_on_a_full_disk() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut phone);
+    let old_key = key(&phone);
+    disk.lend(|io| phone.save(io)).unwrap();
+    disk.disk.set_full(true);
+    disk.lend(|io| phone.wipe(io)).unwrap();
+    disk.disk.crash(&mut Rng::seed_from_u64(1));
+    let mut phone = disk.start();
+    let opened = disk.lend(|io| phone.unlock(old_key, io));
+    assert!(matches!(opened, Err(SourceError::WrongPassphrase)));
+}
+
+#[test]
+fn polls_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut phone);
+    let mut is_held_after = |phone: &mut Handset, bytes| {
+        let reply = Message::new("x".repeat(bytes), Progress::Received);
+        phone.record(ThreadId(0)).unwrap().messages.push(reply);
+        disk.run(phone, 1);
+        disk.lend(|io| phone.save(io)).unwrap();
+        assert_eq!(phone.report(&Reach::default(), Awake::default()).full, phone.full);
+        phone.phones.mail(ME).hold_polls && phone.full
+    };
+    // The longest tip, its sealed copy and the longest reply.
+    assert!(!is_held_after(&mut phone, 3 * crate::MAX_TEXT + 4096));
+    let spare = phone.spare();
+    assert!(is_held_after(&mut phone, spare));
+
+    phone.mark_seen(ThreadId(0), 1).unwrap();
+    phone.clear(ThreadId(0)).unwrap();
+    assert!(!is_held_after(&mut phone, 1));
+    let thread = &phone.threads().unwrap()[0];
+    assert_eq!((thread.messages.len(), thread.unseen), (2, 2), "unseen replies are not cleared");
+}
+
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1/phone/vault");
 
 #[test]

@@ -1,0 +1,296 @@
+"""The source's page under Back, locks, two tabs, a bad link and no scripts."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import Page, expect
+
+from terminal import Demo, Phone, answer
+
+from .steps import Visit, press, send, shoot, start, type_phrase, words
+
+SMALL = {"width": 390, "height": 600}
+DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
+
+either_way = pytest.mark.parametrize("scripts", [True, False])
+
+
+@pytest.fixture
+def owner(demo: Demo, tmp_path: Path) -> Phone:
+    return Phone(demo, tmp_path / "phone")
+
+
+@pytest.fixture
+def scripts() -> bool:
+    return True
+
+
+@pytest.fixture
+def locked(visit: Visit, owner: Phone, scripts: bool) -> Iterator[Page]:
+    with owner.serving() as url:
+        yield visit(url, viewport=SMALL, java_script_enabled=scripts)
+
+
+@pytest.fixture
+def page(locked: Page, owner: Phone) -> Page:
+    return unlock(locked, owner)
+
+
+def unlock(page: Page, owner: Phone) -> Page:
+    expect(page.get_by_text("Unlock", exact=True)).to_be_visible()
+    type_phrase(page, owner.passphrase)
+    expect(page.get_by_text("Write to a newsroom")).to_be_visible()
+    return page
+
+
+def address(page: Page, screen: str = "") -> str:
+    return f"{page.url.rpartition('/')[0]}/{screen}"
+
+
+def second_tab(page: Page, screen: str = "") -> Page:
+    tab = page.context.new_page()
+    tab.goto(address(page, screen))
+    return tab
+
+
+def write(page: Page, demo: Demo, text: str) -> None:
+    press(page, "Write to a newsroom")
+    page.select_option("#newsroom", label=demo["newsroom"])
+    page.fill("#text", text)
+
+
+def settle(page: Page) -> None:
+    """Waits until the program has what was typed."""
+    page.evaluate("session.save()")
+
+
+def expect_draft(page: Page, text: str) -> None:
+    page.click("a.draft")
+    expect(page.locator("#text")).to_have_value(text)
+
+
+def history(page: Page) -> str:
+    """Every screen that Back, Forward and Reload can bring up, with its fields."""
+    browser, seen = page.context.new_cdp_session(page), []
+    for entry in browser.send("Page.getNavigationHistory")["entries"][1:-1][::-1]:
+        with page.expect_navigation():
+            browser.send("Page.navigateToHistoryEntry", {"entryId": entry["id"]})
+        for _ in range(2):
+            expect(page.locator("main")).to_be_visible()
+            seen += [entry["url"], entry["title"], page.inner_text("main")]
+            seen += [field.input_value() for field in page.locator("textarea").all()]
+            page.reload()
+    assert seen
+    return " ".join(" ".join(seen).split())
+
+
+@either_way
+def test_back_shows_no_passphrase_after_set_up(locked: Page) -> None:
+    press(locked, "Get a new passphrase")
+    passphrase = words(locked)
+    locked.reload()
+    assert words(locked) == passphrase
+    type_phrase(locked, passphrase + "x")
+    expect(locked.get_by_role("alert")).to_be_in_viewport()
+    type_phrase(locked, passphrase)
+    press(locked, "Lock")
+    expect(locked.get_by_text("Unlock", exact=True)).to_be_visible()
+    seen = history(locked)
+    assert passphrase not in seen and "only way back" not in seen
+
+
+def test_back_shows_no_false_passphrase_while_signed_in(locked: Page) -> None:
+    start(locked)
+    locked.go_back()
+    expect(locked.get_by_text("Write to a newsroom")).to_be_visible()
+
+
+@either_way
+def test_back_shows_no_text_or_restore_phrase_after_a_lock(
+    page: Page, owner: Phone, demo: Demo
+) -> None:
+    write(page, demo, "The quarry's permit")
+    press(page, "Send")
+    page.fill("#text", "An unsent afterthought")
+    press(page, "Restore phrase")
+    type_phrase(page, "not the six words")
+    expect(page.get_by_role("alert")).to_contain_text("opens nothing")
+    type_phrase(page, owner.passphrase)
+    phrase = words(page)
+    press(page, "Lock")
+    expect(page.get_by_text("Unlock", exact=True)).to_be_visible()
+    seen = history(page)
+    for secret in (phrase, owner.passphrase, "quarry", "afterthought", demo["newsroom"]):
+        assert secret not in seen
+
+
+def test_a_lock_in_another_tab_takes_a_draft_off_the_screen_and_keeps_it(
+    page: Page, owner: Phone, demo: Demo
+) -> None:
+    write(page, demo, DRAFT)
+    press(second_tab(page), "Lock")
+    expect(page.locator("#text")).to_have_count(0)
+    expect_draft(unlock(page, owner), DRAFT)
+    expect(page.locator("#newsroom option:checked")).to_have_text(demo["newsroom"])
+
+
+@pytest.mark.parametrize("scripts", [False])
+def test_without_scripts_a_draft_can_be_handed_in_after_a_lock(
+    page: Page, owner: Phone, demo: Demo
+) -> None:
+    write(page, demo, DRAFT)
+    press(second_tab(page), "Lock")
+    expect(page.frame_locator("#curtain").get_by_role("heading", name="Locked")).to_be_visible()
+    shoot(page, "curtain")
+    page.get_by_role("button", name="Keep my text").click()
+    expect(page.get_by_role("alert")).to_contain_text("nothing was sent")
+    expect_draft(unlock(page, owner), DRAFT)
+
+
+def test_typing_holds_off_the_idle_lock_which_then_keeps_the_draft(
+    visit: Visit, owner: Phone, demo: Demo
+) -> None:
+    slowly = "Typed over twice the idle limit."
+    with owner.serving("--lock-after", "4") as url:
+        page = unlock(visit(url), owner)
+        write(page, demo, "")
+        page.locator("#text").press_sequentially(slowly, delay=250)
+        expect_draft(unlock(page, owner), slowly)
+
+
+def test_a_draft_outlasts_back_a_reload_and_a_restart(
+    visit: Visit, owner: Phone, demo: Demo
+) -> None:
+    with owner.serving() as url:
+        page = unlock(visit(url), owner)
+        write(page, demo, DRAFT)
+        settle(page)
+        page.go_back()
+        expect_draft(page, DRAFT)
+        page.reload()
+        expect(page.locator("#text")).to_have_value(DRAFT)
+    expect(page.locator("#trouble")).to_contain_text("isn't answering")
+    with owner.serving() as url:
+        expect_draft(unlock(visit(url), owner), DRAFT)
+
+
+@either_way
+def test_no_button_of_a_conversation_loses_a_draft(page: Page, demo: Demo) -> None:
+    write(page, demo, "A first word")
+    press(page, "Send")
+    for button in ("Receipts", "Restore phrase", "Clear old messages", "Delete"):
+        page.fill("#text", f"Before {button}")
+        press(page, button)
+        press(page, "Cancel")
+        expect(page.locator("#text")).to_have_value(f"Before {button}")
+    page.fill("#text", DRAFT)
+    press(page, "Look for replies")
+    page.get_by_label("Back").click()
+    page.click("a.thread")
+    expect(page.locator("#text")).to_have_value(DRAFT)
+    expect(page.locator("a.draft")).to_have_count(0)
+
+
+def test_two_tabs_that_edit_one_draft_each_keep_their_text(page: Page, demo: Demo) -> None:
+    write(page, demo, "Shared start")
+    settle(page)
+    other = second_tab(page, "write")
+    expect(other.locator("#text")).to_have_value("Shared start")
+    for tab, ending in ((page, "left"), (other, "right")):
+        tab.fill("#text", f"Shared start, {ending}")
+        settle(tab)
+    page.get_by_label("Back").click()
+    expect(page.locator("a.draft")).to_have_count(2)
+    kept = page.locator("a.draft .muted").all_text_contents()
+    assert sorted(kept) == ["Shared start, left", "Shared start, right"]
+
+
+def test_a_cut_link_is_named_and_loses_no_text(page: Page, demo: Demo) -> None:
+    write(page, demo, "Before")
+    page.context.set_offline(True)
+    page.fill("#text", "Before and during the cut")
+    expect(page.locator("#trouble")).to_contain_text("isn't answering")
+    press(page, "Send")
+    page.context.set_offline(False)
+    expect(page.locator("#trouble")).to_be_hidden()
+    press(page, "Send")
+    expect(page.locator("article.mine .text")).to_have_text("Before and during the cut")
+
+
+@either_way
+def test_a_double_click_on_a_slow_link_sends_once(page: Page, demo: Demo) -> None:
+    write(page, demo, "Only once")
+    slow = {"offline": False, "latency": 700, "downloadThroughput": -1, "uploadThroughput": -1}
+    link = page.context.new_cdp_session(page)
+    link.send("Network.enable")
+    link.send("Network.emulateNetworkConditions", slow)
+    box = page.locator("#send").bounding_box()
+    assert box
+    for _ in range(3):
+        page.mouse.click(box["x"] + 20, box["y"] + 10, delay=100)
+    expect(page.locator("article.mine")).to_have_count(1)
+    expect(page.locator("#text")).to_have_value("")
+    page.goto(address(page))
+    expect(page.locator("a.thread")).to_have_count(1)
+    assert page.locator("a.draft, .badge:text('draft')").count() == 0
+
+
+@either_way
+def test_deleting_asks_first_and_says_that_a_tip_is_still_leaving(page: Page, demo: Demo) -> None:
+    write(page, demo, "seventy packets " * 4000)
+    press(page, "Send")
+    press(page, "Delete")
+    expect(page.get_by_text("A message is still leaving")).to_be_visible()
+    shoot(page, "delete")
+    press(page, "Delete for good")
+    expect(page.get_by_text("You haven't written to anyone yet.")).to_be_visible()
+
+
+def test_a_confirmation_deletes_no_message_that_it_did_not_count(page: Page, demo: Demo) -> None:
+    write(page, demo, "Counted")
+    press(page, "Send")
+    press(page, "Delete")
+    other = second_tab(page, "thread-1")
+    other.fill("#text", "Not counted")
+    press(other, "Send")
+    expect(other.locator("article.mine")).to_have_count(2)
+    press(page, "Delete for good")
+    expect(page.get_by_role("alert")).to_contain_text("has changed")
+
+
+@either_way
+def test_a_conversation_opens_at_its_new_reply_whose_badge_then_clears(
+    visit: Visit, owner: Phone, demo: Demo, scripts: bool
+) -> None:
+    word = f"towering{scripts}"
+    with owner.serving() as url:
+        page = unlock(visit(url, viewport=SMALL), owner)
+        send(page, demo, word + "\nline" * 80)
+        answer(demo, word, "Down here")
+        press(page, "Lock")
+        unlock(page, owner)
+        expect(page.get_by_text("new reply")).to_be_visible()
+        page.close()
+
+        page = unlock(visit(url, viewport=SMALL, java_script_enabled=scripts), owner)
+        page.click("a.thread")
+        expect(page.locator("article.theirs")).to_be_in_viewport()
+        page.fill("#text", " ")
+        press(page, "Send")
+        expect(page.get_by_role("alert")).to_be_in_viewport()
+        expect(page.get_by_role("alert")).to_contain_text("empty")
+        shoot(page, "error")
+        page.get_by_label("Back").click()
+        expect(page.locator("a.thread")).to_be_visible()
+        assert page.get_by_text("new reply").count() == 0
+
+
+def test_every_error_is_a_sentence_on_a_screen(page: Page) -> None:
+    for screen in ("nowhere", "thread-x", "thread-9", "write?draft=x", "unlock"):
+        page.goto(address(page, screen))
+        expect(page.get_by_role("alert")).to_contain_text("no such")
+    page.goto(address(page, "restore"))
+    type_phrase(page, "too few words")
+    expect(page.get_by_role("alert")).to_contain_text("not a restore phrase")
+    expect(page.locator("#phrase")).to_have_value("too few words")
