@@ -4,7 +4,7 @@
 use std::panic::resume_unwind;
 
 use lanternwire_client::ThreadId;
-use lanternwire_forget::wipe_stack;
+use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
 use lanternwire_node::{Handle, Node, Options, Running};
 use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
@@ -226,11 +226,7 @@ impl Drop for Source {
 /// Works with keys on a thread of its own, whose stack is then wiped. The caller's may be too small
 /// for that.
 fn leaving_no_trace<R: Send>(work: impl FnOnce() -> R + Send) -> R {
-    let wiped = || {
-        let result = std::hint::black_box(Box::new(work) as Box<dyn FnOnce() -> R>)();
-        wipe_stack();
-        result
-    };
+    let wiped = || wiping(Box::new(work));
     std::thread::scope(|scope| scope.spawn(wiped).join())
         .unwrap_or_else(|panic| resume_unwind(panic))
 }
