@@ -5,9 +5,16 @@
 //! back to its sockets within milliseconds, however much is waiting.
 
 use lanternwire_machine::{Duration, Io};
+use lanternwire_protocol::codec;
 
 use crate::Witness;
-use crate::public::{FOR_ANYONE, FOR_BATCHES};
+use crate::examiner::Purpose;
+use crate::port::Kind;
+
+/// Cases that get their tick in one poll.
+const TICKS_A_POLL: usize = 64;
+/// Requests of each kind served in one poll.
+const SERVED_A_POLL: usize = 32;
 
 /// Does one turn's worth, and returns the time until there is more.
 type Duty = fn(&mut Witness, &mut Io) -> Duration;
@@ -17,9 +24,9 @@ type Duty = fn(&mut Witness, &mut Io) -> Duration;
 const DUTIES: [(Duty, u64); 6] = [
     (Witness::answer_slices, 1),
     (Witness::pursue, 2),
-    (|witness, io| witness.serve(FOR_BATCHES, io), 2),
+    (|witness, io| witness.serve(&Kind::FOR_BATCHES, 1, io), 2),
     (Witness::send_loops, 4),
-    (|witness, io| witness.serve(FOR_ANYONE, io), 16),
+    (|witness, io| witness.serve(&Kind::FOR_ANYONE, witness.strain.thrift(), io), 16),
     (Witness::examine, 8),
 ];
 
@@ -30,6 +37,7 @@ impl Witness {
         for (duty, every) in DUTIES {
             if !wait.is_zero() || self.turn.is_multiple_of(every) {
                 wait = wait.min(duty(self, io));
+                self.route(io);
             }
         }
         // A later duty may have opened a case.
@@ -38,7 +46,49 @@ impl Witness {
 
     /// Whether its slices, or most relays' pings, have lately had to wait.
     pub(crate) fn is_behind(&self, io: &Io) -> bool {
-        self.backlog.is_behind(io.now.awake) || self.station.hears_late
+        self.mailbox.backlog.is_behind(io.now.awake) || self.station.hears_late
+    }
+
+    fn answer_slices(&mut self, io: &mut Io) -> Duration {
+        self.mailbox.answer_slices(&self.station, &self.charges, &mut self.events, io)
+    }
+
+    fn pursue(&mut self, io: &mut Io) -> Duration {
+        let behind = self.is_behind(io);
+        for _ in 0..TICKS_A_POLL {
+            let Self { station, cases, freight, events, .. } = self;
+            let Some(batch) = cases.next_due(io.now.awake) else { break };
+            cases.tick(&batch, behind, freight, station, events, io);
+            self.route(io);
+        }
+        self.cases.wait(io.now.awake)
+    }
+
+    /// Serves what the rates allow, charging each request `cost`.
+    fn serve(&mut self, kinds: &[Kind], cost: usize, io: &mut Io) -> Duration {
+        for &kind in kinds {
+            for _ in 0..SERVED_A_POLL {
+                let Some((id, request)) = self.port.next(kind, cost, io.now.steady) else { break };
+                let response = self.respond(id, request, io);
+                self.route(io);
+                match response {
+                    Ok(Some(response)) => io.finish(id, codec::encode(&response)),
+                    Ok(None) => {}
+                    Err(why) => io.finish(id, self.station.follower.decline(why, io.now)),
+                }
+            }
+        }
+        self.port.wait(kinds, io.now.steady)
+    }
+
+    fn examine(&mut self, io: &mut Io) -> Duration {
+        for purpose in Purpose::ALL {
+            self.examiner.work(purpose, &mut self.events, io.now);
+            self.route(io);
+            let Self { station, examiner, cases, freight, strain, .. } = self;
+            examiner.fetch(purpose, strain.thrift(), (cases, freight), station, io);
+        }
+        self.examiner.wait(io.now.awake)
     }
 
     fn send_loops(&mut self, io: &mut Io) -> Duration {
@@ -47,8 +97,11 @@ impl Witness {
         let thrifty =
             (usual.saturating_mul(4) / self.strain.thrift() as u16).max(usual.div_ceil(2));
         let most = if self.is_behind(io) { 1 } else { thrifty };
-        let (wait, signs) = self.loops.poll(&self.station.follower, &self.closures, most, io);
-        signs.into_iter().for_each(|sign| self.read_sign(sign, io));
+        let (wait, signs) =
+            self.loops.poll(&self.station.follower, &self.charges.closures, most, io);
+        for sign in signs {
+            self.cases.read_sign(sign, &self.station, &mut self.events, io);
+        }
         wait
     }
 }

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Awake, Duration, NodeId, Now};
+use lanternwire_machine::{Awake, Duration, NodeId, Now, Rate};
 use lanternwire_protocol::packet::{answer_len, packet_len};
-use lanternwire_protocol::{Digest, HOPS, Owed, Params, bulk};
+use lanternwire_protocol::{Digest, HOPS, Owed, Params};
 
-use crate::rate::Rate;
+use crate::BURST;
 
 /// The rounds that the largest batch should take at most to reach one witness. A relay must carry a
 /// quarter of it in a round, and four witnesses may be asking.
@@ -35,7 +35,7 @@ pub struct Freight {
 impl Freight {
     pub fn new(params: Params) -> Self {
         let rate = largest(&params) as u64 * 1000 / params.round_ms;
-        let (batches, slices) = (Rate::new(rate), Rate::new(rate / SLICE_SHARE));
+        let (batches, slices) = (Rate::new(rate, BURST), Rate::new(rate / SLICE_SHARE, BURST));
         let (owed, arriving, leaving) = Default::default();
         Self { params, owed, arriving, leaving, batches, slices }
     }
@@ -62,7 +62,7 @@ impl Freight {
             |to| self.leaving.get(&to).is_none_or(|at| now.awake - *at > self.params.round() / 2);
         let room = self.has_room(from, now.awake) && to.is_none_or(takes);
         let rate = if to.is_some() { &mut self.batches } else { &mut self.slices };
-        let booked = room && rate.wait(now.steady).is_zero();
+        let booked = room && rate.has_room(now.steady);
         if booked {
             rate.spend(bytes, now.steady);
             self.expect(from, bytes, now.awake);
@@ -122,7 +122,7 @@ pub fn goods_bytes(params: &Params, owed: Owed, packets: u32, mailboxes: u16) ->
 
 /// The rounds that relays add to their patience for a batch of so many packets.
 pub fn transit_rounds(params: &Params, packets: u32) -> u32 {
-    let transit = bulk::transit(params, goods_bytes(params, Owed::Batch, packets, 0));
+    let transit = params.schedule().transit(goods_bytes(params, Owed::Batch, packets, 0));
     transit.div_duration_f64(params.round()).round() as u32
 }
 

@@ -3,54 +3,48 @@
 //! It tells servers the time and the directory, sends loops, takes complaints at a mailbox of its
 //! own, pursues batches that are in doubt, and hands its authority only what it has checked.
 //! `docs/isolation.md` gives the rules, and the limit on every queue.
+//!
+//! Each part owns its state, and tells the others what it finds through events. `routing` says
+//! which part gets what, and `duties` in what order they work.
 
+mod accounts;
 mod case;
 mod cases;
-mod closures;
-mod courier;
-mod dossier;
+mod charges;
 mod duties;
-mod examining;
-mod fetch;
+mod event;
+mod examiner;
 mod freight;
-mod hearing;
 mod loops;
 mod mailbox;
-mod peers;
-mod public;
-mod rate;
+mod port;
+mod routing;
 mod station;
 mod status;
 mod strain;
-mod trails;
-mod verdicts;
-
-use std::collections::BTreeMap;
 
 use lanternwire_directory::Liaison;
 use lanternwire_evidence::Conviction;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Duration, Input, Io, Machine, NodeId};
-use lanternwire_mailbox::backlog::Backlog;
-use lanternwire_mailbox::dated::DatedKeys;
-use lanternwire_mailbox::intake::Intake;
-use lanternwire_message::Docket;
-use lanternwire_protocol::{Bundle, Epoch, Identity, MailboxId, Network, Round, Seat};
+use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_protocol::{Epoch, Identity, Network, Seat};
 
+use accounts::Accounts;
 use cases::Cases;
-use closures::Closures;
-pub use closures::{Cause, Closing, Health};
+use charges::Charges;
+pub use charges::closures::{Cause, Closed, Closing, Health};
+use event::Events;
+use examiner::Examiner;
 use freight::Freight;
-use hearing::Charges;
 use loops::Loops;
-use peers::Account;
-use public::Counters;
+use mailbox::Mailbox;
+use port::Port;
 use station::Station;
-use status::Totals;
+pub use status::Status;
 use strain::Strain;
-use trails::Trails;
-use verdicts::Verdicts;
 
+/// How much unspent time any of the witness's rates may save up.
+const BURST: Duration = Duration::from_millis(100);
 /// The rounds between two spreadings of a proof that no document lists yet.
 const REVIEW_ROUNDS: u64 = 8;
 
@@ -62,58 +56,50 @@ pub struct Config {
 }
 
 pub struct Witness {
+    /// The time, the directories, its authority, and who is running.
     station: Station,
-    /// The round as of the last call, and whether the clock could be trusted by then.
-    round: Round,
-    settled: bool,
+    /// What each other server may cost.
+    accounts: Accounts,
+    /// The public's requests, waiting their turn.
+    port: Port,
+    mailbox: Mailbox,
+    loops: Loops,
+    /// Fetches trails, and examines packets against them.
+    examiner: Examiner,
+    /// The batches in doubt, and every verdict.
+    cases: Cases,
+    /// What has gone to the authority, and the cascades that it closed.
+    charges: Charges,
+    /// The long messages that the examiner and the cases have asked for.
+    freight: Freight,
+    strain: Strain,
+    events: Events,
     /// The polls so far.
     turn: u64,
-    strain: Strain,
-    accounts: BTreeMap<NodeId, Account>,
-    counters: Counters,
-    keys: Option<DatedKeys>,
-    backlog: Backlog,
-    intake: Intake,
-    docket: Docket,
-    loops: Loops,
-    trails: [Trails; 4],
-    freight: Freight,
-    cases: Cases,
-    verdicts: Verdicts,
-    closures: Closures,
-    charges: Charges,
-    totals: Totals,
+    disk_failing: bool,
 }
 
 impl Witness {
     /// Reads its disk. A witness whose key is in no seat yet follows the network until one is.
     pub fn open(config: Config, io: &mut Io) -> Result<Self, lanternwire_store::Error> {
         let Config { network, identity } = config;
-        let follower = Follower::open(network.clone(), identity.id(), io);
-        let liaison = Liaison::open(&network, identity.id(), io)?;
         let mut witness = Self {
-            round: follower.round(io.now),
-            settled: false,
-            turn: 0,
-            strain: Strain::new(),
-            accounts: BTreeMap::new(),
-            counters: Counters::new(),
-            keys: None,
-            backlog: Backlog::new(network.params),
-            freight: Freight::new(network.params),
-            intake: Intake::new(identity.clone()),
-            docket: Docket::new(&network.params),
+            station: Station::open(&network, identity.clone(), io)?,
+            accounts: Accounts::new(),
+            port: Port::new(),
+            mailbox: Mailbox::new(network.params, identity),
             loops: Loops::default(),
-            trails: examining::LIMITS.map(Trails::new),
-            cases: Cases::default(),
-            verdicts: Verdicts::open(&network.params, io.disk)?,
-            closures: Closures::default(),
+            examiner: Examiner::new(),
+            cases: Cases::open(&network.params, io.disk)?,
             charges: Charges::open(&network, io.disk)?,
-            totals: Totals::default(),
-            station: Station::new(follower, liaison, identity),
+            freight: Freight::new(network.params),
+            strain: Strain::new(),
+            events: Events::new(),
+            turn: 0,
+            disk_failing: false,
         };
         witness.station.take_document(io);
-        witness.roll_keys(io)?;
+        witness.mailbox.roll_keys(&mut witness.station, io)?;
         Ok(witness)
     }
 
@@ -131,7 +117,7 @@ impl Witness {
     }
 
     pub fn health(&self, epoch: Epoch, cascade: u16) -> Health {
-        self.closures.health(epoch, cascade)
+        self.charges.closures.health(epoch, cascade)
     }
 
     /// The proofs that wait for the next document.
@@ -144,47 +130,27 @@ impl Witness {
         &mut self.station.liaison
     }
 
-    fn roll_keys(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
-        let Some(seat) = self.station.seat() else { return Ok(()) };
-        let Station { follower, identity, .. } = &mut self.station;
-        let first = self.keys.is_none();
-        let keys = match self.keys.take() {
-            Some(keys) => keys,
-            None => DatedKeys::open(follower.network(), MailboxId(seat as u16), io)?,
-        };
-        let keys = self.keys.insert(keys);
-        let confirmed = follower.confirmed(io.now);
-        if self.settled && keys.roll(identity, self.round, confirmed, io) || first {
-            follower.publish(Bundle { keys: keys.signed(), cards: Vec::new() }, io);
-        }
-        Ok(())
-    }
-
     /// Does what is done once a round.
     fn keep_time(&mut self, io: &mut Io) {
-        let clock = self.station.follower.clock();
-        let (round, settled) = (clock.round(io.now), clock.is_settled(io.now));
-        if (round, settled) == (self.round, self.settled) {
+        if !self.station.keep_time(io.now) {
             return;
         }
-        (self.round, self.settled) = (round, settled);
-        self.station.take_roll(round);
-        self.accounts.clear();
-        self.cases.renew_budgets();
-        self.freight.forget_still(io.now.awake);
         let behind = self.is_behind(io);
-        self.totals.rounds_behind += u64::from(behind);
-        self.strain.end_round(self.station.follower.network().params.round(), behind);
-        if round.0.is_multiple_of(REVIEW_ROUNDS) {
-            self.review_charges(io);
+        let Self { station, cases, .. } = self;
+        self.accounts.renew();
+        cases.renew_budgets();
+        self.freight.forget_still(io.now.awake);
+        self.strain.end_round(station.follower.network().params.round(), behind);
+        if station.round.0.is_multiple_of(REVIEW_ROUNDS) {
+            self.charges.review(station, io);
         }
-        let confirmed = self.station.follower.confirmed(io.now);
-        let stored = self.roll_keys(io).and(self.verdicts.tidy(confirmed, io.disk));
-        if let (Err(error), false) = (&stored, self.totals.disk_failing) {
+        let confirmed = station.follower.confirmed(io.now);
+        let stored =
+            self.mailbox.roll_keys(station, io).and(cases.verdicts.tidy(confirmed, io.disk));
+        if let (Err(error), false) = (&stored, self.disk_failing) {
             tracing::warn!("{error}");
         }
-        self.totals.disk_failing = stored.is_err() || self.verdicts.is_failing;
-        self.totals.in_touch = self.station.liaison.reaches_quorum(io.now);
+        self.disk_failing = stored.is_err() || cases.verdicts.is_failing;
     }
 }
 
@@ -194,11 +160,11 @@ impl Machine for Witness {
         match input {
             Input::Peer { from, bytes } => self.take_message(from, bytes, io),
             Input::Request { request, origin, bytes, .. } => {
-                self.receive(request, origin, &bytes, io)
+                self.port.receive(request, origin, &bytes, &mut self.station, io)
             }
             Input::Reply { call, bytes } => {
                 if let Some(sign) = self.loops.reply(call, &bytes, io) {
-                    self.read_sign(sign, io);
+                    self.cases.read_sign(sign, &self.station, &mut self.events, io);
                 }
             }
             Input::Ended { call } => self.loops.ended(call),
@@ -207,13 +173,14 @@ impl Machine for Witness {
             }
             Input::Piece { .. } => {}
         }
+        self.route(io);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.keep_time(io);
         if self.station.follower.take_moved() {
             self.station.announce(io);
-            self.review_charges(io);
+            self.charges.review(&mut self.station, io);
         }
         // The duties come first, so that what they find goes to the authority in the same call.
         let waits = [
@@ -228,6 +195,6 @@ impl Machine for Witness {
     }
 
     fn status(&self) -> serde_json::Value {
-        self.report()
+        serde_json::to_value(self.describe()).expect("a status is plain data")
     }
 }

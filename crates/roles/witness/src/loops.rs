@@ -11,13 +11,13 @@ use lanternwire_machine::{Bytes, CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Request, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Digest, HOPS, Hop, MailboxId, Params, Receipt, Return, Roster, Round,
+    Acceptance, BatchId, Digest, HOPS, Hop, MailboxId, Receipt, Return, Roster, Round, Schedule,
     Signed, codec,
 };
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
-use crate::closures::Closures;
+use crate::charges::closures::Closures;
 use crate::freight::transit_rounds;
 
 /// Loops leave at a random time in this part of the round, as phones' packets do.
@@ -157,7 +157,8 @@ impl Loops {
                 ));
                 one.overdue = true;
             }
-            let patience = if packets.is_some() { Params::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS };
+            let patience =
+                if packets.is_some() { Schedule::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS };
             if self.round > round + patience {
                 io.hang_up(call);
             } else if std::mem::take(&mut one.parted) {

@@ -3,52 +3,116 @@
 //! Nothing here needs to reach the disk first: a phone whose complaint is forgotten is told so, and
 //! makes it to another witness.
 
-use lanternwire_machine::{Duration, Io};
-use lanternwire_mailbox::backlog::Waiting;
-use lanternwire_message::{Answer, Payload};
+use lanternwire_machine::{Duration, Io, NodeId, Now};
+use lanternwire_mailbox::backlog::{Backlog, Waiting};
+use lanternwire_mailbox::dated::DatedKeys;
+use lanternwire_mailbox::intake::Intake;
+use lanternwire_message::{Answer, Docket, MessageId, Payload};
+use lanternwire_protocol::{Bundle, Finding, Identity, MailboxId, Params, Slice};
 
-use crate::Witness;
-use crate::examining::screen;
-use crate::trails::Job;
+use crate::charges::Charges;
+use crate::event::{Event, Events};
+use crate::examiner::{Job, screen};
+use crate::station::Station;
 
-impl Witness {
-    pub(crate) fn answer_slices(&mut self, io: &mut Io) -> Duration {
-        self.backlog.keep_time(self.round, io.now.awake);
-        let mut opened = 0;
+pub struct Mailbox {
+    /// `None` until the witness has a seat.
+    keys: Option<DatedKeys>,
+    pub backlog: Backlog,
+    intake: Intake,
+    docket: Docket,
+    pub packets: u64,
+    pub complaints: u64,
+}
+
+impl Mailbox {
+    pub fn new(params: Params, identity: Identity) -> Self {
+        Self {
+            keys: None,
+            backlog: Backlog::new(params),
+            intake: Intake::new(identity),
+            docket: Docket::new(&params),
+            packets: 0,
+            complaints: 0,
+        }
+    }
+
+    /// Makes, erases and publishes keys as the time requires.
+    pub fn roll_keys(
+        &mut self,
+        station: &mut Station,
+        io: &mut Io,
+    ) -> Result<(), lanternwire_store::Error> {
+        let Some(seat) = station.seat() else { return Ok(()) };
+        let Station { follower, identity, round, settled, .. } = station;
+        let first = self.keys.is_none();
+        let keys = match self.keys.take() {
+            Some(keys) => keys,
+            None => DatedKeys::open(follower.network(), MailboxId(seat as u16), io)?,
+        };
+        let keys = self.keys.insert(keys);
+        let confirmed = follower.confirmed(io.now);
+        if *settled && keys.roll(identity, *round, confirmed, io) || first {
+            follower.publish(Bundle { keys: keys.signed(), cards: Vec::new() }, io);
+        }
+        Ok(())
+    }
+
+    pub fn offer(&mut self, from: NodeId, slice: Box<Slice>, station: &Station, now: Now) {
+        self.backlog.offer(from, slice, &station.follower, now);
+    }
+
+    /// Keeps a complaint's finding for its phone.
+    pub fn settle(&mut self, name: MessageId, finding: &Finding) {
+        self.docket.settle(name, finding);
+    }
+
+    /// Opens one turn's worth. Returns the time until there is more.
+    pub fn answer_slices(
+        &mut self,
+        station: &Station,
+        charges: &Charges,
+        events: &mut Events,
+        io: &mut Io,
+    ) -> Duration {
+        self.backlog.keep_time(station.round, io.now.awake);
+        let (follower, mut opened) = (&station.follower, 0);
         while opened < self.backlog.packets_a_turn() {
-            let follower = &self.station.follower;
             let next = self.backlog.next(io.now.awake, |one| follower.roster(one.epoch).is_some());
             let Some(next) = next else { return Duration::MAX };
             opened += next.cost(&follower.network().params);
-            self.answer_slice(&next, io);
+            self.answer_slice(&next, station, charges, events, io);
         }
         Duration::ZERO
     }
 
-    fn answer_slice(&mut self, Waiting { from, slice, .. }: &Waiting, io: &mut Io) {
-        let Self { station, keys: Some(keys), intake, docket, round, totals, charges, .. } = self
-        else {
-            return;
-        };
-        let mut jobs = Vec::new();
+    fn answer_slice(
+        &mut self,
+        Waiting { from, slice, .. }: &Waiting,
+        station: &Station,
+        charges: &Charges,
+        events: &mut Events,
+        io: &mut Io,
+    ) {
+        let Some(keys) = &self.keys else { return };
         let answer = |payload: Payload, _: &mut Io| -> Answer {
-            docket.answer(payload, |name, complaint| {
-                totals.complaints += 1;
+            self.docket.answer(payload, |name, complaint| {
+                self.complaints += 1;
                 if complaint.is_question() {
                     return Some(charges.answer(&complaint, station));
                 }
-                let finding =
-                    screen(&complaint, station.follower.roster_of(&complaint.batch), *round);
+                let batch = complaint.batch;
+                let finding = screen(&complaint, station.follower.roster_of(&batch), station.round);
                 if finding.is_none() {
-                    jobs.push((complaint.batch, Job::Complaint(name, Box::new(complaint))));
+                    events
+                        .push_back(Event::Wanted(batch, Job::Complaint(name, Box::new(complaint))));
                 }
                 finding
             })
         };
-        if let Ok(taken) = intake.take((*from, slice), &station.follower, keys, io, answer) {
-            totals.packets += taken.packets as u64;
+        if let Ok(taken) = self.intake.take((*from, slice), &station.follower, keys, io, answer) {
+            self.packets += taken.packets as u64;
             io.send(*from, taken.message);
         }
-        jobs.into_iter().for_each(|(batch, job)| self.want_trail(batch, job, io));
     }
 }

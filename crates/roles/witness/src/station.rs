@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lanternwire_directory::Liaison;
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, Io, Now, Peer};
-use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{
-    BatchId, Epoch, Identity, MailboxId, Network, NodeId, Params, Round, Standing, Trail, codec,
+    BatchId, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params, Round, Schedule,
+    Standing, Trail, codec,
 };
 
-use crate::case::PATIENCE_ROUNDS;
 use crate::freight::trail_bytes;
 
 /// A server that pinged within this many rounds counts as running.
@@ -36,6 +36,11 @@ pub struct Station {
     pub follower: Follower,
     pub liaison: Liaison,
     pub identity: Identity,
+    /// The round as of the last call, and whether the clock could be trusted by then.
+    pub round: Round,
+    pub settled: bool,
+    /// Whether a quorum of authorities was within reach as this round began.
+    pub reached_quorum: bool,
     /// The round in which each server sent the last ping that has been read. Short messages keep
     /// their order, so every statement that it sent before then has been read too.
     pinged: BTreeMap<NodeId, Round>,
@@ -65,25 +70,45 @@ pub struct Outlook<'a> {
 }
 
 impl Station {
-    pub fn new(follower: Follower, liaison: Liaison, identity: Identity) -> Self {
-        let announced = follower.newest().epoch;
-        Self {
-            follower,
-            liaison,
+    pub fn open(
+        network: &Network,
+        identity: Identity,
+        io: &mut Io,
+    ) -> Result<Self, lanternwire_store::Error> {
+        let follower = Follower::open(network.clone(), identity.id(), io);
+        Ok(Self {
+            liaison: Liaison::open(network, identity.id(), io)?,
             identity,
+            round: follower.round(io.now),
+            settled: false,
+            reached_quorum: false,
             pinged: BTreeMap::new(),
             late: BTreeSet::new(),
             hears_late: false,
             answered: BTreeMap::new(),
             hears_relays: false,
-            announced,
-        }
+            announced: follower.newest().epoch,
+            follower,
+        })
     }
 
-    /// Forgets the servers that have stopped pinging. Call it once a round.
-    pub fn take_roll(&mut self, round: Round) {
-        self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= round);
-        let placed = self.follower.running(round).cascades.as_flattened();
+    /// Reads the clock. Returns whether the round, or the trust in it, has changed.
+    pub fn keep_time(&mut self, now: Now) -> bool {
+        let clock = self.follower.clock();
+        let read = (clock.round(now), clock.is_settled(now));
+        let is_new = read != (self.round, self.settled);
+        if is_new {
+            (self.round, self.settled) = read;
+            self.reached_quorum = self.liaison.reaches_quorum(now);
+            self.take_roll();
+        }
+        is_new
+    }
+
+    /// Forgets the servers that have stopped pinging.
+    fn take_roll(&mut self) {
+        self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= self.round);
+        let placed = self.follower.running(self.round).cascades.as_flattened();
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
         let late = std::mem::take(&mut self.late);
@@ -91,9 +116,20 @@ impl Station {
             2 * placed.iter().filter(|relay| late.contains(&relay.id)).count() > placed.len();
     }
 
+    /// `closed` lists the running cascades that carry nothing.
+    pub fn answer_ping(&mut self, from: NodeId, ping: &Ping, closed: Vec<u16>, io: &mut Io) {
+        let pong = Pong {
+            closed: (self.follower.running(self.round).epoch, closed),
+            standing: self.standing(from),
+            ..self.follower.pong(from, ping, io.now)
+        };
+        io.send(from, codec::encode(&Message::Pong(pong)));
+        self.note_ping(from, ping.time, io.now);
+    }
+
     /// `time` is the sender's, in microseconds since 1970. A relay that lies about it only seems
     /// not to be running.
-    pub fn note_ping(&mut self, from: NodeId, time: Option<u64>, now: Now) {
+    fn note_ping(&mut self, from: NodeId, time: Option<u64>, now: Now) {
         let (network, read) = (self.follower.network(), self.follower.clock().time(now));
         let told = |time| {
             Duration::from_micros(time).saturating_sub(Duration::from_millis(network.start_ms))
@@ -104,7 +140,7 @@ impl Station {
         self.late.extend(late.then_some(from));
     }
 
-    pub fn note_answer(&mut self, relay: NodeId, trail: &Trail, at: Round) {
+    pub fn note_answer(&mut self, relay: NodeId, trail: &Trail) {
         let packets = trail.receipts.last().map_or(0, |one| one.body.output.count);
         let bytes = trail_bytes(packets) as u64;
         let answers = self.answered.entry(relay).or_default();
@@ -112,7 +148,7 @@ impl Station {
         if answers.len() == BACKLOG {
             answers.pop_front();
         }
-        answers.push_back(Answer { batch: trail.batch, at, bytes });
+        answers.push_back(Answer { batch: trail.batch, at: self.round, bytes });
     }
 
     pub fn seat(&self) -> Option<usize> {
@@ -140,6 +176,12 @@ impl Station {
         let ours = |id: &&NodeId| (usize::from(id.0[0]) + seat) % seats < share;
         let message = codec::encode(&Message::Directory(Box::new(roster.certified().clone())));
         self.pinged.keys().filter(ours).for_each(|id| io.send(*id, message.clone()));
+    }
+
+    /// Hands checked evidence to the other witnesses and the authorities.
+    pub fn pass_on(&mut self, evidence: Evidence, io: &mut Io) {
+        self.follower.tell_witnesses(&Message::Evidence(evidence.clone()), io);
+        self.liaison.submit(evidence);
     }
 
     pub fn outlook(&self, now: Now) -> Outlook<'_> {
@@ -183,7 +225,7 @@ impl Outlook<'_> {
 
     /// Whether a question to this relay may be waiting behind this witness's others.
     pub fn is_backlogged(&self, relay: NodeId) -> bool {
-        let patience_ms = PATIENCE_ROUNDS * self.network().params.round_ms;
+        let patience_ms = Schedule::ASKING_ROUNDS * self.network().params.round_ms;
         let bytes: u64 = self.answered_lately(relay).map(|one| one.bytes).sum();
         self.answered_lately(relay).count() == BACKLOG
             || bytes >= Params::ANSWER_RATE * patience_ms / 1000 / BACKLOG_SHARE
@@ -191,7 +233,7 @@ impl Outlook<'_> {
 
     fn answered_lately(&self, relay: NodeId) -> impl Iterator<Item = &Answer> {
         let answers = self.answered.get(&relay).into_iter().flatten();
-        answers.filter(|one| one.at + PATIENCE_ROUNDS >= self.round)
+        answers.filter(|one| one.at + Schedule::ASKING_ROUNDS >= self.round)
     }
 
     /// Slices are carried to newsrooms that are running. A witness's slice holds no tips, and a

@@ -1,71 +1,94 @@
 //! What a witness tells its operator. It holds totals, and nothing about any one packet.
 
-use serde_json::{Value, json};
+use lanternwire_protocol::{Epoch, Round};
+use serde::Serialize;
 
-use crate::Witness;
-use crate::trails::Trails;
+use crate::{Closed, Witness};
 
-/// Counted since this start.
-#[derive(Default)]
-pub struct Totals {
+const DISK_ADVICE: &str =
+    "Its disk is full or failing, so a restart would lose verdicts and proofs. Free some room.";
+
+/// Totals are counted since this start. A flag is 0 or 1, so that it is a metric too.
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "role", rename = "witness")]
+pub struct Status {
+    pub round: Round,
+    pub epoch: Epoch,
+    pub document: Epoch,
+    pub reaches_quorum: u8,
+    pub disk_failing: u8,
+    /// What is wrong, and what to do about it.
+    pub problems: Vec<&'static str>,
+    pub cascades: usize,
+    pub closed_cascades: usize,
+    pub loops_sent: u64,
+    pub loops_intact: u64,
+    pub loops_damaged: u64,
+    pub mailbox_packets: u64,
+    pub slices_waiting: usize,
+    pub lapsed_slices: u64,
+    pub refused_slices: u64,
+    pub thrift: usize,
+    pub rounds_behind: u64,
     pub requests: u64,
+    pub requests_waiting: usize,
     /// Requests and complaints turned away because a queue was full.
     pub shed: u64,
-    pub packets: u64,
     pub complaints: u64,
     pub examined: u64,
+    pub jobs_waiting: usize,
+    pub trails_fetched: u64,
+    pub cases_open: usize,
+    pub cases_opened: u64,
+    pub verdicts_held: usize,
     pub false_evidence: u64,
     pub proofs: u64,
     pub cuts: u64,
     pub carried: u64,
     pub silences: u64,
     pub clearances: u64,
-    pub rounds_behind: u64,
-    pub in_touch: bool,
-    pub disk_failing: bool,
+    pub closings: Vec<Closed>,
 }
 
 impl Witness {
-    pub(crate) fn report(&self) -> Value {
-        let (totals, running) = (&self.totals, self.station.follower.running(self.round));
-        json!({
-            "role": "witness",
-            "round": self.round,
-            "epoch": running.epoch,
-            "document": self.station.liaison.latest().epoch(),
-            "reaches_quorum": u8::from(totals.in_touch),
-            "disk_failing": u8::from(totals.disk_failing),
-            "problems": Vec::from_iter(totals.disk_failing.then_some(
-                "Its disk is full or failing, so a restart would lose verdicts and proofs. Free some room."
-            )),
-            "cascades": running.cascades.len(),
-            "closed_cascades": self.closed().len(),
-            "loops_sent": self.loops.sent,
-            "loops_intact": self.loops.intact,
-            "loops_damaged": self.loops.damaged,
-            "mailbox_packets": totals.packets,
-            "slices_waiting": self.backlog.waiting(),
-            "lapsed_slices": self.backlog.lapsed,
-            "refused_slices": self.backlog.refused,
-            "thrift": self.strain.thrift(),
-            "rounds_behind": totals.rounds_behind,
-            "requests": totals.requests,
-            "requests_waiting": self.counters.waiting(),
-            "shed": totals.shed,
-            "complaints": totals.complaints,
-            "examined": totals.examined,
-            "jobs_waiting": self.trails.iter().map(Trails::waiting).sum::<usize>(),
-            "trails_fetched": self.trails.iter().map(|trails| trails.fetched).sum::<u64>(),
-            "cases_open": self.cases.len(),
-            "cases_opened": self.cases.opened,
-            "verdicts_held": self.verdicts.len(),
-            "false_evidence": totals.false_evidence,
-            "proofs": totals.proofs,
-            "cuts": totals.cuts,
-            "carried": totals.carried,
-            "silences": totals.silences,
-            "clearances": totals.clearances,
-            "closings": self.closures.history(),
-        })
+    pub fn describe(&self) -> Status {
+        let Self { station, mailbox, port, loops, examiner, cases, charges, strain, .. } = self;
+        let running = station.follower.running(station.round);
+        Status {
+            round: station.round,
+            epoch: running.epoch,
+            document: station.liaison.latest().epoch(),
+            reaches_quorum: station.reached_quorum.into(),
+            disk_failing: self.disk_failing.into(),
+            problems: Vec::from_iter(self.disk_failing.then_some(DISK_ADVICE)),
+            cascades: running.cascades.len(),
+            closed_cascades: charges.closures.closed(station).len(),
+            loops_sent: loops.sent,
+            loops_intact: loops.intact,
+            loops_damaged: loops.damaged,
+            mailbox_packets: mailbox.packets,
+            slices_waiting: mailbox.backlog.waiting(),
+            lapsed_slices: mailbox.backlog.lapsed,
+            refused_slices: mailbox.backlog.refused,
+            thrift: strain.thrift(),
+            rounds_behind: strain.rounds_behind,
+            requests: port.requests,
+            requests_waiting: port.waiting(),
+            shed: port.shed + examiner.shed,
+            complaints: mailbox.complaints,
+            examined: examiner.examined,
+            jobs_waiting: examiner.waiting(),
+            trails_fetched: examiner.fetched(),
+            cases_open: cases.len(),
+            cases_opened: cases.opened,
+            verdicts_held: cases.verdicts.len(),
+            false_evidence: self.accounts.forgeries + charges.false_evidence,
+            proofs: charges.proofs,
+            cuts: charges.cuts,
+            carried: cases.carried,
+            silences: cases.silences,
+            clearances: cases.clearances,
+            closings: charges.closures.history(),
+        }
     }
 }

@@ -15,11 +15,12 @@ pub struct Strain {
     due: Option<Awake>,
     worst: Duration,
     thrift: usize,
+    pub rounds_behind: u64,
 }
 
 impl Strain {
     pub fn new() -> Self {
-        Self { due: None, worst: Duration::ZERO, thrift: 1 }
+        Self { due: None, worst: Duration::ZERO, thrift: 1, rounds_behind: 0 }
     }
 
     /// Notes a poll, and the time until it wants the next.
@@ -29,6 +30,7 @@ impl Strain {
     }
 
     pub fn end_round(&mut self, round: Duration, behind: bool) {
+        self.rounds_behind += u64::from(behind);
         let strained = std::mem::take(&mut self.worst) > round / LATE_SHARE || behind;
         let next = if strained { 2 * self.thrift } else { self.thrift - self.thrift.div_ceil(8) };
         self.thrift = next.clamp(1, MOST);

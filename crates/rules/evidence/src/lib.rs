@@ -6,6 +6,7 @@ mod examine;
 mod fact;
 mod judge;
 mod list;
+mod silence;
 mod verdict;
 mod way_back;
 
@@ -14,4 +15,5 @@ pub use examine::{Examined, Trees, examine, examine_with, trace};
 pub use fact::{Blame, Fact, batch_of, check_evidence, check_witnessed, voids};
 pub use judge::{BadClaim, Conviction, Lie, MAX_PROOF_BYTES, accused, judge};
 pub use list::{List, slices};
+pub use silence::{Conduct, Debt, Position, Watch};
 pub use verdict::{Outcome, check_acceptance, check_answered, check_verdict};

@@ -6,6 +6,7 @@
 
 mod rules;
 mod state;
+mod witnesses;
 
 use stateright::{Model, Property};
 
@@ -33,11 +34,14 @@ pub enum Rule {
     RefuseAfterStart,
     /// A hop waits one more round for each hop between it and the stall.
     Patience,
+    /// Witnesses report nobody until every relay's timers have run out.
+    WitnessesWait,
 }
 
 pub const NOT_EXPELLED: &str = "no honest relay is expelled";
 pub const NOT_DOUBLED: &str = "only a lost disk and a wrong clock make two honest receipts";
 pub const NOT_NAMED: &str = "no link is named whose ends are honest and never failed";
+pub const NOT_REPORTED: &str = "no running honest relay is reported as silent";
 pub const VERDICT: &str = "every accepted packet ends in a verdict";
 
 impl Model for Cascade {
@@ -68,6 +72,7 @@ impl Model for Cascade {
                     .all(|(hop, relay)| relay.lost_disk && relay.misled || !state.doubled(hop))
             }),
             Property::always(NOT_NAMED, |_, state: &State| !state.names_sound_link()),
+            Property::always(NOT_REPORTED, |model: &Self, state| !model.reports_running_hop(state)),
             // Owed steps only ever add to the state, so every fair run reaches a state with none.
             Property::always(VERDICT, |model: &Self, state: &State| {
                 !state.accepted() || state.has_verdict() || !model.owed_steps(state).is_empty()

@@ -1,6 +1,7 @@
 //! What honest hops and witnesses must do, and what enemies and faults may.
 
 use crate::state::{Journal, Relay, Said};
+use crate::witnesses::silent;
 use crate::{Cascade, Rule, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,21 @@ impl Cascade {
     /// Work comes before any timer, and timers before the witnesses' deadline. This is the
     /// model's one assumption about time: a running hop answers within a round.
     pub(crate) fn owed_steps(&self, state: &State) -> Vec<Step> {
+        let steps = self.relays_steps(state);
+        if !steps.is_empty() || !state.accepted() || state.has_verdict() {
+            return steps;
+        }
+        silent(state).into_iter().map(|hop| Step::Send(hop, Said::Silent)).collect()
+    }
+
+    /// Witnesses go on asking after a verdict, so this holds whether or not there is one.
+    pub(crate) fn reports_running_hop(&self, state: &State) -> bool {
+        let is_running = |hop: &u8| !state.relay(*hop).hostile && !state.relay(*hop).dead;
+        silent(state).iter().any(is_running)
+            && (!self.keeps(Rule::WitnessesWait) || self.relays_steps(state).is_empty())
+    }
+
+    fn relays_steps(&self, state: &State) -> Vec<Step> {
         let running = || state.honest().filter(|(_, relay)| !relay.dead);
         let work: Vec<Step> = running().flat_map(|(hop, one)| self.work(state, hop, one)).collect();
         if !work.is_empty() {
@@ -43,10 +59,12 @@ impl Cascade {
         }
         let timers: Vec<_> =
             running().filter_map(|(hop, one)| self.timer(state, hop, one)).collect();
-        let Some(first) = timers.iter().map(|(rounds, _)| *rounds).min() else {
-            return witnesses(state);
-        };
-        timers.into_iter().filter(|(rounds, _)| *rounds == first).map(|(_, step)| step).collect()
+        let first = timers.iter().map(|(rounds, _)| *rounds).min();
+        timers
+            .into_iter()
+            .filter(|(rounds, _)| Some(*rounds) == first)
+            .map(|(_, step)| step)
+            .collect()
     }
 
     fn work(&self, state: &State, hop: u8, relay: &Relay) -> Vec<Step> {
@@ -69,6 +87,8 @@ impl Cascade {
         } else if relay.memory.returned.is_none() && !relay.late_start {
             let answers: Vec<bool> = match hop == state.exit() {
                 true => vec![true],
+                // Answers are checked against their sender's receipt.
+                false if state.receipts(hop + 1).next().is_none() => Vec::new(),
                 false => state.returns(hop + 1).map(|(_, _, given)| given).collect(),
             };
             let returned = |taken| Step::Hold(hop, Said::Return { boot, taken, given: taken });
@@ -179,18 +199,4 @@ fn lies(state: &State, hop: u8) -> impl Iterator<Item = Said> {
         all.push(Said::Notice(hop + 1));
     }
     all.into_iter()
-}
-
-/// Witnesses ask both ends of the link where the packet's chain stops. Only an end that is dead
-/// or hostile fails to answer them.
-fn witnesses(state: &State) -> Vec<Step> {
-    let reach = state.reach();
-    if !state.accepted() || state.has_verdict() {
-        return Vec::new();
-    }
-    let mute = |hop: &u8| state.relay(*hop).hostile || state.relay(*hop).dead;
-    (reach.saturating_sub(1)..=reach)
-        .filter(mute)
-        .map(|hop| Step::Send(hop, Said::Silent))
-        .collect()
 }

@@ -39,6 +39,7 @@ fn each_rule_is_needed() {
         (Rule::SyncFirst, NOT_DOUBLED),
         (Rule::RefuseAfterStart, NOT_DOUBLED),
         (Rule::Patience, NOT_NAMED),
+        (Rule::WitnessesWait, NOT_REPORTED),
     ] {
         let checker = Cascade { hops: 3, crashes: 1, without: Some(rule) }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyOf([broken].into()));

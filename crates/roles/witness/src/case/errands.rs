@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use lanternwire_evidence::{Debt, Position};
 use lanternwire_machine::Io;
-use lanternwire_protocol::{BatchId, Hop, NodeId, Owed, Params};
+use lanternwire_protocol::{BatchId, Hop, NodeId, Owed, Schedule};
 
-use super::silence::{PATIENCE, RETURN_ROUNDS};
-use super::{Case, REPLY, TICKS_A_ROUND};
-use crate::dossier::{Debt, Position};
+use super::{Case, PATIENCE, REPLY, TICKS_A_ROUND};
 use crate::freight::{Freight, goods_bytes, transit_rounds};
 use crate::station::Outlook;
 
@@ -105,7 +104,7 @@ impl Case {
 
     /// Whether a relay that got no answer must still hold the batch's packets.
     fn is_in_time(&self, outlook: &Outlook) -> bool {
-        outlook.round < self.dossier.batch.round + Params::DELIVERY_ROUNDS
+        outlook.round < self.dossier.batch.round + Schedule::DELIVERY_ROUNDS
     }
 
     pub(super) fn run_errands(
@@ -152,7 +151,7 @@ impl Case {
     /// Nothing, once an honest relay has dropped the packets and can answer only with a statement.
     fn bytes_owed(&self, owed: Owed, outlook: &Outlook) -> usize {
         let dropped =
-            owed != Owed::Return && outlook.round > self.dossier.batch.round + RETURN_ROUNDS;
+            owed != Owed::Return && outlook.round > Schedule::last_held(self.dossier.batch.round);
         let packets = self.dossier.packets().filter(|_| !dropped).unwrap_or(0);
         goods_bytes(&self.roster.params, owed, packets, self.roster.mailbox_count())
     }

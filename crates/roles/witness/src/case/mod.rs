@@ -5,29 +5,31 @@
 //! this witness is out of touch. It stands still while the witness is behind, or while a long
 //! message is arriving from either end of the link.
 
+mod dossier;
 mod errands;
 mod silence;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_evidence::BadClaim;
+use lanternwire_evidence::{BadClaim, Debt, Position};
 use lanternwire_machine::{Bytes, Duration, Io};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, HOPS, Hop, Network, NodeId, Owed, Roster, Round, Signed, Silence,
-    Verdict, codec,
+    BatchId, Epoch, Evidence, HOPS, Hop, Network, NodeId, Owed, Roster, Round, Schedule, Signed,
+    Silence, Verdict, codec,
 };
 
-use crate::dossier::{Debt, Dossier, Position};
 use crate::freight::Freight;
 use crate::station::Outlook;
+use dossier::Dossier;
+pub use dossier::{receipt_conflict, statements};
 use errands::Errand;
-use silence::PATIENCE;
-pub use silence::PATIENCE_ROUNDS;
 
 /// All times here are in ticks.
 const TICKS_A_ROUND: u32 = 2;
+/// How long a relay is asked before it is reported.
+const PATIENCE: u32 = Schedule::ASKING_ROUNDS as u32 * TICKS_A_ROUND;
 /// How long the relays are asked after the batch last moved. It runs on well past a report of
 /// silence, so that a relay that was only paused can clear itself.
 const ASKING: u32 = 24 * TICKS_A_ROUND;
@@ -35,9 +37,6 @@ const ASKING: u32 = 24 * TICKS_A_ROUND;
 const REPLY: u32 = 2 * TICKS_A_ROUND;
 /// How long a case stays after its last question, to absorb repeats and late reports.
 const LINGER: u32 = 8 * TICKS_A_ROUND;
-/// A relay answers at once for a batch that last moved within this many rounds of its own.
-/// Questions about an older one wait their turn for its disk.
-const PROMPT_ROUNDS: u64 = 24;
 
 pub struct Case {
     pub dossier: Dossier,
@@ -146,10 +145,10 @@ impl Case {
         self.idle > LINGER || self.postponed > ASKING
     }
 
-    /// Whether the batch last moved soon after its own round.
+    /// Whether the batch last moved soon after its own round, so that relays answer for it at once.
     pub fn is_prompt(&self, now: Round) -> bool {
         let moved = if self.age == 0 { now } else { self.moved.0 };
-        moved <= self.dossier.batch.round + PROMPT_ROUNDS
+        moved <= self.dossier.batch.round + Schedule::PROMPT_ROUNDS
     }
 
     /// Skips a tick. Nobody is asked, so no patience is spent.

@@ -1,25 +1,17 @@
-//! When a relay is reported as silent.
-//!
-//! Invariant: nothing that others sign, withhold or ask for makes this report a running,
-//! reachable, honest relay. A relay is reported only for a batch that it signed for itself, or for
-//! answering nothing at all, and an honest relay can end either with a statement of its own.
+//! What a case has seen of each relay, for the rule that says [who is silent](Watch::silent).
 
 use lanternwire_directory::Term;
+use lanternwire_evidence::{Conduct, Position, Watch};
 use lanternwire_machine::Awake;
-use lanternwire_protocol::{BatchId, Epoch, HOPS, Hop, Owed, Round, Signed, Silence, Unaccounted};
+use lanternwire_protocol::{
+    BatchId, Epoch, Hop, Owed, Round, Schedule, Signed, Silence, Unaccounted,
+};
 
 use super::errands::Errand;
-use super::{ASKING, Case, TICKS_A_ROUND};
-use crate::dossier::{Debt, Position};
+use super::{ASKING, Case, PATIENCE};
 use crate::freight::Freight;
 use crate::station::Outlook;
 
-/// How long a relay is asked before it is reported.
-pub const PATIENCE_ROUNDS: u64 = 8;
-pub(super) const PATIENCE: u32 = PATIENCE_ROUNDS as u32 * TICKS_A_ROUND;
-/// An honest relay files a notice for a missing return by this many rounds after the batch's, and
-/// keeps a stalled batch's packets until then.
-pub(super) const RETURN_ROUNDS: u64 = 16;
 /// A relay that has lost its disk fetches the directories of up to 16 terms. Half of them leaves
 /// room for those that pass while it is asked.
 const ANSWERABLE_TERMS: u64 = 8;
@@ -45,18 +37,36 @@ impl Case {
         self.stayed < ASKING && (outlook.behind || blocked)
     }
 
-    /// Signs at most one report a tick, and none until the batch's time is up.
+    /// Signs at most one report a tick.
     pub(super) fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
-        let batch = self.dossier.batch;
-        if outlook.round <= self.roster.params.last_round(batch.round, HOPS)
-            || !self.is_answerable(outlook)
-        {
-            return None;
-        }
-        let mut silent = self.unproduced(outlook).into_iter().chain(self.unexplained(outlook));
+        let mut silent = self.watch(outlook).silent().into_iter();
         let (hop, owed) = silent.find(|debt| !self.dossier.has_silence(*debt, outlook.me()))?;
         self.reported = true;
-        Some(Signed::new(Silence { batch, hop, owed }, outlook.identity))
+        Some(Signed::new(Silence { batch: self.dossier.batch, hop, owed }, outlook.identity))
+    }
+
+    fn watch(&self, outlook: &Outlook) -> Watch {
+        let conduct = |hop: Hop| Conduct {
+            has_filed: self.dossier.has_filed(hop),
+            misses_receipt: self.dossier.has_notice((hop, Owed::Receipt)),
+            was_asked_for_batch: self.errands.get(&(hop, Owed::Batch)).is_some_and(Errand::was_put),
+            has_had_its_say: self.has_had_its_say(hop, outlook),
+            // A flood of false complaints can put this witness's question at the back of a long
+            // queue of its own others. A relay that answers any of those is not mute.
+            is_mute: !self.heard[hop.index()] && outlook.is_mute(self.relay(hop)),
+        };
+        let mut unproduced = self.debts(outlook);
+        unproduced.retain(|debt| self.errands.get(debt).is_some_and(Errand::is_overdue));
+        Watch {
+            batch: self.dossier.batch.round,
+            now: outlook.round,
+            position: self.position,
+            is_answerable: self.is_answerable(outlook),
+            has_waited: self.waited >= PATIENCE,
+            came_back: self.came_back,
+            unproduced,
+            relays: Hop::all().map(conduct).collect(),
+        }
     }
 
     /// Gives a phone a verdict when silence can't be reported. It needs no sign that this witness is
@@ -67,7 +77,7 @@ impl Case {
             && self.verdict.is_none()
             && !self.came_back
             && self.dossier.open_receipt().is_some()
-            && outlook.round > batch.round + RETURN_ROUNDS
+            && outlook.round > Schedule::last_held(batch.round)
             && self.age >= PATIENCE + self.stayed
             && self.has_had_its_say(Hop::ENTRY, outlook);
         let report = is_due.then(|| Signed::new(Unaccounted { batch }, outlook.identity))?;
@@ -86,50 +96,7 @@ impl Case {
     fn is_answerable(&self, outlook: &Outlook) -> bool {
         let (batch, (round, _)) = (self.dossier.batch, self.moved);
         is_remembered(batch, self.moved, outlook.follower.network().params.epoch_rounds)
-            && round + 2 * PATIENCE_ROUNDS <= batch.round + self.roster.params.list_rounds
-    }
-
-    /// Batches and slices that were asked for while their holder had to have them, and never came.
-    fn unproduced(&self, outlook: &Outlook) -> Vec<Debt> {
-        let overdue = |debt: &Debt| self.errands.get(debt).is_some_and(Errand::is_overdue);
-        let reportable = |(_, owed): &Debt| match owed {
-            Owed::Batch => !self.came_back,
-            Owed::Slice(_) => true,
-            Owed::Receipt | Owed::Return => false,
-        };
-        self.debts(outlook).into_iter().filter(reportable).filter(overdue).collect()
-    }
-
-    /// A holder that has signed nothing to say why the batch stopped with it, or a receiver that
-    /// is accused by a notice and answers nothing.
-    fn unexplained(&self, outlook: &Outlook) -> Option<Debt> {
-        let batch = self.dossier.batch;
-        // A flood of false complaints can put this witness's question at the back of a long queue
-        // of its own others. A relay that answers any of those is not silent.
-        let mute = |hop: Hop| !self.heard[hop.index()] && outlook.is_mute(self.relay(hop));
-        let has_had_its_say = |hop: Hop| self.has_had_its_say(hop, outlook);
-        // A receiver that reads slowly can keep an honest holder waiting until its last timer, and
-        // the notice that it then files would void no report.
-        let is_overdue = |hop: Hop| {
-            let last = self.roster.params.last_round(batch.round, HOPS);
-            outlook.round > last + (HOPS - hop.index() + 1) as u64
-        };
-        match self.position {
-            _ if self.waited < PATIENCE || self.came_back => None,
-            Position::Outward(hop) if !self.dossier.excuses(hop) => {
-                let debt = (hop, Owed::Batch);
-                let put = self.errands.get(&debt).is_some_and(Errand::was_put);
-                (put && is_overdue(hop) && has_had_its_say(hop)).then_some(debt)
-            }
-            Position::Outward(hop) if self.dossier.has_notice((hop, Owed::Receipt)) => {
-                hop.next().filter(|to| mute(*to)).map(|to| (to, Owed::Receipt))
-            }
-            Position::Homeward(hop) if !self.dossier.excuses(hop) => {
-                let overdue = outlook.round > batch.round + RETURN_ROUNDS;
-                (overdue && has_had_its_say(hop)).then_some((hop, Owed::Return))
-            }
-            _ => None,
-        }
+            && round + 2 * Schedule::ASKING_ROUNDS <= batch.round + self.roster.params.list_rounds
     }
 }
 

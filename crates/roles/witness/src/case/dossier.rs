@@ -7,15 +7,12 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use lanternwire_evidence::{
-    BadClaim, batch_of, check_evidence, check_verdict, check_witnessed, voids,
+    BadClaim, Debt, Position, batch_of, check_evidence, check_verdict, check_witnessed, voids,
 };
 use lanternwire_protocol::{
     BatchId, Evidence, HOPS, Hop, MailboxId, Network, NodeId, Notice, Owed, Proof, Receipt,
-    Refusal, Return, Roster, Signed, Silence, Stall, Unaccounted, Verdict,
+    Refusal, Return, Roster, Signed, Silence, Stall, Trail, Unaccounted, Verdict,
 };
-
-/// Something that the relay at one position owes.
-pub type Debt = (Hop, Owed);
 
 pub struct Dossier {
     pub batch: BatchId,
@@ -28,18 +25,6 @@ pub struct Dossier {
     unaccounted: BTreeMap<NodeId, Signed<Unaccounted>>,
     /// A fork, or a doubled receipt.
     conflict: Option<(Evidence, Verdict)>,
-}
-
-/// Where a batch was last seen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Position {
-    /// Nobody is known to have signed for it.
-    Unseen,
-    /// This relay signed for it, and its successor has not.
-    Outward(Hop),
-    /// All five signed for it, and this relay's return is the next that is due.
-    Homeward(Hop),
-    Returned,
 }
 
 impl Dossier {
@@ -202,8 +187,12 @@ impl Dossier {
     /// Whether a signed notice or refusal explains why the batch is stuck at `hop`. One from
     /// further on counts, because it stops the timers of the relays before it.
     pub fn excuses(&self, hop: Hop) -> bool {
-        self.notices.keys().any(|(filer, _)| *filer >= hop)
-            || Hop::all().any(|other| other >= hop && self.has_refusal(other))
+        Hop::all().any(|other| other >= hop && self.has_filed(other))
+    }
+
+    /// Whether this relay has signed a notice or a refusal.
+    pub fn has_filed(&self, hop: Hop) -> bool {
+        self.has_refusal(hop) || self.notices.keys().any(|(filer, _)| *filer == hop)
     }
 
     /// The debts that `me`, or `many` witnesses, have reported.
@@ -285,4 +274,11 @@ pub fn receipt_conflict(one: Signed<Receipt>, other: Signed<Receipt>) -> (Eviden
 
 fn lie(proof: Proof) -> (Evidence, Verdict) {
     (Evidence::Proof(proof.clone()), Verdict::Lie(proof))
+}
+
+/// A trail's receipts and returns, unchecked.
+pub fn statements(trail: &Trail) -> impl Iterator<Item = Evidence> {
+    let receipts = trail.receipts.iter().take(HOPS).cloned().map(Box::new).map(Evidence::Receipt);
+    let returns = trail.back.returns.iter().take(HOPS).cloned().map(Box::new);
+    receipts.chain(returns.map(Evidence::Return))
 }

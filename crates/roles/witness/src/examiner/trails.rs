@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Awake, Bytes, Io, RequestId, Steady};
+use lanternwire_machine::{Awake, Bytes, Io, Rate, RequestId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Answers, BatchId, Complaint, Evidence, NodeId, Params, Trail};
+use lanternwire_protocol::{Answers, BatchId, Complaint, Evidence, NodeId, Schedule, Trail};
 
-use crate::fetch::Fetch;
+use super::fetch::Fetch;
+use crate::BURST;
 use crate::freight::{Freight, trail_bytes};
-use crate::rate::Rate;
 
 /// Fetches that may be waiting for their entries at once, each for a different cascade. One that
 /// has gone on to the other relays holds no place, or a dead entry could block the rest.
@@ -82,7 +82,7 @@ struct Lane {
 impl Trails {
     pub fn new(limits: Limits) -> Self {
         let (lanes, urgent, fetches, kept) = Default::default();
-        let bytes = Rate::new(limits.bytes_a_second);
+        let bytes = Rate::new(limits.bytes_a_second, BURST);
         Self { limits, lanes, urgent, jobs: 0, turn: 0, fetches, kept, bytes, fetched: 0 }
     }
 
@@ -116,7 +116,7 @@ impl Trails {
             arrivals: VecDeque::new(),
             jobs: 0,
             oldest_first: false,
-            bytes: Rate::new(self.limits.cascade_bytes_a_second),
+            bytes: Rate::new(self.limits.cascade_bytes_a_second, BURST),
         })
     }
 
@@ -154,7 +154,7 @@ impl Trails {
             let most = roster.params.max_packets(0) as u32;
             let bytes = trail_bytes(packets(&batch, io).unwrap_or(0).min(most));
             let mut fetch = Fetch::begin(batch, roster, jobs, bytes, freight, io);
-            fetch.settled = follower.round(io.now) > batch.round + 2 * Params::DELIVERY_ROUNDS;
+            fetch.settled = follower.round(io.now) > batch.round + 2 * Schedule::DELIVERY_ROUNDS;
             self.fetches.insert(batch, fetch);
             self.bytes.spend(thrift * (BASE_BYTES + bytes), io.now.steady);
             self.lane(&batch).bytes.spend(bytes, io.now.steady);
@@ -165,7 +165,7 @@ impl Trails {
     /// A cascade waits while one of its relays still owes this witness something large.
     fn next_in_turn(&mut self, follower: &Follower, freight: &Freight, io: &Io) -> Option<BatchId> {
         let now = io.now.awake;
-        if self.jobs == 0 || !self.bytes.wait(io.now.steady).is_zero() {
+        if self.jobs == 0 || !self.bytes.has_room(io.now.steady) {
             return None;
         }
         let young = self.fetches.values().filter(|one| one.is_young(now) && !one.is_ready(now));
@@ -176,7 +176,7 @@ impl Trails {
         };
         let in_turn = self.lanes.range(self.turn..).chain(self.lanes.range(..self.turn));
         let free = in_turn.filter(|(cascade, _)| busy.len() < MAX_YOUNG && !busy.contains(cascade));
-        let free = free.filter(|(_, lane)| lane.bytes.wait(io.now.steady).is_zero());
+        let free = free.filter(|(_, lane)| lane.bytes.has_room(io.now.steady));
         let batch = free.filter_map(|(_, lane)| lane.next()).find(has_room)?;
         self.turn = batch.cascade.wrapping_add(1);
         self.lanes.get_mut(&batch.cascade)?.oldest_first ^= true;

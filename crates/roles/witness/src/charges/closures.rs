@@ -7,16 +7,22 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Now;
-use lanternwire_protocol::{BatchId, Epoch, Hop, Round};
-use serde_json::{Value, json};
+use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Round, Signed};
+use serde::Serialize;
+
+use crate::station::Station;
 
 /// How many closings are remembered for the operator.
 const HISTORY: usize = 256;
+/// A drain may name a round this far ahead.
+const DRAIN_LEAD_ROUNDS: u64 = 16;
+/// A cascade that has brought no loop back for this many rounds counts as closed.
+const IDLE_ROUNDS: u64 = 8;
 
 #[derive(Default)]
 pub struct Closures {
     cascades: BTreeMap<(Epoch, u16), State>,
-    history: VecDeque<Value>,
+    history: VecDeque<Closed>,
 }
 
 #[derive(Default)]
@@ -47,25 +53,27 @@ pub struct Closing {
     pub round: Round,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A closing, as the operator is told of it.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Closed {
+    pub epoch: Epoch,
+    pub cascade: u16,
+    pub cause: Cause,
+    /// From 1.
+    pub hop: usize,
+    pub batch_round: Round,
+    pub round: Round,
+    pub wall_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Cause {
     Notice,
     Refusal,
     Drain,
     Doubled,
     Proof,
-}
-
-impl Cause {
-    fn name(self) -> &'static str {
-        match self {
-            Self::Notice => "notice",
-            Self::Refusal => "refusal",
-            Self::Drain => "drain",
-            Self::Doubled => "doubled",
-            Self::Proof => "proof",
-        }
-    }
 }
 
 impl Closures {
@@ -85,17 +93,36 @@ impl Closures {
             if self.history.len() == HISTORY {
                 self.history.pop_front();
             }
-            self.history.push_back(json!({
-                "epoch": at.0,
-                "cascade": at.1,
-                "cause": closing.cause.name(),
-                "hop": closing.hop.index() + 1,
-                "batch_round": closing.round,
-                "round": round,
-                "wall_ms": u64::try_from(now.wall.0.as_millis()).unwrap_or(u64::MAX),
-            }));
+            self.history.push_back(Closed {
+                epoch: at.0,
+                cascade: at.1,
+                cause: closing.cause,
+                hop: closing.hop.index() + 1,
+                batch_round: closing.round,
+                round,
+                wall_ms: u64::try_from(now.wall.0.as_millis()).unwrap_or(u64::MAX),
+            });
         }
         news
+    }
+
+    /// `may_check` is asked before the signature is checked.
+    pub fn hear_drain(
+        &mut self,
+        drain: &Signed<Drain>,
+        may_check: impl FnOnce() -> bool,
+        station: &Station,
+        now: Now,
+    ) {
+        let (Drain { batch, hop }, round) = (drain.body.clone(), station.round);
+        // An entry also answers with a drain when asked for a batch that it never made.
+        if (round - 1..=round + DRAIN_LEAD_ROUNDS).contains(&batch.round)
+            && may_check()
+            && station.follower.roster_of(&batch).is_some_and(|roster| roster.check(drain).is_ok())
+        {
+            let closing = Closing { cause: Cause::Drain, hop, round: batch.round };
+            self.close((batch.epoch, batch.cascade), closing, round, now);
+        }
     }
 
     /// Takes the entry's checked return for `batch`.
@@ -122,7 +149,20 @@ impl Closures {
         Health { closed: self.closing(epoch, cascade), returned }
     }
 
-    pub fn history(&self) -> Value {
-        self.history.iter().cloned().collect()
+    /// The running cascades that carry nothing. One whose loops have stopped coming back counts
+    /// too, so that an outage still shows to a witness that was itself cut off from the notices.
+    pub fn closed(&self, Station { follower, round, .. }: &Station) -> Vec<u16> {
+        let roster = follower.running(*round);
+        let since = roster.starts.max(follower.clock().round_at_start());
+        let is_closed = |cascade: &u16| {
+            let Health { closed, returned } = self.health(roster.epoch, *cascade);
+            let idle = returned.unwrap_or(since).max(since) + IDLE_ROUNDS < *round;
+            closed.is_some() || idle && roster.params.witness_loops > 0
+        };
+        (0..roster.cascades.len() as u16).filter(is_closed).collect()
+    }
+
+    pub fn history(&self) -> Vec<Closed> {
+        self.history.iter().copied().collect()
     }
 }

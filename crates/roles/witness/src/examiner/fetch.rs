@@ -11,8 +11,8 @@ use lanternwire_machine::{Awake, Bytes, Duration, Io};
 use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{BatchId, Digest, Evidence, HOPS, Hop, NodeId, Roster, Trail, codec};
 
+use super::Job;
 use crate::freight::Freight;
-use crate::trails::Job;
 
 /// The entry has this fraction of a round to itself, and all five have this many rounds, besides
 /// the time that a large trail takes to cross.

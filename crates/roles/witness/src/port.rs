@@ -1,0 +1,146 @@
+//! The public port.
+//!
+//! Whatever can be refused for free is refused at once. Each costly kind of request waits in a
+//! fair queue of its own and is served at its own rate, so a flood of one kind delays no other,
+//! and all of them together leave most of a core for relays, complaints and the authority.
+
+use lanternwire_evidence::MAX_PROOF_BYTES;
+use lanternwire_machine::{
+    Bytes, Duration, FairQueue, Io, Metered, Origin, Rate, RequestId, Steady,
+};
+use lanternwire_protocol::wire::{Decline, Request};
+use lanternwire_protocol::{Evidence, Hop, codec};
+
+use crate::BURST;
+use crate::station::Station;
+
+/// No request to a witness is longer.
+const MAX_REQUEST: usize = MAX_PROOF_BYTES + 16;
+/// Requests that may wait in each queue. Past this, the caller with the most gets `Busy`.
+const WAITING: usize = 512;
+/// With the rate for trails, this makes about 32 MiB a second.
+const TRAIL_BYTES: usize = 160 << 10;
+
+pub struct Port {
+    /// One for each [`Kind`].
+    counters: [Metered<Origin, (RequestId, Request)>; Kind::RATES.len()],
+    pub requests: u64,
+    pub shed: u64,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Verdict,
+    Inquiry,
+    Showing,
+    Proof,
+    Trail,
+    Change,
+    Document,
+}
+
+impl Port {
+    pub fn new() -> Self {
+        let counter = |rate| Metered {
+            queue: FairQueue::new(WAITING, WAITING),
+            rate: Rate::new(rate, BURST),
+        };
+        Self { counters: Kind::RATES.map(counter), requests: 0, shed: 0 }
+    }
+
+    /// Answers a request that costs nothing, and queues any other.
+    pub fn receive(
+        &mut self,
+        id: RequestId,
+        origin: Origin,
+        bytes: &[u8],
+        station: &mut Station,
+        io: &mut Io,
+    ) {
+        self.requests += 1;
+        let request = Some(bytes).filter(|bytes| bytes.len() <= MAX_REQUEST);
+        let Some(Ok(request)) = request.map(codec::decode::<Request>) else {
+            return io.finish(id, station.follower.decline(Decline::Invalid, io.now));
+        };
+        if let Some(response) = station.follower.answer(&request, io.now) {
+            return io.finish(id, response);
+        }
+        match Kind::of(&request, station) {
+            Err(why) => io.finish(id, station.follower.decline(why, io.now)),
+            Ok(kind) => {
+                if let Some((id, _)) =
+                    self.counters[kind as usize].queue.push(origin, (id, request))
+                {
+                    self.shed += 1;
+                    io.finish(id, station.follower.decline(Decline::Busy, io.now));
+                }
+            }
+        }
+    }
+
+    /// The next request of a kind, if its rate allows one. It is charged as `cost` requests.
+    pub fn next(&mut self, kind: Kind, cost: usize, now: Steady) -> Option<(RequestId, Request)> {
+        let counter = &mut self.counters[kind as usize];
+        counter.pop(now).inspect(|_| counter.rate.spend(cost, now))
+    }
+
+    /// The time until one of these kinds can be served.
+    pub fn wait(&self, kinds: &[Kind], now: Steady) -> Duration {
+        let waits = kinds.iter().map(|kind| self.counters[*kind as usize].wait(now));
+        waits.min().unwrap_or(Duration::MAX)
+    }
+
+    /// A large trail counts as several, since a request for one is a few bytes.
+    pub fn send_trail(
+        &mut self,
+        id: RequestId,
+        trail: Result<Bytes, Decline>,
+        station: &mut Station,
+        io: &mut Io,
+    ) {
+        if let Ok(bytes) = &trail {
+            self.counters[Kind::Trail as usize]
+                .rate
+                .spend(bytes.len() / TRAIL_BYTES, io.now.steady);
+        }
+        io.finish(id, trail.unwrap_or_else(|why| station.follower.decline(why, io.now)));
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.counters.iter().map(|counter| counter.queue.len()).sum()
+    }
+}
+
+impl Kind {
+    /// The number of each that is served in a second.
+    const RATES: [u64; 7] = [10_000, 2000, 1000, 1000, 200, 20, 200];
+    /// Those that give a failed batch its verdict, and the rest.
+    pub const FOR_BATCHES: [Self; 3] = [Self::Verdict, Self::Inquiry, Self::Showing];
+    pub const FOR_ANYONE: [Self; 4] = [Self::Proof, Self::Trail, Self::Change, Self::Document];
+
+    /// The free checks.
+    fn of(request: &Request, Station { follower, round, .. }: &Station) -> Result<Self, Decline> {
+        let kept = *round - follower.network().params.list_rounds..=*round;
+        match request {
+            Request::Verdict(_) => Ok(Self::Verdict),
+            Request::Inquire(receipt) if receipt.body.hop == Hop::ENTRY => Ok(Self::Inquiry),
+            Request::Trail(batch)
+                if follower.roster_of(batch).is_none() || !kept.contains(&batch.round) =>
+            {
+                Err(Decline::Unknown)
+            }
+            Request::Trail(_) => Ok(Self::Trail),
+            Request::Show(evidence) => match **evidence {
+                Evidence::Notice(_) | Evidence::Refusal(_) | Evidence::Doubled(_) => {
+                    Ok(Self::Showing)
+                }
+                _ => Err(Decline::Invalid),
+            },
+            Request::Proof(_) => Ok(Self::Proof),
+            Request::Change(_) => Ok(Self::Change),
+            Request::Document(epoch) if *epoch <= follower.newest().epoch => Ok(Self::Document),
+            Request::Document(_) => Err(Decline::Unknown),
+            _ => Err(Decline::Invalid),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Which part gets each message, request and event. No rule is decided here.
+
+use lanternwire_directory::BadChange;
+use lanternwire_evidence::batch_of;
+use lanternwire_machine::{Bytes, Io, NodeId, RequestId};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::{Evidence, Hop, Owed, bulk};
+
+use crate::Witness;
+use crate::accounts::Spending;
+use crate::cases::{Grounds, Heard};
+use crate::event::Event;
+use crate::examiner::Job;
+
+impl Witness {
+    pub(crate) fn take_message(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
+        let Self { station, accounts, cases, charges, freight, events, .. } = self;
+        // No strike for one that doesn't decode: it may come from a newer version.
+        let Some(Ok(message)) = accounts.is_read(from).then(|| bulk::decode(&bytes)) else {
+            return;
+        };
+        let Some(message) = station.follower.handle(from, message, io) else { return };
+        match message {
+            Message::Ping(ping) => {
+                station.answer_ping(from, &ping, charges.closures.closed(station), io);
+                if accounts.allow(from, Spending::Pings, station) {
+                    station.liaison.heard(from, ping.descriptor, io);
+                }
+            }
+            Message::Private(private) => {
+                let document = station.liaison.handle(from, &private, io);
+                if document.is_some() {
+                    station.take_document(io);
+                    charges.review(station, io);
+                }
+            }
+            Message::Slice(slice) if station.seat() == Some(slice.mailbox.0.into()) => {
+                self.mailbox.offer(from, slice, station, io.now);
+            }
+            Message::Slice(slice) => {
+                events.extend(cases.carry_slice(from, (&slice, bytes), freight, station, io));
+            }
+            Message::Batch(batch) => {
+                events.extend(cases.carry_batch(from, (&batch, bytes), freight, station, io));
+            }
+            Message::Answers(answers) => {
+                events.extend(cases.carry_answers(from, (answers, bytes.len()), freight));
+            }
+            Message::Delivery(delivery, _) | Message::Evidence(Evidence::Delivery(delivery)) => {
+                let debt = (Hop::EXIT, Owed::Slice(delivery.body.mailbox));
+                if cases.awaiting(&delivery.body.batch, from, debt).is_some()
+                    || accounts.allow(from, Spending::Slices, station)
+                {
+                    cases.take_delivery(from, delivery, station, io);
+                }
+            }
+            Message::Carried(batch, hop, owed) => {
+                cases.note_carrier(from, &batch, (hop, owed), station);
+            }
+            Message::Evidence(evidence) => {
+                let is_weighty = match cases.hear(&evidence) {
+                    Heard::Forged => return accounts.strike(from),
+                    Heard::Filed => false,
+                    Heard::Charge => true,
+                    Heard::Unasked => (charges.cost_of(from, &evidence, station, io.now))
+                        .is_some_and(|kind| accounts.allow(from, kind, station)),
+                };
+                if is_weighty {
+                    events.extend(charges.weigh(evidence, station, io));
+                }
+            }
+            Message::Unaccounted(report) => events.extend(cases.hear_unaccounted(from, report)),
+            Message::Drain(drain) => {
+                let may_check = || accounts.allow(from, Spending::Statements, station);
+                charges.closures.hear_drain(&drain, may_check, station, io.now);
+            }
+            // Its statements count at once. Its lists are checked when their turn comes.
+            Message::Trail(trail) => {
+                station.note_answer(from, &trail);
+                events.extend(cases.hear_trail(from, &trail));
+                if !trail.lists.is_empty() {
+                    freight.arrived(from, bytes.len());
+                }
+                self.examiner.take_trail(from, *trail);
+            }
+            _ => {}
+        }
+    }
+
+    /// Serves a request whose turn has come. `None` if the response will come later.
+    pub(crate) fn respond(
+        &mut self,
+        id: RequestId,
+        request: Request,
+        io: &mut Io,
+    ) -> Result<Option<Response>, Decline> {
+        let Self { station, cases, charges, events, .. } = self;
+        Ok(Some(match request {
+            Request::Verdict(batch) => {
+                Response::Verdict(cases.verdict(batch, Grounds::Bare, station, events, io)?)
+            }
+            Request::Inquire(receipt) => {
+                Response::Verdict(cases.inquire(receipt, station, events, io)?)
+            }
+            Request::Proof(proof) => {
+                charges.take_proof(&proof, station, io)?;
+                Response::Done
+            }
+            // Every phone in a failed batch may show the same statement, so a repeat costs no check.
+            Request::Show(evidence) => {
+                station.follower.roster_of(batch_of(&evidence)).ok_or(Decline::Unknown)?;
+                if !cases.holds(&evidence) {
+                    events.extend(charges.take_shown(*evidence, station, io)?);
+                }
+                Response::Done
+            }
+            Request::Change(change) => {
+                station.liaison.change(*change).map_err(|refused| match refused {
+                    BadChange::Taken => Decline::Taken,
+                    _ => Decline::Invalid,
+                })?;
+                Response::Done
+            }
+            Request::Document(epoch) => Response::Document(
+                station.liaison.document_bytes(epoch, io).ok_or(Decline::Unknown)?,
+            ),
+            Request::Trail(batch) => {
+                events.push_back(Event::Wanted(batch, Job::Reader(id)));
+                return Ok(None);
+            }
+            _ => return Err(Decline::Invalid),
+        }))
+    }
+
+    /// Hands each waiting event to the part that it is for.
+    pub(crate) fn route(&mut self, io: &mut Io) {
+        let Self { station, cases, charges, examiner, events, .. } = self;
+        while let Some(event) = events.pop_front() {
+            match event {
+                Event::Forged(server) => self.accounts.strike(server),
+                Event::Conflict(evidence) => events.extend(charges.weigh(evidence, station, io)),
+                Event::Guilty(conviction) => charges.convict(conviction, station, io),
+                Event::Shown(evidence) => drop(cases.file(&evidence, station, io.now)),
+                Event::Returned(batch) => charges.closures.returned(&batch),
+                Event::Wanted(batch, job) => events.extend(examiner.want(batch, job)),
+                Event::LoopBack(batch, digest) => examiner.withdraw(&batch, digest),
+                Event::Junk(mailbox) => self.loops.shun(mailbox),
+                Event::Fitted(chain, sender, answers) => {
+                    let flying = self.loops.flying_in(chain.batch());
+                    if let Some(conviction) = cases.guilt_in(&chain, (sender, &answers), flying) {
+                        charges.convict(conviction, station, io);
+                    }
+                    cases.pass_answers(&chain, (sender, answers), station, io);
+                }
+                Event::Found(name, finding) => self.mailbox.settle(name, &finding),
+                Event::Read(id, trail) => self.port.send_trail(id, trail, station, io),
+            }
+        }
+    }
+}
