@@ -1,12 +1,14 @@
 //! `/status` (JSON) and `/metrics` (Prometheus text), on loopback and off the node's thread.
 
-use std::fmt::Write;
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use lanternwire_machine::Machine;
 use lanternwire_web::{Server, harden};
+use serde::Deserialize;
 use serde_json::Value;
 use tokio::sync::oneshot;
 
@@ -38,16 +40,64 @@ pub fn serve<M: Machine + 'static>(server: Server, node: Handle<M>) -> std::io::
     Ok(Serving { _stop: stop })
 }
 
-/// The status's top-level numbers and flags, then the driver's.
+/// One part of `metrics.toml`. Its maps go by field.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Section {
+    counters: BTreeMap<String, String>,
+    gauges: BTreeMap<String, String>,
+    states: BTreeMap<String, States>,
+}
+
+/// A field that holds one of a few words.
+#[derive(Deserialize)]
+struct States {
+    help: String,
+    values: Vec<String>,
+}
+
+static SECTIONS: LazyLock<BTreeMap<String, Section>> =
+    LazyLock::new(|| toml::from_str(include_str!("metrics.toml")).expect("metrics.toml is sound"));
+
 fn prometheus(status: &Value) -> String {
-    let mut text = String::new();
-    for (prefix, fields) in [("", status), ("driver_", &status["driver"])] {
-        for (name, value) in fields.as_object().into_iter().flatten() {
-            if let Some(number) = value.as_f64().or(value.as_bool().map(f64::from)) {
-                let name = name.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
-                writeln!(text, "lanternwire_{prefix}{name} {number}").expect("strings grow");
+    let role = status["role"].as_str().unwrap_or_default();
+    let parts =
+        [("every_role", "", status), (role, "", status), ("driver", "driver_", &status["driver"])];
+    let texts = parts.map(|(name, prefix, fields)| Some(SECTIONS.get(name)?.text(prefix, fields)));
+    texts.into_iter().flatten().collect()
+}
+
+impl Section {
+    fn text(&self, prefix: &str, fields: &Value) -> String {
+        let head = |name: &str, help, kind| format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
+        let mut text = String::new();
+        for (kind, suffix, all) in
+            [("counter", "_total", &self.counters), ("gauge", "", &self.gauges)]
+        {
+            for (field, help) in all {
+                let value = &fields[field];
+                let Some(number) = value.as_f64().or(value.as_bool().map(f64::from)) else {
+                    continue;
+                };
+                let (name, number) = match field.strip_suffix("_ms") {
+                    Some(stem) => {
+                        (format!("lanternwire_{prefix}{stem}_seconds{suffix}"), number / 1e3)
+                    }
+                    None => (format!("lanternwire_{prefix}{field}{suffix}"), number),
+                };
+                text += &format!("{}{name} {number}\n", head(&name, help, kind));
             }
         }
+        for (field, States { help, values }) in &self.states {
+            let name = format!("lanternwire_{prefix}{field}");
+            text += &head(&name, help, "gauge");
+            for value in values {
+                text += &format!(
+                    "{name}{{{field}=\"{value}\"}} {}\n",
+                    u8::from(fields[field] == *value)
+                );
+            }
+        }
+        text
     }
-    text
 }

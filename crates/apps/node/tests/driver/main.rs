@@ -45,7 +45,7 @@ impl Machine for Echo {
     }
 
     fn status(&self) -> serde_json::Value {
-        serde_json::json!({ "inputs": self.inputs, "name": "echo" })
+        serde_json::json!({ "role": "relay", "entry_packets": self.inputs, "standing": "suspended" })
     }
 }
 

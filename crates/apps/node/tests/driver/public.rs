@@ -210,8 +210,9 @@ fn metrics_are_served_on_loopback_only() {
     let mut stream = TcpStream::connect(server.node.listening.metrics.unwrap()).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
     let page = String::from_utf8(rest(stream)).unwrap();
-    assert!(page.contains("lanternwire_inputs 1\n"), "{page}");
-    assert!(page.contains("lanternwire_driver_public_bytes_sent 25\n"), "{page}");
+    assert!(page.contains("lanternwire_entry_packets_total 1\n"), "{page}");
+    assert!(page.contains("lanternwire_standing{standing=\"suspended\"} 1\n"), "{page}");
+    assert!(page.contains("lanternwire_driver_public_bytes_sent_total 25\n"), "{page}");
 
     let open = Options { metrics: Some(([0, 0, 0, 0], 0).into()), ..options() };
     let disk = lanternwire_store::MemoryDisk::default();

@@ -1,0 +1,67 @@
+# Prometheus alerts for every role. They expect a job named lanternwire, and epochs of an hour.
+groups:
+  - name: lanternwire
+    rules:
+      - alert: LanternwireDown
+        expr: up{job="lanternwire"} == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The server doesn't answer. See `journalctl -u lanternwire`.
+      - alert: LanternwireExpelled
+        expr: lanternwire_standing{standing="expelled"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The relay's key signed a lie. Treat the machine as broken into.
+      - alert: LanternwireSuspended
+        expr: lanternwire_standing{standing="suspended"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The relay is suspended. Run `lanternwire doctor`, and leave it running.
+      - alert: LanternwireNoWitness
+        expr: lanternwire_witnesses_heard == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: No witness answers the relay. Check that connections can get out.
+      - alert: LanternwireDiskFailing
+        expr: lanternwire_disk_failed == 1 or lanternwire_disk_failing == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk takes no writes. Free some space.
+      - alert: LanternwireStalling
+        expr: rate(lanternwire_driver_paused_seconds_total[10m]) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The process often stalls, which costs links. Run `lanternwire doctor`.
+      - alert: LanternwireClockWrong
+        expr: abs(lanternwire_wall_error_seconds) > 2 or abs(lanternwire_clock_error_seconds) > 2
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The machine's clock is wrong. Turn on time synchronisation.
+      - alert: LanternwireEpochOverdue
+        expr: changes(lanternwire_epoch[2h]) == 0 and lanternwire_epoch offset 2h
+        labels: { severity: warning }
+        annotations:
+          summary: No epoch has begun for two hours. See a witness's status page.
+      - alert: LanternwireMailboxNotReady
+        expr: lanternwire_ready == 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: The replica takes no tips. `lanternwire status` says why.
+      - alert: LanternwireNoQuorum
+        expr: lanternwire_reaches_quorum == 0 or lanternwire_authorities_in_touch < lanternwire_quorum
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Too few authorities answer to begin an epoch or repair a cascade.
+      - alert: LanternwireCascadesClosed
+        expr: lanternwire_closed_cascades / lanternwire_cascades > 0.5
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Most cascades carry nothing. See this witness's status page.
