@@ -1,15 +1,17 @@
 //! One blocking request to a public port, for commands and tools that run no node.
 
 use std::io::{Error, ErrorKind, Read, Result, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use lanternwire_machine::Address;
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::{Request, Response};
+use mio::{Events, Interest, Poll, Token};
 
-use crate::Options;
+use crate::dial::{Dial, HEAD_START};
 use crate::frame::{ONLY, Outbox, Reader};
+use crate::{Options, names};
 
 /// Sends a request on a new connection and returns its first response.
 pub fn ask(to: &Address, request: &Request, timeout: Duration) -> Result<Response> {
@@ -39,9 +41,25 @@ pub fn ask(to: &Address, request: &Request, timeout: Duration) -> Result<Respons
 
 /// Connects to the first of a host's addresses that answers.
 pub fn connect(to: &Address, timeout: Duration) -> Result<TcpStream> {
-    let mut stream = Err(Error::new(ErrorKind::NotFound, "its host name has no address"));
-    for address in (to.host.as_str(), to.port).to_socket_addrs()? {
-        stream = stream.or_else(|_| TcpStream::connect_timeout(&address, timeout));
+    connect_any(names::resolve(to)?, timeout)
+}
+
+fn connect_any(addresses: Vec<SocketAddr>, timeout: Duration) -> Result<TcpStream> {
+    let (deadline, mut dial) = (Instant::now() + timeout, Dial::new(addresses));
+    let (mut poller, mut events) = (Poll::new()?, Events::with_capacity(1));
+    loop {
+        let start = |address| {
+            let mut stream = mio::net::TcpStream::connect(address)?;
+            poller.registry().register(&mut stream, Token(0), Interest::WRITABLE).map(|()| stream)
+        };
+        if let Some((_, stream)) = dial.advance(start)? {
+            let stream = TcpStream::from(stream);
+            return stream.set_nonblocking(false).map(|()| stream);
+        }
+        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+        match poller.poll(&mut events, Some(left.min(HEAD_START))) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
     }
-    stream
 }

@@ -14,6 +14,7 @@ use mio::net::TcpStream;
 use slab::Slab;
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::dial::Dial;
 use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::names::Lookup;
 use crate::net::{Net, Source, delay_acknowledgements};
@@ -29,7 +30,7 @@ pub struct Calls {
     calls: HashMap<CallId, (usize, u32)>,
     shared: HashMap<Address, usize>,
     ready: Vec<usize>,
-    /// Lines whose host is being looked up, or that the bandwidth cap holds back.
+    /// Lines whose host is being looked up or dialled, or that the bandwidth cap holds back.
     waiting: Vec<usize>,
     reach: Reach,
     last_answer: Awake,
@@ -38,12 +39,14 @@ pub struct Calls {
 /// A connection, and the calls on it.
 struct Line {
     to: Address,
+    /// Used only while a host of several addresses is being connected to.
+    dial: Option<Box<Dial>>,
+    address: Option<SocketAddr>,
     stream: Option<TcpStream>,
     reader: Reader,
     outbox: Outbox,
     calls: BTreeMap<u32, CallId>,
     last_tag: u32,
-    answered: bool,
     /// What it fails of if it ends now. `None` once it has brought a response.
     failure: Option<Failure>,
     readable: bool,
@@ -65,7 +68,7 @@ impl Calls {
     }
 
     pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes, net: &mut Net) {
-        self.hang_up(call);
+        self.hang_up(call, net);
         let full = self.lines.len() as u64 + SPARE_DESCRIPTORS >= net.traffic.descriptor_limit;
         if full || bytes.len() > net.options.limits.request {
             return net.inputs.push(Input::Ended { call });
@@ -85,9 +88,9 @@ impl Calls {
         self.list(slot);
     }
 
-    pub fn hang_up(&mut self, call: CallId) {
+    pub fn hang_up(&mut self, call: CallId, net: &mut Net) {
         match self.calls.remove(&call) {
-            Some((slot, ONLY)) => drop(self.remove(slot)),
+            Some((slot, ONLY)) => drop(self.remove(slot, net)),
             Some((slot, tag)) => drop(self.lines[slot].calls.remove(&tag)),
             None => {}
         }
@@ -96,7 +99,7 @@ impl Calls {
     pub fn withdraw(&mut self, call: CallId, net: &mut Net) {
         if matches!(self.calls.get(&call), Some(&(slot, ONLY)) if !self.lines[slot].outbox.is_empty())
         {
-            self.hang_up(call);
+            self.hang_up(call, net);
             net.inputs.push(Input::Ended { call });
         }
     }
@@ -137,7 +140,7 @@ impl Calls {
             }
             if served.is_err() || is_done {
                 self.close(slot, net);
-            } else if line.readable {
+            } else if line.readable && line.stream.is_some() {
                 self.list(slot);
             } else if line.stream.is_none() || !line.outbox.is_empty() && !net.may_send() {
                 line.listed = true;
@@ -148,19 +151,10 @@ impl Calls {
 
     fn serve(&mut self, slot: usize, net: &mut Net) -> io::Result<()> {
         let line = &mut self.lines[slot];
-        let stream = match &line.stream {
-            Some(stream) => stream,
-            None => match net.names.lookup(&line.to) {
-                Lookup::Pending => return Ok(()),
-                Lookup::Missing => return Err(io::ErrorKind::NotFound.into()),
-                Lookup::Found(address) => {
-                    line.failure = Some(Failure::NoConnection);
-                    let stream = line.stream.insert(connect(address, net)?);
-                    net.watch(stream, Source::Call(slot))?;
-                    stream
-                }
-            },
-        };
+        if line.stream.is_none() {
+            line.open(slot, net)?;
+        }
+        let Some(stream) = &line.stream else { return Ok(()) };
         net.write(stream, &mut line.outbox, false)?;
         if line.outbox.is_empty() {
             line.failure = line.failure.and(Some(Failure::NoAnswer));
@@ -170,7 +164,6 @@ impl Calls {
         }
         let len = net.read(stream)?;
         line.readable = len == net.scratch.len() || len > 0 && line.hung_up;
-        line.answered |= len > 0;
         net.traffic.public_bytes_received += len as u64;
         let (mut input, limit) = (&net.scratch[..len], net.options.limits.message);
         while let Some((tag, bytes)) =
@@ -189,19 +182,19 @@ impl Calls {
         Ok(())
     }
 
-    fn remove(&mut self, slot: usize) -> Line {
+    fn remove(&mut self, slot: usize, net: &mut Net) -> Line {
         let line = self.lines.remove(slot);
         line.failure.into_iter().for_each(|failure| self.reach.note(failure));
+        if let Some(address) = line.address.filter(|_| line.failure.is_some()) {
+            net.names.failed(&line.to, address);
+        }
         line
     }
 
     fn close(&mut self, slot: usize, net: &mut Net) {
-        let line = self.remove(slot);
+        let line = self.remove(slot, net);
         if line.last_tag != ONLY {
             self.shared.remove(&line.to);
-        }
-        if !line.answered {
-            net.names.failed(&line.to);
         }
         for call in line.calls.into_values() {
             self.calls.remove(&call);
@@ -214,17 +207,52 @@ impl Line {
     fn new(to: Address) -> Self {
         Self {
             to,
+            dial: None,
+            address: None,
             stream: None,
             reader: Reader::default(),
             outbox: Outbox::default(),
             calls: BTreeMap::new(),
             last_tag: ONLY,
-            answered: false,
             failure: Some(Failure::NoName),
             readable: false,
             hung_up: false,
             listed: false,
         }
+    }
+
+    /// Takes the next step towards having a stream.
+    fn open(&mut self, slot: usize, net: &mut Net) -> io::Result<()> {
+        let start = |address, net: &Net| {
+            let mut stream = connect(address, net)?;
+            net.watch(&mut stream, Source::Call(slot)).map(|()| stream)
+        };
+        let mut dial = match self.dial.take() {
+            Some(dial) => dial,
+            None => {
+                let addresses = match net.names.lookup(&self.to) {
+                    Lookup::Pending => return Ok(()),
+                    Lookup::Missing => return Err(io::ErrorKind::NotFound.into()),
+                    Lookup::Found(addresses) => addresses,
+                };
+                self.failure = Some(Failure::NoConnection);
+                if let [only] = addresses[..] {
+                    self.stream = Some(start(only, net)?);
+                    return Ok(());
+                }
+                Box::new(Dial::new(addresses))
+            }
+        };
+        match dial.advance(|address| start(address, net))? {
+            None => self.dial = Some(dial),
+            Some((address, stream)) => {
+                net.names.worked(&self.to, address);
+                // The events so far may have been about the attempts that lost.
+                (self.readable, self.hung_up) = (true, false);
+                (self.address, self.stream) = (Some(address), Some(stream));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -8,6 +8,7 @@
 mod ask;
 mod calls;
 mod clock;
+mod dial;
 pub mod files;
 mod frame;
 mod handle;
@@ -35,7 +36,8 @@ pub use lanternwire_transport::Limits;
 #[cfg(feature = "coalition")]
 pub use local::{LocalCoalition, LocalError};
 pub use meter::Traffic;
-pub use net::raise_descriptor_limit;
+pub use names::resolve;
+pub use net::{listen, listen_address, raise_descriptor_limit};
 pub use node::Node;
 pub use options::{Options, Origins};
 pub use ports::free_ports;

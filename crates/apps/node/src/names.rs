@@ -1,6 +1,7 @@
 //! Host names, looked up on other threads so that a slow resolver never stalls the node.
 
 use std::collections::HashMap;
+use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -10,14 +11,31 @@ use mio::Waker;
 
 const MAX_LOOKUPS: usize = 32;
 const MAX_NAMES: usize = 20_000;
+/// A name's further addresses of one family are ignored.
+const MAX_OF_A_FAMILY: usize = 4;
 const KEEP_FOUND: Duration = Duration::from_secs(300);
 const KEEP_MISSING: Duration = Duration::from_secs(5);
 
 pub enum Lookup {
-    Found(SocketAddr),
+    /// At least one address, in the order in which to try them.
+    Found(Vec<SocketAddr>),
     /// Ask again when the node next wakes.
     Pending,
     Missing,
+}
+
+/// Gives a name's addresses, the preferred first.
+pub type Resolver = fn(&Address) -> io::Result<Vec<SocketAddr>>;
+
+/// The system's resolver, which orders addresses by the routes that this host has.
+pub fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
+    let mut counts = [0; 2];
+    let is_kept = |one: &SocketAddr| {
+        let count = &mut counts[usize::from(one.is_ipv6())];
+        *count += 1;
+        *count <= MAX_OF_A_FAMILY
+    };
+    Ok((address.host.as_str(), address.port).to_socket_addrs()?.filter(is_kept).collect())
 }
 
 type Answer = (Address, Vec<SocketAddr>);
@@ -27,6 +45,7 @@ pub struct Names {
     running: usize,
     answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
     waker: Arc<Waker>,
+    resolver: Resolver,
 }
 
 #[derive(Default)]
@@ -37,24 +56,24 @@ struct Entry {
 }
 
 impl Names {
-    pub fn new(waker: Arc<Waker>) -> Self {
-        Self { known: HashMap::new(), running: 0, answers: mpsc::channel(), waker }
+    pub fn new(waker: Arc<Waker>, resolver: Resolver) -> Self {
+        Self { known: HashMap::new(), running: 0, answers: mpsc::channel(), waker, resolver }
     }
 
     /// An old answer stays in use while it is refreshed, and if the resolver is down.
     pub fn lookup(&mut self, address: &Address) -> Lookup {
         if let Ok(ip) = address.host.parse() {
-            return Lookup::Found(SocketAddr::new(ip, address.port));
+            return Lookup::Found(vec![SocketAddr::new(ip, address.port)]);
         }
         self.collect();
         let entry = self.known.entry(address.clone()).or_default();
         let fresh = entry.good_until.is_some_and(|until| Instant::now() < until);
         if !fresh && !entry.running && self.running < MAX_LOOKUPS {
-            let (address, answer, waker) =
-                (address.clone(), self.answers.0.clone(), self.waker.clone());
+            let (address, answer, waker, resolver) =
+                (address.clone(), self.answers.0.clone(), self.waker.clone(), self.resolver);
             let thread = std::thread::Builder::new().name("names".into()).spawn(move || {
-                let found = (address.host.as_str(), address.port).to_socket_addrs();
-                if answer.send((address, found.map(Vec::from_iter).unwrap_or_default())).is_ok() {
+                let found = resolver(&address).unwrap_or_default();
+                if answer.send((address, found)).is_ok() {
                     waker.wake().ok();
                 }
             });
@@ -62,15 +81,29 @@ impl Names {
             self.running += usize::from(entry.running);
         }
         match entry.found.first() {
-            Some(found) => Lookup::Found(*found),
+            Some(_) => Lookup::Found(entry.found.clone()),
             None if fresh => Lookup::Missing,
             None => Lookup::Pending,
         }
     }
 
-    /// Moves on to the name's next address, after a connection to it failed.
-    pub fn failed(&mut self, address: &Address) {
-        if let Some(entry) = self.known.get_mut(address).filter(|entry| entry.found.len() > 1) {
+    /// Puts one of a name's addresses first, since it connected.
+    pub fn worked(&mut self, name: &Address, address: SocketAddr) {
+        if let Some(entry) = self.known.get_mut(name) {
+            entry.found.sort_by_key(|one| *one != address);
+        }
+    }
+
+    /// Puts one last, since nothing came from it. Many calls may say so at once.
+    pub fn failed(&mut self, name: &Address, address: SocketAddr) {
+        if let Some(entry) = self.known.get_mut(name) {
+            entry.found.sort_by_key(|one| *one == address);
+        }
+    }
+
+    /// Moves on to the name's next address, for a caller that tries one at a time.
+    pub fn next(&mut self, name: &Address) {
+        if let Some(entry) = self.known.get_mut(name).filter(|entry| entry.found.len() > 1) {
             entry.found.rotate_left(1);
         }
     }
@@ -84,8 +117,8 @@ impl Names {
             let entry = self.known.entry(address).or_default();
             let keep = if found.is_empty() { KEEP_MISSING } else { KEEP_FOUND };
             (entry.running, entry.good_until) = (false, Some(Instant::now() + keep));
-            // IPv4 first: every host has a route for it. The address in use keeps its place.
-            found.sort_by_key(|one| (entry.found.first() != Some(one), one.is_ipv6()));
+            // The address in use keeps its place.
+            found.sort_by_key(|one| entry.found.first() != Some(one));
             if !found.is_empty() {
                 entry.found = found;
             }

@@ -1,9 +1,9 @@
 //! What links, the public port and calls share: the poller's registry, counters and socket calls.
 
 use std::io::{self, ErrorKind, Read};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use lanternwire_machine::{Input, Now, Origin};
+use lanternwire_machine::{Address, Input, Now, Origin};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -124,10 +124,35 @@ pub fn would_block(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected)
 }
 
+/// Where to listen so as to be reached at `address`. A name may have addresses of either family,
+/// now or later, so it gets both.
+pub fn listen_address(address: &Address) -> SocketAddr {
+    let ip = match address.host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V6(_)) | Err(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(ip, address.port)
+}
+
+/// `[::]` means every address of every family that the kernel has, whatever the system's default.
+///
 /// Connections that it accepts inherit `TCP_NODELAY`, which saves a system call on each.
 pub fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
     let open = || {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        let socket = match Socket::new(Domain::for_address(address), Type::STREAM, None) {
+            Err(error)
+                if error.raw_os_error() == Some(nix::libc::EAFNOSUPPORT)
+                    && address.ip() == Ipv6Addr::UNSPECIFIED =>
+            {
+                return listen((Ipv4Addr::UNSPECIFIED, address.port()).into())
+                    .map_err(io::Error::other);
+            }
+            socket => socket?,
+        };
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
         socket.set_reuse_address(true)?;
         socket.set_tcp_nodelay(true)?;
         socket.set_nonblocking(true)?;

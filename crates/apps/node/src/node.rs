@@ -83,7 +83,7 @@ impl<M: Machine + 'static> Node<M> {
         let mut clock = Clock::new(options.tick());
         let net = Net {
             registry: poller.registry().try_clone()?,
-            names: Names::new(waker.clone()),
+            names: Names::new(waker.clone(), options.resolver),
             traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
             now: clock.read(),
@@ -270,7 +270,7 @@ impl<M: Machine + 'static> Node<M> {
                     public.respond(request, bytes, last, net);
                 }
                 (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
-                (Action::HangUp(call), _, _) => self.calls.hang_up(call),
+                (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
                 (Action::Withdraw(call), _, _) => self.calls.withdraw(call, net),
                 (Action::Admit(_) | Action::Send { .. } | Action::Respond { .. }, _, _) => {}
             }

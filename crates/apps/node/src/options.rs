@@ -9,6 +9,8 @@ use lanternwire_machine::Origin;
 use lanternwire_protocol::Params;
 use lanternwire_transport::Limits;
 
+use crate::names::{self, Resolver};
+
 /// How to run a node. The default suits a phone: it only makes calls.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -31,6 +33,8 @@ pub struct Options {
     /// loopback serve only for calls to loopback.
     pub spread_sources: Option<(Ipv4Addr, u32)>,
     pub origins: Origins,
+    /// Looks up host names. It is called on other threads.
+    pub resolver: Resolver,
     pub limits: Limits,
 }
 
@@ -67,6 +71,7 @@ impl Options {
             share_calls: false,
             spread_sources: None,
             origins: Origins::default(),
+            resolver: names::resolve,
             limits: Limits::new(params),
         }
     }

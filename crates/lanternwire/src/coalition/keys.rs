@@ -1,11 +1,10 @@
 //! An authority's private folder, and the two servers' folders that are made from it.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanternwire_founding::{BeaconShare, Petition};
-use lanternwire_node::{Home, Role, Settings, files};
+use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{Address, Endpoint, Identity, Network, Seat, Signed, codec};
 
 use super::{read_value, rng};
@@ -108,12 +107,12 @@ impl Keys<'_> {
             "{} has lost the online keys of its card; restore it from your backup",
             self.0.display()
         );
-        let settings = Settings::new(Role::Authority, listen(&seat.authority_address));
+        let settings = Settings::new(Role::Authority, listen_address(&seat.authority_address));
         let home = Home::create(&out.join("authority"), settings, network, &authority)?;
         write_share(&home.path, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)?;
         let settings = Settings {
-            listen_public: Some(listen(&seat.witness_address.public())),
-            ..Settings::new(Role::Witness, listen(&seat.witness_address.peers))
+            listen_public: Some(listen_address(&seat.witness_address.public())),
+            ..Settings::new(Role::Witness, listen_address(&seat.witness_address.peers))
         };
         Home::create(&out.join("witness"), settings, network, &witness)?;
         Ok(())
@@ -161,14 +160,4 @@ fn write_share(folder: &Path, share: &BeaconShare) -> Result<()> {
         files::write_secret(&path, &bytes)?;
     }
     Ok(())
-}
-
-/// The address's port on every interface, unless the address is on loopback.
-pub fn listen(address: &Address) -> SocketAddr {
-    let ip = match address.host.parse() {
-        Ok(ip) if IpAddr::is_loopback(&ip) => ip,
-        Ok(IpAddr::V6(_)) => std::net::Ipv6Addr::UNSPECIFIED.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    };
-    SocketAddr::new(ip, address.port)
 }

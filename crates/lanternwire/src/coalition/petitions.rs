@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use lanternwire_founding::{Petition, Ticket};
-use lanternwire_node::{Home, Role, Settings, files};
+use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{Address, Admission, Change, Network, Replica, Round, codec};
 
-use super::keys::{Keys, listen};
+use super::keys::Keys;
 use super::{Genesis, Handed, Sponsor, name, now_ms, quoted, read_value, rng, witnesses};
 
 const DAY_MS: u64 = 86_400_000;
@@ -42,7 +42,12 @@ impl Newsroom {
         for (number, address) in (1..).zip(self.replicas) {
             let path = self.out.join(format!("mailbox-{number}"));
             let key = Keys(&path).key("identity")?;
-            Home::create(&path, Settings::new(Role::Mailbox, listen(&address)), &network, &key)?;
+            Home::create(
+                &path,
+                Settings::new(Role::Mailbox, listen_address(&address)),
+                &network,
+                &key,
+            )?;
             replicas.push(Replica { id: key.id(), address });
         }
         let newsroom = lanternwire_protocol::Newsroom { name: self.name, root, replicas };

@@ -1,12 +1,12 @@
 //! `doctor`: each thing that makes an honest server slow or silent, checked from its own machine.
 
-use std::io::Write;
-use std::net::{SocketAddr, TcpListener};
+use std::io::{ErrorKind, Write};
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lanternwire_node::{Home, Role};
+use lanternwire_node::{Error, Home, Role};
 use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
@@ -97,12 +97,15 @@ fn process(running: Option<&Process>) -> Found {
 /// If the server isn't running, this listens in its place for the length of the check.
 fn ports(home: &Home, running: bool) -> Found {
     let settings = &home.settings;
-    let listen = |address: SocketAddr| {
-        TcpListener::bind(address)
-            .with_context(|| format!("can't listen on {address}; free it or change node.toml"))
+    let ours = [settings.listen].into_iter().chain(settings.listen_public);
+    let listening = ours.clone().filter(|_| !running).map(lanternwire_node::listen);
+    let _listening = match listening.collect::<Result<Vec<_>, _>>() {
+        Err(Error::Listen { address, cause }) if cause.kind() == ErrorKind::PermissionDenied => {
+            let fact = format!("this user may not listen on {address}");
+            return graded(false, fact, "the packaged service may, so start it and check again");
+        }
+        listening => listening?,
     };
-    let ours = [settings.listen].into_iter().chain(settings.listen_public).filter(|_| !running);
-    let _listening = ours.map(listen).collect::<Result<Vec<_>>>()?;
     let addresses = advertised(home);
     if addresses.is_empty() {
         let advice = "connect to it from another machine";
@@ -112,7 +115,13 @@ fn ports(home: &Home, running: bool) -> Found {
             advice,
         );
     }
-    for address in &addresses {
+    for (address, listen) in addresses.iter().zip(ours) {
+        let found = lanternwire_node::resolve(address).unwrap_or_default();
+        ensure!(
+            listen.is_ipv6() || listen.ip().is_loopback() || found.iter().all(SocketAddr::is_ipv4),
+            "{address} has an IPv6 address, but {listen} takes only IPv4; write \"[::]:{}\" in node.toml",
+            listen.port()
+        );
         lanternwire_node::connect(address, TIMEOUT).map_err(|cause| {
             anyhow!("{address} doesn't lead here ({cause}); check its DNS record and the firewall")
         })?;

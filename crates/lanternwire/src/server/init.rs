@@ -3,13 +3,13 @@
 //! The key is on disk before the invitation is spent on it, and running `init` again keeps that
 //! key. So an interruption never costs the invitation.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::{Identity, Rng};
-use lanternwire_node::{Home, Role, Settings, files};
+use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{Address, Network, codec};
 use lanternwire_web::inert;
 use rand::SeedableRng;
@@ -108,15 +108,11 @@ impl Init {
     }
 
     fn settings(&self) -> Result<Settings> {
-        let Address { host, port } = &self.address;
-        let ip = match host.parse::<IpAddr>() {
-            Ok(ip) if ip.is_unspecified() => {
-                anyhow::bail!("others can't reach {ip}; give --address this server's public name")
-            }
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
+        let (Address { host, port }, ip) = (&self.address, listen_address(&self.address).ip());
+        ensure!(
+            !host.parse::<IpAddr>().is_ok_and(|ip| ip.is_unspecified()),
+            "others can't reach {host}; give --address this server's public name"
+        );
         let public_port = self.public_port.or(port.checked_add(1)).filter(|_| *port != 0);
         let public_port = public_port.context("give --address a port from 1 to 65534")?;
         Ok(Settings {

@@ -290,7 +290,7 @@ impl Links {
         let stream = match net.names.lookup(self.peers.get(&id)?.address.as_ref()?) {
             Lookup::Pending => return None,
             Lookup::Missing => Err(io::Error::other("its host name is unknown")),
-            Lookup::Found(address) => TcpStream::connect(address),
+            Lookup::Found(addresses) => TcpStream::connect(addresses[0]),
         };
         Some(stream.and_then(|stream| self.add(stream, State::Dialling(id), side, net)))
     }

@@ -78,7 +78,7 @@ impl Admitted {
             tracing::warn!(peer = id.short(), "can't reach a server: {why}");
         }
         if let Some(address) = &self.address {
-            net.names.failed(address);
+            net.names.next(address);
         }
         if self.links.is_empty() && now - self.outgoing.pace.moved > round {
             net.traffic.messages_dropped += self.outgoing.keep(0);

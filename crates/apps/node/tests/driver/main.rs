@@ -3,6 +3,7 @@
 mod files;
 mod links;
 mod long;
+mod names;
 mod parked;
 mod path;
 mod public;

@@ -1,0 +1,87 @@
+//! Calls to a name with several addresses.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+
+use lanternwire_machine::{Action, Address, CallId, Duration, Input};
+use lanternwire_node::Options;
+use socket2::{Domain, Socket, Type};
+
+use crate::{Probe, any_port, options};
+
+/// A caller for which a name is its addresses, with spaces between.
+fn phone() -> Probe {
+    let resolver = |name: &Address| Ok(name.host.split(' ').flat_map(str::parse).collect());
+    Probe::start(Options { resolver, ..options() })
+}
+
+fn call(phone: &Probe, id: u64, addresses: [SocketAddr; 2]) {
+    let to = Address { host: format!("{} {}", addresses[0], addresses[1]), port: 1 };
+    phone.act(Action::Call { call: CallId(id), to, bytes: "hello".into() });
+}
+
+fn entry(public: Option<SocketAddr>) -> (Probe, SocketAddr) {
+    let entry = Probe::start(Options { public, ..options() });
+    let address = entry.node.listening.public.unwrap();
+    (entry, address)
+}
+
+#[track_caller]
+fn assert_answered(phone: &Probe) {
+    let input = phone.next();
+    assert!(matches!(input, Input::Reply { .. }), "{input:?}");
+}
+
+/// A port that is held and not listened on, so that it refuses.
+fn bound() -> (Socket, SocketAddr) {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&any_port().unwrap().into()).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    (socket, address)
+}
+
+#[test]
+fn one_call_gets_past_a_first_address_that_is_silent() {
+    // With its backlog full, a listener drops handshakes as a firewall does.
+    let (socket, silent) = bound();
+    socket.listen(0).unwrap();
+    let connect = || TcpStream::connect_timeout(&silent, Duration::from_millis(200)).ok();
+    let _backlog: Vec<_> = std::iter::from_fn(connect).take(200).collect();
+    let ((_entry, sound), phone) = (entry(any_port()), phone());
+    call(&phone, 1, [silent, sound]);
+    assert_answered(&phone);
+}
+
+#[test]
+fn one_call_gets_past_a_first_address_that_refuses() {
+    let ((_held, refusing), (_entry, sound), phone) = (bound(), entry(any_port()), phone());
+    call(&phone, 1, [refusing, sound]);
+    assert_answered(&phone);
+    let phone = self::phone();
+    call(&phone, 1, [refusing, refusing]);
+    assert!(matches!(phone.next(), Input::Ended { .. }));
+}
+
+#[test]
+fn an_address_that_connects_and_says_nothing_is_left_once_calls_give_up() {
+    let mute = TcpListener::bind(any_port().unwrap()).unwrap();
+    let ((_entry, sound), phone) = (entry(any_port()), phone());
+    let addresses = [mute.local_addr().unwrap(), sound];
+    (1..=2).for_each(|id| call(&phone, id, addresses));
+    // Each is a header of eight bytes and "hello".
+    phone.until(|traffic| traffic.public_bytes_sent >= 2 * 13);
+    (1..=2).for_each(|id| phone.act(Action::HangUp(CallId(id))));
+    call(&phone, 3, addresses);
+    assert_answered(&phone);
+}
+
+#[test]
+fn the_resolver_s_first_address_is_called_whatever_its_family() {
+    for first in 0..2 {
+        let mut entries = [entry("[::1]:0".parse().ok()), entry(any_port())];
+        entries.rotate_left(first);
+        let phone = phone();
+        call(&phone, 1, [entries[0].1, entries[1].1]);
+        assert_answered(&phone);
+        assert_eq!(entries.map(|(entry, _)| entry.node.traffic().unwrap().requests), [1, 0]);
+    }
+}
