@@ -1,17 +1,19 @@
 #!/usr/bin/env python3
 """Takes each safety rule out of a copy of the code, and checks that a test then fails.
 
-It rebuilds much of the workspace once for each rule, so CI doesn't run it.
+Arguments choose the rules whose names contain them. `--find` only looks for each rule's text.
 """
 
+import argparse
 import os
 import subprocess
 import sys
-import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+TARGET = ROOT / "target/without-guards"
+COPY = TARGET / "copy"
 
 
 @dataclass
@@ -20,9 +22,9 @@ class Guard:
     edits: list[tuple[str, str, str]]
     """Each a file under crates/, some text in it, and what replaces that text."""
     test: str
-    """Arguments for `cargo test`."""
+    """Arguments for `cargo test`. With `--workspace`, all rules share one build of the libraries."""
     symptom: str
-    """What the failing test must say."""
+    """What the failing test, or the compiler, must say."""
 
 
 GUARDS = [
@@ -35,8 +37,38 @@ GUARDS = [
                 "journal.append(disk, &record)?;",
             )
         ],
-        "-p lanternwire-sim --test crash-points a_relay",
+        "--workspace --test crash-points a_relay",
         "before syncing it",
+    ),
+    Guard(
+        "the heeding of a receipt's failed sync",
+        [("rules/signer/src/ledger.rs", "journal.sync(disk)?;", "journal.sync(disk).ok();")],
+        "-p lanternwire-signer --lib a_failed_sync",
+        "Err(Unsigned::Disk(_))",
+    ),
+    Guard(
+        "the journal's repair after a failed call",
+        [
+            (
+                "base/store/src/journal.rs",
+                "if std::mem::replace(&mut self.in_doubt, true) {",
+                "if std::mem::replace(&mut self.in_doubt, true) && false {",
+            )
+        ],
+        "--workspace --test model what_was_synced",
+        "minimal failing input",
+    ),
+    Guard(
+        "the rewriting of a journal's unsynced tail",
+        [("base/store/src/segment.rs", "in tail.clone().step_by", "in (0..0).step_by")],
+        "--workspace --test model what_was_synced",
+        "minimal failing input",
+    ),
+    Guard(
+        "a hold that outlasts every notice",
+        [("rules/protocol/src/schedule.rs", "HOLD_ROUNDS: u64 = 16;", "HOLD_ROUNDS: u64 = 10;")],
+        "--workspace --test seeds --no-run",
+        "every relay speaks before a witness reports it",
     ),
     Guard(
         "the mix key check",
@@ -52,13 +84,13 @@ GUARDS = [
                 "assert_eq!(layer.mix_key, layer.mix_key,",
             ),
         ],
-        "-p lanternwire-sim --test lost-disks a_relay",
+        "--workspace --test lost-disks a_relay",
         "honest relays expelled",
     ),
     Guard(
         "the removal of duplicates",
         [("roles/inbox/src/sync.rs", "!marked(Mark::Shown)", "true")],
-        "-p lanternwire-sim --test lost-disks a_desk",
+        "--workspace --test lost-disks a_desk",
         "shown twice",
     ),
     Guard(
@@ -70,7 +102,7 @@ GUARDS = [
                 "self.seats.len() / 2",
             )
         ],
-        "-p lanternwire-directory --test authorities two_liars_that_back_both_sides",
+        "--workspace --test authorities two_liars_that_back_both_sides",
         "two documents",
     ),
     Guard(
@@ -82,40 +114,75 @@ GUARDS = [
                 "Self { stage: Stage::Done, remembered, ",
             )
         ],
-        "-p lanternwire-directory --test authorities an_authority_that_forgot_its_votes",
+        "--workspace --test authorities an_authority_that_forgot_its_votes",
         "two documents",
     ),
 ]
 
 
-def is_caught(guard: Guard, copy: Path) -> bool:
+def lost_texts(guard: Guard) -> list[str]:
+    """A line for each edit that no longer fits the code."""
+    lines = []
+    for name, old, _ in guard.edits:
+        path = ROOT / "crates" / name
+        count = path.read_text().count(old) if path.exists() else 0
+        if count != 1:
+            lines.append(
+                f"Can't take out {guard.name}: crates/{name} holds {old!r} {count} times, not "
+                "once. If the rule has moved, update its edit in tests/without_guards.py."
+            )
+    return lines
+
+
+def copy_without(guard: Guard) -> None:
+    """Writes only the files that differ, so that cargo rebuilds no more than it must."""
+    listing = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
+    names = subprocess.check_output(listing, cwd=ROOT, text=True).split("\0")
+    files = {COPY / name: (ROOT / name).read_bytes() for name in names if (ROOT / name).is_file()}
     for name, old, new in guard.edits:
-        path = copy / "crates" / name
-        text = path.read_text()
-        if text.count(old) != 1:
-            sys.exit(f"{name} has changed; update the edit for {guard.name}")
-        path.write_text(text.replace(old, new))
+        path = COPY / "crates" / name
+        files[path] = files[path].replace(old.encode(), new.encode())
+    for path in sorted(COPY.rglob("*"), reverse=True):
+        if path.is_file() and path not in files:
+            path.unlink()
+        elif path.is_dir() and not any(path.iterdir()):
+            path.rmdir()
+    for path, content in files.items():
+        if not path.exists() or path.read_bytes() != content:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+
+
+def is_caught(guard: Guard) -> bool:
+    copy_without(guard)
     test = subprocess.run(
-        ["cargo", "test", "--quiet", *guard.test.split()],
-        cwd=copy,
-        env={**os.environ, "CARGO_TARGET_DIR": str(ROOT / "target" / "without-guards")},
-        capture_output=True,
+        ["cargo", "test", "--locked", "--quiet", *guard.test.split()],
+        cwd=COPY,
+        env={**os.environ, "CARGO_TARGET_DIR": str(TARGET)},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
         text=True,
         check=False,
     )
-    subprocess.run(["git", "checkout", "--quiet", "."], cwd=copy, check=True)
     caught = test.returncode != 0 and guard.symptom in test.stdout
     if not caught:
-        print(test.stdout[-2000:], test.stderr[-2000:], file=sys.stderr)
+        print(test.stdout[-4000:], file=sys.stderr)
     print(f"without {guard.name}:", f"caught ({guard.symptom})" if caught else "MISSED", flush=True)
     return caught
 
 
 def main() -> int:
-    with tempfile.TemporaryDirectory() as copy:
-        subprocess.run(["git", "clone", "--quiet", ROOT, copy], check=True)
-        results = [is_caught(guard, Path(copy)) for guard in GUARDS]
-    return 0 if all(results) else 1
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("words", nargs="*")
+    parser.add_argument("--find", action="store_true")
+    args = parser.parse_args()
+    guards = [one for one in GUARDS if any(word in one.name for word in args.words or [""])]
+    if not guards:
+        parser.error("no rule's name contains those words")
+    if lost := [line for guard in guards for line in lost_texts(guard)]:
+        sys.exit("\n".join(lost))
+    missed = [] if args.find else [guard for guard in guards if not is_caught(guard)]
+    return 1 if missed else 0
 
 
 if __name__ == "__main__":

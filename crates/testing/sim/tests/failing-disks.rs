@@ -1,10 +1,10 @@
-//! Disks whose calls fail under a process that lives on, and a power cut soon afterwards.
+//! Disks whose calls fail under a process that lives on, and power cuts during the failure and after it.
 
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::Report;
 
-/// Every node of a role suffers `kind` for five rounds. The power fails a round after that.
-fn run(kind: &str, (role, count): (&str, u32), seed: u64) -> Report {
+/// Every node of a role suffers `kind` for five rounds. The power fails at `cut_s`.
+fn run(kind: &str, (role, count): (&str, u32), cut_s: f64, seed: u64) -> Report {
     Simulation::of(&format!(
         r#"
 name = "failing"
@@ -15,7 +15,7 @@ traffic = {{ phones = 24, rate = 40, tip_share = 0.4, reply_share = 0.5, tip_byt
 params = {{ relay_loops = 1, witness_loops = 1 }}
 fault = [
     {{ at_s = 2.7, for_s = 1.5, kind = "{kind}", role = "{role}", count = {count} }},
-    {{ at_s = 4.5, kind = "restart", role = "{role}", count = {count} }},
+    {{ at_s = {cut_s}, kind = "restart", role = "{role}", count = {count} }},
 ]
 "#
     ))
@@ -24,8 +24,9 @@ fault = [
 
 fn keeps_every_promise(kind: &str) {
     let roles = [("relay", 10), ("authority", 4), ("mailbox", 3), ("newsroom", 1)];
-    let failures =
-        run_seeds(0..8, threads(), |seed| run(kind, roles[seed as usize % 4], seed).broken);
+    let failures = run_seeds(0..8, threads(), |seed| {
+        run(kind, roles[seed as usize % 4], [3.3, 4.5][seed as usize / 4], seed).broken
+    });
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
