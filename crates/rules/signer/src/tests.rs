@@ -32,6 +32,9 @@ fn mix(
 fn a_failed_sync_releases_no_receipt_and_no_second_one_is_signed() {
     let disk = &mut MemoryDisk::new();
     let (mut signer, layer) = open(disk, 1);
+    // With the journal made beforehand, the sync that fails is the receipt's own.
+    let other = Layer { batch: BatchId { round: Round(1), ..layer.batch }, ..layer };
+    mix(&mut signer, other, &[0], disk).unwrap();
     let fails = |_: &str, change| match change {
         DiskChange::Sync => Err(std::io::Error::other("no")),
         _ => Ok(()),
