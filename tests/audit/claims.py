@@ -79,7 +79,8 @@ class Network:
 
 def require_fork(one: Value, other: Value, same_boot: bool) -> None:
     require((one.batch, one.hop) == (other.batch, other.hop), "a fork spans two places")
-    require((one.boot == other.boot) == same_boot and one.raw != other.raw, "it is no fork")
+    one_process = one.boot == other.boot or (one.label == "return" and one.receipt == other.receipt)
+    require(one_process == same_boot and one.raw != other.raw, "it is no fork")
     require_signed(one, other.signer)
     require_signed(other, one.signer)
 

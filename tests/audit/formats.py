@@ -246,7 +246,7 @@ RESPONSE = choice(
     Keys=BUNDLE,
     Taken=record(wait_ms=U32),
     Accepted=record(receipt=RECEIPT, path=PATH),
-    Answered=record(returned=RETURN, path=PATH, answer=blob, status=STATUS),
+    Answered=record(returned=RETURN, path=PATH, answer=blob, status=STATUS, outage=maybe(RETURN)),
     Verdict=VERDICT,
     Trail=TRAIL,
     Document=blob,

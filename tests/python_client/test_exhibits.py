@@ -185,12 +185,15 @@ def test_a_delivery_is_signed_by_a_replica_of_that_mailbox(court):
     assert court.judge(replace(court.delivered, delivery=false)) is None
 
 
-def test_two_statements_convict_only_under_one_boot_id(court):
+def test_two_statements_convict_only_if_one_process_signed_both(court):
     relay, receipt, returned = court.relays[1], court.receipts[1], court.returned(1)
     other = court.returned(1, failed=[0])
     assert court.judge(v.Lie(ReturnFork(returned, other))) == ("lie", [relay])
     assert court.judge(v.Lie(ReturnFork(returned, returned))) is None
-    assert court.judge(v.Lie(ReturnFork(returned, court.returned(1, boot=bytes(16))))) is None
+    feigned = court.returned(1, boot=bytes(16))
+    assert court.judge(v.Lie(ReturnFork(returned, feigned))) == ("lie", [relay])
     rebooted = court.sign(relay, replace(receipt.body, boot=bytes(16)))
+    restored = court.returned(1, boot=bytes(16), receipt=rebooted.digest)
+    assert court.judge(v.Lie(ReturnFork(returned, restored))) is None
     assert court.judge(v.Doubled(receipt, rebooted)) == ("doubled", [relay])
     assert court.judge(v.Lie(ReceiptFork(receipt, rebooted))) is None

@@ -124,10 +124,17 @@ def test_paths_and_absences_hold_for_their_own_leaves_only(tree):
         assert not any(absence.excludes(leaf, commitment) for leaf in tree["leaves"])
 
 
-@pytest.mark.parametrize("exhibit", EVIDENCE["exhibits"], ids=lambda exhibit: exhibit["name"])
-def test_an_exhibit_has_its_result(exhibit):
+@pytest.mark.parametrize(
+    ("genesis", "exhibit"),
+    [
+        pytest.param(file["genesis"], exhibit, id=exhibit["name"])
+        for file in (EVIDENCE, load("proofs"))
+        for exhibit in file["exhibits"]
+    ],
+)
+def test_an_exhibit_has_its_result(genesis, exhibit):
     try:
-        outcome = verify_exhibit(exhibit["bytes"], read_genesis(EVIDENCE["genesis"]))
+        outcome = verify_exhibit(exhibit["bytes"], read_genesis(genesis))
     except Invalid:
         assert exhibit["result"] is None
     else:

@@ -87,7 +87,9 @@ def check_pair(first: Signed[Forkable], second: Signed[Forkable], *, same_boot: 
     require(first.signer == second.signer, "the statements have two signers")
     require((a.batch, a.hop) == (b.batch, b.hop), "the statements are about two places")
     require(first.digest != second.digest, "the statements are the same")
-    require((a.boot == b.boot) == same_boot, f"the boot ids {'differ' if same_boot else 'match'}")
+    one_receipt = isinstance(a, Return) and isinstance(b, Return) and a.receipt == b.receipt
+    one_process = a.boot == b.boot or one_receipt
+    require(one_process == same_boot, f"the boot ids {'differ' if same_boot else 'match'}")
 
 
 @dataclass(frozen=True)

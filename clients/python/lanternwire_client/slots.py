@@ -9,10 +9,10 @@ from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
 from . import wire
-from .codec import U16, U64, digest, encode, require
+from .codec import U16, U64, Invalid, digest, encode, require
 from .documents import Certified, Directory
 from .network import Network, random
-from .packet import Damaged, answer_digest, build, packet_digest
+from .packet import EXIT, Damaged, answer_digest, build, packet_digest
 from .statements import Acceptance, belonging, check_return
 from .verdicts import ReceiptExhibit
 
@@ -119,7 +119,14 @@ class Try:
         except Damaged:
             answer = None
         receipt = ReceiptExhibit(self.certified, self.digest, self.acceptance)
-        return Carried(receipt, answer, returned.failed)
+        return Carried(receipt, answer, self._failed(answered))
+
+    def _failed(self, answered: wire.Answered) -> list[int]:
+        """Only the exit's word counts, or the entry could steer each phone's next packet."""
+        with suppress(Invalid):
+            if answered.outage and answered.outage.body.hop == EXIT:
+                return belonging(answered.outage, self.directory, self.batch).failed
+        return []
 
     async def _wait_unless_founded(self, judged: wire.Judged) -> None:
         with suppress(*wire.FAILURES):

@@ -56,6 +56,7 @@ class Answered:
     path: Path
     answer: bytes
     status: Status
+    outage: Signed[Return] | None
 
 
 @dataclass(frozen=True)

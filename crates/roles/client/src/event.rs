@@ -112,7 +112,7 @@ pub enum Event {
 pub enum Ending {
     /// The mailbox's answer opened.
     Answered,
-    /// The mailbox was down: the entry's return lists the packet's slice as failed.
+    /// The mailbox was down: the exit's return lists the packet's slice as failed.
     SliceFailed,
     /// An answer came under the entry's return, and doesn't open. The phone complains.
     Damaged(Damage),

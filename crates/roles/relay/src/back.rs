@@ -4,7 +4,7 @@ use lanternwire_evidence::{BadTrail, List};
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, Delivery, Evidence, MailboxId, Progress, Reason, Round, Signed, codec,
+    Answers, Delivery, Evidence, Hop, MailboxId, Progress, Reason, Round, Signed, codec,
 };
 use lanternwire_signer::{AnswerSet, Sealed};
 
@@ -131,7 +131,9 @@ impl Placement {
             place.carry(previous, message, cx);
         } else {
             if let Some(audience) = &mut held.audience {
-                audience.answer(&returned, tree, sealed, cx);
+                let outage =
+                    held.chain.returned(Hop::EXIT).filter(|one| !one.body.failed.is_empty());
+                audience.answer((returned.clone(), outage.cloned()), tree, sealed, cx);
             }
             self.entry_returned(returned.clone(), cx);
         }

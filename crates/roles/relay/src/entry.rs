@@ -66,8 +66,11 @@ pub struct Audience {
     ending: Option<Ending>,
 }
 
+/// The entry's return, and the exit's if a mailbox failed.
+type Returns = (Signed<Return>, Option<Signed<Return>>);
+
 enum Ending {
-    Answers(Box<Signed<Return>>, Tree, Bytes),
+    Answers(Box<Returns>, Tree, Bytes),
     /// An encoded [`Response::Verdict`].
     Verdict(Bytes),
 }
@@ -303,8 +306,8 @@ impl Audience {
         true
     }
 
-    pub fn answer(&mut self, returned: &Signed<Return>, tree: Tree, answers: Bytes, cx: &mut Cx) {
-        self.end(Ending::Answers(Box::new(returned.clone()), tree, answers), cx);
+    pub fn answer(&mut self, returns: Returns, tree: Tree, answers: Bytes, cx: &mut Cx) {
+        self.end(Ending::Answers(Box::new(returns), tree, answers), cx);
     }
 
     pub fn fail(&mut self, verdict: &Verdict, cx: &mut Cx) {
@@ -336,10 +339,11 @@ impl Ending {
     fn response(&self, at: usize, cx: &Cx) -> Bytes {
         match self {
             Self::Verdict(bytes) => bytes.clone(),
-            Self::Answers(returned, tree, answers) => {
+            Self::Answers(returns, tree, answers) => {
                 let len = answers.len() / tree.leaves().len();
                 codec::encode(&Response::Answered(Box::new(Answered {
-                    returned: (**returned).clone(),
+                    returned: returns.0.clone(),
+                    outage: returns.1.clone(),
                     path: tree.path(at..at + 1),
                     answer: answers.slice(at * len..(at + 1) * len),
                     status: cx.node.follower.status(cx.io.now),

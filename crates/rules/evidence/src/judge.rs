@@ -71,7 +71,9 @@ pub fn judge(network: Digest, proof: &Proof) -> Result<Conviction, BadClaim> {
         Proof::Omission(omission) => check_omission(omission),
         Proof::Garbling(garbling) => check_garbling(garbling),
         Proof::ReceiptFork(both) => check_fork(both, both[0].body.boot == both[1].body.boot),
-        Proof::ReturnFork(both) => check_fork(both, both[0].body.boot == both[1].body.boot),
+        Proof::ReturnFork(both) => {
+            check_fork(both, both[0].body.shares_a_process_with(&both[1].body))
+        }
     }?;
     Ok(Conviction { relay, batch, hop, proof: proof.clone() })
 }

@@ -56,10 +56,11 @@ impl Chain {
         Ok(sender)
     }
 
-    /// Fails with a fork if the chain holds another return of the same hop and boot id.
+    /// Fails with a fork if the chain holds another return of the same hop and process.
     pub fn compare_return(&self, other: &Signed<Return>) -> Result<(), BadTrail> {
         let forks = |held: &&Signed<Return>| {
-            (held.body.batch, held.body.boot) == (other.body.batch, other.body.boot)
+            held.body.batch == other.body.batch
+                && held.body.shares_a_process_with(&other.body)
                 && held.body != other.body
         };
         let Some(held) = self.returned(other.body.hop).filter(forks) else { return Ok(()) };

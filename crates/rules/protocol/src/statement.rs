@@ -62,6 +62,14 @@ pub struct Return {
     pub answers_out: Commitment,
 }
 
+impl Return {
+    /// Whether only one process can have signed both. A process seals only for the receipts that
+    /// it signed itself, so writing another boot id over the same receipt excuses nothing.
+    pub fn shares_a_process_with(&self, other: &Self) -> bool {
+        self.boot == other.boot || self.receipt == other.receipt
+    }
+}
+
 /// "I won't take this batch", or "I no longer have it." It costs the link, and nothing more.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refusal {

@@ -8,8 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bundle, Certified, Change, Delivery, Descriptor, Drain,
-    Epoch, Evidence, Hop, Owed, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing,
-    Trail, Verdict,
+    Epoch, Evidence, Hop, MailboxId, Owed, Progress, Proof, Receipt, Return, Roster, Round, Signed,
+    Slice, Standing, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -154,6 +154,18 @@ pub struct Answered {
     pub answer: Bytes,
     /// So that a phone hears of a new epoch or new keys without asking.
     pub status: Status,
+    /// The exit's return, if it lists a mailbox as failed.
+    pub outage: Option<Signed<Return>>,
+}
+
+impl Answered {
+    /// The mailboxes that failed, on the exit's word. A phone steers round them, so on its own
+    /// word an entry could choose for each phone where its next packet goes.
+    pub fn failed(&self, roster: &Roster) -> &[MailboxId] {
+        let exits = self.outage.as_ref().and_then(|outage| roster.check(outage).ok());
+        let place = (self.returned.body.batch, Hop::EXIT);
+        exits.filter(|one| (one.batch, one.hop) == place).map_or(&[], |one| &one.failed)
+    }
 }
 
 /// Why a request was turned down. Nothing was acknowledged.

@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | Omission | A receipt's input is hashed by a [`Pile`] from the very bytes that it peels, under the context and the key that the receipt names. The shuffle keeps all that peeled. The judge runs the same `peel`, and only on packets that open under one key |
 //! | Garbling | A return's `answers_in` is hashed by an [`AnswerSet`] from the very bytes that are sealed. The sealing follows the shuffle of the receipt that the return names, since one [`Pending`] holds both |
-//! | Fork | The boot id is drawn at [`Signer::open`], so only this value can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`] |
+//! | Fork | The boot id is drawn at [`Signer::open`], so only this value can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`], which no disk holds. So no later process signs a return that names the same receipt |
 //!
 //! Its other statements have other labels, and the judge reads none of them.
 //!

@@ -26,6 +26,8 @@ pub struct Cascade {
 pub enum Rule {
     /// A boot id is drawn afresh at each start.
     BootIds,
+    /// A process seals answers only for a receipt that it signed itself.
+    SealOwnOnly,
     /// A relay without its mix key refuses.
     KeyCheck,
     /// A statement is synced before it is sent.

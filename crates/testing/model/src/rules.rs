@@ -84,7 +84,11 @@ impl Cascade {
                 let refusal = Some(Said::Refusal).filter(unsent).map(|said| Step::Send(hop, said));
                 steps.extend(if refuses { refusal } else { Some(Step::Hold(hop, receipt)) });
             }
-        } else if relay.memory.returned.is_none() && !relay.late_start {
+        } else if let Some(Said::Receipt { boot, .. }) = relay.memory.receipt
+            && (boot == relay.boot || !self.keeps(Rule::SealOwnOnly))
+            && relay.memory.returned.is_none()
+            && !relay.late_start
+        {
             let answers: Vec<bool> = match hop == state.exit() {
                 true => vec![true],
                 // Answers are checked against their sender's receipt.

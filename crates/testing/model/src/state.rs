@@ -44,7 +44,7 @@ pub enum Said {
         input: bool,
         output: bool,
     },
-    /// Which of two answers it took, and which it gave.
+    /// The boot id of the receipt that it names, which of two answers it took, and which it gave.
     Return {
         boot: u8,
         taken: bool,

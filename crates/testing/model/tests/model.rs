@@ -35,6 +35,7 @@ fn five_hops_with_one_crash_keep_the_promises() {
 fn each_rule_is_needed() {
     for (rule, broken) in [
         (Rule::BootIds, NOT_EXPELLED),
+        (Rule::SealOwnOnly, NOT_EXPELLED),
         (Rule::KeyCheck, NOT_EXPELLED),
         (Rule::SyncFirst, NOT_DOUBLED),
         (Rule::RefuseAfterStart, NOT_DOUBLED),

@@ -238,8 +238,9 @@ impl Tries {
     }
 
     fn answer(&mut self, call: CallId, answered: Answered, io: &mut Io) {
-        let Answered { returned, path, answer, .. } = answered;
         let Some(one) = self.open.get_mut(&call) else { return };
+        let failed = answered.failed(&one.roster).to_vec();
+        let Answered { returned, path, answer, .. } = answered;
         one.next = Next::GiveUp;
         let Some((receipted, place)) = &one.accepted else { return };
         let placed = returned.body.receipt == receipted.digest
@@ -248,7 +249,7 @@ impl Tries {
         let batch = one.sent.batch;
         let checked = &mut self.checked.entry((batch.round, batch)).or_default().returned;
         if placed && (checked.as_ref() == Some(&returned) || one.is_by_entry(&returned)) {
-            let (failed, size) = (returned.body.failed.clone(), receipted.receipt.body.input.count);
+            let size = receipted.receipt.body.input.count;
             *checked = Some(returned);
             self.finish(call, Outcome::Answer { answer, failed, size }, io);
         }

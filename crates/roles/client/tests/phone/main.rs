@@ -7,4 +7,5 @@ mod cost;
 mod crowds;
 mod messages;
 mod rig;
+mod steering;
 mod view;

@@ -234,6 +234,14 @@ impl Worked {
         }
     }
 
+    /// The entry's return, set against one for this receipt with another boot id and failed list.
+    pub fn second_return(&self, receipt: Digest) -> Proof {
+        let first = self.chain.returned(Hop::ENTRY).unwrap().clone();
+        let (boot, failed) = (BootId::new([2; 16]), vec![MailboxId(1)]);
+        let second = Return { boot, receipt, failed, ..first.body.clone() };
+        Proof::ReturnFork(Box::new([first, Signed::new(second, self.relay(Hop::ENTRY))]))
+    }
+
     /// A hop's receipt, changed and signed again.
     pub fn resigned(&self, hop: Hop, change: impl FnOnce(&mut Receipt)) -> Signed<Receipt> {
         let mut receipt = self.chain.receipts()[hop.index()].body.clone();

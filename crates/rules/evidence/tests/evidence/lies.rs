@@ -138,3 +138,23 @@ fn a_neighbour_cannot_supply_half_of_a_fork() {
         }
     }
 }
+
+#[test]
+fn two_returns_for_one_receipt_are_a_fork_under_any_boot_ids() {
+    let worked = work(8, 4, None);
+    let proof = worked.second_return(worked.chain.receipts()[0].digest());
+    let conviction = judge(worked.roster.network, &proof).unwrap();
+    assert_eq!((conviction.relay(), conviction.lie()), (worked.relay(Hop::ENTRY).id(), Lie::Fork));
+    let Proof::ReturnFork(both) = proof else { unreachable!() };
+    assert!(worked.chain.compare_return(&both[1]).is_err());
+}
+
+#[test]
+fn a_relay_restored_from_an_old_disk_may_return_its_second_receipt() {
+    let worked = work(8, 4, None);
+    let second = worked.resigned(Hop::ENTRY, |one| one.boot = BootId::new([2; 16]));
+    let proof = worked.second_return(second.digest());
+    assert_eq!(judge(worked.roster.network, &proof), Err(BadClaim::Unrelated));
+    let Proof::ReturnFork(both) = proof else { unreachable!() };
+    assert!(worked.chain.compare_return(&both[1]).is_ok());
+}

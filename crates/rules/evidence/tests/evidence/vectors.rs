@@ -1,13 +1,15 @@
-//! `vectors/evidence.json`: stored exhibits that every later version, and any other
-//! implementation, must judge the same way.
+//! `vectors/evidence.json`, which version 0.1.0 made, and `vectors/proofs.json`: stored exhibits
+//! that every later version, and any other implementation, must judge the same way.
 
-use lanternwire_evidence::{Outcome, check_acceptance, check_verdict, judge, trace};
+use lanternwire_evidence::{Outcome, check_acceptance, check_verdict, judge};
 use lanternwire_protocol::*;
 use serde_json::{Value, json};
 
 use crate::cascade::{Cheat, work};
+use crate::two_keys::framing;
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/evidence.json");
+const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/evidence.json");
+const PROOFS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/proofs.json");
 
 fn result(network: &Network, exhibit: Exhibit) -> Option<String> {
     let lie = |one: &lanternwire_evidence::Conviction| {
@@ -37,66 +39,38 @@ fn unhex<T: borsh::BorshDeserialize>(text: &Value) -> T {
 
 #[test]
 fn stored_exhibits_are_judged_as_they_were() {
-    let stored: Value = serde_json::from_slice(&std::fs::read(FILE).unwrap()).unwrap();
-    let network = unhex::<SignedGenesis>(&stored["genesis"]).verify().unwrap();
-    let exhibits = stored["exhibits"].as_array().unwrap();
-    assert!(exhibits.len() >= 12);
-    for case in exhibits {
-        assert_eq!(
-            json!(result(&network, unhex(&case["bytes"]))),
-            case["result"],
-            "{}",
-            case["name"]
-        );
+    for file in [RELEASED, PROOFS] {
+        let stored: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+        let network = unhex::<SignedGenesis>(&stored["genesis"]).verify().unwrap();
+        let exhibits = stored["exhibits"].as_array().unwrap();
+        assert!(exhibits.len() >= 5);
+        for case in exhibits {
+            let judged = json!(result(&network, unhex(&case["bytes"])));
+            assert_eq!(judged, case["result"], "{}", case["name"]);
+        }
     }
 }
 
 #[test]
-#[ignore = "writes the vectors; run it only to add a new format version's"]
+#[ignore = "writes the vectors; run it only to add a case"]
 fn write_vectors() {
-    let hop = Hop::new(2).unwrap();
-    let [honest, dropped, garbled] =
-        [None, Some((hop, Cheat::Drop)), Some((hop, Cheat::GarbleInside))]
-            .map(|one| work(1, 5, one));
-    let directory = Box::new(honest.roster.certified().clone());
-    let receipt = |owner| Exhibit::Receipt {
-        directory: directory.clone(),
-        packet: honest.sent[0].digest(0),
-        acceptance: Box::new(honest.acceptance(owner)),
-    };
-    let verdict = |verdict| Exhibit::Verdict { directory: directory.clone(), verdict };
-    let pair = |boot| {
-        let other = dropped.resigned(hop, |one| one.boot = BootId([boot; 16]));
-        Box::new([honest.resigned(hop, |_| ()), other])
-    };
-    let Proof::Omission(mut framed) = dropped.proof() else { unreachable!() };
-    framed.opening.receipt = honest.resigned(hop, |_| ());
-    let Proof::Garbling(mut misplaced) = garbled.proof() else { unreachable!() };
-    misplaced.returned = honest.chain.returned(hop).unwrap().clone();
-    let notice = Notice { batch: *honest.chain.batch(), hop, missing: Owed::Return };
-    let stalled = |signer| honest.chain.stalled(Stall::Notice(Signed::new(notice.clone(), signer)));
+    let [honest, dropped] = [None, Some((Hop::EXIT, Cheat::Drop))].map(|one| work(1, 5, one));
+    let receipt = &honest.chain.receipts()[0];
+    let restored = honest.resigned(Hop::ENTRY, |one| one.boot = BootId::new([2; 16]));
     let cases = [
-        ("a receipt", receipt(0)),
-        ("another packet's receipt", receipt(1)),
-        ("an omission", Exhibit::Proof(dropped.proof())),
-        ("an omission set against a true receipt", Exhibit::Proof(Proof::Omission(framed))),
-        ("a garbled answer", Exhibit::Proof(garbled.proof())),
-        ("a garbled answer set against a true return", Exhibit::Proof(Proof::Garbling(misplaced))),
-        ("a fork", Exhibit::Proof(Proof::ReceiptFork(pair(1)))),
-        ("a fork across two boot ids", Exhibit::Proof(Proof::ReceiptFork(pair(2)))),
-        ("a doubled receipt", verdict(Verdict::Doubled(pair(2)))),
-        ("a delivery", verdict(trace(&honest.chain, &honest.sent[0]).unwrap())),
-        ("a failed slice", verdict(trace(&honest.chain, &honest.sent[3]).unwrap())),
-        ("a batch that came back", verdict(honest.chain.verdict().unwrap())),
-        ("a notice", verdict(stalled(honest.relay(hop)))),
-        ("a notice in another's name", verdict(stalled(honest.relay(Hop::ENTRY)))),
+        ("an omission with a bound secret", dropped.proof()),
+        ("a packet that opens under two keys", framing(&honest, receipt.body.boot)),
+        ("an unbound secret, under a boot id of format 1", framing(&honest, BootId([1; 16]))),
+        ("two returns for one receipt, under two boot ids", honest.second_return(receipt.digest())),
+        ("a return for each of two receipts", honest.second_return(restored.digest())),
     ];
     let network = &honest.coalition.network;
-    let exhibits = cases.map(|(name, exhibit)| {
+    let exhibits = cases.map(|(name, proof)| {
+        let exhibit = Exhibit::Proof(proof);
         let bytes = hex::encode(codec::encode(&exhibit));
         json!({ "name": name, "bytes": bytes, "result": result(network, exhibit) })
     });
     let all =
         json!({ "genesis": hex::encode(codec::encode(network.signed())), "exhibits": exhibits });
-    std::fs::write(FILE, serde_json::to_string_pretty(&all).unwrap() + "\n").unwrap();
+    std::fs::write(PROOFS, serde_json::to_string_pretty(&all).unwrap() + "\n").unwrap();
 }

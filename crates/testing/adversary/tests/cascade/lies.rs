@@ -172,13 +172,18 @@ fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_lin
     rig.assert_blame_stops_at(&[0]);
 }
 
+/// The entry only doubles a receipt. A later hop also sends a second return for its first one.
 #[test]
-fn a_feigned_restart_makes_no_neighbour_sign_twice_and_suspends_its_signer() {
+fn a_feigned_restart_makes_no_neighbour_sign_twice_and_removes_its_signer() {
     at_each(0..HOPS - 1, |hop| {
         let mut rig = Rig::with(hop as u64, short_epochs(), 10, 12);
         rig.corrupt_one(hop, FeignRestart);
-        let document = rig.next_document();
-        assert_eq!(document.record.suspended().collect::<Vec<_>>(), [rig.id(hop)]);
+        let record = &rig.next_document().record;
+        let removed: Vec<_> = match hop {
+            0 => record.suspended().collect(),
+            _ => record.expelled().collect(),
+        };
+        assert_eq!(removed, [rig.id(hop)]);
         rig.assert_blame_stops_at(&[hop]);
     });
 }
