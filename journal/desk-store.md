@@ -21,7 +21,4 @@ The store's key is sealed to a public key derived from each member's passphrase.
 member can replace it without anyone else's passphrase. During that, the staff file holds both keys,
 and a crash at any point leaves every file readable.
 
-Each reading key is the hash of the one before. Independent random keys would make every backup
-useless at the next rotation, and keys derived from the root could never be erased. The chain's
-price is that rotation doesn't shut out someone who has copied the desk. They would hold the root
-key too, so no rotation could.
+Reading keys have [a page of their own](reading-keys.md).

@@ -151,15 +151,15 @@ def test_no_altered_genesis_is_accepted():
 MESSAGES = load("messages")
 KEY, KEEP = MESSAGES["thread_key"], MESSAGES["keep_rounds"]
 NEWSROOM = MESSAGES["network"] + encode(MESSAGES["mailbox"], U16)
-READING_KEY = hpke.public_key(MESSAGES["reading_secret"])
+READING_KEY = hpke.x_wing_public_key(MESSAGES["reading_secret"])
 
 
 def unsealed(fragments):
     """What the desk finds inside a tip, padding included."""
     sealed = b"".join(fragment.piece.data for fragment in fragments)
-    dh = hpke.exchange(MESSAGES["reading_secret"], sealed[:32])
+    enc, info = sealed[: hpke.X_WING_ENC], messages.TIP_INFO + NEWSROOM
     assert messages.cut(sealed, MESSAGES["room_in"]) == fragments
-    return messages.tip_context(dh, sealed[:32], READING_KEY, NEWSROOM).open(sealed[32:])
+    return hpke.x_wing_recipient(MESSAGES["reading_secret"], enc, info).open(sealed[len(enc) :])
 
 
 def test_a_fresh_tip_holds_what_the_vectors_tip_does():
@@ -168,7 +168,7 @@ def test_a_fresh_tip_holds_what_the_vectors_tip_does():
     assert messages.find_nonce(KEY, NEWSROOM, MESSAGES["work_bits"]) == vector["nonce"]
     theirs = [decode(payload, messages.Payload) for payload in vector["payloads"]]
     assert theirs[0].name.hex() == vector["name"]
-    tip = messages.Tip(KEY, vector["nonce"], era, 0, None, vector["text"])
+    tip = messages.Tip(KEY, vector["nonce"], era, 0, [], vector["text"])
     ours = messages.seal_tip(tip, READING_KEY, NEWSROOM, MESSAGES["room_in"])
     assert unsealed(ours) == unsealed(theirs)
 

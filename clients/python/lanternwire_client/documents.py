@@ -178,7 +178,7 @@ class NewsroomCard:
     network: Bytes32
     mailbox: U16
     serial: U32
-    reading_key: Bytes32
+    reading_key: Annotated[bytes, 1216]
     lapses: U64
     work_bits: U8
     desks: list[Bytes32]

@@ -23,8 +23,9 @@ from .codec import (
     require,
 )
 
-MAX_TEXT, MAX_PIECES, MAX_WORK_BITS = 65536, 512, 28
+MAX_TEXT, MAX_PIECES, MAX_WORK_BITS, MAX_SEEN = 65536, 512, 28, 32
 ERAS, PERIOD_ROUNDS, OUTER_PERIODS = 7, 64, 128
+TIP_INFO = b"lanternwire/1/tip"
 
 
 @dataclass(frozen=True)
@@ -113,7 +114,7 @@ class Tip:
     nonce: U64
     era: U64
     number: U32
-    seen: Bytes16 | None
+    seen: list[Annotated[bytes, 4]]
     text: str
 
 
@@ -130,18 +131,11 @@ def find_nonce(key: bytes, newsroom: bytes, bits: int, start: int = 0) -> int:
     )
 
 
-def tip_context(dh: bytes, enc: bytes, reading_key: bytes, newsroom: bytes) -> hpke.Context:
-    require(dh != hpke.LOW_ORDER, "the newsroom's reading key has low order")
-    return hpke.x25519_context(dh, enc, reading_key, b"lanternwire/1/tip" + newsroom)
-
-
 def seal_tip(tip: Tip, reading_key: bytes, newsroom: bytes, room_in: int) -> list[Fragment]:
     size = len(tip.text.encode())
     require(0 < size <= MAX_TEXT, f"the text is {size} bytes long, and must be 1 to {MAX_TEXT}")
-    plain, secret = encode(tip), os.urandom(32)
-    plain += bytes(-(len(plain) + 48) % (room_in - 25))
-    enc = hpke.public_key(secret)
-    context = tip_context(hpke.exchange(secret, reading_key), enc, reading_key, newsroom)
+    plain, (enc, context) = encode(tip), hpke.x_wing_sender(reading_key, TIP_INFO + newsroom)
+    plain += bytes(-(len(plain) + len(enc) + 16) % (room_in - 25))
     return cut(enc + context.seal(plain), room_in)
 
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from .codec import U16, U32, U64, Bytes32, Invalid, encode, require
 from .messages import (
+    MAX_SEEN,
     Answer,
     Collector,
     Letter,
@@ -63,7 +64,7 @@ class Phone:
         newsroom = network.genesis.id + encode(thread.mailbox, U16)
         thread.nonce = find_nonce(thread.key, newsroom, card.body.work_bits, thread.nonce)
         era_length = era_rounds(network.params.keep_rounds)
-        seen = thread.replies[-1].id if thread.replies else None
+        seen = [reply.id[:4] for reply in thread.replies[-MAX_SEEN:]]
         tip = Tip(thread.key, thread.nonce, round // era_length, thread.tips, seen, text)
         fragments = seal_tip(tip, card.body.reading_key, newsroom, network.params.room_in)
         opens, thread.tips = thread.tips == 0, thread.tips + 1

@@ -163,6 +163,15 @@ fn carry_a_tip(it: &Coalition) {
     eventually("the desk shows it", || {
         passes(it.path(), &format!("{desk} list")).contains("hello")
     });
+
+    let second = desk.replace("--home desk", "--home second");
+    let init = format!("{second} init --genesis genesis.bin --key post/root.key");
+    assert!(fails(it.path(), &init).contains("already has a desk"));
+    passes(it.path(), &format!("{init} --take-over"));
+    passes(it.path(), &format!("{second} status"));
+    assert!(passes(it.path(), &format!("{desk} status")).contains("Another desk"));
+    passes(it.path(), &format!("{desk} take-over"));
+    assert!(!passes(it.path(), &format!("{desk} status")).contains("Another desk"));
 }
 
 fn audit(it: &Coalition) {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use lanternwire_crypto::{Identity, MixKey, Rng, Secret};
+use lanternwire_crypto::{HybridKey, Identity, Rng, Secret};
 use lanternwire_desk::{DeskKeys, Folder, Query, Service, Setup};
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Action, Input, Io, Machine, Peer};
@@ -34,7 +34,7 @@ const WORDS: &str = "the of and contract harbour minister signed before tender p
 #[derive(Default)]
 struct Filler {
     synced: usize,
-    reading_key: Option<MixKey>,
+    reading_key: Option<HybridKey>,
 }
 
 impl Machine for Filler {
@@ -44,7 +44,8 @@ impl Machine for Filler {
         match Talk::decode(&private) {
             Some(Talk::Synced(_)) => self.synced += 1,
             Some(Talk::Listing(listing)) => {
-                self.reading_key = listing.card.map(|card| card.body.reading_key)
+                self.reading_key =
+                    listing.papers.and_then(|papers| papers.card).map(|card| card.body.reading_key)
             }
             _ => {}
         }
@@ -143,7 +144,7 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<usize> {
     tell(Talk::List { id: 1, after: Cursor::default(), keys: None })?;
     wait(|| Ok(filler.with(|filler, _| filler.reading_key.is_some())?))?;
     let (mailbox, reading_key) =
-        (MailboxId(1), filler.with(|filler, _| filler.reading_key)?.ok_or("no card")?);
+        (MailboxId(1), filler.with(|filler, _| filler.reading_key.clone())?.ok_or("no card")?);
     let card = NewsroomCard {
         network: network.id(),
         mailbox,

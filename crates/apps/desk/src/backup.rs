@@ -1,13 +1,16 @@
-//! A desk in one file. It holds the folder's files as they are, still encrypted, so it opens with
-//! the passphrases of the day on which it was made.
+//! A desk in one file. It holds the folder's files, still encrypted, so it opens with the
+//! passphrases of the day on which it was made. Its settings also hold a recovery key, which the
+//! desk doesn't keep: see [`DeskKeys`](crate::DeskKeys).
 
 use std::path::Path;
 
 use lanternwire_crypto::Digest;
 use lanternwire_machine::{Disk, Io};
 use lanternwire_protocol::codec;
+use lanternwire_store::MemoryDisk;
 
 use crate::desk::{OWED, SETTINGS};
+use crate::vault::Vault;
 use crate::{Desk, Error, Login, service, staff, store};
 
 const LABEL: &str = "lanternwire/1/desk-backup";
@@ -18,11 +21,23 @@ impl Desk {
     /// It needs no room on the desk's disk. Call [`Desk::note_backup`] once it is safely written.
     pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
         self.check_admin(login)?;
+        let keys = self.inbox.keys_mut().back_up(io.rng);
+        self.note_keys();
         self.save(io).ok();
+        let (mut settings, mut own) = (self.settings.clone(), MemoryDisk::new());
+        settings.keys = keys;
+        // The oldest key is in the staff file, even while a change of keys waits for room.
+        let vault = Vault(self.vault.0.last().cloned().into_iter().collect());
+        vault.save(
+            SETTINGS,
+            &settings,
+            &mut Io { now: io.now, disk: &mut own, rng: io.rng, actions: io.actions },
+        )?;
         let mut files = Files::new();
         for name in io.disk.list()?.into_iter().filter(|name| belongs(name)) {
-            let len = io.disk.size(&name)?.unwrap_or(0);
-            files.push((name.clone(), io.disk.read(&name, 0, len as usize)?));
+            let disk: &mut dyn Disk = if name == SETTINGS { &mut own } else { io.disk };
+            let len = disk.size(&name)?.unwrap_or(0);
+            files.push((name.clone(), disk.read(&name, 0, len as usize)?));
         }
         // The staff file is restored last, so a restore that is cut short leaves no desk.
         files.sort_by_key(|(name, _)| name == staff::FILE);

@@ -271,12 +271,27 @@ impl Desk {
                         .filter(|one| one.id == *id && one.state == State::Queued)
                         .for_each(|one| one.state = State::Stored);
                 }
-                Event::KeysChanged => {
-                    (self.settings.keys, self.unsaved.settings) = (self.inbox.keys().clone(), true)
-                }
+                Event::KeysChanged => self.note_keys(),
+                Event::LettersLost => self.mend(),
             }
         }
         self.save(io)
+    }
+
+    pub(crate) fn note_keys(&mut self) {
+        self.settings.keys = self.inbox.keys().clone();
+        (self.settings.work_bits, self.unsaved.settings) = (self.inbox.work_bits(), true);
+    }
+
+    /// A thread's newest part goes first, since each call puts its replies ahead of the last's.
+    fn mend(&mut self) {
+        let mut threads: Vec<&Thread> = self.store.all().collect();
+        threads.sort_by_key(|thread| std::cmp::Reverse(thread.order));
+        for thread in threads {
+            let unseen = thread.messages.iter().filter(|one| one.state == State::Stored);
+            let unseen: Vec<_> = unseen.map(|one| (one.id, one.text.as_str())).collect();
+            self.inbox.mend(&thread.key, &unseen);
+        }
     }
 
     fn take_tip(&mut self, tip: &Shown) {
@@ -333,12 +348,8 @@ impl Desk {
                 folded: Default::default(),
             });
         };
-        if let Some(seen) = thread.messages.iter().position(|one| Some(one.id) == tip.seen) {
-            thread.messages[..=seen]
-                .iter_mut()
-                .filter(|one| !one.is_tip())
-                .for_each(|one| one.state = State::Seen);
-        }
+        let seen = thread.messages.iter_mut().filter(|one| !one.is_tip() && tip.seen.has(one.id));
+        seen.for_each(|one| one.state = State::Seen);
         thread.order = self.order;
         thread.add_tip(message, tip.number);
     }

@@ -16,6 +16,8 @@ pub(crate) const REACHING_ROUNDS: u64 = 4;
 #[serde(rename_all = "snake_case")]
 pub enum Line {
     DiskFailing,
+    /// New tips go to another desk.
+    Displaced,
     MailboxUnreachable,
     MailboxStalled,
     Fetching,
@@ -31,6 +33,7 @@ impl Desk {
         let canary = self.canary.report(inbox.round);
         let line = match canary {
             _ if self.unsaved.failing => Line::DiskFailing,
+            _ if inbox.displaced => Line::Displaced,
             _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
                 Line::MailboxUnreachable
             }
@@ -57,6 +60,15 @@ impl Desk {
                 "The disk is full or failing. New tips wait at the mailbox until there is room."
                     .into(),
             );
+        }
+        if self.inbox.summary().displaced {
+            warnings.push(format!(
+                "Another desk has the newsroom's key, and new tips go to it. Tips that wait and \
+                 can't be opened here: {}. If you know that desk, use it. If it is lost, restore \
+                 its backup or run `lanternwire desk take-over`. If you know of none, the root key \
+                 is stolen: take over, and ask the coalition to admit the newsroom under a new one.",
+                report.tips_shut
+            ));
         }
         if self.has_tried() && replicas_up < replicas {
             warnings.push(format!(

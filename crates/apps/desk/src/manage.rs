@@ -22,6 +22,8 @@ pub struct Report {
     pub replicas_up: usize,
     pub caught_up: bool,
     pub tips_waiting: usize,
+    /// Tips at the mailbox that this desk has no key for: another desk's, or junk.
+    pub tips_shut: usize,
     pub replies_queued: usize,
     pub canary: CanaryReport,
     pub reading_key: Option<u32>,
@@ -57,6 +59,7 @@ impl Desk {
             replicas_up: inbox.replicas_up,
             caught_up: inbox.caught_up,
             tips_waiting: inbox.tips_waiting,
+            tips_shut: inbox.tips_shut,
             replies_queued: self.queued.len(),
             canary,
             reading_key: inbox.card_serial,
@@ -98,6 +101,33 @@ impl Desk {
 
     pub fn rotate(&mut self, login: &Login) -> Result<(), Error> {
         self.check_admin(login).map(|()| self.inbox.rotate())
+    }
+
+    /// Rotates, to a key that no backup made so far will get.
+    pub fn cut_off_backups(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
+        self.check_admin(login)?;
+        self.change_keys(io, |new| {
+            new.keys.cut_off_backups();
+            new.backed_up = None;
+        })?;
+        self.rotate(login)
+    }
+
+    /// Has new tips come to this desk, in place of the other that gets them now.
+    pub fn take_over(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
+        self.check_admin(login)?;
+        self.change_keys(io, |new| new.keys.take_over())
+    }
+
+    fn change_keys(
+        &mut self,
+        io: &mut Io,
+        change: impl FnOnce(&mut Settings),
+    ) -> Result<(), Error> {
+        self.note_keys();
+        self.change_settings(io, change)?;
+        *self.inbox.keys_mut() = self.settings.keys.clone();
+        Ok(())
     }
 
     pub fn add_member(&mut self, login: &Login, member: Member, io: &mut Io) -> Result<(), Error> {

@@ -76,9 +76,10 @@ fn a_follow_up_shows_first_under_10_000_junk_tips_which_one_action_deletes() {
     for _ in 0..20 {
         let junk = |_| {
             let mut sender = office.rig.conversation();
-            office.rig.write(&mut sender, "junk").fragment(&office.rig.params, 0).unwrap()
+            let tip = office.rig.write(&mut sender, "junk");
+            office.rig.fragments(&tip)
         };
-        let flood: Vec<_> = (0..500).map(junk).collect();
+        let flood: Vec<_> = (0..500).flat_map(junk).collect();
         office.rig.ask(1, &flood).unwrap();
     }
     office.rig.world.start(office.desk).unwrap();
@@ -287,11 +288,7 @@ const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/fold
 
 #[test]
 fn the_store_of_version_one_still_opens() {
-    let mut disk = MemoryDisk::new();
-    for file in std::fs::read_dir(SAMPLE).unwrap().map(Result::unwrap) {
-        let bytes = std::fs::read(file.path()).unwrap();
-        disk.write(file.file_name().to_str().unwrap(), 0, &bytes).unwrap();
-    }
+    let mut disk = office::sample("desk");
     let (desk, ada) = on_disk(&mut disk, &mut Rig::new(Params::default()), |io| {
         Desk::unlock("Ada", PASSPHRASE, io).unwrap()
     });
@@ -320,6 +317,9 @@ mod desk {
 
     mod deletion;
     mod disks;
+    mod keys;
     mod line;
+    mod released;
+    mod replies;
     mod words;
 }

@@ -9,10 +9,13 @@ use rand::Rng as _;
 use sha2::Sha256;
 
 use crate::aead::{self, TAG_LEN};
-use crate::{MixKey, MixSecret, Offer, Rng, Secret};
+use crate::{HYBRID_ENC_LEN, HybridKey, HybridSecret, MixKey, MixSecret, Offer, Rng, Secret};
 
 /// What [`seal`] adds to a plaintext: the ephemeral value before it and the tag after it.
 pub const OVERHEAD: usize = 32 + TAG_LEN;
+
+/// What [`seal_hybrid`] adds.
+pub const HYBRID_OVERHEAD: usize = HYBRID_ENC_LEN + TAG_LEN;
 
 /// Seals one message to an X25519 key. Nobody can open what is sealed to a key of low order.
 pub fn seal(recipient: &MixKey, info: &[u8], plain: &[u8], rng: &mut Rng) -> Vec<u8> {
@@ -36,6 +39,21 @@ pub fn open(secret: &MixSecret, info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         &enc,
         &secret.public(),
     ));
+    aead::open(&context.key.0, &context.nonce, &[], body)
+}
+
+/// Seals one message to an X-Wing key.
+pub fn seal_hybrid(recipient: &HybridKey, info: &[u8], plain: &[u8], rng: &mut Rng) -> Vec<u8> {
+    let offer = Offer::new(&Secret(rng.random()), &recipient.curve());
+    let (enc, shared) = recipient.encapsulate(&Secret(rng.random()), &offer);
+    let context = Schedule::new(Kem::XWing, info).context(&shared);
+    [&enc[..], &aead::seal(&context.key.0, &context.nonce, &[], plain)].concat()
+}
+
+pub fn open_hybrid(secret: &HybridSecret, info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+    let (enc, body) = sealed.split_first_chunk()?;
+    let shared = secret.decapsulate(enc, &secret.curve().agree(&HybridSecret::peer(enc)));
+    let context = Schedule::new(Kem::XWing, info).context(&shared);
     aead::open(&context.key.0, &context.nonce, &[], body)
 }
 

@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
+use lanternwire_crypto::Rng;
 use lanternwire_desk::{DeskKeys, Setup};
 use lanternwire_founding::Coalition;
+use rand::SeedableRng;
 use serde_json::Value;
 
 use super::fleet::Fleet;
@@ -27,7 +29,7 @@ impl Desk {
         let setup = Setup {
             network: coalition.network.clone(),
             directory: None,
-            keys: DeskKeys::from_root(&coalition.newsrooms[0].root),
+            keys: DeskKeys::generate(&coalition.newsrooms[0].root, &mut Rng::from_os_rng()),
             work_bits: WORK_BITS,
         };
         lanternwire_desk::create(&desk.home, setup, NAME, &desk.passphrase)?;

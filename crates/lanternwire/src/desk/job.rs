@@ -35,7 +35,8 @@ pub enum Action {
     Export(Vec<String>, Format),
     Status,
     Set(Option<u32>, Option<u8>),
-    Rotate,
+    Rotate(bool),
+    TakeOver,
     AddStaff(Member),
     RemoveStaff(String),
     Backup,
@@ -82,16 +83,17 @@ impl Action {
             }
         };
         let mut reached = service.settle(patience, progress)?;
-        let needs_mailbox = matches!(self, Self::Reply(..) | Self::Rotate);
+        let needs_mailbox = matches!(self, Self::Reply(..) | Self::Rotate(_) | Self::TakeOver);
         let lists = matches!(self, Self::List(_));
         let who = login.clone();
         let (mut output, reply) =
             service.with(move |desk, io| self.perform(desk, &who, json, io))?;
         reached = reached && service.settle(patience, progress)?;
         let who = login.clone();
-        let disk_failing =
-            service.with(move |desk, _| desk.report(&who))?.line == Line::DiskFailing;
-        let mut waits = needs_mailbox && !reached;
+        let line = service.with(move |desk, _| desk.report(&who))?.line;
+        let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
+        let rotates = needs_mailbox && reply.is_none();
+        let mut waits = (needs_mailbox && !reached) || (rotates && displaced);
         if let Some(thread) = reply {
             let view = service.with(move |desk, _| desk.thread(&login, thread))?;
             let queued = view.messages.iter().any(|one| one.state == State::Queued);
@@ -105,6 +107,7 @@ impl Action {
         }
         let warning = match disk_failing {
             true => Some("the desk's disk is full or failing, so new tips wait at the mailbox".into()),
+            false if displaced => Some("another desk gets the newsroom's new tips; see `desk status`".into()),
             false => (!reached).then(|| format!(
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
@@ -114,7 +117,7 @@ impl Action {
                 Some("that is saved here, and reaches the mailbox when the desk next does")
             }
             (true, None) => Some(
-                "the new key may not be published; check with `status`, and rotate again if need be",
+                "the new key may not be published; check with `status`, and try again if need be",
             ),
             (false, _) => (lists && disk_failing)
                 .then_some("that list may lack some; make room, and list again"),
@@ -186,7 +189,12 @@ impl Action {
                 let text = if past.total() > 0 { gone("Deleted", &past) } else { "Done.".into() };
                 say(json, &json!({ "done": true, "deleted": past.total() }), text)
             }
-            Self::Rotate => desk.rotate(login).map(done)?,
+            Self::Rotate(false) => desk.rotate(login).map(done)?,
+            Self::Rotate(true) => {
+                desk.cut_off_backups(login, io)?;
+                say(json, &json!({ "done": true }), "Done. Now make a new backup.".into())
+            }
+            Self::TakeOver => desk.take_over(login, io).map(done)?,
             Self::AddStaff(member) => desk.add_member(login, member, io).map(done)?,
             Self::RemoveStaff(name) => desk.remove_member(login, &name, io).map(done)?,
             Self::Backup => desk.backup(login, io)?,
@@ -246,6 +254,7 @@ fn status(report: &Report) -> String {
         ("Mailbox", format!("{} of {} replicas answer", report.replicas_up, report.replicas)),
         ("Canary", report.canary.to_string()),
         ("Threads", format!("{}, kept for {} days", report.threads, report.retention_days)),
+        ("Tips it can't open", report.tips_shut.to_string()),
         ("Replies queued", report.replies_queued.to_string()),
         ("Reading key until", day(report.reading_key_lapses, "unknown")),
         ("Mailbox keys until", day(report.mailbox_keys_until, "unknown")),

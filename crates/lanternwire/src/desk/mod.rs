@@ -2,6 +2,7 @@
 
 mod job;
 mod socket;
+mod witnesses;
 
 use std::io::{ErrorKind, Write as _};
 use std::net::SocketAddr;
@@ -15,15 +16,18 @@ use lanternwire_desk::{
     Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Member, Query, Service, Setup,
 };
 use lanternwire_node::files;
-use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Network, Roster};
 use rand::SeedableRng;
 
 use self::job::{Action, Job};
+use self::witnesses::{has_a_desk, newest_directory};
 use crate::typed::{Passphrase, Text};
 
 /// How long a starting server waits for a command that has the desk open.
 const LONGEST_COMMAND: Duration = Duration::from_secs(300);
+
+const HAS_A_DESK: &str = "this newsroom already has a desk, and only one can get its tips. To move \
+    it, use `desk backup` there and `desk restore` here. If it is lost with all its backups, add \
+    --take-over: the tips that wait for it can't then be opened";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -61,6 +65,9 @@ enum Command {
         /// A first contact costs its sender 2 to this power hashes
         #[arg(long, default_value_t = DEFAULT_WORK_BITS)]
         work_bits: u8,
+        /// The newsroom has a desk already: take new tips away from it
+        #[arg(long)]
+        take_over: bool,
     },
     /// Serve the desk's pages on loopback, and print their address
     Serve {
@@ -143,7 +150,13 @@ enum Command {
         work_bits: Option<u8>,
     },
     /// Replace the reading key now. Tips sealed to the old one still open
-    Rotate,
+    Rotate {
+        /// Keep the new key, and all later ones, from every backup made so far
+        #[arg(long)]
+        cut_off_backups: bool,
+    },
+    /// Have new tips come to this desk, in place of another that has the newsroom's root key
+    TakeOver,
     /// Add a colleague
     AddStaff {
         colleague: String,
@@ -175,11 +188,16 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let Self { home, name, json, timeout, passphrase, command } = self;
         let (action, file) = match command {
-            Command::Init { genesis, key, work_bits } => {
+            Command::Init { genesis, key, work_bits, take_over } => {
                 let (network, root) = (files::read_genesis(&genesis)?, files::read_identity(&key)?);
                 let founding = network.newsrooms.iter().any(|one| one.root == root.id());
                 let directory = if founding { None } else { Some(newest_directory(&network)?) };
-                let keys = DeskKeys::generate(&root, &mut Rng::from_os_rng());
+                let mut keys = DeskKeys::generate(&root, &mut Rng::from_os_rng());
+                if take_over {
+                    keys.take_over();
+                } else {
+                    ensure!(!has_a_desk(&network, root.id()), HAS_A_DESK);
+                }
                 let (setup, name) = (
                     Setup { network, directory, keys, work_bits },
                     name.as_deref().unwrap_or("editor"),
@@ -270,7 +288,8 @@ impl Command {
             Self::Export { threads, format } => Action::Export(threads, format),
             Self::Status => Action::Status,
             Self::Set { retention_days, work_bits } => Action::Set(retention_days, work_bits),
-            Self::Rotate => Action::Rotate,
+            Self::Rotate { cut_off_backups } => Action::Rotate(cut_off_backups),
+            Self::TakeOver => Action::TakeOver,
             Self::AddStaff { colleague, admin, their_passphrase_file } => {
                 let passphrase = match their_passphrase_file {
                     Some(file) => files::read_text(&file)?,
@@ -328,22 +347,4 @@ fn unlock_when_free(service: &Service, name: &str, passphrase: &str) -> Result<(
         warning.take().inspect(|warning| eprintln!("lanternwire: {warning}"));
         std::thread::sleep(Duration::from_millis(50));
     }
-}
-
-/// For a newsroom that was admitted after the genesis.
-fn newest_directory(network: &Network) -> Result<Roster> {
-    let ask = |seat: &lanternwire_protocol::Signed<lanternwire_protocol::Seat>| {
-        let (witness, patience) = (seat.body.witness_address.public(), Duration::from_secs(5));
-        match lanternwire_node::ask(&witness, &Request::Directory(None), patience) {
-            Ok(Response::Directory(certified)) => certified.verify(network).ok(),
-            _ => None,
-        }
-    };
-    let newest = network
-        .seats
-        .iter()
-        .filter_map(ask)
-        .take(network.some_honest())
-        .max_by_key(|roster| roster.epoch);
-    newest.context("that key is no founding newsroom's, and no witness answered to say whether it joined later; check the key file and the connection")
 }

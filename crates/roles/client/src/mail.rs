@@ -229,7 +229,7 @@ impl Mail {
         }
     }
 
-    /// The fragment or poll that has been due longest, among those whose mailbox is within reach.
+    /// The fragment, or else the poll, that has been due longest and whose mailbox is within reach.
     /// A conversation's first fragment goes ahead of them all.
     pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
@@ -241,7 +241,9 @@ impl Mail {
                 && matches!(purpose, Purpose::Fragment { number: 0, index: 0, .. })
         };
         let due = turns.filter(|(due, ..)| *due <= cx.round);
-        let (_, id, purpose) = due.min_by_key(|(due, id, purpose)| (!opens(id, purpose), *due))?;
+        let (_, id, purpose) = due.min_by_key(|(due, id, purpose)| {
+            (!opens(id, purpose), matches!(purpose, Purpose::Poll(_)), *due)
+        })?;
         if !opens(&id, &purpose) && !cx.rng.random_bool(cx.pace) {
             return None;
         }

@@ -107,7 +107,7 @@ impl View {
             keys: KeyRing::default(),
             rosters,
             reachable: (None, Vec::new()),
-            stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION)?,
+            stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten(),
             keys_digest: [0; 8],
             other_keys: 0,
             errands: Errands::new(first_call),

@@ -5,13 +5,17 @@
 use std::collections::VecDeque;
 
 use lanternwire_machine::{Duration, Io, NodeId, Steady};
+use lanternwire_mailbox::papers::Papers;
 use lanternwire_mailbox::record::{Key, TipKey};
 use lanternwire_mailbox::talk::{Cursor, Listing, MAX_WANTED, Talk};
-use lanternwire_protocol::{NewsroomCard, Params, Round, Signed};
+use lanternwire_protocol::{Params, Round};
 use rand::Rng as _;
 
 /// The tips that one replica may have listed and not delivered. A replica holds no more.
 const MAX_LISTED: usize = 8_000_000;
+
+/// A replica counts as up for this many rounds after its last listing.
+pub(crate) const UP_ROUNDS: u64 = 4;
 
 pub(crate) struct Feed {
     pub(crate) replica: NodeId,
@@ -28,8 +32,8 @@ pub(crate) struct Feed {
     /// The last round that it says witnesses have confirmed.
     pub(crate) confirmed: Round,
     pub(crate) periods: Vec<u64>,
-    pub(crate) card: Option<Signed<NewsroomCard>>,
-    /// Whether `periods` and `card` have been reported since they were last acted on.
+    pub(crate) papers: Papers,
+    /// Whether `periods` and `papers` have been reported since they were last acted on.
     pub(crate) reported: bool,
 }
 
@@ -58,7 +62,7 @@ impl Feed {
             heard: None,
             confirmed: Round(0),
             periods: Vec::new(),
-            card: None,
+            papers: Papers::default(),
             reported: false,
         }
     }
@@ -80,7 +84,8 @@ impl Feed {
                     (Talk::Fetch { id, wanted: wanted.collect() }, params.round())
                 }
                 Step::Listing(id) => {
-                    (Talk::List { id, after: self.cursor, keys: None }, params.round() / 4)
+                    let keys = Some(self.papers.digest());
+                    (Talk::List { id, after: self.cursor, keys }, params.round() / 4)
                 }
                 Step::Resting | Step::Ready => unreachable!("it has just begun to list"),
             };
@@ -94,6 +99,11 @@ impl Feed {
         matches!(self.step, Step::Listing(id) if id == listing.id) && self.wanted.len() < MAX_LISTED
     }
 
+    /// Whether the replica is listing everything again, as it does after any start or loss.
+    pub(crate) fn starts_over(&self, listing: &Listing) -> bool {
+        listing.next.run != self.cursor.run
+    }
+
     /// `may_fetch` is false until the desk knows what it has shown before.
     pub(crate) fn take_listing(
         &mut self,
@@ -102,15 +112,29 @@ impl Feed {
         params: &Params,
         now: Steady,
     ) {
+        self.listed &= !self.starts_over(&listing);
         (self.cursor, self.heard) = (listing.next, Some((listing.now, now)));
         self.confirmed = listing.confirmed;
-        (self.periods, self.card, self.reported) = (listing.periods, listing.card, true);
+        (self.periods, self.reported) = (listing.periods, true);
+        if let Some(papers) = listing.papers {
+            self.papers = papers;
+        }
         self.listed |= listing.caught_up && !listing.more;
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
             (false, true) => (Step::Ready, now + params.round()),
             (false, false) => (Step::Resting, now + params.round() / 8),
         };
+    }
+
+    /// Has everything listed again.
+    pub(crate) fn rewind(&mut self, now: Steady) {
+        (self.cursor, self.fetched) = Default::default();
+        (self.step, self.due, self.listed) = (Step::Resting, now, false);
+    }
+
+    pub(crate) fn is_up(&self, params: &Params, now: Steady) -> bool {
+        self.heard.is_some_and(|(_, at)| now - at < params.rounds(UP_ROUNDS))
     }
 
     pub(crate) fn is_ready(&self) -> bool {

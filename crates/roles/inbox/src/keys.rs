@@ -1,30 +1,42 @@
 //! A newsroom's secrets.
 //!
-//! Each reading key is the hash of the one before. So a backup of any age can reach the present
-//! key, and a desk that is seized can't reach those that it has erased.
+//! Each card has a reading key drawn at random, so a copy of the desk opens no tip that is sealed
+//! to a later card. A backup still does: it alone holds a recovery key, to which the desk seals its
+//! spare keys with each new card.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, Identity, MixKey, MixSecret, Rng, Secret};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Identity, MixSecret, Rng, Secret, hpke};
 use lanternwire_follower::Confirmed;
-use lanternwire_message::MessageId;
-use lanternwire_protocol::Round;
+use lanternwire_mailbox::papers::Spares;
+use lanternwire_message::{MessageId, Tip};
+use lanternwire_protocol::{MailboxId, NewsroomCard, Round, codec};
 use rand::Rng as _;
+use zeroize::Zeroizing;
 
-/// The most rotations that a backup can be behind.
-const MAX_STEPS: u32 = 10_000;
+use crate::reading::{Hybrid, Opener, ReadingKey, Terms};
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+const SPARES: &[u8] = b"lanternwire/1/spare-keys";
+
+/// The most cards by which a backup of version 1 can be behind its desk's last.
+const VERSION_1_STEPS: usize = 24;
+
+#[derive(Clone, Debug)]
 pub struct DeskKeys {
     root: Secret,
-    /// Oldest first, with consecutive serials, and never empty.
-    reading: Vec<ReadingKey>,
+    ring: Ring,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-struct ReadingKey {
-    serial: u32,
-    secret: MixSecret,
-    lapses: Round,
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+struct Ring {
+    /// Oldest first.
+    reading: Vec<ReadingKey>,
+    /// The public half of each backup's recovery key, oldest first.
+    backups: Vec<HybridKey>,
+    /// Stands for all the backups of version 1, until a newer one is made.
+    version_1_backups: Option<HybridKey>,
+    /// In a backup, and in a desk made from one until it has the newsroom's present keys.
+    recovery: Vec<Secret>,
+    taking_over: bool,
 }
 
 /// What a desk tells its future self about a tip.
@@ -37,18 +49,21 @@ pub(crate) enum Mark {
 impl DeskKeys {
     /// Keys whose loss loses the tips in the mailbox, and whose erasure is final.
     pub fn generate(root: &Identity, rng: &mut Rng) -> Self {
-        Self::starting(root, rng.random())
+        let reading = vec![ReadingKey::new(Secret(rng.random()))];
+        Self { root: Secret(*root.seed()), ring: Ring { reading, ..Ring::default() } }
     }
 
-    /// Keys that the root alone restores, so none is ever really erased. For demos and tests.
+    /// Keys that the root alone restores, as if it were a backup. For tests.
     pub fn from_root(root: &Identity) -> Self {
-        Self::starting(root, Digest::of("lanternwire/1/first-reading-key", &[root.seed()]).0)
-    }
-
-    fn starting(root: &Identity, first: [u8; 32]) -> Self {
-        let first =
-            ReadingKey { serial: 0, secret: MixSecret::from_bytes(first), lapses: Round(0) };
-        Self { root: Secret(*root.seed()), reading: vec![first] }
+        let derive = |label| Secret(Digest::of(label, &[root.seed()]).0);
+        let recovery = derive("lanternwire/1/root-recovery-key");
+        let ring = Ring {
+            reading: vec![ReadingKey::new(derive("lanternwire/1/first-reading-key"))],
+            backups: vec![public(&recovery)],
+            recovery: vec![recovery],
+            ..Ring::default()
+        };
+        Self { root: Secret(*root.seed()), ring }
     }
 
     /// Signs the card and the mailbox's keys, and names the desk on its links.
@@ -56,44 +71,156 @@ impl DeskKeys {
         Identity::from_seed(self.root.0)
     }
 
-    pub(crate) fn newest(&self) -> (u32, MixKey) {
-        let newest = self.reading.last().expect("there is always a reading key");
-        (newest.serial, newest.secret.public())
+    /// The keys to put in a new backup, which will be able to follow this desk's later ones.
+    pub fn back_up(&mut self, rng: &mut Rng) -> Self {
+        let (recovery, ring) = (Secret(rng.random()), &mut self.ring);
+        ring.version_1_backups = None;
+        ring.backups.push(public(&recovery));
+        ring.backups.drain(..ring.backups.len().saturating_sub(Spares::MAX_BACKUPS));
+        let mut copy = self.clone();
+        copy.ring.recovery.push(recovery);
+        copy.ring.taking_over = false;
+        copy
     }
 
-    /// Newest first.
-    pub(crate) fn secrets(&self) -> impl Iterator<Item = &MixSecret> {
-        self.reading.iter().rev().map(|key| &key.secret)
+    /// No backup made so far will get any later key.
+    pub fn cut_off_backups(&mut self) {
+        (self.ring.backups, self.ring.version_1_backups) = Default::default();
     }
 
-    /// Steps forward to `serial`, whose card lapses in `lapses`.
-    pub(crate) fn advance(&mut self, serial: u32, lapses: Round) {
-        for _ in 0..serial.saturating_sub(self.newest().0).min(MAX_STEPS) {
-            let last = self.reading.last().expect("there is always a reading key");
-            let next = Digest::of("lanternwire/1/next-reading-key", &[last.secret.as_bytes()]);
-            self.reading.push(ReadingKey {
-                serial: last.serial + 1,
-                secret: MixSecret::from_bytes(next.0),
-                lapses,
-            });
+    /// Lets the desk replace another desk's card, until it has seen its own at the mailbox.
+    pub fn take_over(&mut self) {
+        self.ring.taking_over = true;
+    }
+
+    pub(crate) fn is_taking_over(&self) -> bool {
+        self.ring.taking_over
+    }
+
+    /// Call when the mailbox has this desk's card. Returns whether that changes anything.
+    pub(crate) fn settle(&mut self) -> bool {
+        let recovered = !std::mem::take(&mut self.ring.recovery).is_empty();
+        std::mem::take(&mut self.ring.taking_over) || recovered
+    }
+
+    pub(crate) fn holds(&self, key: &HybridKey) -> bool {
+        self.ring.reading.iter().any(|held| held.public().as_ref() == Some(key))
+    }
+
+    /// Notes what the card says, if this copy of the desk is older than its first card.
+    pub(crate) fn note(&mut self, card: &NewsroomCard) -> bool {
+        let unused = self.ring.reading.last_mut().filter(|key| key.terms.is_none());
+        let key = unused.filter(|key| key.public().as_ref() == Some(&card.reading_key));
+        let terms = Terms { lapses: card.lapses, work_bits: card.work_bits };
+        key.map(|key| key.terms = Some(terms)).is_some()
+    }
+
+    /// The tip, and the least work that its phone can have been asked for.
+    pub(crate) fn open(
+        &self,
+        network: &Digest,
+        mailbox: MailboxId,
+        sealed: &[u8],
+    ) -> Option<(Tip, u8)> {
+        self.ring.reading.iter().rev().find_map(|key| {
+            let asked = key.terms.map_or(0, |terms| terms.work_bits);
+            Some((key.open(network, mailbox, sealed)?, asked))
+        })
+    }
+
+    /// The key for a new card. The first was drawn with the desk, so that every copy has it.
+    pub(crate) fn issue(&mut self, lapses: Round, work_bits: u8, rng: &mut Rng) -> HybridKey {
+        let reading = &mut self.ring.reading;
+        let unused = |key: &ReadingKey| key.terms.is_none() && key.public().is_some();
+        if !reading.last().is_some_and(unused) {
+            reading.push(ReadingKey::new(Secret(rng.random())));
         }
-        for key in
-            self.reading.iter_mut().filter(|key| key.serial == serial || key.lapses == Round(0))
-        {
-            key.lapses = key.lapses.max(lapses);
+        for key in reading.iter_mut() {
+            key.terms.get_or_insert(Terms { lapses, work_bits });
         }
+        reading.last().and_then(ReadingKey::public).expect("it was just made or checked")
     }
 
-    /// Erases the keys that lapsed over `rounds` ago, but never the newest. Says whether any went.
+    /// Every reading key, sealed to each backup.
+    pub(crate) fn spares(&self, rng: &mut Rng) -> Vec<Vec<u8>> {
+        let plain = Zeroizing::new(codec::bare(&self.ring.reading));
+        let backups = self.ring.version_1_backups.iter().chain(&self.ring.backups);
+        backups.map(|backup| hpke::seal_hybrid(backup, SPARES, &plain, rng)).collect()
+    }
+
+    /// Takes the keys that were left for the backup which this desk came from, if any were.
+    pub(crate) fn recover(&mut self, spares: &Spares) -> bool {
+        let plain = self.ring.recovery.iter().rev().find_map(|seed| {
+            let key = Hybrid::new(seed.clone()).secret;
+            spares.sealed.iter().find_map(|sealed| hpke::open_hybrid(&key, SPARES, sealed))
+        });
+        let left = plain.and_then(|plain| borsh::from_slice(&Zeroizing::new(plain)).ok());
+        let Some(left): Option<Vec<ReadingKey>> = left else { return false };
+        let reading = &mut self.ring.reading;
+        // A key that has been on no card which the lost desk remembered has no use left.
+        reading.retain(|key| key.terms.is_some() && !left.iter().any(|one| one.is_same(key)));
+        reading.extend(left);
+        true
+    }
+
+    /// Erases the keys whose cards lapsed over `rounds` ago. Says whether any went.
     pub(crate) fn erase(&mut self, now: Confirmed, rounds: u64) -> bool {
-        let older = &self.reading[..self.reading.len() - 1];
-        let lapsed = older.iter().take_while(|key| key.lapses < now.ago(rounds)).count();
-        self.reading.drain(..lapsed).count() > 0
+        // The last stays, or a desk that had been away would take its own card for another's.
+        let (reading, oldest) = (&mut self.ring.reading, now.ago(rounds));
+        let lapsed = |key: &mut ReadingKey| key.terms.is_some_and(|terms| terms.lapses < oldest);
+        reading.extract_if(..reading.len().saturating_sub(1), lapsed).count() > 0
     }
 
     /// Keyed, so that a broken replica can't make a new tip pass for an old one.
     pub(crate) fn mark(&self, mark: Mark, tip: MessageId) -> MessageId {
         let digest = Digest::of("lanternwire/1/mark", &[&self.root.0, &[mark as u8], &tip.0]);
         MessageId(*digest.0.first_chunk().expect("16 of 32"))
+    }
+}
+
+impl Ring {
+    /// In version 1 each key was the hash of the one before. These may be a backup's, so they step
+    /// on to those that its desk may have reached. Each gives a recovery key, and a desk seals its
+    /// spares to that of the newest key it had, which its backups can reach too.
+    fn from_version_1(held: Vec<(u32, MixSecret, Round)>) -> Self {
+        let derive = |label, key: &MixSecret| Digest::of(label, &[key.as_bytes()]).0;
+        let next = |key: &MixSecret| {
+            Some(MixSecret::from_bytes(derive("lanternwire/1/next-reading-key", key)))
+        };
+        let mut keys: Vec<MixSecret> = held.into_iter().map(|(_, key, _)| key).collect();
+        let newest: Vec<_> =
+            std::iter::successors(keys.pop(), next).take(1 + VERSION_1_STEPS).collect();
+        let recovery: Vec<Secret> =
+            newest.iter().map(|key| Secret(derive("lanternwire/1/recovery-key", key))).collect();
+        let kept = |key| ReadingKey { opener: Opener::Version1(key), terms: None };
+        Self {
+            reading: keys.into_iter().chain(newest).map(kept).collect(),
+            version_1_backups: recovery.first().map(public),
+            recovery,
+            ..Self::default()
+        }
+    }
+}
+
+fn public(recovery: &Secret) -> HybridKey {
+    HybridSecret::from_seed(recovery.0).public()
+}
+
+/// Version 1 stored the root and a list of keys that was never empty. An empty one now says that
+/// the ring follows.
+impl BorshSerialize for DeskKeys {
+    fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
+        (&self.root, 0u32, &self.ring).serialize(to)
+    }
+}
+
+impl BorshDeserialize for DeskKeys {
+    fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
+        let (root, held): (Secret, Vec<_>) = BorshDeserialize::deserialize_reader(from)?;
+        let ring = match held.is_empty() {
+            true => Ring::deserialize_reader(from)?,
+            false => Ring::from_version_1(held),
+        };
+        Ok(Self { root, ring })
     }
 }

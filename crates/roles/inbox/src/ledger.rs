@@ -1,9 +1,9 @@
 //! What the desk remembers on its own disk: names only, with no text and no key.
 //!
-//! It saves work and nothing more. The mailboxes hold all that it does, so it may be lost, old or
-//! unwritable without a tip being lost or shown twice.
+//! It may be lost, old or unwritable without a tip being lost or shown twice, since the mailboxes
+//! hold all that it does. When they lose a letter instead, it is how the desk knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
@@ -18,6 +18,8 @@ const FILE: &str = "ledger";
 pub(crate) struct Ledger {
     journal: Journal<Entry>,
     names: BTreeMap<Name, Era>,
+    /// How many of the names are [`Name::Shut`].
+    shut: usize,
     unsaved: Entry,
     cursors: BTreeMap<NodeId, Cursor>,
     /// The newest era in each segment.
@@ -28,12 +30,28 @@ pub(crate) struct Ledger {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Name {
-    /// A tip that the desk's owner has taken, or that can't be read.
+    /// A tip that the desk's owner has taken, or that has expired.
     Taken(MessageId),
     /// A mark that a replica has listed.
     Mark(MessageId),
     /// A slot, and the place in the directory of a replica that has filled it.
     Slot(MessageId, u8),
+    /// A slot that a phone may have read, so that no later letter can go in it.
+    Filled(MessageId, Content),
+    /// A tip that none of this desk's keys opens.
+    Shut(MessageId),
+    /// Only in the journal: it cancels this replica's earlier [`Name::Slot`]s.
+    Relisting(u8),
+    /// Only in the journal: it cancels every earlier [`Name::Shut`].
+    Reopening,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Content {
+    NoReply,
+    Reply(MessageId),
+    /// An earlier copy of the desk posted it.
+    Unknown,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -65,10 +83,16 @@ impl Ledger {
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let journal = Journal::open(disk, FILE, 1, |at, entry: Entry| {
             note(&mut segments, at.segment, &entry);
-            names.extend(entry.names);
+            for (name, era) in entry.names {
+                match name {
+                    Name::Relisting(_) | Name::Reopening => cancel(&mut names, name),
+                    name => _ = names.insert(name, era),
+                }
+            }
             cursors = entry.cursors;
         })?;
-        Ok(Self { journal, names, unsaved: Entry::default(), cursors, segments, expired: None })
+        let (shut, unsaved) = (count_shut(&names), Entry::default());
+        Ok(Self { journal, names, shut, unsaved, cursors, segments, expired: None })
     }
 
     pub(crate) fn cursor(&self, replica: NodeId) -> Cursor {
@@ -79,13 +103,73 @@ impl Ledger {
         self.names.contains_key(&name)
     }
 
+    /// Whether a tip needs no fetching.
+    pub(crate) fn has_fetched(&self, tip: MessageId) -> bool {
+        self.has(Name::Taken(tip)) || self.has(Name::Shut(tip))
+    }
+
+    pub(crate) fn shut(&self) -> usize {
+        self.shut
+    }
+
     pub(crate) fn holders(&self, slot: MessageId) -> usize {
         self.names.range(Name::Slot(slot, 0)..=Name::Slot(slot, u8::MAX)).count()
     }
 
+    /// All that a filled slot has held. A phone may get any one of its parcels.
+    pub(crate) fn contents(&self, slot: MessageId) -> impl Iterator<Item = Content> {
+        let all = Name::Filled(slot, Content::NoReply)..=Name::Filled(slot, Content::Unknown);
+        self.names.range(all).filter_map(|(name, _)| match name {
+            Name::Filled(_, content) => Some(*content),
+            _ => None,
+        })
+    }
+
+    /// Whether a slot is on `copies` replicas, or once was.
+    pub(crate) fn is_filled(&self, slot: MessageId, copies: usize) -> bool {
+        self.holders(slot) >= copies || self.contents(slot).next().is_some()
+    }
+
+    /// Stops believing that a replica holds what it listed before.
+    pub(crate) fn relist(&mut self, replica: u8, copies: usize, now: Era) {
+        let listed = self.names.iter().filter_map(|(name, era)| match *name {
+            Name::Slot(slot, holder) if holder == replica => Some((slot, *era)),
+            _ => None,
+        });
+        for (slot, era) in listed.collect::<Vec<_>>() {
+            if self.holders(slot) >= copies && self.contents(slot).next().is_none() {
+                self.add(Name::Filled(slot, Content::Unknown), era);
+            }
+        }
+        self.cancel(Name::Relisting(replica), now);
+    }
+
+    /// For a desk that has gained keys. Returns whether any tip is worth fetching again.
+    pub(crate) fn reopen(&mut self, now: Era) -> bool {
+        self.cancel(Name::Reopening, now);
+        std::mem::take(&mut self.shut) > 0
+    }
+
+    fn cancel(&mut self, by: Name, now: Era) {
+        cancel(&mut self.names, by);
+        self.unsaved.names.push((by, now));
+    }
+
+    /// The filled slots that none of these replicas holds.
+    pub(crate) fn lost(&self, replicas: &[u8], now: Era) -> BTreeSet<MessageId> {
+        let filled = self.names.iter().filter_map(|(name, era)| match name {
+            Name::Filled(slot, _) if !era.has_expired(now) => Some(*slot),
+            _ => None,
+        });
+        filled
+            .filter(|slot| !replicas.iter().any(|one| self.has(Name::Slot(*slot, *one))))
+            .collect()
+    }
+
     pub(crate) fn add(&mut self, name: Name, era: Era) {
         if self.names.get(&name).is_none_or(|held| *held < era) {
-            self.names.insert(name, era);
+            let new = self.names.insert(name, era).is_none();
+            self.shut += usize::from(new && matches!(name, Name::Shut(_)));
             self.unsaved.names.push((name, era));
         }
     }
@@ -93,7 +177,7 @@ impl Ledger {
     pub(crate) fn taken(&self) -> impl Iterator<Item = (MessageId, Era)> {
         self.names.iter().map_while(|(name, era)| match name {
             Name::Taken(tip) => Some((*tip, *era)),
-            Name::Mark(_) | Name::Slot(..) => None,
+            _ => None,
         })
     }
 
@@ -108,6 +192,7 @@ impl Ledger {
         let now = Era::of(params, now.round());
         if self.expired < Some(now) {
             self.names.retain(|_, era| !era.has_expired(now));
+            self.shut = count_shut(&self.names);
             self.segments.retain(|_, era| !era.has_expired(now));
             self.journal
                 .drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))?;
@@ -126,6 +211,18 @@ impl Ledger {
         }
         self.journal.sync(disk)
     }
+}
+
+fn cancel(names: &mut BTreeMap<Name, Era>, by: Name) {
+    names.retain(|name, _| match *name {
+        Name::Slot(_, replica) => by != Name::Relisting(replica),
+        Name::Shut(_) => by != Name::Reopening,
+        _ => true,
+    });
+}
+
+fn count_shut(names: &BTreeMap<Name, Era>) -> usize {
+    names.keys().filter(|name| matches!(name, Name::Shut(_))).count()
 }
 
 fn note(segments: &mut BTreeMap<u64, Era>, segment: u64, entry: &Entry) {

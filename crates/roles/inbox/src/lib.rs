@@ -11,15 +11,17 @@ mod keys;
 mod ledger;
 mod outbox;
 mod publisher;
+mod reading;
 mod sync;
 
 use std::collections::BTreeSet;
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
-use lanternwire_mailbox::talk::Talk;
+use lanternwire_mailbox::papers;
+use lanternwire_mailbox::talk::{Talk, copies};
 use lanternwire_message::{
-    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, ThreadKey, check_text,
+    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, ThreadKey, check_text,
 };
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -69,6 +71,9 @@ pub struct Inbox {
     may_show: bool,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
+    /// The replicas among which lost letters were last looked for, and the slots found empty.
+    audited: Vec<u8>,
+    lost: BTreeSet<MessageId>,
     confirmed: Confirmed,
     status: Status,
 }
@@ -78,8 +83,10 @@ pub enum Event {
     Tip(Shown),
     /// The reply is synced on two replicas.
     ReplyStored(MessageId),
-    /// A reading key was made or erased. An owner that stores [`Inbox::keys`] stores them again.
+    /// The owner stores [`Inbox::keys`] and [`Inbox::work_bits`]. No key is published until it has.
     KeysChanged,
+    /// The mailbox has lost letters. The owner calls [`Inbox::mend`] for every thread.
+    LettersLost,
 }
 
 #[derive(Clone)]
@@ -89,13 +96,12 @@ pub struct Shown {
     pub text: String,
     /// False if this desk showed it before it lost its disk. It is then a recovery, not news.
     pub fresh: bool,
-    /// Whether its sender did the work that the card asks of a first contact.
+    /// Whether its sender did the work that was asked on the card which it wrote to.
     pub worked: bool,
     pub written: Era,
     /// Its place among its phone's tips in the thread.
     pub number: u32,
-    /// The last reply that the source had received.
-    pub seen: Option<MessageId>,
+    pub seen: Seen,
 }
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
@@ -114,6 +120,10 @@ pub struct Status {
     pub tips_shown: u64,
     /// Tips that had expired, or that no reading key opens.
     pub tips_unreadable: u64,
+    /// Tips at the mailbox that none of this desk's keys opens: another desk's, or junk.
+    pub tips_shut: usize,
+    /// The newsroom's card is another desk's, so new tips go to that one.
+    pub displaced: bool,
     pub card_serial: Option<u32>,
     pub card_lapses: Option<Round>,
     /// The round in which the mailbox runs out of dated keys.
@@ -126,6 +136,10 @@ impl Config {
     pub fn new(network: Network, root: Identity) -> Result<Self, NoNewsroom> {
         let founding = Roster::founding(&network);
         Self::listed_in(&founding, network, DeskKeys::from_root(&root))
+    }
+
+    fn signer(&self) -> papers::Newsroom {
+        (self.network.id(), self.mailbox, self.newsroom.root)
     }
 
     pub fn listed_in(
@@ -167,6 +181,8 @@ impl Inbox {
             post_due: false,
             may_show: false,
             offered: false,
+            audited: Vec::new(),
+            lost: BTreeSet::new(),
             confirmed: Confirmed::default(),
             ledger,
             config,
@@ -185,6 +201,7 @@ impl Inbox {
     pub fn show(&mut self, io: &mut Io, keep: impl FnOnce(&[Event]) -> bool) {
         if !self.events().is_empty() && keep(&self.events) {
             let now = self.era();
+            self.publisher.release(&self.config, &mut self.feeds);
             for event in std::mem::take(&mut self.events) {
                 let Event::Tip(tip) = event else { continue };
                 let era = tip.written.clamp(now, now.plus(1));
@@ -221,6 +238,13 @@ impl Inbox {
         Ok(())
     }
 
+    /// After [`Event::LettersLost`]: posts again those of a thread's stored replies that were
+    /// lost, and closes the gaps that would hide later ones. `unseen` is oldest first.
+    pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)]) {
+        let now = self.era();
+        self.outbox.mend(thread, unseen, &self.lost, &self.ledger, now);
+    }
+
     /// Tells the source that a journalist has opened a tip.
     pub fn mark_read(&mut self, thread: &ThreadKey, tip: MessageId) {
         self.outbox.queue(thread, Letter { read: vec![tip], reply: None });
@@ -237,7 +261,11 @@ impl Inbox {
     }
 
     pub fn set_work_bits(&mut self, bits: u8) {
-        (self.config.work_bits, self.publisher.compared) = (bits, false);
+        self.config.work_bits = bits;
+    }
+
+    pub fn work_bits(&self) -> u8 {
+        self.config.work_bits
     }
 
     /// The time to erase by: what witnesses have confirmed to two replicas.
@@ -249,14 +277,21 @@ impl Inbox {
         &self.config.keys
     }
 
+    /// The owner stores them again afterwards.
+    pub fn keys_mut(&mut self) -> &mut DeskKeys {
+        &mut self.config.keys
+    }
+
     pub fn summary(&self) -> Status {
-        let card = self.publisher.card.as_ref().map(|card| &card.body);
+        let card = self.publisher.papers.card.as_ref().map(|card| &card.body);
         let last = self.feeds.iter().filter_map(|feed| feed.periods.last()).max();
         let listed = self.feeds.iter().map(|feed| feed.wanted.len()).max().unwrap_or(0);
         Status {
             caught_up: self.caught_up,
             tips_waiting: listed + self.unshown.0.len(),
             threads_posting: self.outbox.threads(),
+            tips_shut: self.ledger.shut(),
+            displaced: self.publisher.is_displaced(&self.config),
             card_serial: card.map(|card| card.serial),
             card_lapses: card.map(|card| card.lapses),
             keys_until: last.map(|last| {
@@ -270,13 +305,14 @@ impl Inbox {
     pub fn is_idle(&self) -> bool {
         self.caught_up
             && self.events.is_empty()
-            && self.publisher.is_published(&self.feeds)
+            && self.publisher.is_published(&self.config, &self.feeds)
+            && self.feeds.iter().filter(|feed| feed.listed).count() >= copies(self.feeds.len())
             && self.feeds.iter().all(|feed| feed.wanted.iter().all(|tip| self.has(tip.name)))
             && self.outbox.is_empty()
     }
 
     fn has(&self, tip: MessageId) -> bool {
-        self.ledger.has(Name::Taken(tip)) || self.unshown.0.contains(&tip)
+        self.ledger.has_fetched(tip) || self.unshown.0.contains(&tip)
     }
 
     fn era(&self) -> Era {

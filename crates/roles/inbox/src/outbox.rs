@@ -2,6 +2,9 @@
 //!
 //! A phone reads a thread's slots in order, so a gap would hide every later reply. A letter
 //! therefore goes in a slot only once the slot before it is on two replicas.
+//!
+//! If both lose it, nobody knows whether the phone has passed that slot. So the reply goes again in
+//! a new one, and then an empty letter closes the gap. Until it has, a restart finds the loss anew.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,7 +15,7 @@ use lanternwire_message::{Era, Letter, MessageId, Reply, Slot, ThreadId, ThreadK
 use lanternwire_protocol::{Params, Round};
 use rand::Rng as _;
 
-use crate::ledger::{Ledger, Name};
+use crate::ledger::{Content, Ledger, Name};
 
 /// For how long a stored letter is posted again if another parcel turns out to share its slot.
 const CONTEST_ROUNDS: u64 = 32;
@@ -42,6 +45,7 @@ struct Waiting {
     thread: ThreadKey,
     read: Vec<MessageId>,
     replies: VecDeque<Reply>,
+    gaps: BTreeSet<Slot>,
     /// Since when its next slot has been in doubt.
     doubted: Option<Steady>,
 }
@@ -56,8 +60,9 @@ struct Posted {
 struct Put {
     bytes: Bytes,
     empty: bool,
+    /// That of the record which expires first.
     era: Era,
-    slots: Vec<(ThreadId, MessageId)>,
+    slots: Vec<(ThreadId, MessageId, Era, Content)>,
     /// Replicas by their place in the directory.
     synced: BTreeSet<u8>,
     began: Steady,
@@ -75,15 +80,54 @@ impl Outbox {
     }
 
     pub(crate) fn queue(&mut self, thread: &ThreadKey, letter: Letter) {
-        let empty = || Waiting {
-            thread: thread.clone(),
-            read: Vec::new(),
-            replies: VecDeque::new(),
-            doubted: None,
-        };
-        let waiting = self.waiting.entry(thread.id()).or_insert_with(empty);
+        let waiting = self.waiting(thread);
         waiting.read.extend(letter.read);
         waiting.replies.extend(letter.reply);
+    }
+
+    fn waiting(&mut self, thread: &ThreadKey) -> &mut Waiting {
+        self.waiting.entry(thread.id()).or_insert_with(|| {
+            let (read, replies, gaps) = Default::default();
+            Waiting { thread: thread.clone(), read, replies, gaps, doubted: None }
+        })
+    }
+
+    /// Makes good those of a thread's slots that are among the `lost`.
+    pub(crate) fn mend(
+        &mut self,
+        thread: &ThreadKey,
+        unseen: &[(MessageId, &str)],
+        lost: &BTreeSet<MessageId>,
+        ledger: &Ledger,
+        now: Era,
+    ) {
+        let copies = copies(self.replicas.len());
+        let filled = |era| {
+            let slots = (0..).map(move |number| Slot { era: Era(era), number });
+            let named = slots.map(|slot| (slot, thread.slot_name(slot)));
+            named.take_while(move |(_, name)| ledger.is_filled(*name, copies))
+        };
+        let gaps: Vec<(Slot, MessageId)> = (now.0.saturating_sub(Era::LIFE - 1)..=now.0)
+            .flat_map(filled)
+            .filter(|(_, name)| lost.contains(name))
+            .collect();
+        if gaps.is_empty() {
+            return;
+        }
+        let held: BTreeSet<_> = gaps.iter().flat_map(|(_, name)| ledger.contents(*name)).collect();
+        let waiting = self.waiting(thread);
+        for &(id, text) in unseen.iter().rev() {
+            let is_lost = held.contains(&Content::Reply(id)) || held.contains(&Content::Unknown);
+            if is_lost && waiting.replies.iter().all(|reply| reply.id != id) {
+                waiting.replies.push_front(Reply { id, text: text.to_owned() });
+            }
+        }
+        waiting.gaps.extend(gaps.iter().map(|(slot, _)| *slot));
+    }
+
+    /// A replica that lists everything again may have lost what it said that it had synced.
+    pub(crate) fn relist(&mut self, replica: u8) {
+        self.puts.values_mut().for_each(|put| _ = put.synced.remove(&replica));
     }
 
     /// Threads with a letter that isn't stored yet.
@@ -119,17 +163,22 @@ impl Outbox {
             let (name, parcel) =
                 (thread.slot_name(slot), thread.seal(&self.params, slot, &letter, now, io.rng));
             bytes += parcel.sealed.len();
-            let record =
-                Record { era, body: Body::Parcel { slot: name, parcel: Box::new(parcel) } };
+            let record = Record {
+                era: slot.era,
+                body: Body::Parcel { slot: name, parcel: Box::new(parcel) },
+            };
+            let content =
+                letter.reply.as_ref().map_or(Content::NoReply, |one| Content::Reply(one.id));
             self.posted.insert(name, Posted { key: record.key(), thread, letter, stored: None });
             self.in_flight.insert(id);
             records.push(record);
-            slots.push((id, name));
+            slots.push((id, name, slot.era, content));
             if bytes >= PAGE_BYTES {
                 break;
             }
         }
         let (id, empty, sent) = (io.rng.random(), records.is_empty(), io.now.steady);
+        let era = records.iter().map(|record| record.era).fold(era, Era::min);
         let bytes = Talk::Put { id, records }.encode(&self.params, 1);
         self.replicas.iter().for_each(|replica| io.send(*replica, bytes.clone()));
         self.puts.insert(
@@ -147,7 +196,12 @@ impl Outbox {
     ) -> Option<(ThreadKey, Slot, Letter)> {
         let waiting = self.waiting.get_mut(&id)?;
         let (thread, mut slot) = (waiting.thread.clone(), Slot { era, number: 0 });
-        while ledger.holders(thread.slot_name(slot)) >= copies(self.replicas.len()) {
+        if waiting.read.is_empty() && waiting.replies.is_empty() {
+            let gap = waiting.gaps.pop_first().filter(|gap| !gap.era.has_expired(era));
+            self.forget_if_done(id);
+            return gap.map(|gap| (thread, gap, Letter::default()));
+        }
+        while ledger.is_filled(thread.slot_name(slot), copies(self.replicas.len())) {
             slot.number += 1;
         }
         if ledger.holders(thread.slot_name(slot)) > 0 {
@@ -157,10 +211,15 @@ impl Outbox {
         waiting.doubted = None;
         let read = waiting.read.drain(..waiting.read.len().min(Letter::MAX_READ)).collect();
         let letter = Letter { read, reply: waiting.replies.pop_front() };
-        if waiting.read.is_empty() && waiting.replies.is_empty() {
+        self.forget_if_done(id);
+        Some((thread, slot, letter))
+    }
+
+    fn forget_if_done(&mut self, id: ThreadId) {
+        let Waiting { read, replies, gaps, .. } = &self.waiting[&id];
+        if read.is_empty() && replies.is_empty() && gaps.is_empty() {
             self.waiting.remove(&id);
         }
-        Some((thread, slot, letter))
     }
 
     /// Returns the replies that are now on enough replicas.
@@ -177,8 +236,9 @@ impl Outbox {
             return Vec::new();
         }
         let mut replies = Vec::new();
-        for (thread, slot) in put.slots.drain(..) {
-            put.synced.iter().for_each(|replica| ledger.add(Name::Slot(slot, *replica), put.era));
+        for (thread, slot, era, content) in put.slots.drain(..) {
+            put.synced.iter().for_each(|replica| ledger.add(Name::Slot(slot, *replica), era));
+            ledger.add(Name::Filled(slot, content), era);
             self.in_flight.remove(&thread);
             if let Some(posted) = self.posted.get_mut(&slot) {
                 posted.stored = Some(now);
@@ -210,7 +270,7 @@ impl Outbox {
         let (now, contest) = (io.now.steady, self.params.rounds(CONTEST_ROUNDS));
         self.posted.retain(|_, one| one.stored.is_none_or(|at| now - at < contest));
         let lapsed: Vec<_> = self.puts.extract_if(.., |_, put| put.era.has_expired(era)).collect();
-        for (thread, slot) in lapsed.into_iter().flat_map(|(_, put)| put.slots) {
+        for (thread, slot, ..) in lapsed.into_iter().flat_map(|(_, put)| put.slots) {
             self.in_flight.remove(&thread);
             self.post_again(slot);
         }

@@ -8,15 +8,13 @@ use lanternwire_mailbox::talk::{Listing, Talk, copies};
 use lanternwire_message::{Assembly, Era, Fragment, MessageId, Tip};
 use lanternwire_protocol::Round;
 
+use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;
 use crate::ledger::Name;
 use crate::{Event, Inbox, Shown};
 
 /// Fetching pauses while this much text waits to be shown.
 const MAX_UNSHOWN: usize = 16 << 20;
-
-/// A replica counts as up for this many rounds after its last listing.
-const UP_ROUNDS: u64 = 4;
 
 impl Inbox {
     pub(crate) fn hear(&mut self, feed: usize, talk: Talk, io: &mut Io) {
@@ -40,6 +38,11 @@ impl Inbox {
     }
 
     fn take_listing(&mut self, feed: usize, mut listing: Listing, now: Steady) {
+        if self.feeds[feed].starts_over(&listing) {
+            self.ledger.relist(feed as u8, copies(self.feeds.len()), self.era());
+            self.outbox.relist(feed as u8);
+            self.audited.clear();
+        }
         for (key, era) in std::mem::take(&mut listing.rows) {
             match key {
                 Key::Fragment { tip, .. } if !self.has(tip.name) => {
@@ -53,10 +56,14 @@ impl Inbox {
                 }
             }
         }
-        if listing.card.as_ref().is_some_and(|card| self.publisher.hear(card, &mut self.config)) {
-            self.events.push(Event::KeysChanged);
-        }
+        let papers = listing.papers.clone();
         self.feeds[feed].take_listing(listing, self.caught_up, &self.config.network.params, now);
+        if papers.is_some_and(|papers| self.publisher.hear(papers, &mut self.config)) {
+            self.events.push(Event::KeysChanged);
+            if self.ledger.reopen(self.era()) {
+                self.feeds.iter_mut().for_each(|feed| feed.rewind(now));
+            }
+        }
     }
 
     /// A tip's fragments come together and in order. Its name vouches for them, so a broken
@@ -82,14 +89,16 @@ impl Inbox {
         let marked = |mark| self.ledger.has(Name::Mark(config.keys.mark(mark, id)));
         // A tip expires here a little before its mark does on any replica.
         let soon = Era::of(&config.network.params, self.confirmed.round() + SLICE_ROUNDS);
-        let tip = config.keys.secrets().find_map(|key| Tip::open(key, &network, mailbox, sealed));
-        let tip = tip.filter(|tip| !tip.written.has_expired(soon));
-        self.status.tips_unreadable += u64::from(tip.is_none());
-        let Some(tip) = tip.filter(|_| !marked(Mark::Deleted)) else {
-            return self.ledger.add(Name::Taken(id), self.era());
+        let Some((tip, asked)) = config.keys.open(&network, mailbox, sealed) else {
+            self.status.tips_unreadable += 1;
+            return self.ledger.add(Name::Shut(id), self.era());
         };
-        let (fresh, worked) =
-            (!marked(Mark::Shown), tip.work_bits(&network, mailbox) >= config.work_bits);
+        let expired = tip.written.has_expired(soon);
+        self.status.tips_unreadable += u64::from(expired);
+        if expired || marked(Mark::Deleted) {
+            return self.ledger.add(Name::Taken(id), self.era());
+        }
+        let (fresh, worked) = (!marked(Mark::Shown), tip.work_bits(&network, mailbox) >= asked);
         let Tip { thread, written, number, seen, text, .. } = tip;
         self.unshown.0.insert(id);
         self.unshown.1 += sealed.len();
@@ -109,9 +118,11 @@ impl Inbox {
         let params = self.config.network.params;
         self.tell_time(io.now.steady);
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
-            if self.publisher.renew(&mut self.config, round, self.confirmed) {
+            if self.publisher.renew(&mut self.config, &self.feeds, (round, self.confirmed), io.rng)
+            {
                 self.events.push(Event::KeysChanged);
             }
+            self.audit(io.now.steady);
             if self.feeds.iter().any(|feed| feed.reported) {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
             }
@@ -133,8 +144,7 @@ impl Inbox {
     fn tell_time(&mut self, now: Steady) {
         let params = &self.config.network.params;
         let heard = self.feeds.iter().filter_map(|feed| feed.heard);
-        self.status.replicas_up =
-            heard.clone().filter(|(_, at)| now - *at < params.rounds(UP_ROUNDS)).count();
+        self.status.replicas_up = self.feeds.iter().filter(|feed| feed.is_up(params, now)).count();
         let mut rounds: Vec<Round> = heard
             .filter_map(|(round, at)| {
                 Some(round? + (now - at).as_millis() as u64 / params.round_ms)
@@ -167,6 +177,21 @@ impl Inbox {
             }
         }
         self.caught_up
+    }
+
+    /// Looks for lost letters whenever a replica has gone, come back or listed everything again.
+    fn audit(&mut self, now: Steady) {
+        let params = &self.config.network.params;
+        let whole =
+            (0..).zip(&self.feeds).filter(|(_, feed)| feed.listed && feed.is_up(params, now));
+        let whole: Vec<u8> = whole.map(|(place, _)| place).collect();
+        if whole != self.audited && whole.len() >= copies(self.feeds.len()) {
+            self.lost = self.ledger.lost(&whole, self.era());
+            self.audited = whole;
+            if !self.lost.is_empty() {
+                self.events.push(Event::LettersLost);
+            }
+        }
     }
 
     /// Only when nothing waits to be shown, since a stored cursor says that nothing before it does.
@@ -202,7 +227,7 @@ impl Inbox {
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             feed.fetch(
-                |tip| self.ledger.has(Name::Taken(tip.name)) || self.unshown.0.contains(&tip.name),
+                |tip| self.ledger.has_fetched(tip.name) || self.unshown.0.contains(&tip.name),
                 io,
             );
         }

@@ -13,6 +13,7 @@ mod catch_up;
 mod commit;
 pub mod dated;
 pub mod intake;
+pub mod papers;
 mod private;
 mod receipts;
 pub mod record;
@@ -29,8 +30,7 @@ use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
 use lanternwire_message::{Era, period};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    Bundle, Digest, Identity, MailboxId, Network, NewsroomCard, Params, Roster, Round, Signed,
-    codec,
+    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, codec,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -40,6 +40,7 @@ use catch_up::CatchUp;
 use commit::Commits;
 use dated::DatedKeys;
 use intake::{Intake, SLICE_ROUNDS};
+use papers::Papers;
 use receipts::Receipts;
 use record::{Body, Key, Record};
 use shelf::Shelf;
@@ -73,7 +74,7 @@ struct Replica {
     root: NodeId,
     keys: DatedKeys,
     keys_digest: Digest,
-    card: Option<Signed<NewsroomCard>>,
+    papers: Papers,
     intake: Intake,
     shelf: Shelf,
     receipts: Receipts,
@@ -119,6 +120,7 @@ struct Totals {
 struct DiskHealth {
     write_failed: bool,
     checkpoint_failed: bool,
+    papers_unsaved: bool,
 }
 
 impl Mailbox {
@@ -218,7 +220,7 @@ impl Replica {
             root: newsroom.root,
             keys: DatedKeys::open(follower.network(), mailbox, io)?,
             keys_digest: Digest::default(),
-            card: None,
+            papers: Papers::load(io.disk),
             intake: Intake::new(identity.clone()),
             shelf: Shelf::open(io.disk, io.rng.random())?,
             receipts: Receipts::open(io.disk, round)?,
@@ -236,26 +238,17 @@ impl Replica {
         }))
     }
 
-    /// Hands the keys and the card to the follower, which stores the card, and admits the desks.
+    /// Hands the keys and the card to the follower, and admits the desks.
     fn publish(&mut self, follower: &mut Follower, io: &mut Io) {
-        let known = follower
-            .keys()
-            .bundle()
-            .cards
-            .into_iter()
-            .filter(|card| card.body.mailbox == self.mailbox);
-        self.card = self
-            .card
-            .take()
-            .into_iter()
-            .chain(known)
-            .max_by_key(|card| (card.body.serial, card.signature));
-        let card = codec::bare(&self.card);
-        self.keys_digest =
-            Digest::of("lanternwire/1/replica-keys", &[&self.keys.digest().0, &card]);
+        // After a lost disk, the network may know a newer card than any replica does.
+        let mut cards = follower.keys().bundle().cards.into_iter();
+        let card = cards.find(|card| card.body.mailbox == self.mailbox);
+        self.take_papers(Papers { card, spares: None }, follower, io);
+        let digests = [self.keys.digest().0, self.papers.digest().0];
+        self.keys_digest = Digest::of("lanternwire/1/replica-keys", &[digests.as_flattened()]);
         follower.admit_also(self.desks().map(|id| Peer { id, address: None }).collect(), io);
         follower.publish(
-            Bundle { keys: self.keys.signed(), cards: self.card.iter().cloned().collect() },
+            Bundle { keys: self.keys.signed(), cards: self.papers.card.iter().cloned().collect() },
             io,
         );
     }
@@ -267,7 +260,7 @@ impl Replica {
     }
 
     fn desks(&self) -> impl Iterator<Item = NodeId> {
-        self.card.iter().flat_map(|card| card.body.desks.iter().copied()).chain([self.root])
+        self.papers.card.iter().flat_map(|card| card.body.desks.iter().copied()).chain([self.root])
     }
 
     fn may_answer(&self) -> bool {
@@ -357,6 +350,7 @@ impl Replica {
             self.next_checkpoint = round + CHECKPOINT_ROUNDS;
             self.keys.erase(confirmed);
             self.keys.save(io);
+            self.save_papers(io);
             let tidied = self.receipts.tidy(io.disk, &self.params, confirmed);
             let result = self.shelf.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
             note(&mut self.disk.checkpoint_failed, result);
@@ -366,7 +360,7 @@ impl Replica {
 
 impl DiskHealth {
     fn is_failing(&self) -> bool {
-        self.write_failed || self.checkpoint_failed
+        self.write_failed || self.checkpoint_failed || self.papers_unsaved
     }
 }
 

@@ -3,10 +3,10 @@
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
 use lanternwire_message::Era;
-use lanternwire_protocol::{NewsroomCard, Signed};
 use lanternwire_store::Error;
 
 use crate::dated::DatedKey;
+use crate::papers::Papers;
 use crate::record::{Key, Record};
 use crate::talk::{Listing, MAX_WANTED, PAGE_BYTES, Talk};
 use crate::{Replica, Waiter};
@@ -36,7 +36,8 @@ impl Replica {
             (Some(Talk::Opened(batches)), Some(_)) => self.backlog.claim(batches),
             (Some(Talk::List { id, after, keys }), _) => {
                 if peer.is_some() && keys != Some(self.keys_digest) {
-                    let keys = Talk::Keys { dated: self.keys.all(), card: self.card.clone() };
+                    let papers = Box::new(self.papers.clone());
+                    let keys = Talk::Keys { dated: self.keys.all(), papers };
                     io.send(from, keys.encode(&params, 1));
                 }
                 let (mut rows, next, more) = self.shelf.list(after, peer.is_none());
@@ -44,9 +45,11 @@ impl Replica {
                 rows.extend(unwritten.map(|(key, mark)| (*key, mark.era)));
                 let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
                 let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
-                let (periods, card) = (self.keys.periods(), self.card.clone());
+                let periods = self.keys.periods();
+                let papers = (peer.is_none() && keys != Some(self.papers.digest()))
+                    .then(|| self.papers.clone());
                 let listing =
-                    Listing { id, rows, next, more, caught_up, now, confirmed, periods, card };
+                    Listing { id, rows, next, more, caught_up, now, confirmed, periods, papers };
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
             }
             (Some(Talk::Listing(listing)), Some(peer)) => {
@@ -67,7 +70,7 @@ impl Replica {
                     self.stage(records, private.len(), Waiter::Fetch { peer, id, answered });
                 }
             }
-            (Some(Talk::Keys { dated, card }), _) => self.take_keys(dated, card, follower, io),
+            (Some(Talk::Keys { dated, papers }), _) => self.take_keys(dated, *papers, follower, io),
             _ => {}
         }
     }
@@ -119,20 +122,24 @@ impl Replica {
     fn take_keys(
         &mut self,
         dated: Vec<DatedKey>,
-        card: Option<Signed<NewsroomCard>>,
+        papers: Papers,
         follower: &mut Follower,
         io: &mut Io,
     ) {
-        let rank = |card: &Signed<NewsroomCard>| (card.body.serial, card.signature);
-        let card = card.filter(|card| {
-            (card.body.network, card.body.mailbox) == (follower.network().id(), self.mailbox)
-                && card.body.desks.len() <= NewsroomCard::MAX_DESKS
-                && Some(rank(card)) > self.card.as_ref().map(rank)
-                && card.check_from(self.root).is_ok()
-        });
         self.keys.merge(dated, self.root, self.totals.round, self.confirmed);
         self.keys.save(io);
-        self.card = card.or(self.card.take());
+        self.take_papers(papers, follower, io);
         self.publish(follower, io);
+    }
+
+    pub(crate) fn take_papers(&mut self, papers: Papers, follower: &Follower, io: &mut Io) {
+        let newsroom = (follower.network().id(), self.mailbox, self.root);
+        self.disk.papers_unsaved |= self.papers.merge(papers, newsroom);
+        self.save_papers(io);
+    }
+
+    /// On a full disk they serve from memory, and each checkpoint tries again.
+    pub(crate) fn save_papers(&mut self, io: &mut Io) {
+        self.disk.papers_unsaved = self.disk.papers_unsaved && self.papers.save(io.disk).is_err();
     }
 }

@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Bytes;
 use lanternwire_message::{Era, unpad};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Digest, NewsroomCard, Params, Round, Signed, codec};
+use lanternwire_protocol::{Digest, Params, Round, codec};
 
 use crate::dated::DatedKey;
+use crate::papers::Papers;
 use crate::record::{Key, Record};
 
 /// The most stored records that one listing covers.
@@ -30,7 +31,7 @@ pub enum Talk {
     },
     Synced(u64),
     /// "What have you stored since this?" A replica gives its keys' digest, and gets `Keys` before
-    /// the listing if they differ.
+    /// the listing if they differ. A desk gives that of the papers which this replica last listed.
     List {
         id: u64,
         after: Cursor,
@@ -50,7 +51,7 @@ pub enum Talk {
     },
     Keys {
         dated: Vec<DatedKey>,
-        card: Option<Signed<NewsroomCard>>,
+        papers: Box<Papers>,
     },
     /// One replica to its peers: "I have opened these cascades' slices of these rounds."
     Opened(Vec<(u16, Round)>),
@@ -76,9 +77,10 @@ pub struct Listing {
     /// The round that it works by, if it has one, and the last that witnesses have confirmed.
     pub now: Option<Round>,
     pub confirmed: Round,
-    /// The periods for which it holds a key, and the newest card.
+    /// The periods for which it holds a key.
     pub periods: Vec<u64>,
-    pub card: Option<Signed<NewsroomCard>>,
+    /// For a desk, unless it gave their digest.
+    pub papers: Option<Papers>,
 }
 
 /// The unit of padding: four fragments with their framing.

@@ -3,6 +3,7 @@
 //! Everything follows from the restore secret, so a new phone finds every parcel that still waits.
 //! A reply is handed out once, provided that the caller stores the conversation before showing it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +14,7 @@ use rand::Rng as _;
 use crate::parcel::era_in;
 use crate::{
     Answer, Assembly, BadText, Era, Letter, MAX_WORK_BITS, MessageId, Payload, Poll, SealedTip,
-    Slot, Tag, ThreadId, ThreadKey, Tip, check_text,
+    Seen, Slot, Tag, ThreadId, ThreadKey, Tip, check_text,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -97,7 +98,7 @@ impl Conversation {
             nonce: self.nonce,
             written: Era::of(params, now),
             number: self.tips,
-            seen: self.last_reply,
+            seen: self.seen(),
             text: text.to_owned(),
         };
         self.tips = self.tips.saturating_add(1);
@@ -159,6 +160,12 @@ impl Conversation {
         letter.reply = letter.reply.filter(|reply| self.shown.insert(reply.id, slot.era).is_none());
         self.last_reply = letter.reply.as_ref().map(|reply| reply.id).or(self.last_reply);
         Polled::Letter(letter)
+    }
+
+    fn seen(&self) -> Seen {
+        let mut shown: Vec<_> = self.shown.iter().map(|(id, era)| (*id, *era)).collect();
+        shown.sort_by_key(|(id, era)| Reverse((Some(*id) == self.last_reply, *era)));
+        Seen::of(shown.into_iter().map(|(id, _)| id))
     }
 
     fn next_in(&self, era: Era) -> u32 {

@@ -25,4 +25,4 @@ pub use payload::{Answer, Fragment, MessageId, Payload, Poll, unpad};
 pub use pieces::{Assembly, MAX_WHOLE, Piece};
 pub use tag::{PERIOD, Tag, TagRatchet, period};
 pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
-pub use tip::{BadText, MAX_TEXT, SealedTip, Tip, check_text};
+pub use tip::{BadText, MAX_TEXT, SealedTip, Seen, Tip, check_text};

@@ -2,7 +2,7 @@
 //! fragments, and named by its ciphertext. Sealing the same text twice makes two messages.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, MixSecret, Rng, hpke};
+use lanternwire_crypto::{Digest, HybridSecret, MixSecret, Rng, hpke};
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use zeroize::Zeroizing;
 
@@ -24,10 +24,14 @@ pub struct Tip {
     pub written: Era,
     /// Its place among this phone's tips in the thread, since they may arrive out of order.
     pub number: u32,
-    /// The last reply that the source had received.
-    pub seen: Option<MessageId>,
+    pub seen: Seen,
     pub text: String,
 }
+
+/// Replies that the source had received, each named by the start of its id. It says nothing of
+/// any other: an earlier one may have been lost, or have expired.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seen(Vec<[u8; 4]>);
 
 /// A tip as the phone keeps it until the desk has read it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,23 +58,52 @@ pub fn check_text(text: &str) -> Result<(), BadText> {
     }
 }
 
+impl Seen {
+    /// The most replies that a phone names.
+    pub const MOST: usize = 32;
+
+    pub(crate) fn of(newest_first: impl IntoIterator<Item = MessageId>) -> Self {
+        let start = |id: MessageId| *id.0.first_chunk().expect("4 of 16");
+        Self(newest_first.into_iter().take(Self::MOST).map(start).collect())
+    }
+
+    pub fn has(&self, reply: MessageId) -> bool {
+        self.0.iter().take(Self::MOST).any(|start| reply.0.starts_with(start))
+    }
+}
+
 impl Tip {
     pub(crate) fn seal(&self, params: &Params, card: &NewsroomCard, rng: &mut Rng) -> SealedTip {
-        let plain = Zeroizing::new(pad(self, hpke::OVERHEAD, Fragment::room_in(params)));
-        let bytes = hpke::seal(&card.reading_key, &info(&card.network, card.mailbox), &plain, rng);
+        let plain = Zeroizing::new(pad(self, hpke::HYBRID_OVERHEAD, Fragment::room_in(params)));
+        let bytes =
+            hpke::seal_hybrid(&card.reading_key, &info(&card.network, card.mailbox), &plain, rng);
         let send_by = self.written.plus(SENDING_ERAS).start(params);
         SealedTip { id: MessageId::of(&bytes), send_by, bytes }
     }
 
     /// The desk's end. The caller checks [`Tip::written`] and [`Tip::work_bits`].
     pub fn open(
+        key: &HybridSecret,
+        network: &Digest,
+        mailbox: MailboxId,
+        sealed: &[u8],
+    ) -> Option<Self> {
+        let plain = Zeroizing::new(hpke::open_hybrid(key, &info(network, mailbox), sealed)?);
+        unpad(&plain).filter(|tip: &Self| check_text(&tip.text).is_ok())
+    }
+
+    /// Opens a tip that a phone of version 1 sealed, to an X25519 key.
+    pub fn open_version_1(
         key: &MixSecret,
         network: &Digest,
         mailbox: MailboxId,
         sealed: &[u8],
     ) -> Option<Self> {
         let plain = Zeroizing::new(hpke::open(key, &info(network, mailbox), sealed)?);
-        unpad(&plain).filter(|tip: &Self| check_text(&tip.text).is_ok())
+        let (thread, nonce, written, number, last, text): (_, _, _, _, Option<_>, String) =
+            unpad(&plain)?;
+        check_text(&text).ok()?;
+        Some(Self { thread, nonce, written, number, seen: Seen::of(last), text })
     }
 
     /// The work done for this tip's thread.
@@ -80,6 +113,9 @@ impl Tip {
 }
 
 impl SealedTip {
+    /// What sealing adds to a text, besides padding and 4 bytes for each reply that it names.
+    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + hpke::HYBRID_OVERHEAD;
+
     /// How many packets it takes.
     pub fn fragments(&self, params: &Params) -> u16 {
         Piece::count(&self.bytes, Fragment::room_in(params))
@@ -91,10 +127,9 @@ impl SealedTip {
         Some(Payload::Tip(Fragment { name: self.id, piece }))
     }
 
-    /// The most packets that a text of `len` bytes takes, for a length meter.
+    /// The packets that a text of `len` bytes takes before any reply has come.
     pub fn fragments_for(params: &Params, len: usize) -> usize {
-        const FIELDS: usize = 32 + 8 + 8 + 4 + 17 + 4;
-        (len + FIELDS + hpke::OVERHEAD).div_ceil(Fragment::room_in(params))
+        (len + Self::OVERHEAD).div_ceil(Fragment::room_in(params))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Both ends of each exchange, with no mailbox between them, and the stored vectors.
 
-use lanternwire_crypto::{Digest, MixSecret, Rng, Secret};
+use lanternwire_crypto::{Digest, HybridSecret, Rng, Secret};
 use lanternwire_message::*;
 use lanternwire_protocol::{
     BatchId, Complaint, Finding, Hop, MailboxId, NewsroomCard, Params, Round, codec,
@@ -14,14 +14,14 @@ const TEXT: &str = "The harbour contract. مرحبا 你好 👩‍👩‍👧";
 
 struct Pair {
     params: Params,
-    reading: MixSecret,
+    reading: HybridSecret,
     card: NewsroomCard,
     phone: Conversation,
     rng: Rng,
 }
 
 fn pair() -> Pair {
-    let (reading, mailbox) = (MixSecret::from_bytes([2; 32]), MailboxId(9));
+    let (reading, mailbox) = (HybridSecret::from_seed([2; 32]), MailboxId(9));
     let (network, reading_key) = (Digest([1; 32]), reading.public());
     let card = NewsroomCard {
         network,
@@ -77,10 +77,8 @@ fn tips_fill_whole_packets_at_every_room_and_one_too_long_is_refused() {
         for len in [1, 500, MAX_TEXT] {
             let tip = pair.write(&"x".repeat(len)).unwrap();
             assert!(tip.bytes.len() <= MAX_WHOLE);
-            assert!(
-                usize::from(tip.fragments(&pair.params))
-                    <= SealedTip::fragments_for(&pair.params, len)
-            );
+            let expected = SealedTip::fragments_for(&pair.params, len);
+            assert_eq!(usize::from(tip.fragments(&pair.params)), expected);
             let mut assembly = Assembly::default();
             let whole = (0..tip.fragments(&pair.params)).rev().find_map(|index| {
                 let payload = tip.fragment(&pair.params, index).unwrap();
@@ -99,7 +97,7 @@ fn a_tip_and_its_work_are_good_at_one_newsroom_only() {
     let mut pair = pair();
     let (tip, network) = (pair.write(TEXT).unwrap(), pair.card.network);
     assert!(
-        Tip::open(&MixSecret::from_bytes([5; 32]), &network, MailboxId(9), &tip.bytes).is_none()
+        Tip::open(&HybridSecret::from_seed([5; 32]), &network, MailboxId(9), &tip.bytes).is_none()
     );
     assert!(Tip::open(&pair.reading, &network, MailboxId(10), &tip.bytes).is_none());
     let opened = pair.open(&tip);
@@ -236,7 +234,7 @@ fn the_stored_vectors_are_what_this_code_makes() {
     let made = json!({
         "network": pair.card.network, "mailbox": 9, "round": NOW,
         "room_in": room_in, "room_out": room_out, "keep_rounds": keep_rounds, "work_bits": 12,
-        "reading_secret": hex::encode(pair.reading.as_bytes()),
+        "reading_secret": hex::encode([2; 32]),
         "restore_secret": hex::encode([3; 32]),
         "thread_key": hex::encode(opened.thread.0.0),
         "tip": { "text": text, "nonce": opened.nonce, "name": tip.id, "payloads": payloads },

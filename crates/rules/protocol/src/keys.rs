@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, HybridKey, MixKey, NodeId};
+use lanternwire_crypto::{Digest, HybridKey, NodeId};
 
 use crate::{Directory, MailboxId, Round, Signed, Statement, codec};
 
@@ -29,7 +29,7 @@ pub struct NewsroomCard {
     pub network: Digest,
     pub mailbox: MailboxId,
     pub serial: u32,
-    pub reading_key: MixKey,
+    pub reading_key: HybridKey,
     pub lapses: Round,
     /// A first contact costs its sender about 2 to this power hashes.
     pub work_bits: u8,

@@ -152,6 +152,7 @@ pub(super) fn sidebar(
 pub(super) fn health(report: &Report) -> Markup {
     let (class, headline) = match report.line {
         Line::DiskFailing => ("bad", "The disk is full or failing".into()),
+        Line::Displaced => ("bad", "Another desk gets the tips".into()),
         Line::MailboxUnreachable => ("bad", "Mailbox unreachable".into()),
         Line::MailboxStalled => ("bad", "The mailbox can't store".into()),
         Line::Fetching => ("warn", format!("Fetching tips: {}…", number(report.tips_waiting))),
@@ -162,6 +163,7 @@ pub(super) fn health(report: &Report) -> Markup {
     };
     let detail = match report.line {
         Line::DiskFailing => "New tips wait at the mailbox".into(),
+        Line::Displaced => format!("Waiting for that desk: {}", number(report.tips_shut)),
         _ => report.canary.to_string(),
     };
     html! { #health.(class) role="status" { b { (headline) } small.muted { (detail) } } }

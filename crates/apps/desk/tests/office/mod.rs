@@ -5,7 +5,7 @@
 pub mod rig;
 
 use lanternwire_desk::*;
-use lanternwire_machine::{Duration, Io, Now};
+use lanternwire_machine::{Disk, Duration, Io, Now};
 use lanternwire_protocol::Params;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Place};
@@ -13,6 +13,7 @@ use lanternwire_world::{Handle, Place};
 use rig::{Rig, files};
 
 pub const PASSPHRASE: &str = "lantern wire harbour heron";
+pub const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1");
 pub const DAY: Duration = Duration::from_secs(86_400);
 
 pub struct Office {
@@ -23,6 +24,17 @@ pub struct Office {
 
 pub fn on_disk<T>(disk: &mut MemoryDisk, rig: &mut Rig, work: impl FnOnce(&mut Io) -> T) -> T {
     work(&mut Io { now: Now::default(), disk, rng: &mut rig.rng, actions: &mut Vec::new() })
+}
+
+/// A copy of a folder in `vectors/folders/1`.
+pub fn sample(folder: &str) -> MemoryDisk {
+    let mut disk = MemoryDisk::new();
+    for file in std::fs::read_dir(format!("{SAMPLES}/{folder}")).unwrap().map(Result::unwrap) {
+        let (name, bytes) = (file.file_name(), std::fs::read(file.path()).unwrap());
+        let name = name.to_str().unwrap();
+        disk.write(name, 0, &bytes).and_then(|()| disk.sync(name)).unwrap();
+    }
+    disk
 }
 
 /// A new desk's folder, with keys of its own.
@@ -40,13 +52,24 @@ pub fn new_desk(rig: &mut Rig) -> (MemoryDisk, Login) {
 
 pub fn office() -> Office {
     let mut rig = Rig::new(Params::default());
-    let (mut disk, ada) = new_desk(&mut rig);
+    let (disk, _) = new_desk(&mut rig);
+    office_on(rig, disk, "ada", PASSPHRASE)
+}
+
+pub fn office_on(
+    mut rig: Rig,
+    mut disk: MemoryDisk,
+    name: &'static str,
+    passphrase: &'static str,
+) -> Office {
+    let ada =
+        on_disk(&mut disk.clone(), &mut rig, |io| Desk::unlock(name, passphrase, io).unwrap().1);
     let mut made = Some(files(&mut disk));
     let desk = rig.world.add(Place::server(rig.root().id()), move |io| {
         for (name, bytes) in made.take().into_iter().flatten() {
             io.disk.write(&name, 0, &bytes).and_then(|()| io.disk.sync(&name)).unwrap();
         }
-        Desk::unlock("ada", PASSPHRASE, io).map(|(desk, _)| desk)
+        Desk::unlock(name, passphrase, io).map(|(desk, _)| desk)
     });
     rig.run(4);
     Office { rig, desk, ada }
@@ -86,6 +109,23 @@ impl Office {
 
     pub fn change(&mut self, thread: ThreadId, change: Change) {
         self.with(|desk, ada, io| desk.change(ada, &[thread], change, io)).unwrap();
+    }
+
+    pub fn reply(&mut self, thread: ThreadId, text: &str) {
+        self.with(|desk, ada, io| desk.reply(ada, thread, text, io)).unwrap();
+        self.rig.run(4);
+    }
+
+    pub fn report(&mut self) -> Report {
+        self.with(|desk, ada, _| desk.report(ada)).unwrap()
+    }
+
+    /// Puts another folder in the desk's place, and returns the one that was there.
+    pub fn swap(&mut self, disk: MemoryDisk) -> MemoryDisk {
+        let old = self.disk();
+        self.rig.restart_on(self.desk, disk);
+        self.rig.run(6);
+        old
     }
 
     pub fn restart(&mut self) {

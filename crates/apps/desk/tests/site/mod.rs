@@ -61,7 +61,7 @@ pub fn site_with(tips: &[&str]) -> Site {
             worked: true,
             written: Era(0),
             number: 0,
-            seen: None,
+            seen: Default::default(),
         })
     };
     let (tips, thread): (Vec<_>, _) =

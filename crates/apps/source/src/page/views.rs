@@ -221,14 +221,13 @@ fn badge(state: Progress) -> Markup {
 fn editor(source: &Source, status: &Status, label: &str, sheet: &Sheet, rows: u8) -> Markup {
     let params = &source.network().params;
     let room = Fragment::room_in(params);
-    let first = (0..room).take_while(|len| SealedTip::fragments_for(params, *len) == 1).count();
     html! {
         input type="hidden" name="ticket" value=(sheet.ticket);
         label for="text" { (label) }
         // A browser drops one line break after the opening tag.
         textarea #text name="text" rows=(rows) dir="auto" required autocomplete="off"
             spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT) data-room=(room)
-            data-overhead=(room + 1 - first) data-packet-ms=(status.slot_ms as f64 / PACE) {
+            data-overhead=(SealedTip::OVERHEAD) data-packet-ms=(status.slot_ms as f64 / PACE) {
             "\n" (sheet.draft.text)
         }
         div.meter hidden { meter #meter max=(MAX_TEXT) value="0" aria-label="Length" {} output #length for="text" {} }

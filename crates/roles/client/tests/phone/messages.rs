@@ -105,7 +105,7 @@ fn a_phone_that_slept_13_days_gets_its_reply_once() {
 fn a_locked_phone_finishes_sending_and_takes_no_reply_until_it_is_unlocked() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
-    let id = rig.send(phone, &"long ".repeat(1000));
+    let id = rig.send(phone, &"six fragments ".repeat(300));
     let stored = rig.world.with(phone, |one, _| {
         let stored = one.phones.mail(ME).clone();
         one.phones.mail(ME).lock();

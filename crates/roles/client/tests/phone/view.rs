@@ -214,6 +214,9 @@ fn a_new_tip_does_not_wait_for_the_polls_of_other_conversations() {
     let phone = rig.phones(1);
     for count in 1..=20 {
         rig.send(phone, "tip");
-        rig.until(4, "the tip is shown", |rig| rig.texts().len() == count);
+        let carried = |event: &Event| matches!(event, Event::Carries(..));
+        let has_left = |rig: &Rig| rig.phone(phone).count(carried) > 2 * (count - 1);
+        rig.until(2, "its first fragment leaves", has_left);
+        rig.until(16, "the tip is shown", |rig| rig.texts().len() == count);
     }
 }

@@ -176,10 +176,13 @@ fn an_exit_that_shows_two_receipts_for_a_batch_is_reported() {
 fn a_slice_with_a_few_tips_costs_the_same_bytes_as_one_with_none() {
     let observe = |tips: usize| {
         let (mut rig, desk) = newsroom();
-        let mut payloads = vec![Payload::Loop; 8];
-        for payload in &mut payloads[..tips] {
+        let mut slices = [vec![Payload::Loop; 8], vec![Payload::Loop; 8]];
+        for place in 0..tips {
             let mut conversation = rig.conversation();
-            *payload = rig.write(&mut conversation, "tip").fragment(&rig.params, 0).unwrap();
+            let tip = rig.write(&mut conversation, "tip");
+            for (slice, fragment) in slices.iter_mut().zip(rig.fragments(&tip)) {
+                slice[place] = fragment;
+            }
         }
         let (seen, witness) = (Rc::new(RefCell::new(Vec::new())), rig.witness.0);
         let log = seen.clone();
@@ -190,7 +193,7 @@ fn a_slice_with_a_few_tips_costs_the_same_bytes_as_one_with_none() {
             Fate::Pass
         });
         rig.world.run_for(rig.params.round() / 2);
-        rig.ask(0, &payloads).unwrap();
+        slices.iter().for_each(|payloads| drop(rig.ask(0, payloads).unwrap()));
         rig.run(3);
         assert_eq!(desk.shown().len(), tips);
         let written: Vec<u64> =
@@ -218,7 +221,8 @@ fn no_file_holds_a_tips_text_and_no_route_is_stored_with_a_tip() {
         file.windows(part.len()).any(|one| one == part)
     });
     let files = files(rig.world.disk(rig.replicas[0]));
-    let with_tip: Vec<_> = files.iter().filter(|(_, file)| holds(file, &tip.bytes)).collect();
+    let with_tip: Vec<_> =
+        files.iter().filter(|(_, file)| holds(file, &tip.bytes[..500])).collect();
     assert_eq!(with_tip.len(), 1);
     assert!(!holds(&with_tip[0].1, &exit.0) && !holds(&with_tip[0].1, &rig.roster.digest().0));
     assert!(files.iter().any(|(name, file)| name.starts_with("receipts") && holds(file, &exit.0)));

@@ -35,6 +35,13 @@ impl Machine for Reader {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.inbox.poll(io);
+        if self.inbox.events().iter().any(|event| matches!(event, Event::LettersLost)) {
+            for event in self.events.borrow().iter() {
+                if let Event::Tip(tip) = event {
+                    self.inbox.mend(&tip.thread, &[]);
+                }
+            }
+        }
         self.inbox.show(io, |events| {
             self.events.borrow_mut().extend_from_slice(events);
             true

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixKey, Rng, Secret};
 use lanternwire_follower::Follower;
-use lanternwire_founding::{Coalition, Spec};
+use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
 use lanternwire_machine::{Bytes, Duration, Input, Io, Machine};
 use lanternwire_mailbox::{self as mailbox, Mailbox};
 use lanternwire_message::{Answer, Conversation, Letter, Payload, Polled, SealedTip};
@@ -77,7 +77,14 @@ fn first_epoch(coalition: &Coalition) -> Roster {
         endpoint: endpoint.clone(),
     };
     let cascades = vec![std::array::from_fn(entry); CASCADES.into()];
-    let founding = Roster::founding(&coalition.network).certified().directory.clone();
+    let mut founding = Roster::founding(&coalition.network).certified().directory.clone();
+    // A stored network admitted its newsroom after the genesis.
+    if founding.newsrooms.is_empty() {
+        let NewsroomKeys { root, replicas } = &coalition.newsrooms[0];
+        let replica = |one: &Identity| Replica { id: one.id(), address: endpoint.peers.clone() };
+        let replicas = replicas.iter().map(replica).collect();
+        founding.newsrooms.push(Newsroom { name: "Later".into(), root: root.id(), replicas });
+    }
     certify(coalition, Directory { epoch: Epoch(1), cascades, ..founding })
 }
 
@@ -97,7 +104,14 @@ impl Rig {
     pub fn new(params: Params) -> Self {
         let mut rng = Rng::seed_from_u64(1);
         let coalition = Coalition::generate(Spec::named(params, 1, HOPS, 2), &mut rng).unwrap();
-        let (mut world, roster) = (World::new(1, 0), first_epoch(&coalition));
+        Self::of(coalition, Duration::ZERO, rng)
+    }
+
+    /// Starts this long after the coalition's founding.
+    pub fn of(coalition: Coalition, skipped: Duration, rng: Rng) -> Self {
+        let (params, wall_ms) =
+            (coalition.network.params, coalition.network.start_ms + skipped.as_millis() as u64);
+        let (mut world, roster) = (World::new(1, wall_ms), first_epoch(&coalition));
         let relay = |hop: usize| coalition.relays[hop].id();
         let [witness, exit, relays @ ..] =
             [coalition.authorities[0].witness.id(), relay(4), relay(3), relay(2)].map(|id| {
@@ -122,7 +136,7 @@ impl Rig {
             relays,
             rng,
             next_cascade: 0,
-            skipped: Duration::ZERO,
+            skipped,
         }
     }
 

@@ -297,13 +297,14 @@ fn a_flood_of_forgeries_from_one_neighbour_is_cut_short() {
 #[test]
 fn an_entry_cant_skip_one_batch_by_sending_the_next() {
     let mut rig = Rig::new(1);
-    let (entry, skipped) = (rig.at(0).into(), rig.roster.batch(0, rig.round()));
+    // This round's batch may have left already.
+    let (entry, skipped) = (rig.at(0).into(), rig.roster.batch(0, rig.round() + 1));
     rig.meddle(move |passing, message| {
         let about = lanternwire_relay::subject(message) == Some(skipped);
         let rests = matches!(message, Message::Private(_));
         if passing.from == entry && (about || rests) { Fate::Lose } else { Fate::Pass }
     });
-    rig.run(4);
+    rig.run(5);
     let second = Hop::new(1).unwrap();
     assert!(rig.tap().notices.contains_key(&(skipped, second, Owed::Batch)));
 }

@@ -72,7 +72,7 @@ fn a_stored_relay_still_shows_a_trail_with_its_receipt() {
 }
 
 #[test]
-fn a_stored_mailbox_still_lists_its_records_keys_and_card() {
+fn a_stored_mailbox_still_lists_its_records_and_keys() {
     let mut sample = Sample::of("mailbox");
     let (mut mailbox, _) = sample.lend(|Home { network, identity, .. }, io| {
         Mailbox::open(lanternwire_mailbox::Config { network, identity }, io).unwrap()
@@ -88,7 +88,7 @@ fn a_stored_mailbox_still_lists_its_records_keys_and_card() {
         _ => None,
     });
     let listing = listing.unwrap();
-    assert_eq!((listing.rows.len(), listing.periods.len(), listing.card.is_some()), (11, 61, true));
+    assert_eq!((listing.rows.len(), listing.periods.len()), (11, 61));
 }
 
 #[test]

@@ -53,7 +53,8 @@ impl Run<'_> {
         findings.broke("shown twice", twice.clone());
         findings.broke("shown, but not as written", altered.map(|(id, _)| id.to_string()));
         let left = sent.iter().filter(|(id, one)| one.left || shown.contains_key(id)).count();
-        if left > 0 && shown.is_empty() {
+        // A tip takes several slots, and a network that dies for good may not have lasted for them.
+        if left > 0 && shown.is_empty() && !self.is_cut_off() {
             findings.broken.push("nothing arrived: no message was shown".to_owned());
         }
         if self.is_cut_off() {

@@ -83,7 +83,7 @@ impl Machine for Desk {
                 let stored = Message { confirmed: true, ..Message::default() };
                 record.note(MessageId::Reply(u128::from_le_bytes(id.0) as u64), stored);
             }
-            Event::Tip(_) | Event::KeysChanged => {}
+            Event::Tip(_) | Event::KeysChanged | Event::LettersLost => {}
         };
         self.inbox.show(io, |events| {
             recorder.with(|record| events.iter().for_each(|event| see(event, record)));

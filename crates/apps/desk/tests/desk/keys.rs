@@ -1,0 +1,121 @@
+//! Who can read new tips: the desk and its backups, and no copy or second desk.
+
+use super::*;
+use office::new_desk;
+
+fn rotate(office: &mut Office) {
+    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+    office.rig.run(6);
+}
+
+fn backup(office: &mut Office) -> Vec<u8> {
+    office.with(|desk, ada, io| desk.backup(ada, io)).unwrap()
+}
+
+fn card(office: &Office) -> NewsroomCard {
+    office.rig.keys().card(MAILBOX).unwrap().clone()
+}
+
+fn alarm(office: &mut Office) -> (bool, usize) {
+    let Report { line, warnings, tips_shut, .. } = office.report();
+    assert_eq!(line == Line::Displaced, warnings.concat().contains("Another desk"));
+    (line == Line::Displaced, tips_shut)
+}
+
+#[test]
+fn a_copy_of_the_folder_opens_no_tip_that_is_sealed_to_a_later_key() {
+    let mut office = office();
+    let saved = backup(&mut office);
+    let first = office.disk();
+    office.restore(&saved);
+    let restored = office.disk();
+    rotate(&mut office);
+    office.tip("later");
+    for stolen in [first, restored] {
+        office.swap(stolen);
+        assert_eq!((office.list(Folder::All, "").total, alarm(&mut office)), (0, (true, 1)));
+    }
+}
+
+#[test]
+fn an_old_backup_reads_new_tips_long_after_its_desk_is_lost_unless_it_is_cut_off() {
+    let mut office = office();
+    let old = backup(&mut office);
+    for _ in 0..3 {
+        backup(&mut office);
+        rotate(&mut office);
+    }
+    office.rig.world.kill(office.desk);
+    office.rig.sleep(40 * DAY, office.desk);
+    for replica in office.rig.replicas.clone() {
+        office.rig.wipe(replica);
+        office.rig.run(8);
+    }
+    office.rig.tip(0, "new");
+    office.restore(&old);
+    assert_eq!(office.previews(Folder::Unread, ""), ["new"]);
+
+    office.with(|desk, ada, io| desk.cut_off_backups(ada, io)).unwrap();
+    office.rig.run(6);
+    office.tip("after the theft");
+    office.restore(&old);
+    assert_eq!(office.list(Folder::All, "theft").total, 0);
+}
+
+#[test]
+fn no_key_is_published_before_it_is_on_the_desks_disk() {
+    let mut office = office();
+    let before = card(&office);
+    office.rig.world.disk(office.desk).set_full(true);
+    rotate(&mut office);
+    assert_eq!(card(&office), before);
+    office.rig.world.disk(office.desk).set_full(false);
+    office.rig.run(6);
+    assert_ne!(card(&office).reading_key, before.reading_key);
+}
+
+#[test]
+fn a_second_desk_gets_tips_only_by_taking_over_and_the_first_then_says_so_and_counts_them() {
+    let mut office = office();
+    let (before, (second, other)) = (card(&office), new_desk(&mut office.rig));
+    office.rig.world.kill(office.desk);
+    office.rig.tip(0, "for the first");
+    let first = (office.swap(second), std::mem::replace(&mut office.ada, other));
+    assert_eq!((card(&office), alarm(&mut office)), (before, (true, 1)));
+    assert!(office.with(|desk, _, _| desk.is_idle()));
+
+    office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
+    office.rig.run(6);
+    office.tip("for the second");
+    office.tip("also for the second");
+    office.restart();
+    office.rig.run(4);
+    assert_eq!((office.list(Folder::All, "").total, alarm(&mut office)), (2, (false, 1)));
+
+    let (taken, _) = (card(&office), office.swap(first.0));
+    office.ada = first.1;
+    assert_eq!((card(&office), alarm(&mut office)), (taken, (true, 2)));
+    let waited = office.list(Folder::All, "").threads[0].id;
+    assert_eq!(office.states(waited), [State::Unread]);
+    office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
+    office.rig.run(6);
+    office.tip("back");
+    assert_eq!((office.list(Folder::All, "back").total, alarm(&mut office)), (1, (false, 2)));
+}
+
+#[test]
+fn a_tip_is_judged_by_the_work_of_the_card_that_it_was_written_to() {
+    let mut office = office();
+    let mut honest = office.rig.conversation();
+    let early = office.rig.write(&mut honest, "honest");
+    office.with(|desk, ada, io| desk.configure(ada, 90, 20, io)).unwrap();
+    office.rig.run(6);
+    office.restart();
+    let (cheap, rig) = (NewsroomCard { work_bits: 8, ..card(&office) }, &mut office.rig);
+    let (mut cheat, params) = (rig.conversation(), rig.params);
+    let late = cheat.write(&params, &cheap, rig.round(), "cheat", &mut rig.rng).unwrap();
+    assert!(rig.store(0, &early) && rig.store(0, &late));
+    rig.run(4);
+    assert_eq!(office.previews(Folder::Inbox, ""), ["honest"]);
+    assert_eq!(office.previews(Folder::Junk, ""), ["cheat"]);
+}

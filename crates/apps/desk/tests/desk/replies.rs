@@ -1,0 +1,98 @@
+//! Replies that the mailbox loses, and which ones the desk calls seen.
+
+use super::*;
+
+/// Replicas 0 and 1 lose their disks, with all that was posted while replica 2 was down.
+fn lose(office: &mut Office, meanwhile: impl FnOnce(&mut Office)) {
+    let replicas = office.rig.replicas.clone();
+    office.rig.world.kill(replicas[2]);
+    meanwhile(office);
+    for replica in &replicas[..2] {
+        office.rig.world.kill(*replica);
+        *office.rig.world.disk(*replica) = MemoryDisk::new();
+    }
+    replicas.iter().for_each(|replica| office.rig.world.start(*replica).unwrap());
+}
+
+#[test]
+fn a_reply_that_two_replicas_lose_comes_once_and_hides_no_later_one() {
+    for (fetched, desk_is_closed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("tip");
+        let mut got = Vec::new();
+        office.reply(thread, "kept");
+        lose(&mut office, |office| {
+            office.reply(thread, "lost");
+            if fetched {
+                got = office.rig.replies(0, &mut source);
+            }
+            if desk_is_closed {
+                office.rig.world.kill(office.desk);
+            }
+        });
+        if desk_is_closed {
+            office.rig.run(8);
+            office.rig.world.start(office.desk).unwrap();
+        }
+        office.rig.run(8);
+        office.reply(thread, "later");
+        got.extend(office.rig.replies(2, &mut source));
+        assert_eq!(got, ["kept", "lost", "later"], "{fetched} {desk_is_closed}");
+    }
+}
+
+#[test]
+fn a_loss_is_made_good_whenever_the_desk_crashes_on_the_way() {
+    for steps in (1..120).step_by(7) {
+        let mut office = office();
+        let (mut source, thread) = office.tip("tip");
+        lose(&mut office, |office| {
+            office.reply(thread, "lost");
+            office.rig.world.kill(office.desk);
+        });
+        office.rig.run(8);
+        office.rig.world.start(office.desk).unwrap();
+        office.rig.world.crash_after(office.desk, steps);
+        office.rig.run(6);
+        office.restart();
+        office.rig.run(6);
+        assert_eq!(office.rig.replies(1, &mut source), ["lost"], "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_lost_receipt_of_an_earlier_era_hides_nothing_and_a_restart_posts_nothing_again() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    lose(&mut office, |office| {
+        office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+        office.rig.run(4);
+        office.reply(thread, "lost");
+        office.rig.world.kill(office.desk);
+    });
+    office.rig.sleep(6 * DAY, office.desk);
+    office.rig.world.start(office.desk).unwrap();
+    office.rig.run(10);
+    assert_eq!(office.rig.replies(0, &mut source), ["lost"]);
+    office.rig.switch_off(DAY / 24, office.desk);
+    assert!(office.rig.letters(0, &mut source).is_empty());
+}
+
+#[test]
+fn only_the_replies_that_a_source_has_received_are_called_seen() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    office.reply(thread, "expires unfetched");
+    office.rig.sleep(36 * DAY, office.desk);
+    office.reply(thread, "one");
+    office.reply(thread, "two");
+    assert_eq!(office.rig.replies(0, &mut source), ["one", "two"]);
+    office.reply(thread, "waits");
+    let follow_up = office.rig.write(&mut source, "follow-up");
+    assert!(office.rig.store(0, &follow_up));
+    office.rig.run(2);
+    assert_eq!(
+        office.states(thread)[1..5],
+        [State::Stored, State::Seen, State::Seen, State::Stored]
+    );
+}

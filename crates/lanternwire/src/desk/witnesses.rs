@@ -1,0 +1,39 @@
+//! What `desk init` asks the witnesses.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Network, NodeId, Roster};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// For a newsroom that was admitted after the genesis.
+pub fn newest_directory(network: &Network) -> Result<Roster> {
+    let rosters =
+        ask_all(network, &Request::Directory(None)).filter_map(|response| match response {
+            Response::Directory(certified) => certified.verify(network).ok(),
+            _ => None,
+        });
+    rosters.max_by_key(|roster| roster.epoch).context("that key is no founding newsroom's, and no witness answered to say whether it joined later; check the key file and the connection")
+}
+
+/// Whether a witness has a card that this root signed. If none answers, the new desk finds out at
+/// the mailbox, and leaves the card alone.
+pub fn has_a_desk(network: &Network, root: NodeId) -> bool {
+    let mut cards = ask_all(network, &Request::Keys).flat_map(|response| match response {
+        Response::Keys(bundle) => bundle.cards,
+        _ => Vec::new(),
+    });
+    cards.any(|card| card.body.network == network.id() && card.check_from(root).is_ok())
+}
+
+fn ask_all(network: &Network, request: &Request) -> impl Iterator<Item = Response> + use<> {
+    let responses: Vec<Response> = std::thread::scope(|scope| {
+        let witnesses = network.seats.iter().map(|seat| seat.body.witness_address.public());
+        let ask = |witness| scope.spawn(move || lanternwire_node::ask(&witness, request, PATIENCE));
+        let asked: Vec<_> = witnesses.map(ask).collect();
+        asked.into_iter().filter_map(|one| one.join().expect("asking doesn't panic").ok()).collect()
+    });
+    responses.into_iter()
+}

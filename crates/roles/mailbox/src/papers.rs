@@ -1,0 +1,79 @@
+//! What a desk leaves with every replica until it replaces it: its card, and its spare keys.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::Disk;
+use lanternwire_protocol::{Digest, MailboxId, NewsroomCard, NodeId, Signed, Statement, codec};
+use lanternwire_store::{Error, snapshot};
+
+const FILE: &str = "papers";
+
+lanternwire_protocol::statements! {
+    Spares => "spare-keys",
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Papers {
+    pub card: Option<Signed<NewsroomCard>>,
+    /// They go no further than the replicas.
+    pub spares: Option<Signed<Spares>>,
+}
+
+/// The desk's reading keys as of the card with this serial, sealed once to each of its backups.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spares {
+    pub network: Digest,
+    pub mailbox: MailboxId,
+    pub serial: u32,
+    pub sealed: Vec<Vec<u8>>,
+}
+
+/// Its network, its mailbox and its root.
+pub type Newsroom = (Digest, MailboxId, NodeId);
+
+impl Spares {
+    pub const MAX_BACKUPS: usize = 64;
+}
+
+impl Papers {
+    /// Takes whatever is newer and signed by the newsroom. Returns whether anything was.
+    pub fn merge(&mut self, new: Self, (network, mailbox, root): Newsroom) -> bool {
+        let card = new.card.filter(|Signed { body, .. }| {
+            (body.network, body.mailbox) == (network, mailbox)
+                && body.desks.len() <= NewsroomCard::MAX_DESKS
+        });
+        let spares = new.spares.filter(|Signed { body, .. }| {
+            (body.network, body.mailbox) == (network, mailbox)
+                && body.sealed.len() <= Spares::MAX_BACKUPS
+        });
+        offer(&mut self.card, card, root, |body| body.serial)
+            | offer(&mut self.spares, spares, root, |body| body.serial)
+    }
+
+    pub fn digest(&self) -> Digest {
+        let card = self.card.as_ref().map(|one| one.signature);
+        let spares = self.spares.as_ref().map(|one| one.signature);
+        Digest::of("lanternwire/1/papers", &[&codec::bare(&(card, spares))])
+    }
+
+    /// If the file can't be read, its peers or its desk send them again.
+    pub(crate) fn load(disk: &mut dyn Disk) -> Self {
+        snapshot::load(disk, FILE, 1).ok().flatten().unwrap_or_default()
+    }
+
+    pub(crate) fn save(&self, disk: &mut dyn Disk) -> Result<(), Error> {
+        snapshot::save(disk, FILE, 1, self)
+    }
+}
+
+/// Ranks them as a key ring does.
+fn offer<T: Statement>(
+    held: &mut Option<Signed<T>>,
+    new: Option<Signed<T>>,
+    root: NodeId,
+    serial: fn(&T) -> u32,
+) -> bool {
+    let rank = |one: &Signed<T>| (serial(&one.body), one.signature);
+    let better = |new: &Signed<T>| Some(rank(new)) > held.as_ref().map(rank);
+    let new = new.filter(|new| better(new) && new.check_from(root).is_ok());
+    new.map(|new| *held = Some(new)).is_some()
+}

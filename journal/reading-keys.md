@@ -1,0 +1,36 @@
+# Reading keys
+
+Each reading key was the hash of the one before, and X25519 alone. One copy of a desk therefore
+opened every later tip, in silence, and so would a quantum computer. The chain had been chosen so
+that a backup of any age could read new tips, and that still has to hold: a desk that burns must not
+take the waiting tips with it.
+
+| Option | A stolen desk opens | An old backup opens | Why not |
+| --- | --- | --- | --- |
+| A chain | Everything later | Everything | The fault |
+| Fresh keys alone | 30 days | 30 days | Confirmed tips are lost with the desk |
+| Fresh keys, drawn only at a backup | Until the next backup | Nothing, unless it is the newest | A newsroom that makes no backups never rotates |
+| Fresh keys, sealed to the staff's passphrases | Everything, with the passphrase | Until a passphrase changes | Whoever opened the desk has a passphrase |
+| **Fresh keys, sealed to a key that only a backup holds** | 30 days | Everything | Chosen |
+
+The sealed keys stay with the card on the replicas. As ordinary records they would expire after 35
+days, while the card takes tips for 60. In the card itself, every phone would download 1.3 KB for
+each backup of each newsroom.
+
+A key that can't be derived again must be on the desk's disk before any phone has it, so the card
+waits for that write. It also gives a desk a way to know another: a card whose key it lacks.
+
+X-Wing adds 1,088 bytes, so the shortest tip went from one packet to two. The second is paced like
+any other fragment. Sending it in the very next slot would save one slot on average, but a gap would
+then tell a broken mailbox that the source had been asleep.
+
+Version 1's backups hold no recovery key. Both they and their desk can reach the desk's last chained
+key, so the spares are sealed to a hash of that, until a newer backup exists.
+
+## Lost replies
+
+A phone reads slots in order, and the desk believed for ever that a replica held what it had once
+listed. Now it forgets that whenever a replica starts its listing over, and looks for slots that
+nobody holds. Putting the next reply in such a slot would be wrong: the phone may have read the lost
+one and moved on. So the reply goes in a new slot, and the old one gets an empty letter last, which
+lets a desk that crashes half way find the loss again without storing anything.
