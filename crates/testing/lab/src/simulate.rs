@@ -39,7 +39,7 @@ pub struct Args {
     /// The first of those seeds
     #[arg(long, value_name = "SEED", default_value_t = 0, requires = "seeds")]
     from: u32,
-    /// How many seeds run at once, or how many nodes of a scenario with `[limits]`
+    /// How many seeds run at once, or how many nodes of one scenario
     #[arg(long, value_name = "N", default_value_t = threads() as u16)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
@@ -62,8 +62,13 @@ impl Args {
     }
 
     fn one(&self, scenario: Scenario) -> Result<bool> {
-        rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build_global()?;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build()?;
+        pool.install(|| self.simulate(scenario))
+    }
+
+    fn simulate(&self, scenario: Scenario) -> Result<bool> {
         let mut simulation = Simulation::new(scenario)?;
+        simulation.use_threads();
         if let Some(seconds) = self.settle_s {
             simulation.settle_within(Duration::from_secs(seconds.into()));
         }

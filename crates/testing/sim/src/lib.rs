@@ -90,13 +90,17 @@ impl Simulation {
         self.conductor = Conductor::with_limit(Some(limit.as_millis() as u64));
     }
 
+    /// Spreads the nodes' work over rayon's threads, which changes no result.
+    pub fn use_threads(&mut self) {
+        self.nodes.values().for_each(|handle| self.world.run_apart(*handle));
+    }
+
     fn add(&mut self, node: Node) {
         let stage = self.stage.clone();
         let place = Place { id: stage.cast.id(node), public: stage.cast.public(node) };
         let handle = self.world.add(place, move |io| stage.open_afflicted(node, io));
         let plan = &self.stage.cast.plan;
         if let Some(limits) = plan.scenario.limits {
-            self.world.run_apart(handle);
             self.world.set_line(handle, Line::new(limits.mbit_s(node)));
             if plan.is_crowd(node) {
                 self.world.set_crowd(handle);

@@ -1,9 +1,8 @@
 //! Whole networks behind lines.
 
 use lanternwire_sim::Simulation;
-use lanternwire_trial::Report;
 
-fn two_cascades(more: &str) -> Report {
+fn two_cascades(more: &str) -> Simulation {
     let scenario = format!(
         r#"name = "limits"
         seed = 1
@@ -12,12 +11,13 @@ fn two_cascades(more: &str) -> Report {
         traffic = {{ phones = 4000, rate = 100, tip_share = 0.01 }}
         {more}"#
     );
-    Simulation::of(&scenario).finish()
+    Simulation::of(&scenario)
 }
 
 #[test]
 fn lines_lengthen_the_wait_and_leave_the_bytes_as_they_were() {
-    let [free, behind] = ["", "limits = { relay_mbit_s = 20, rtt_ms = 80 }"].map(two_cascades);
+    let [free, behind] =
+        ["", "limits = { relay_mbit_s = 20, rtt_ms = 80 }"].map(|one| two_cascades(one).finish());
     assert_eq!((&free.broken[..], &behind.broken[..]), (&[][..], &[][..]));
     let waits = [&free, &behind].map(|report| report.packets.wait_rounds.p50);
     assert!(waits[1] > waits[0] + 0.3, "{waits:?}");
@@ -27,12 +27,17 @@ fn lines_lengthen_the_wait_and_leave_the_bytes_as_they_were() {
 }
 
 #[test]
-fn a_run_with_limits_replays_exactly_on_any_number_of_threads() {
-    let report = |threads| {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        let scenario = r#"limits = { relay_mbit_s = 20, rtt_ms = 80 }
-            fault = [{ at_s = 9, kind = "restart", role = "relay", count = 1 }]"#;
-        pool.install(|| serde_json::to_string(&two_cascades(scenario)).unwrap())
-    };
-    assert_eq!(report(1), report(3));
+fn threads_change_no_result_with_limits_or_without() {
+    let fault = r#"fault = [{ at_s = 9, kind = "restart", role = "relay", count = 1 }]"#;
+    for limits in ["", "limits = { relay_mbit_s = 20, rtt_ms = 80 }"] {
+        let report = |uses_threads: bool| {
+            let mut simulation = two_cascades(&format!("{fault}\n{limits}"));
+            if uses_threads {
+                simulation.use_threads();
+            }
+            serde_json::to_string(&simulation.finish()).unwrap()
+        };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
+        assert_eq!(report(false), pool.install(|| report(true)));
+    }
 }

@@ -180,10 +180,7 @@ impl World {
                     woken.insert(node);
                 }
             }
-            match self.wires {
-                Some(_) => self.work(woken.into_iter().collect()),
-                None => woken.into_iter().for_each(|node| self.step(node)),
-            }
+            self.work(woken.into_iter().collect());
         }
         self.now = end;
     }

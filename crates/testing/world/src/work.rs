@@ -1,9 +1,10 @@
-//! Computing, in a world with limits. A server has one core. Its inputs wait while it works, and
-//! what it sends leaves when it has finished.
+//! Computing. With limits, a server has one core: its inputs wait while it works, and what it
+//! sends leaves when it has finished.
 //!
 //! The time is reckoned from the inputs and never measured, so that a run replays exactly.
 
 use std::any::Any;
+use std::collections::VecDeque;
 
 use lanternwire_machine::{Action, Duration, Input, Machine};
 use lanternwire_protocol::bulk;
@@ -42,8 +43,9 @@ fn cost(input: &Input) -> Duration {
 }
 
 impl World {
-    /// Lets a node work at the same time as others, in a world with limits. That changes no
-    /// result, provided that its machine shares nothing with theirs that depends on order.
+    /// Lets a node work on another thread, at the same time as others. That changes no result,
+    /// provided that its machine shares nothing with theirs that depends on order. Its disk changes
+    /// then count as [`World::steps`] only while a crash is pending.
     pub fn run_apart<M: Machine + Send + 'static>(&mut self, Handle(node, _): Handle<M>) {
         self.servers[node.0].portable =
             Some(|machine| machine.downcast_mut::<M>().expect("the handle has the machine's type"));
@@ -61,20 +63,24 @@ impl World {
     pub(crate) fn work(&mut self, mut nodes: Vec<Node>) {
         nodes.retain(|node| self.charge(*node));
         // The power can fail between two steps only if they are taken one at a time.
-        let (apart, here): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|node| {
+        let is_apart = |node: &Node| {
             self.server(*node).portable.is_some() && self.server(*node).fuse.is_none()
-        });
-        here.into_iter().for_each(|node| self.step(node));
-
-        let (now, began) = (self.now, self.began);
-        let servers = self.servers.iter_mut().enumerate();
-        let servers = servers.filter(|(index, _)| apart.binary_search(&Node(*index)).is_ok());
-        let bursts: Vec<_> = servers.map(|(_, server)| server.burst(now, began)).collect();
-        let done: Vec<(Duration, Vec<Action>)> =
-            bursts.into_par_iter().with_max_len(1).map(|burst| burst()).collect();
-        for (node, (wait, actions)) in apart.into_iter().zip(done) {
-            self.perform_all(node, actions);
-            self.poll_within(node, wait);
+        };
+        let apart: Vec<Node> = nodes.iter().copied().filter(is_apart).collect();
+        let (now, began, mut servers) = (self.now, self.began, self.servers.iter_mut().enumerate());
+        let burst =
+            |node: &Node| Some((*node, servers.find(|one| one.0 == node.0)?.1.burst(now, began)));
+        let bursts: Vec<_> = apart.iter().filter_map(burst).collect();
+        let mut done: VecDeque<(Node, (Duration, Vec<Action>))> =
+            bursts.into_par_iter().with_max_len(1).map(|(node, burst)| (node, burst())).collect();
+        for node in nodes {
+            match done.pop_front_if(|one| one.0 == node) {
+                Some((_, (wait, actions))) => {
+                    self.perform_all(node, actions);
+                    self.poll_within(node, wait);
+                }
+                None => self.step(node),
+            }
         }
     }
 
@@ -90,7 +96,7 @@ impl World {
             self.wake(node, until);
             return false;
         }
-        if !server.is_crowd {
+        if self.wires.is_some() && !server.is_crowd {
             let takes: Duration = process.inputs.iter().map(cost).sum();
             server.used.computing += takes;
             process.busy_until = self.now + takes;
