@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_evidence::{Blame, Chain, Outcome, check_verdict, trace};
+use lanternwire_evidence::{Blame, Chain, Outcome, Trees, check_verdict, trace_with};
 use lanternwire_machine::{CallId, Duration, Io, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Decline, Request, Response};
@@ -195,8 +195,9 @@ impl Inquiries {
             return;
         };
         let Ok(chain) = Chain::check(roster, trail) else { return };
+        let mut trees = Trees::default();
         packets.retain(|sent| {
-            let Some(verdict) = trace(&chain, sent) else { return true };
+            let Some(verdict) = trace_with(&chain, sent, &mut trees) else { return true };
             events.push(Event::Traced {
                 sent: sent.clone(),
                 verdict: Some(verdict),

@@ -75,13 +75,18 @@ pub fn examine_with(chain: &Chain, complaint: &Complaint, trees: &mut Trees) -> 
 /// A sender's own verdict on a packet that joined at the entry. `None` if the chain doesn't hold
 /// the packet, or ends before its story does: then the batch's verdict is the packet's.
 pub fn trace(chain: &Chain, sent: &Sent) -> Option<Verdict> {
-    let (mut accepted, mut last) = (None, 0);
-    for hop in Hop::all().skip(sent.first) {
-        match pass(chain, hop, &sent.packet(hop.index()), &sent.secret(hop), &mut Trees::default())
-        {
-            Ok(Passage { places, .. }) => {
-                accepted = accepted.or(Some(places[0]).filter(|_| hop == Hop::ENTRY));
-                last = places[1];
+    trace_with(chain, sent, &mut Trees::default())
+}
+
+/// As [`trace`], building only the trees that `trees` lacks.
+pub fn trace_with(chain: &Chain, sent: &Sent, trees: &mut Trees) -> Option<Verdict> {
+    let (first, secrets) = sent.reveal();
+    let (mut packet, mut accepted, mut last) = (first.clone(), None, 0);
+    for (hop, secret) in Hop::all().skip(sent.first).zip(&secrets) {
+        match pass(chain, hop, &packet, secret, trees) {
+            Ok(Passage { places, lists: [input, _], peeled, .. }) => {
+                accepted = accepted.or(Some((input, places[0])).filter(|_| hop == Hop::ENTRY));
+                (packet, last) = (peeled.packet, places[1]);
             }
             Err(Examined::Guilty(guilty)) => return Some(Verdict::Lie(guilty.proof().clone())),
             Err(Examined::Reply(_)) => return None,
@@ -96,10 +101,10 @@ pub fn trace(chain: &Chain, sent: &Sent) -> Option<Verdict> {
     let output = chain.packets(HOPS)?;
     let (_, run) = slices(output).find(|(_, run)| run.contains(&last))?;
     Some(Verdict::Delivered(Box::new(Delivered {
-        accepted: path(chain.packets(0)?, accepted?),
+        accepted: accepted.map(|(input, place)| trees.path(input, place))?,
         delivered: path(&output[run.clone()], last - run.start),
-        packet: sent.packet(0),
-        secrets: Hop::all().map(|hop| sent.secret(hop)).collect(),
+        packet: first,
+        secrets,
         delivery: delivery.clone(),
         receipts,
     })))

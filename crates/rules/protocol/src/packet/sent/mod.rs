@@ -101,6 +101,14 @@ impl Sent {
         self.rebuild(hop.index()).secret(hop)
     }
 
+    /// The packet on its first link, and the secret of each relay's layer, for the cost of one
+    /// [`Self::packet`].
+    pub fn reveal(&self) -> (Vec<u8>, Vec<LayerSecret>) {
+        let onion = self.rebuild(self.first);
+        let secrets = Hop::all().skip(self.first).map(|hop| onion.secret(hop)).collect();
+        (onion.packet, secrets)
+    }
+
     /// The mailbox's answer, from the one that came back on the first link.
     pub fn open(&self, answer: &[u8]) -> Result<Vec<u8>, Damage> {
         self.unseal(answer, HOPS + 1)
