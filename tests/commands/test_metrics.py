@@ -38,3 +38,8 @@ def test_the_alerts_are_sound_and_name_only_metrics_that_are_served(demo: dict[s
     names = re.compile(r"lanternwire_\w+").findall
     served = {name for home in HOMES for name in names(scrape(demo, home))}
     assert set(names(ALERTS.read_text())) <= served
+
+
+def test_every_alert_fires_on_its_trouble_and_none_on_a_sound_server() -> None:
+    cases = Path(__file__).with_name("alerts_test.yml")
+    subprocess.run(["promtool", "test", "rules", cases], check=True)

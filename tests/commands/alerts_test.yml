@@ -1,0 +1,41 @@
+# For `promtool test rules`: three hours of a sound server, and of one with every trouble.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="lanternwire"}', values: 1x180 }
+      - { series: 'lanternwire_standing{standing="good"}', values: 1x180 }
+      - { series: 'lanternwire_standing{standing="expelled"}', values: 0x180 }
+      - { series: 'lanternwire_standing{standing="suspended"}', values: 0x180 }
+      - { series: lanternwire_witnesses_heard, values: 9x180 }
+      - { series: lanternwire_disk_failed, values: 0x180 }
+      - { series: lanternwire_driver_paused_seconds_total, values: 0+0.1x180 }
+      - { series: lanternwire_wall_error_seconds, values: 0.2x180 }
+      - { series: lanternwire_epoch, values: 1x59 2x59 3x60 }
+      - { series: lanternwire_ready, values: 1x180 }
+      - { series: lanternwire_authorities_in_touch, values: 6x180 }
+      - { series: lanternwire_quorum, values: 6x180 }
+      - { series: lanternwire_closed_cascades, values: 3x180 }
+      - { series: lanternwire_cascades, values: 60x180 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 30m, exp_samples: [] }
+      - { expr: ALERTS, eval_time: 3h, exp_samples: [] }
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="lanternwire"}', values: 0x180 }
+      - { series: 'lanternwire_standing{standing="expelled"}', values: 1x180 }
+      - { series: 'lanternwire_standing{standing="suspended"}', values: 1x180 }
+      - { series: lanternwire_witnesses_heard, values: 0x180 }
+      - { series: lanternwire_disk_failed, values: 1x180 }
+      - { series: lanternwire_driver_paused_seconds_total, values: 0+6x180 }
+      - { series: lanternwire_wall_error_seconds, values: -5x180 }
+      - { series: lanternwire_epoch, values: 1x180 }
+      - { series: lanternwire_ready, values: 0x180 }
+      - { series: lanternwire_authorities_in_touch, values: 5x180 }
+      - { series: lanternwire_quorum, values: 6x180 }
+      - { series: lanternwire_closed_cascades, values: 40x180 }
+      - { series: lanternwire_cascades, values: 60x180 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples: [{ value: 11 }]
