@@ -3,32 +3,19 @@
 mod support;
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
-use support::{Running, eventually, fails, lanternwire, passes, run};
-use tempfile::TempDir;
+use support::{Running, demo, eventually, fails, lanternwire, passes, run};
 
 /// The processes whose command line names this folder.
 fn processes_in(folder: &Path) -> usize {
     let lines = fs::read_dir("/proc").unwrap().flatten().map(|one| one.path().join("cmdline"));
     let names_it = |line: &String| line.contains(folder.to_str().unwrap());
     lines.filter_map(|path| fs::read_to_string(path).ok()).filter(names_it).count()
-}
-
-/// A demo that has finished its round trip and stays up.
-fn demo(args: &str) -> (TempDir, Running, Value) {
-    let folder = tempfile::tempdir().unwrap();
-    let mut demo =
-        Running(lanternwire(folder.path(), args).stdout(Stdio::piped()).spawn().unwrap());
-    let line = BufReader::new(demo.0.stdout.as_mut().unwrap()).lines().next();
-    let summary = serde_json::from_str(&line.expect("the demo comes up").unwrap()).unwrap();
-    (folder, demo, summary)
 }
 
 #[test]

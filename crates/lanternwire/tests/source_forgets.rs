@@ -13,7 +13,6 @@ use lanternwire_web::Private;
 
 use self::support::{Running, eventually};
 
-#[allow(dead_code, reason = "other tests use the rest")]
 mod support;
 
 #[global_allocator]

@@ -1,12 +1,8 @@
 //! An auditor's way through the demo: the status page, a proof from it, and `verify`.
 
-#[allow(dead_code, reason = "each test program uses its own part")]
 mod support;
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
 use std::path::Path;
-use std::process::Stdio;
 use std::time::Duration;
 
 use lanternwire_crypto::merkle::Commitment;
@@ -14,19 +10,7 @@ use lanternwire_node::{Home, ask};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{BatchId, BootId, Digest, Hop, Proof, Receipt, Signed};
 use serde_json::Value;
-use support::{Running, eventually, lanternwire, passes};
-
-/// The response's head, and its body.
-fn get(url: &str, path: &str) -> (String, Vec<u8>) {
-    let host = url.trim_start_matches("http://").trim_end_matches('/');
-    let mut stream = TcpStream::connect(host).unwrap();
-    write!(stream, "GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n").unwrap();
-    let mut response = Vec::new();
-    stream.read_to_end(&mut response).unwrap();
-    let body =
-        response.split_off(response.windows(4).position(|end| end == b"\r\n\r\n").unwrap() + 4);
-    (String::from_utf8(response).unwrap(), body)
-}
+use support::{crash, demo, eventually, get, passes};
 
 fn page(url: &str) -> String {
     String::from_utf8(get(url, "/").1).unwrap()
@@ -49,11 +33,7 @@ fn fork(relay: &Home) -> Proof {
 
 #[test]
 fn an_expulsion_appears_on_the_page_and_its_proof_verifies_offline() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut demo =
-        Running(lanternwire(folder.path(), "demo --json").stdout(Stdio::piped()).spawn().unwrap());
-    let line = BufReader::new(demo.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    let summary: Value = serde_json::from_str(&line).unwrap();
+    let (folder, demo, summary) = demo("demo --json");
     let url = summary["status_url"].as_str().unwrap();
     assert!(page(url).contains("No relay has been caught in a lie."));
     assert!(get(url, "/").0.contains("content-security-policy: default-src 'none'"));
@@ -76,4 +56,44 @@ fn an_expulsion_appears_on_the_page_and_its_proof_verifies_offline() {
         said.contains("signed two different statements") && said.contains(&id.to_string()),
         "{said}"
     );
+}
+
+/// The relays that the table of cascades highlights.
+fn marked(page: &str) -> Vec<&str> {
+    let cells = page.split("<td class=\"warn\"><span class=\"relay\" title=\"").skip(1);
+    cells.map(|cell| &cell[..64]).collect()
+}
+
+#[test]
+fn the_page_names_the_relay_authorities_and_mailboxes_that_have_died() {
+    let (folder, _demo, summary) = demo("demo --json --dir .");
+    let (folder, url) = (folder.path(), summary["status_url"].as_str().unwrap());
+    let json = || serde_json::from_slice::<Value>(&get(url, "/status.json").1).unwrap();
+    let says = |words: &str| eventually(words, || page(url).contains(words));
+    says("Every cascade is carrying tips");
+
+    crash(&folder.join("mailbox-0-0"));
+    says("2 of 3 answer");
+    says("Every cascade is carrying tips");
+    crash(&folder.join("mailbox-0-1"));
+    crash(&folder.join("mailbox-0-2"));
+    says("No mailbox is taking tips");
+    assert_eq!(json()["mailboxes"][0]["taking_tips"], false);
+
+    // With no quorum there is no repair, so the broken cascade stays in view.
+    crash(&folder.join("authority-2"));
+    crash(&folder.join("authority-3"));
+    crash(&folder.join("witness-3"));
+    eventually("it lists who answers", || {
+        let answers = |role: &str| [0, 1, 2, 3].map(|seat| json()["seats"][seat][role] == true);
+        answers("authority_answers") == [true, true, false, false]
+            && answers("witness_answers") == [true, true, true, false]
+    });
+    eventually("an agreed epoch has begun", || json()["epoch"] == json()["document"]);
+    let dead = json()["cascades"][0]["relays"][2].as_str().unwrap().to_owned();
+    let homes = (0..10).map(|n| Home::open(&folder.join(format!("relay-{n}"))).unwrap());
+    homes.filter(|home| home.identity.id().to_string() == dead).for_each(|home| crash(&home.path));
+    says("hop 3 is silent");
+    eventually("it alone is marked", || marked(&page(url)) == [&dead]);
+    eventually("it alone is absent", || json()["absent"] == serde_json::json!([dead]));
 }

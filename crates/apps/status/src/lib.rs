@@ -2,6 +2,7 @@
 
 mod account;
 mod page;
+mod roll;
 mod server;
 mod suspicion;
 mod view;

@@ -26,6 +26,7 @@ pub fn render(view: &View) -> Markup {
             main {
                 (summary(view))
                 (cascades(view))
+                @if view.roll.settled { div.pair { (mailboxes(view)) (seats(view)) } (absent(view)) }
                 (expulsions(view))
                 div.pair { (suspensions(view)) (cuts(view)) }
                 (suspects(view))
@@ -41,14 +42,19 @@ pub fn render(view: &View) -> Markup {
 
 fn summary(view: &View) -> Markup {
     let (carrying, all, record) = (view.carrying(), view.health.len(), &view.document.record);
+    let (taking, mailboxes) = (view.roll.taking_tips(), view.roll.mailboxes.len());
     let headline = match carrying {
+        _ if !view.roll.settled => "This witness has just started",
         _ if all == 0 => "Waiting for the first cascades",
         0 => "No cascade is carrying tips",
+        _ if taking == 0 => "No mailbox is taking tips",
+        _ if taking < mailboxes => "Some newsrooms can't receive tips",
         _ if carrying == all => "Every cascade is carrying tips",
         _ => "Tips are flowing, but some cascades are closed",
     };
     let figures = [
         (format!("{carrying} of {all}"), "cascades open"),
+        (format!("{taking} of {mailboxes}"), "mailboxes open"),
         (record.members.len().to_string(), "relays enrolled"),
         (record.expelled().count().to_string(), "expelled"),
         (record.suspended().count().to_string(), "suspended"),
@@ -78,24 +84,76 @@ fn cascades(view: &View) -> Markup {
         section.card {
             h2 { "Cascades" }
             p.muted { "A packet passes five relays in turn. When a cascade closes, phones move to the next." }
-            div.wide { table {
-                thead { tr { th { "No." } @for hop in Hop::all() { th { "Hop " (hop) } } th { "State" } } }
+            table.cascades {
+                thead { tr { th { "No." } th { "State" } @for hop in Hop::all() { th { "Hop " (hop) } } } }
                 tbody {
                     @for (number, (relays, health)) in view.running.cascades.iter().zip(&view.health).enumerate() {
-                        @let State(class, words) = view.state(health);
+                        @let State { class, words, marked } = view.state(relays, health);
                         tr {
                             td.muted { (number) }
-                            @for (hop, one) in Hop::all().zip(relays) {
-                                @let marked = health.closed.is_some_and(|closing| closing.hop == hop);
-                                td class=[marked.then_some(class)] { (relay(view, one.id)) }
-                            }
                             td { span.badge.(class) { (words) } }
+                            @for (hop, one) in Hop::all().zip(relays) {
+                                td class=[marked.contains(&hop).then_some(class)] { (relay(view, one.id)) }
+                            }
                         }
                     }
                 }
-            } }
+            }
         }
     }
+}
+
+fn mailboxes(view: &View) -> Markup {
+    html! {
+        section.card {
+            h2 { "Mailboxes" }
+            p.muted { "A tip is stored on two of its newsroom's replicas. Until then it waits on the phone." }
+            @if view.roll.mailboxes.is_empty() { p { "No newsroom has joined yet." } } @else {
+                table {
+                    thead { tr { th { "Newsroom" } th { "Replicas" } th { "State" } } }
+                    tbody { @for one in &view.roll.mailboxes { tr {
+                        td.name { bdi { (one.newsroom) } }
+                        td { (one.answering) " of " (one.replicas) " answer" }
+                        td { (badge(one.taking_tips, "Open", if one.has_key { "Down" } else { "No key" })) }
+                    } } }
+                }
+            }
+        }
+    }
+}
+
+fn seats(view: &View) -> Markup {
+    html! {
+        section.card {
+            h2 { "Authorities" }
+            p.muted { "It takes " (view.network.quorum()) " of them, with their witnesses, to begin an epoch or repair a cascade." }
+            table {
+                thead { tr { th { "Seat" } th { "Authority" } th { "Witness" } } }
+                tbody { @for seat in &view.roll.seats { tr {
+                    td.name { bdi { (seat.name) } }
+                    @for answers in [seat.authority_answers, seat.witness_answers] {
+                        td { (badge(answers, "Answers", "Silent")) }
+                    }
+                } } }
+            }
+        }
+    }
+}
+
+fn absent(view: &View) -> Markup {
+    html! {
+        section.card {
+            h2 { "Absent relays" }
+            p.muted { "These are enrolled, and this witness doesn't hear them. Absence is no offence." }
+            @if view.roll.absent.is_empty() { p { "Every relay answers." } } @else {
+                div.group { @for id in &view.roll.absent { (relay(view, *id)) } }
+            }
+        }
+    }
+}
+
+fn badge(is_good: bool, good: &str, bad: &str) -> Markup {
+    html! { @if is_good { span.badge.good { (good) } } @else { span.badge.bad { (bad) } } }
 }
 
 fn expulsions(view: &View) -> Markup {

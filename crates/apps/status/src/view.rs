@@ -7,10 +7,11 @@ use std::sync::Arc;
 use lanternwire_directory::Document;
 use lanternwire_evidence::{Conviction, judge};
 use lanternwire_machine::Io;
-use lanternwire_protocol::{Epoch, Network, NodeId, Roster, Round, Standing};
+use lanternwire_protocol::{Cascade, Epoch, Hop, Network, NodeId, Roster, Round, Standing};
 use lanternwire_witness::{Cause, Health, Witness};
 use serde_json::{Value, json};
 
+use crate::roll::Roll;
 use crate::{Account, suspicion};
 
 /// A cascade is healthy while a batch has come back within this many rounds.
@@ -27,11 +28,18 @@ pub struct View {
     pub health: Vec<Health>,
     pub document: Arc<Document>,
     pub reaches_quorum: bool,
+    pub roll: Roll,
     pub proofs: Proofs,
 }
 
-/// A cascade's state, as a CSS class and in words.
-pub struct State(pub &'static str, pub String);
+/// A cascade's state.
+pub struct State {
+    /// `good`, `warn` or `bad`, as in the style sheet.
+    pub class: &'static str,
+    pub words: String,
+    /// The hops that are known to be the cause.
+    pub marked: Vec<Hop>,
+}
 
 impl View {
     /// Runs on the witness's thread, so it reads at most one archived document. `proofs` are the
@@ -61,6 +69,7 @@ impl View {
             witness: witness.seat().map(|seat| seat.name.clone()),
             health: cascades.map(|cascade| witness.health(running.epoch, cascade)).collect(),
             reaches_quorum: liaison.reaches_quorum(io.now),
+            roll: Roll::of(witness, io.now),
             network,
             round,
             running,
@@ -69,30 +78,44 @@ impl View {
         }
     }
 
-    pub fn state(&self, health: &Health) -> State {
-        let Some(closing) = health.closed else {
-            return match health.returned {
-                Some(round) if round + HEALTHY_ROUNDS >= self.round => {
-                    State("good", "Carrying".into())
-                }
-                None if self.running.starts + HEALTHY_ROUNDS >= self.round => {
-                    State("good", "Opening".into())
-                }
-                _ => State("warn", "Not answering".into()),
-            };
+    /// A notice or a refusal marks nobody: its signer is most often the sound neighbour of the
+    /// relay that failed.
+    pub fn state(&self, relays: &Cascade, health: &Health) -> State {
+        let state = |class, words: &str, marked: &[Hop]| State {
+            class,
+            words: words.into(),
+            marked: marked.into(),
         };
-        let hop = closing.hop;
-        match closing.cause {
-            Cause::Proof => State("bad", format!("Closed: hop {hop} lied")),
-            Cause::Doubled => State("bad", format!("Closed: hop {hop} signed twice")),
-            Cause::Notice => State("warn", format!("Closed: notice from hop {hop}")),
-            Cause::Refusal => State("warn", format!("Closed: hop {hop} refused")),
-            Cause::Drain => State("warn", format!("Closed: hop {hop} is stopping")),
+        let is_silent = |hop: &Hop| self.roll.absent.contains(&relays[hop.index()].id);
+        let silent: Vec<_> = Hop::all().filter(is_silent).collect();
+        let is_recent = |round: Round| round + HEALTHY_ROUNDS >= self.round;
+        let is_new = health.returned.is_none() && is_recent(self.running.starts);
+        match (health.closed.map(|closing| (closing.cause, closing.hop)), &silent[..]) {
+            (Some((Cause::Proof, hop)), _) => {
+                state("bad", &format!("Closed: hop {hop} lied"), &[hop])
+            }
+            (Some((Cause::Doubled, hop)), _) => {
+                state("bad", &format!("Closed: hop {hop} signed twice"), &[hop])
+            }
+            (None, _) if health.returned.is_some_and(is_recent) => state("good", "Carrying", &[]),
+            (_, [hop]) => state("warn", &format!("Closed: hop {hop} is silent"), &silent),
+            (_, [_, ..]) => {
+                state("warn", &format!("Closed: {} hops are silent", silent.len()), &silent)
+            }
+            (Some((Cause::Drain, hop)), []) => {
+                state("warn", &format!("Closed: hop {hop} is stopping"), &[hop])
+            }
+            (Some((Cause::Notice | Cause::Refusal, hop)), []) => {
+                state("warn", &format!("Closed: a link of hop {hop} failed"), &[])
+            }
+            (None, []) if is_new => state("good", "Opening", &[]),
+            (None, []) => state("warn", "Not answering", &[]),
         }
     }
 
     pub fn carrying(&self) -> usize {
-        self.health.iter().filter(|health| self.state(health).0 == "good").count()
+        let cascades = self.running.cascades.iter().zip(&self.health);
+        cascades.filter(|(relays, health)| self.state(relays, health).class == "good").count()
     }
 
     pub fn operator(&self, relay: NodeId) -> &str {
@@ -117,8 +140,9 @@ impl View {
 
     pub fn json(&self) -> Value {
         let cascades = self.running.cascades.iter().zip(&self.health).map(|(relays, health)| {
+            let state = self.state(relays, health).words;
             let relays = relays.each_ref().map(|relay| relay.id);
-            json!({ "relays": relays, "state": self.state(health).1, "returned": health.returned })
+            json!({ "relays": relays, "state": state, "returned": health.returned })
         });
         let proofs = self.proofs.iter().map(|(relay, (epoch, conviction))| {
             json!({ "relay": relay, "expelled_in": epoch, "account": Account::of_lie(conviction) })
@@ -136,6 +160,10 @@ impl View {
             "document": self.document.epoch(),
             "reaches_quorum": self.reaches_quorum,
             "cascades": cascades.collect::<Value>(),
+            "settled": self.roll.settled,
+            "mailboxes": self.roll.mailboxes,
+            "seats": self.roll.seats,
+            "absent": self.roll.absent,
             "proofs": proofs.collect::<Value>(),
             "suspended": self.suspended(),
             "cuts": cuts.collect::<Value>(),

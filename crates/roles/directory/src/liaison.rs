@@ -129,6 +129,11 @@ impl Liaison {
         self.clerk.in_touch(now).count() >= self.clerk.ledger.network().quorum()
     }
 
+    /// Whether this authority is among those that have answered.
+    pub fn hears(&self, authority: NodeId, now: Now) -> bool {
+        self.clerk.contact(authority, now).is_some()
+    }
+
     pub fn latest(&self) -> &Arc<Document> {
         self.clerk.ledger.latest()
     }

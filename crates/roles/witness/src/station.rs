@@ -151,6 +151,15 @@ impl Station {
         answers.push_back(Answer { batch: trail.batch, at: self.round, bytes });
     }
 
+    pub fn hears(&self, server: NodeId) -> bool {
+        server == self.identity.id() || self.pinged.contains_key(&server)
+    }
+
+    /// Whether it has run for long enough to have heard every server that is running.
+    pub fn has_taken_roll(&self) -> bool {
+        self.round > self.follower.clock().round_at_start() + LIVE_ROUNDS
+    }
+
     pub fn seat(&self) -> Option<usize> {
         self.follower.newest().witnesses().position(|id| id == self.identity.id())
     }

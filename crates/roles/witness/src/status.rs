@@ -1,6 +1,6 @@
 //! What a witness tells its operator. It holds totals, and nothing about any one packet.
 
-use lanternwire_protocol::{Epoch, Round};
+use lanternwire_protocol::{Epoch, NodeId, Round};
 use serde::Serialize;
 
 use crate::{Closed, Witness};
@@ -51,6 +51,16 @@ pub struct Status {
 }
 
 impl Witness {
+    /// Whether a relay, replica or witness has pinged lately.
+    pub fn hears(&self, server: NodeId) -> bool {
+        self.station.hears(server)
+    }
+
+    /// Until then, a server that it doesn't hear may well be running.
+    pub fn has_taken_roll(&self) -> bool {
+        self.station.has_taken_roll()
+    }
+
     pub fn describe(&self) -> Status {
         let Self { station, mailbox, port, loops, examiner, cases, charges, strain, .. } = self;
         let running = station.follower.running(station.round);
