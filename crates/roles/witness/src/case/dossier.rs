@@ -99,7 +99,7 @@ impl Dossier {
                 .is_none_or(|old| unforked && old.body != new.body),
             Evidence::Return(new) => {
                 self.returns[new.body.hop.index()].as_ref().is_none_or(|old| {
-                    unforked && old.body != new.body && old.body.boot == new.body.boot
+                    unforked && old.body != new.body && old.body.shares_a_process_with(&new.body)
                 })
             }
             Evidence::Refusal(new) => self.refusals[new.body.hop.index()].is_none(),

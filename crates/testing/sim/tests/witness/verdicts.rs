@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lanternwire_evidence::{Blame, Outcome};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, BootId, Evidence, Hop, Notice, Owed, Receipt, Signed, Verdict,
+    BatchId, BootId, Digest, Evidence, Hop, Notice, Owed, Receipt, Return, Signed, Verdict,
 };
 use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
@@ -87,6 +87,27 @@ fn a_phone_s_receipt_convicts_an_entry_that_forked_and_no_other() {
     assert!(matches!(net.outcome(&Request::Inquire(Box::new(forked)), 1), Some(Outcome::Lie(_))));
     net.run(1);
     assert_eq!(net.total("proofs"), 9);
+}
+
+#[test]
+fn witnesses_convict_on_two_returns_for_one_receipt_and_not_for_two() {
+    let mut net = Net::start("");
+    let real = receipt(&mut net).body;
+    net.relays().into_iter().for_each(|relay| net.sim.world.kill(relay));
+    net.run(2);
+    let (batch, hop) = (net.batch(), Hop::EXIT);
+    let opening = Signed::new(Receipt { batch, ..real }, &net.identity(0));
+    net.run(1);
+    net.ask(Role::Witness.node(0), &Request::Inquire(Box::new(opening)));
+    for (boot, receipt, proofs) in [(1, 1, 0), (2, 2, 0), (3, 1, 9)] {
+        let (boot, receipt) = (BootId([boot; 16]), Digest([receipt; 32]));
+        let (onward, failed, answers_in, answers_out) = (receipt, vec![], real.output, real.input);
+        let body = Return { batch, hop, boot, receipt, onward, failed, answers_in, answers_out };
+        let returned = Evidence::Return(Box::new(Signed::new(body, &net.identity(4))));
+        net.tell_witnesses(net.id(4), &Message::Evidence(returned));
+        net.run(1);
+        assert_eq!(net.total("proofs"), proofs);
+    }
 }
 
 #[test]
