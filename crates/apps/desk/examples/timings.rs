@@ -187,7 +187,7 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<usize> {
 fn pages(service: Arc<Service>) -> Result<()> {
     let server = lanternwire_web::Private::bind("127.0.0.1:0".parse()?)?;
     let origin = format!("http://{}", server.address());
-    let routes = lanternwire_desk::web::routes(service);
+    let routes = lanternwire_desk::web::routes(service, lanternwire_desk::web::IDLE_LIMIT);
     let home = server.url().trim_end_matches('/').to_owned();
     std::thread::spawn(move || server.run(routes));
     let agent: ureq::Agent =

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_crypto::Rng;
 use lanternwire_desk::{
-    Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Member, Query, Service, Setup,
+    Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Member, Query, Service, Setup, web,
 };
 use lanternwire_node::files;
 use rand::SeedableRng;
@@ -76,6 +76,9 @@ enum Command {
         /// Unlock now, and fetch tips without waiting for someone to sign in
         #[arg(long)]
         unlock: bool,
+        /// Sign people out after this many idle seconds
+        #[arg(long, value_name = "SECONDS", default_value_t = web::IDLE_LIMIT.as_secs(), value_parser = clap::value_parser!(u64).range(3..=3600))]
+        lock_after: u64,
     },
     /// Print the address of the pages, which is new at each start of `serve`
     Link,
@@ -219,8 +222,9 @@ impl Args {
                     "It opens with the passphrases of the day of the backup.",
                 );
             }
-            Command::Serve { listen, unlock } => {
-                return serve(&home, listen, unlock.then_some(name), passphrase);
+            Command::Serve { listen, unlock, lock_after } => {
+                let lock_after = Duration::from_secs(lock_after);
+                return serve(&home, listen, lock_after, unlock.then_some(name), passphrase);
             }
             Command::Backup { file } => (Action::Backup, Some(file)),
             other => (other.action()?, None),
@@ -317,6 +321,7 @@ fn made(home: &Path, json: bool, advice: &str) -> Result<()> {
 fn serve(
     home: &Path,
     listen: SocketAddr,
+    lock_after: Duration,
     unlock: Option<Option<String>>,
     passphrase: Passphrase,
 ) -> Result<()> {
@@ -328,7 +333,7 @@ fn serve(
         None => passphrase.discard(),
     }
     println!("{}", server.url());
-    let routes = lanternwire_desk::web::routes(service);
+    let routes = web::routes(service, lock_after);
     Ok(server.run(routes)?)
 }
 

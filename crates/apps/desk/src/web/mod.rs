@@ -26,7 +26,8 @@ use self::visit::{Recent, Session};
 use crate::draft::MAX_DRAFT;
 use crate::{Error, Service};
 
-const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
+/// How long a session lasts without use, unless whoever serves the pages says otherwise.
+pub const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 
 /// Room for two of the longest drafts with every byte escaped.
 const MAX_FORM: usize = 8 * MAX_DRAFT;
@@ -42,8 +43,8 @@ struct Shared {
     refusals: Mutex<Recent<(String, String)>>,
 }
 
-pub fn routes(service: Arc<Service>) -> Router {
-    let sessions = Sessions::new(IDLE_LIMIT);
+pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
+    let sessions = Sessions::new(idle_limit);
     let (shared, late, refusals) = (sessions.routes(), Mutex::default(), Mutex::default());
     Router::new()
         .route("/", get(mail::page))

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use lanternwire_crypto::{Rng, Secret};
-use lanternwire_desk::{DeskKeys, Service, Setup, ThreadId};
+use lanternwire_desk::{DeskKeys, Service, Setup, ThreadId, web};
 use lanternwire_forget::scan::Sought;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_inbox::{Event, Shown};
@@ -72,7 +72,7 @@ pub fn site_with(tips: &[&str]) -> Site {
 
     let server = lanternwire_web::Private::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let (origin, url) = (format!("http://{}", server.address()), server.url());
-    std::thread::spawn(move || server.run(lanternwire_desk::web::routes(service)));
+    std::thread::spawn(move || server.run(web::routes(service, web::IDLE_LIMIT)));
     Site {
         origin,
         url,
