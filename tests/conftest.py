@@ -4,9 +4,11 @@ import json
 import signal
 import subprocess
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 import pytest
 
+from newsroom import Newsroom
 from support import PROGRAM
 
 
@@ -30,3 +32,10 @@ def demo() -> Iterator[dict[str, str]]:
 def own_demo() -> Iterator[dict[str, str]]:
     """A network that a test may break."""
     yield from run_demo()
+
+
+@pytest.fixture(scope="module")
+def newsroom(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Newsroom]:
+    """A desk, on a network that the tests of one file share."""
+    with contextmanager(run_demo)() as demo:
+        yield Newsroom(demo, tmp_path_factory.mktemp("newsroom"))

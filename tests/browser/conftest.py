@@ -7,6 +7,9 @@ from typing import Any
 import pytest
 from playwright.sync_api import Browser, Error, Page, expect, sync_playwright
 
+from newsroom import COLLEAGUE, Newsroom
+
+from .desk_steps import enter
 from .steps import Visit, sign_in
 
 expect.set_options(timeout=60_000)
@@ -51,3 +54,24 @@ def desk(visit: Visit, demo: dict[str, str]) -> Page:
     page = visit(demo["desk_url"])
     sign_in(page, demo["desk_name"], demo["desk_passphrase"])
     return page
+
+
+@pytest.fixture
+def scripts() -> bool:
+    return True
+
+
+@pytest.fixture
+def served(newsroom: Newsroom) -> Iterator[str]:
+    with newsroom.serving() as url:
+        yield url
+
+
+@pytest.fixture
+def editor(served: str, visit: Visit, newsroom: Newsroom, scripts: bool) -> Page:
+    return enter(visit(served, java_script_enabled=scripts), newsroom)
+
+
+@pytest.fixture
+def colleague(served: str, visit: Visit, newsroom: Newsroom) -> Page:
+    return enter(visit(served), newsroom, COLLEAGUE)

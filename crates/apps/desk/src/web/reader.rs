@@ -47,7 +47,7 @@ pub(super) fn thread(place: Place, open: &Open, report: &Report) -> Markup {
                         small.muted.scripted { "Your draft is kept as you type." }
                         noscript { .row {
                             button.uncovered name="verb" value="draft" formnovalidate { "Keep draft" }
-                            small.muted { "Scripts are off: press this before you leave, or lose what you typed." }
+                            small.muted { "Or leaving loses it." }
                         } }
                     }
                 }

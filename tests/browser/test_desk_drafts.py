@@ -1,0 +1,176 @@
+"""Replies and notes under locks, restarts, two tabs, two colleagues, Back and a bad link."""
+
+import pytest
+from playwright.sync_api import Page, expect
+
+from newsroom import COLLEAGUE, Newsroom
+
+from .desk_steps import click, either_way, enter, open_thread, second_tab
+from .steps import Visit, press, shoot
+
+REPLY, NOTES = "#reply-text", "#notes-text"
+DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
+
+
+@pytest.fixture
+def word(newsroom: Newsroom) -> str:
+    return newsroom.tips(1)
+
+
+@pytest.fixture
+def page(editor: Page, word: str) -> Page:
+    return open_thread(editor, word)
+
+
+def type_into(page: Page, box: str, text: str) -> None:
+    """Also waits until the program has the text."""
+    with page.expect_response("**/draft"):
+        page.fill(box, text)
+
+
+@either_way
+def test_no_button_of_a_thread_loses_a_reply_or_notes(page: Page) -> None:
+    for steps in (
+        ["#star"],
+        ["#hold"],
+        ["#hold"],
+        ["[value='assign editor']"],
+        ["#delete", "#cancel"],
+    ):
+        page.fill(REPLY, f"{DRAFT} before {steps}")
+        page.fill(NOTES, f"Noted before {steps}")
+        if "assign" in steps[0]:
+            page.click("#assign")
+        for step in steps:
+            click(page, step)
+        expect(page.locator(REPLY)).to_have_value(f"{DRAFT} before {steps}")
+        expect(page.locator(NOTES)).to_have_value(f"Noted before {steps}")
+    page.fill(REPLY, "Outlasts the notes")
+    click(page, "#save")
+    page.fill(NOTES, "Outlast the reply")
+    click(page, "#send")
+    expect(page.locator("article.newsroom .text")).to_have_text("Outlasts the notes")
+    expect(page.locator(REPLY)).to_have_value("")
+    expect(page.locator(NOTES)).to_have_value("Outlast the reply")
+
+
+def test_a_draft_outlasts_back_and_a_restart(visit: Visit, newsroom: Newsroom, word: str) -> None:
+    with newsroom.serving() as url:
+        page = open_thread(enter(visit(url), newsroom), word)
+        type_into(page, REPLY, DRAFT)
+        page.go_back()
+        expect(page.locator("#threads .badge")).to_have_text("Draft")
+        page.go_forward()
+        expect(page.locator(REPLY)).to_have_value(DRAFT)
+    expect(page.locator("#trouble")).to_contain_text("isn't answering")
+    expect(page.locator("#health")).to_contain_text("isn't answering")
+    with newsroom.serving() as url:
+        page = open_thread(enter(visit(url), newsroom), word)
+        expect(page.locator(REPLY)).to_have_value(DRAFT)
+
+
+def test_typing_holds_off_the_idle_lock_which_then_keeps_the_draft(
+    visit: Visit, newsroom: Newsroom, word: str
+) -> None:
+    slowly = "Typed over twice the idle limit."
+    with newsroom.serving("--lock-after", "4") as url:
+        page = open_thread(enter(visit(url), newsroom), word)
+        page.locator(REPLY).press_sequentially(slowly, delay=250)
+        expect(page.locator("#login")).to_be_visible()
+        expect(open_thread(enter(page, newsroom), word).locator(REPLY)).to_have_value(slowly)
+
+
+@either_way
+def test_a_colleagues_lock_keeps_a_draft_for_its_writer_alone(
+    page: Page, colleague: Page, newsroom: Newsroom, word: str, scripts: bool
+) -> None:
+    page.fill(REPLY, DRAFT)
+    press(colleague, "Lock the desk")
+    if not scripts:
+        expect(page.frame_locator("#curtain").get_by_role("heading", name="Locked")).to_be_visible()
+        shoot(page, "desk-curtain")
+        press(page, "Keep draft")
+    expect(page.locator("#login")).to_be_visible()
+    expect(open_thread(enter(colleague, newsroom, COLLEAGUE), word).locator(REPLY)).to_be_empty()
+    expect(open_thread(enter(page, newsroom), word).locator(REPLY)).to_have_value(DRAFT)
+
+
+def test_what_is_typed_while_the_link_is_cut_outlasts_a_lock_in_the_meantime(
+    page: Page, colleague: Page, newsroom: Newsroom
+) -> None:
+    page.context.set_offline(True)
+    page.fill(REPLY, DRAFT)
+    expect(page.locator("#trouble")).to_contain_text("isn't answering")
+    page.click("#send")
+    page.click("#inbox-folder")
+    expect(page.locator(REPLY)).to_have_value(DRAFT)
+    click(colleague, "text=Lock the desk")
+    page.context.set_offline(False)
+    expect(enter(page, newsroom).locator(REPLY)).to_have_value(DRAFT)
+    expect(page.locator("article.newsroom")).to_have_count(0)
+
+
+def test_two_tabs_that_edit_one_draft_each_keep_their_text(page: Page) -> None:
+    type_into(page, REPLY, "Shared start")
+    other = second_tab(page)
+    expect(other.locator(REPLY)).to_have_value("Shared start")
+    type_into(page, REPLY, "Shared start, left")
+    type_into(other, REPLY, "Shared start, right")
+    page.reload()
+    expect(page.locator(REPLY)).to_have_value("Shared start, left\n\nShared start, right")
+    click(page, "#send")
+    expect(page.locator(REPLY)).to_be_empty()
+
+
+@either_way
+def test_a_double_click_on_a_slow_link_sends_once_and_back_sends_nothing(page: Page) -> None:
+    page.fill(REPLY, "Only once")
+    link = page.context.new_cdp_session(page)
+    link.send("Network.enable")
+    speed = {"offline": False, "downloadThroughput": -1, "uploadThroughput": -1}
+    link.send("Network.emulateNetworkConditions", {**speed, "latency": 700})
+    box = page.locator("#send").bounding_box()
+    assert box
+    for _ in range(10):
+        page.mouse.click(box["x"] + 20, box["y"] + 10, delay=120)
+    expect(page.locator("article.newsroom")).to_have_count(1)
+    link.send("Network.emulateNetworkConditions", {**speed, "latency": 0})
+    page.go_back()
+    page.go_forward()
+    page.reload()
+    expect(page.locator("article.newsroom")).to_have_count(1)
+    expect(page.locator(REPLY)).to_be_empty()
+
+
+@either_way
+def test_notes_that_a_colleague_saved_meanwhile_are_shown_and_not_overwritten(
+    page: Page, colleague: Page, word: str
+) -> None:
+    page.fill(NOTES, "Ask the clerk")
+    open_thread(colleague, word).fill(NOTES, "The clerk has left")
+    click(colleague, "#save")
+    click(page, "#save")
+    expect(page.get_by_role("alert")).to_contain_text("not saved yet")
+    expect(page.locator("#theirs")).to_contain_text(COLLEAGUE)
+    expect(page.locator("#theirs .text")).to_have_text("The clerk has left")
+    expect(page.locator(NOTES)).to_have_value("Ask the clerk")
+    shoot(page, "desk-notes")
+    click(page, "#both-notes")
+    colleague.reload()
+    expect(colleague.locator(NOTES)).to_have_value("The clerk has left\nAsk the clerk")
+
+
+@either_way
+def test_notes_on_a_thread_that_a_colleague_deleted_are_not_called_saved_and_not_lost(
+    page: Page, colleague: Page, word: str
+) -> None:
+    click(open_thread(colleague, word), "#delete")
+    click(colleague, "#question button")
+    page.fill(NOTES, "Too late")
+    click(page, "#save")
+    expect(page.get_by_role("alert")).to_contain_text("has been deleted")
+    shoot(page, "desk-deleted")
+    click(page, "#undelete")
+    click(page, "#save")
+    expect(page.locator("#flash")).to_have_text("Notes saved.")
+    expect(open_thread(colleague, word).locator(NOTES)).to_have_value("Too late")

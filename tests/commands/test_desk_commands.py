@@ -1,0 +1,63 @@
+"""`lanternwire desk`, on a running network."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from newsroom import COLLEAGUE, Newsroom
+
+# No file may grow past 32 KiB.
+NO_ROOM = ["sh", "-c", 'trap "" XFSZ; ulimit -f 64; exec "$@"', "sh"]
+
+
+@pytest.fixture(scope="module")
+def word(newsroom: Newsroom) -> str:
+    return newsroom.tips(3)
+
+
+def refusal(command: list[str | Path]) -> str:
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 1
+    return done.stderr
+
+
+def test_a_reply_with_no_room_on_the_disk_is_refused_and_can_be_sent_again(
+    newsroom: Newsroom, word: str
+) -> None:
+    thread = newsroom.find(word)[0]
+    said = refusal([*NO_ROOM, *newsroom.command("reply", thread, "Refused " * 8000)])
+    assert "nothing was saved or sent" in said
+    assert newsroom.run("reply", thread, "Again")["state"] == "stored"
+    assert [one["text"] for one in newsroom.run("read", thread)["messages"][1:]] == ["Again"]
+
+
+def test_a_deleted_thread_comes_back_and_an_erased_one_does_not(
+    newsroom: Newsroom, word: str
+) -> None:
+    threads = newsroom.find(word)
+    assert newsroom.run("delete", *threads) == {"deleted": 3}
+    assert "has been deleted" in refusal(newsroom.command("note", threads[0], "Late"))
+    newsroom.run("delete", "--for-good", threads[2])
+    assert "no thread" in refusal(newsroom.command("undelete", threads[2]))
+    newsroom.run("undelete", *threads[:2])
+    assert newsroom.find(word) == threads[:2]
+
+
+def test_a_colleagues_notes_are_replaced_only_when_asked(newsroom: Newsroom, word: str) -> None:
+    thread = newsroom.find(word)[0]
+    newsroom.run("note", thread, "Hers", "--name", COLLEAGUE.upper())
+    assert "--replace" in refusal(newsroom.command("note", thread, "His"))
+    newsroom.run("note", thread, "His", "--replace")
+    assert newsroom.run("read", thread)["notes"] == "His"
+
+
+def test_the_address_of_the_pages_is_given_only_for_a_passphrase(
+    newsroom: Newsroom, tmp_path: Path
+) -> None:
+    (tmp_path / "wrong").write_text("not the passphrase")
+    assert "not being served" in refusal(newsroom.command("link"))
+    with newsroom.serving() as url:
+        assert newsroom.run("link") == {"url": url}
+        guess = newsroom.command("link", "--passphrase-file", tmp_path / "wrong")
+        assert "don't open this desk" in refusal(guess)
