@@ -7,8 +7,8 @@
 
 const session = (() => {
   const PULSE_MS = 1000;
-  const CUT_OFF = "Lanternwire isn't answering, so nothing can be sent or saved. Keep this page " +
-    "open. If the program was restarted, copy any text that you need and open its new address.";
+  const CUT_OFF = "Lanternwire isn't answering, so nothing can be sent or saved. Copy any text " +
+    "that you need: left idle, this page empties. If the program was restarted, open its new address.";
   const NOT_KEPT = "Your draft could not be saved. Send it or copy it before you leave this page.";
 
   const unsaved = new Set();
