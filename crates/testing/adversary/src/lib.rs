@@ -3,6 +3,7 @@
 
 pub mod authority;
 pub mod client;
+pub mod mailbox;
 mod names;
 pub mod relay;
 pub mod witness;

@@ -2,7 +2,7 @@
 
 use lanternwire_machine::Rng;
 use lanternwire_trial::{
-    Adversary, FaultBlock, FaultKind, FaultRole, HostileRole, Scenario, Sizes, Traffic,
+    Adversary, Behaviour, FaultBlock, FaultKind, FaultRole, HostileRole, Scenario, Sizes, Traffic,
 };
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
@@ -76,7 +76,7 @@ fn adversaries(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<Adversary> {
         if rng.random_bool(chance) {
             blocks.push(Adversary {
                 role,
-                behaviour: pick(rng, role.behaviours()),
+                behaviour: pick(rng, &behaviours(role)),
                 count: rng.random_range(1..=most),
                 from_s: rng.random_range(0..ROUNDS / 2) as f64 * round_s,
                 share: pick(rng, &[1.0, 1.0, 0.3]),
@@ -86,6 +86,12 @@ fn adversaries(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<Adversary> {
         }
     }
     blocks
+}
+
+/// Obstructors are left to scenarios of their own, since a run's checks ask for progress.
+fn behaviours(role: HostileRole) -> Vec<Behaviour> {
+    let obstructs = |one: &Behaviour| (Behaviour::DrainAndStay..=Behaviour::Obstruct).contains(one);
+    role.behaviours().iter().copied().filter(|one| !obstructs(one)).collect()
 }
 
 fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -> Vec<FaultBlock> {

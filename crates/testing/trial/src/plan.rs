@@ -129,6 +129,8 @@ impl Plan {
             nodes.shuffle(&mut rng);
             nodes.into_iter()
         });
+        // Mailboxes are not drawn: colluders would take whole newsrooms, from the busiest down.
+        let mut mailboxes = self.nodes_of(Role::Mailbox);
         let mut mobs = (0..).map(|index| Role::Mob.node(index));
         let mut hostile = BTreeMap::new();
         for block in &self.scenario.adversaries {
@@ -138,6 +140,7 @@ impl Plan {
                 HostileRole::Authority => (seats.by_ref().take(count))
                     .flat_map(|seat| [seat, Role::Witness.node(seat.index)])
                     .collect(),
+                HostileRole::Mailbox => mailboxes.by_ref().take(count).collect(),
                 HostileRole::Client => {
                     hostile.extend(
                         self.share_out(block).zip(&mut mobs).map(|(part, mob)| (mob, part)),

@@ -203,7 +203,7 @@ words! {
 }
 
 words! {
-    HostileRole { Relay, Authority, Client }
+    HostileRole { Relay, Authority, Mailbox, Client }
 }
 
 words! {
@@ -226,12 +226,22 @@ words! {
         Dribble,
         Shirk,
         Replay,
+        DrainAndStay,
+        KeepAnswers,
+        ShutDoor,
+        Swallow,
+        WitnessesOnly,
+        FailSlice,
+        RefuseSlice,
+        LieAboutTime,
+        Obstruct,
         Silent,
         Censor,
         Frame,
         RotateKeys,
         FalseIsolation,
         Malformed,
+        RefuseExits,
     }
 }
 
@@ -239,8 +249,9 @@ impl HostileRole {
     pub fn behaviours(self) -> &'static [Behaviour] {
         use Behaviour::*;
         match self {
-            Self::Relay => &Behaviour::ALL[..=Replay as usize],
+            Self::Relay => &Behaviour::ALL[..=Obstruct as usize],
             Self::Authority => &[Silent, Equivocate, Censor, Frame, RotateKeys],
+            Self::Mailbox => &[RefuseExits],
             Self::Client => &[FalseIsolation, Malformed, Replay],
         }
     }
@@ -304,6 +315,7 @@ impl Scenario {
         (1..).zip(&self.faults).try_for_each(|(number, fault)| fault.check(number))?;
         (1..).zip(&self.adversaries).try_for_each(|(number, block)| block.check(number))?;
         self.check_hostile_count(HostileRole::Relay, network.relays)?;
+        self.check_hostile_count(HostileRole::Mailbox, network.newsrooms * crate::REPLICAS)?;
         self.check_hostile_count(HostileRole::Authority, network.authorities)
     }
 

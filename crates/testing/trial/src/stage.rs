@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use lanternwire_adversary::authority::{self as hostile_authority, HostileAuthority};
 use lanternwire_adversary::client::{self as hostile_client, Mob};
+use lanternwire_adversary::mailbox::{self as hostile_mailbox, HostileMailbox};
 use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
 use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
 use lanternwire_directory::Authority;
@@ -49,11 +50,7 @@ impl Stage {
             Role::Relay => self.relay(node, io),
             Role::Authority => self.authority(node, io),
             Role::Witness => self.witness(node, io),
-            Role::Mailbox => {
-                let config =
-                    lanternwire_mailbox::Config { network, identity: self.identity(node)? };
-                Ok(Box::new(Mailbox::open(config, io)?))
-            }
+            Role::Mailbox => self.mailbox(node, io),
             Role::Desk => {
                 let config = lanternwire_inbox::Config::new(network, self.identity(node)?)?;
                 // The work that a first contact costs would only measure the load generator.
@@ -133,6 +130,7 @@ impl Stage {
             once: block.once,
             colluders: self.colluders(),
             witnesses: (*self.witnesses).clone(),
+            newsroom: Some(self.cast.mailbox(0)),
             ..hostile_relay::Plan::new(block.behaviour.to_string().parse()?)
         };
         let (from_s, mut told) = (block.from_s, Cheat::default());
@@ -216,6 +214,18 @@ impl Stage {
                 }
             },
         )
+    }
+
+    fn mailbox(&self, node: Node, io: &mut Io) -> Opened {
+        let (network, identity) = (self.cast.network().clone(), self.identity(node)?);
+        let config = lanternwire_mailbox::Config { network, identity };
+        let Some(block) = self.cast.plan.hostile.get(&node) else {
+            return Ok(Box::new(Mailbox::open(config, io)?));
+        };
+        let behaviour = block.behaviour.to_string().parse()?;
+        let plan =
+            hostile_mailbox::Plan { behaviour, rounds: NOT_YET, colluders: self.colluders() };
+        self.cued(HostileMailbox::open(config, plan, io)?, block, HostileMailbox::set_rounds)
     }
 
     fn mob(&self, node: Node) -> Opened {

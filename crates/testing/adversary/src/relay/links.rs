@@ -305,7 +305,7 @@ impl HostileRelay {
     }
 
     /// Whether it cheats on this batch. The first time, that counts as an offence.
-    fn pick(&mut self, batch: &BatchId, harmed: usize) -> bool {
+    pub(super) fn pick(&mut self, batch: &BatchId, harmed: usize) -> bool {
         let cheat = self.relay.mixer_mut();
         if cheat.picks_batch(batch) && self.picked.insert(*batch) {
             cheat.offend(batch.round, harmed);
@@ -317,7 +317,7 @@ impl HostileRelay {
         !self.picked.contains(batch) && self.pick(batch, 0)
     }
 
-    fn does(&self, behaviour: Behaviour) -> bool {
+    pub(super) fn does(&self, behaviour: Behaviour) -> bool {
         self.relay.mixer().plan.behaviour == behaviour
     }
 
@@ -344,7 +344,7 @@ impl HostileRelay {
         !self.is_honest(relay)
     }
 
-    fn place(&self, batch: &BatchId) -> Option<(Hop, Cascade)> {
+    pub(super) fn place(&self, batch: &BatchId) -> Option<(Hop, Cascade)> {
         let relays = self.relay.follower().roster_of(batch)?.cascade(batch).ok()?;
         let hop = Hop::new(relays.iter().position(|relay| relay.id == self.identity.id())?)?;
         Some((hop, relays.clone()))

@@ -6,12 +6,13 @@
 mod forge;
 mod links;
 mod mixer;
+mod obstruct;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady};
 use lanternwire_protocol::{BatchId, Identity, Receipt, Round, Signed};
 use lanternwire_relay::{Config, Error, Relay};
 use mixer::Cheat;
@@ -30,6 +31,10 @@ pub struct HostileRelay {
     /// The honest relay's awake clock stands still while a batch is held back, so that it
     /// doesn't blame the next hop. This is how far behind that clock is, and its last true reading.
     stalled: (Duration, Awake),
+    /// The open requests that are not from phones.
+    witness_requests: BTreeSet<RequestId>,
+    /// The last round in which it saw to its drains.
+    drained: Option<Round>,
 }
 
 impl HostileRelay {
@@ -42,6 +47,8 @@ impl HostileRelay {
             unshown: None,
             held: BTreeMap::new(),
             stalled: (Duration::ZERO, io.now.awake),
+            witness_requests: BTreeSet::new(),
+            drained: None,
         })
     }
 
@@ -63,6 +70,10 @@ impl HostileRelay {
         self.relay.mixer().score
     }
 
+    fn obstructs(&self) -> bool {
+        self.relay.mixer().plan.behaviour.obstructs()
+    }
+
     /// Runs the honest relay, and filters what it does.
     fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Relay<Cheat>, &mut Io) -> T) -> T {
         if self.relay.mixer().plan.is_dormant() {
@@ -80,19 +91,29 @@ impl HostileRelay {
             &mut self.relay,
             &mut Io { now, disk: io.disk, rng: io.rng, actions: &mut actions },
         );
-        actions.into_iter().for_each(|action| self.filter(action, io));
+        for action in actions {
+            let action = if self.obstructs() { self.twist(action, io) } else { Some(action) };
+            action.into_iter().for_each(|action| self.filter(action, io));
+        }
         done
     }
 }
 
 impl Machine for HostileRelay {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        if self.obstructs() && self.blocks(&input, io) {
+            return;
+        }
         if self.relay.mixer().plan.is_dormant() || self.hears(&input, io) {
             self.run(io, |relay, io| relay.handle(input, io));
         }
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        for bytes in self.drains(io) {
+            let from = self.identity.id();
+            self.run(io, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+        }
         let wait = self.run(io, |relay, io| relay.poll(io));
         while let Some(due) = self.held.first_entry().filter(|due| *due.key() <= io.now.steady) {
             io.actions.extend(due.remove());

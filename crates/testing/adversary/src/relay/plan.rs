@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use lanternwire_machine::Origin;
-use lanternwire_protocol::{NodeId, Round};
+use lanternwire_protocol::{MailboxId, NodeId, Round};
 
 use crate::names::behaviours;
 
@@ -22,6 +22,8 @@ pub struct Plan {
     pub colluders: BTreeSet<NodeId>,
     /// Where the witnesses call from. Their addresses are public, so any other caller is a phone.
     pub witnesses: BTreeSet<Origin>,
+    /// The newsroom whose slices it keeps.
+    pub newsroom: Option<MailboxId>,
 }
 
 impl Plan {
@@ -29,7 +31,7 @@ impl Plan {
     pub fn new(behaviour: Behaviour) -> Self {
         let rounds = Round(0)..Round(u64::MAX);
         let (colluders, witnesses) = Default::default();
-        Self { behaviour, share: 1.0, rounds, once: false, colluders, witnesses }
+        Self { behaviour, share: 1.0, rounds, once: false, colluders, witnesses, newsroom: None }
     }
 
     /// No orders yet. Until it gets some, the relay is honest in every way.
@@ -84,9 +86,33 @@ behaviours! {
     Dribble = "dribble",
     /// Ignores knocks, to keep its cascade shut without being named.
     Shirk = "shirk",
+    /// Drains after each draw, and keeps offering itself.
+    DrainAndStay = "drain_and_stay",
+    /// Handles phones' packets truly, and keeps their answers from them.
+    KeepAnswers = "keep_answers",
+    /// Refuses phones, and serves witnesses.
+    ShutDoor = "shut_door",
+    /// Takes phones' packets and passes none on, and serves witnesses.
+    Swallow = "swallow",
+    /// Ignores other relays, and answers witnesses.
+    WitnessesOnly = "witnesses_only",
+    /// As an exit, keeps one newsroom's slice until a witness asks.
+    FailSlice = "fail_slice",
+    /// As an exit, drops that slice and feigns a restart.
+    RefuseSlice = "refuse_slice",
+    /// Tells phones a false time.
+    LieAboutTime = "lie_about_time",
+    /// The most damaging mix that is known. It lies about the time, keeps all answers where a
+    /// colluder is the entry, and drains anywhere else.
+    Obstruct = "obstruct",
 }
 
 impl Behaviour {
+    /// Whether it only stands in the way, with nothing that the judge could convict.
+    pub fn obstructs(self) -> bool {
+        self >= Self::DrainAndStay
+    }
+
     /// Whether it signs one of the three lies, so that any harm must end in expulsion.
     pub fn lies(self) -> bool {
         use Behaviour::*;
