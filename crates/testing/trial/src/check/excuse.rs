@@ -36,11 +36,11 @@ impl Run<'_> {
         let round_ms = self.cast.plan.params.round_ms;
         let started = end.saturating_add(STARTING_ROUNDS * round_ms);
         let until = match kind {
-            FaultKind::ClockSkew | FaultKind::ClockDrift => return None,
+            FaultKind::ClockSkew | FaultKind::ClockDrift | FaultKind::Drain => return None,
             FaultKind::Pause if end.saturating_sub(start) <= round_ms / 2 => return None,
             FaultKind::Pause | FaultKind::Partition | FaultKind::FullDisk => end,
             FaultKind::SyncFails | FaultKind::FlakyDisk | FaultKind::BlockPublicPort => end,
-            FaultKind::Kill | FaultKind::Restart | FaultKind::Drain => started,
+            FaultKind::Kill | FaultKind::Restart => started,
             // The disk held the mix keys of the running epoch and of the next.
             FaultKind::WipeDisk | FaultKind::OldDisk => {
                 let starts = self.epochs.values().map(|one| one.certified.directory.starts);
@@ -119,14 +119,18 @@ impl Run<'_> {
         self.span(batch.round..last.min(Schedule::last_held(batch.round)) + 1)
     }
 
-    /// Whether a relay lost its disk before round `last`, while witnesses could still make it
-    /// answer for a batch. It then signs a refusal, even if the batch had come back.
+    /// Whether a relay may have signed a refusal for a batch that it had no record of, when a
+    /// witness asked for it before round `last`. It does so after losing its disk. It also does so
+    /// after a drain, for a batch that no phone had a packet in.
     pub(super) fn forgot(&self, node: Node, batch: &BatchKey, last: Round) -> bool {
         let asked = self.span(batch.round..last.min(batch.round + Schedule::RECENT_ROUNDS) + 1);
-        self.cast.plan.faults_of(node).any(|fault| {
-            fault.kind.loses_disk()
-                && asked.contains(&(self.zero_ms + fault.start.as_millis() as u64))
-        })
+        let losses = self.cast.plan.faults_of(node).filter(|fault| fault.kind.loses_disk());
+        let losses = losses.map(|fault| self.zero_ms + fault.start.as_millis() as u64);
+        let drains = self.record.outages.iter().filter(|((drained, kind, _), _)| {
+            (*drained, *kind) == (node, FaultKind::Drain)
+                && !self.record.batches.contains_key(batch)
+        });
+        losses.chain(drains.map(|(_, back)| *back)).any(|at| asked.contains(&at))
     }
 
     /// Whether enough authorities outlive the run to agree on another document.
