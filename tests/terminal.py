@@ -1,4 +1,4 @@
-"""A source and an editor at their terminals."""
+"""A source, an editor and an operator at their terminals."""
 
 import json
 import os
@@ -72,3 +72,17 @@ def answer(demo: Demo, word: str, text: str) -> None:
     until(threads)
     reply = [*command, "reply", threads()[0]["id"]]
     subprocess.run(reply, input=text.encode(), env=environment, check=True)
+
+
+@contextmanager
+def frozen(demo: Demo, role: str) -> Iterator[None]:
+    """Stops every server of one role for a while."""
+    runs = Path(demo["folder"]).glob(f"{role}-*/run.json")
+    servers = [json.loads(run.read_text())["pid"] for run in runs]
+    for pid in servers:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in servers:
+            os.kill(pid, signal.SIGCONT)

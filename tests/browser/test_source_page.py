@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect
 
-from terminal import Demo, Phone, answer
+from terminal import Demo, Phone, answer, frozen
 
 from .steps import Visit, press, send, shoot, start, type_phrase, words
 
@@ -294,3 +294,11 @@ def test_every_error_is_a_sentence_on_a_screen(page: Page) -> None:
     type_phrase(page, "too few words")
     expect(page.get_by_role("alert")).to_contain_text("not a restore phrase")
     expect(page.locator("#phrase")).to_have_value("too few words")
+
+
+def test_an_outage_is_shown_while_it_lasts(visit: Visit, own_demo: Demo) -> None:
+    page = visit(own_demo["source_url"])
+    start(page)
+    with frozen(own_demo, "relay"):
+        expect(page.locator("#connection")).to_contain_text("an outage")
+    expect(page.locator("#connection")).to_have_count(0)

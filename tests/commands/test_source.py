@@ -1,15 +1,12 @@
 """`lanternwire source`, on a running network."""
 
-import json
-import os
-import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from support import AWKWARD, PROGRAM
-from terminal import Phone
+from terminal import Phone, frozen
 
 
 @pytest.fixture
@@ -148,10 +145,6 @@ def test_a_device_with_no_network_is_told_that_it_is_offline(phone):
 def test_a_source_is_told_of_a_dead_mailbox_and_of_an_outage(own_demo, tmp_path):
     phone = Phone(own_demo, tmp_path / "phone")
 
-    def signal_all(servers, which):
-        for run in Path(own_demo["folder"]).glob(f"{servers}-*/run.json"):
-            os.kill(json.loads(run.read_text())["pid"], which)
-
     def told(words):
         """While the command still waits."""
         command = phone.command("read", "--passphrase-file", tmp_path / "words")
@@ -162,10 +155,7 @@ def test_a_source_is_told_of_a_dead_mailbox_and_of_an_outage(own_demo, tmp_path)
 
     (tmp_path / "words").write_text(phone.passphrase)
     phone.json("send", "--to", own_demo["newsroom"], "before the outage")
-    try:
-        signal_all("mailbox", signal.SIGSTOP)
+    with frozen(own_demo, "mailbox"):
         assert told("is not answering")
-        signal_all("relay", signal.SIGSTOP)
-        assert told("has an outage")
-    finally:
-        signal_all("*", signal.SIGCONT)
+    with frozen(own_demo, "relay"):
+        assert told("an outage")

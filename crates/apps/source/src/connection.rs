@@ -68,21 +68,39 @@ impl Connection {
                  network may block them."
             }
             Self::Blocked => {
-                "No Lanternwire server can be reached from this network. It may block their ports, \
-                 or want you to sign in, or they may all be down. Try another network."
+                "Lanternwire's servers can't be reached. This network may block their ports or want \
+                 you to sign in, or Lanternwire may have an outage. Try another network."
             }
             Self::Portal => {
                 "This network answers in the servers' place, as a Wi-Fi sign-in page does. Open \
                  any website to sign in, or try another network."
             }
             Self::Silent => {
-                "Connections open, but nothing answers. A proxy or a Wi-Fi sign-in page may be in \
-                 the way, or the servers may be overloaded."
+                "Connections open, but nothing answers. Lanternwire may have an outage, or a proxy \
+                 or a Wi-Fi sign-in page may be in the way."
             }
             Self::Outage => {
                 "Lanternwire has an outage: its servers can be reached, but they are not carrying \
                  messages. Nothing is wrong with this device."
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_is_certain_only_while_some_server_answers() {
+        let judge = |unanswered, quiet| {
+            let [unanswered, quiet, slot, delivery] =
+                [unanswered, quiet, 48, 40].map(Duration::from_secs);
+            let reach = Reach { answered: true, quiet, failures: [(Failure::NoAnswer, 9)].into() };
+            Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
+        };
+        assert_eq!(judge(60, 60), Connection::Working);
+        assert_eq!(judge(200, 60), Connection::Outage);
+        assert_eq!(judge(200, 200), Connection::Silent);
     }
 }

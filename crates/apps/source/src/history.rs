@@ -45,7 +45,7 @@ pub struct Thread {
     pub messages: Vec<Message>,
     /// Replies that have come since `mark_seen`.
     pub unseen: u32,
-    /// The newsroom's mailbox did not answer this phone's last packet to it.
+    /// The newsroom's mailbox could not be reached by this phone's last batch.
     pub mailbox_down: bool,
 }
 

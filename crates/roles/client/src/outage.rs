@@ -21,6 +21,11 @@ impl Outages {
         }
     }
 
+    /// What the cohort's last return listed, however long ago.
+    pub fn last(&self, cohort: Cohort, params: &Params) -> &[MailboxId] {
+        self.0.get(&cohort.reduced(params)).map_or(&[], |(_, failed)| failed)
+    }
+
     /// What the cohort avoids in its slot of `round`.
     pub fn avoided(&self, cohort: Cohort, params: &Params, round: Round) -> &[MailboxId] {
         // With a slot in every round or two, the last slot's answer may not be back yet.

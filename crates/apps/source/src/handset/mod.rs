@@ -7,13 +7,13 @@
 mod room;
 mod writing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::Read as _;
 use std::sync::{Arc, mpsc};
 
 use borsh::BorshDeserialize;
 use lanternwire_client::{
-    Config, Ending, Event, Mail, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
+    Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
 };
 use lanternwire_machine::{Awake, Duration, Input, Io, Machine, Rng, Steady};
 use lanternwire_node::Reach;
@@ -50,7 +50,6 @@ pub struct Handset {
     slots: u64,
     answered: u64,
     last_answer: Awake,
-    mailboxes_down: BTreeSet<MailboxId>,
 }
 
 struct Unlocked {
@@ -118,7 +117,6 @@ impl Handset {
             slots: 0,
             answered: 0,
             last_answer: io.now.awake,
-            mailboxes_down: BTreeSet::new(),
         };
         phone.save(io).ok();
         Ok(phone)
@@ -241,7 +239,7 @@ impl Handset {
                 .unwrap_or_default(),
             messages: record.messages.iter().filter(|one| !one.is_cleared()).cloned().collect(),
             unseen: record.replies().skip(notes.seen(*id)).count() as u32,
-            mailbox_down: self.mailboxes_down.contains(&record.seed.mailbox),
+            mailbox_down: self.phones.mailboxes_down(ME).contains(&record.seed.mailbox),
         };
         Ok(history.iter().map(thread).collect())
     }
@@ -295,7 +293,6 @@ impl Handset {
         // With no network there are no slots, and what was queued should still reach the disk.
         let mut due = io.now.steady - self.written > 2 * self.slot();
         for event in self.phones.events().collect::<Vec<_>>() {
-            self.watch_mailbox(&event);
             match event {
                 Event::Directory(roster) => {
                     self.rosters.retain(|held| held.epoch + 3 > roster.epoch);
@@ -327,15 +324,6 @@ impl Handset {
             // `problem` tells the source. Packets go on leaving, as they would with nothing to say.
             self.save(io).ok();
         }
-    }
-
-    fn watch_mailbox(&mut self, event: &Event) {
-        let Event::Ended { sent, ending, .. } = event else { return };
-        match ending {
-            Ending::SliceFailed => self.mailboxes_down.insert(sent.mailbox),
-            Ending::Answered => self.mailboxes_down.remove(&sent.mailbox),
-            _ => false,
-        };
     }
 
     /// Enters an event in the history, if that is open and holds what the event is about.

@@ -181,6 +181,11 @@ impl Phones {
         self.view.card(mailbox, self.round)
     }
 
+    /// The mailboxes that a phone's last batch could not reach.
+    pub fn mailboxes_down(&self, phone: PhoneId) -> &[MailboxId] {
+        self.outages.last(self.calendar.cohort(phone), self.view.params())
+    }
+
     /// Slots and traces that are not over.
     pub fn in_flight(&self) -> usize {
         self.flights.len() + self.inquiries.traces()
