@@ -353,7 +353,11 @@ impl Replica {
             self.save_papers(io);
             let tidied = self.receipts.tidy(io.disk, &self.params, confirmed);
             let result = self.shelf.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
-            note(&mut self.disk.checkpoint_failed, result);
+            // With nothing to store, it would otherwise never learn that there is room again.
+            if note(&mut self.disk.checkpoint_failed, result) && self.disk.write_failed {
+                let probe = self.shelf.write(io.disk, Vec::new(), talk::room(&self.params));
+                note(&mut self.disk.write_failed, probe);
+            }
         }
     }
 }

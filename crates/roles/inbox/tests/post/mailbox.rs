@@ -10,7 +10,7 @@ use lanternwire_protocol::{
 };
 use lanternwire_world::Fate;
 
-use crate::rig::{MAILBOX, files};
+use crate::rig::{MAILBOX, Rig, files};
 use crate::{newsroom, newsroom_with};
 
 #[test]
@@ -117,6 +117,34 @@ fn full_disks_confirm_nothing_and_service_resumes_with_room() {
     assert!(rig.store(0, &tip));
     rig.run(4);
     assert_eq!(desk.shown(), ["the two others have room", "waits"]);
+}
+
+#[test]
+fn an_idle_replicas_status_tells_of_a_full_disk_for_as_long_as_it_is_full() {
+    let (mut rig, desk) = newsroom();
+    let replica = rig.replicas[0];
+    let watch = |rig: &mut Rig, full: bool| {
+        rig.world.disk(replica).set_full(full);
+        rig.run(18);
+        for _ in 0..20 {
+            let status = rig.world.status(replica);
+            assert_eq!(status["disk_failing"], full);
+            assert_eq!(status["problems"].to_string().contains("disk is full"), full);
+            rig.run(1);
+        }
+    };
+    rig.world.kill(desk.node);
+    watch(&mut rig, true);
+    rig.world.crash(replica);
+    rig.world.start(replica).unwrap();
+    watch(&mut rig, true);
+    watch(&mut rig, false);
+    rig.world.disk(replica).set_full(true);
+    rig.tip(0, "the two others have room");
+    watch(&mut rig, true);
+    rig.world.kill(rig.replicas[1]);
+    rig.world.kill(rig.replicas[2]);
+    watch(&mut rig, false);
 }
 
 #[test]
