@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, Identity, Secret};
+use lanternwire_crypto::{Digest, Identity, MixSecret, Secret};
 use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{MessageId, ThreadId, ThreadKey};
@@ -115,7 +115,15 @@ impl Desk {
 
     /// Opens the desk on this disk with a member's passphrase.
     pub fn unlock(name: &str, passphrase: &str, io: &mut Io) -> Result<(Self, Login), Error> {
-        let (login, keys) = Keyholes::load(io.disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
+        Self::enter(Keyholes::load(io.disk)?.ok_or(Error::Login)?.open(name, passphrase)?, io)
+    }
+
+    /// Opens it for a member that [`Member::holding`] made.
+    pub fn unlock_with(key: &MixSecret, io: &mut Io) -> Result<(Self, Login), Error> {
+        Self::enter(Keyholes::load(io.disk)?.ok_or(Error::Login)?.open_with(key)?, io)
+    }
+
+    fn enter((login, keys): (Login, Vec<Secret>), io: &mut Io) -> Result<(Self, Login), Error> {
         let vault = Vault(keys);
         let settings = vault.load(SETTINGS, io.disk)?;
         let desk = Self::open(vault, settings, io)?;
@@ -203,6 +211,11 @@ impl Desk {
         self.inbox.is_idle()
     }
 
+    /// The network's round, once the mailbox has told it.
+    pub fn round(&self) -> Option<Round> {
+        self.inbox.summary().round
+    }
+
     /// Rises whenever a thread changes.
     pub fn version(&self) -> u64 {
         self.store.version
@@ -258,6 +271,31 @@ impl Desk {
         Ok(())
     }
 
+    /// A poll, for a host that keeps its own record. `also` hears the events that have just been
+    /// stored. If it returns false, they are offered again.
+    pub fn poll_and(
+        &mut self,
+        io: &mut Io,
+        also: impl FnOnce(&Self, &[Event], &mut Io) -> bool,
+    ) -> Duration {
+        // Only a failing disk stops this. That is reported already, and the next poll tries again.
+        self.follow_replicas(io).ok();
+        let wait = self.inbox.poll(io);
+        self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);
+        let round = self.inbox.summary().round;
+        if let Some(round) = round {
+            self.today = self.day_of(round);
+            self.apply_retention(io.now.wall);
+        }
+        if self.inbox.is_idle() {
+            self.note_idle();
+        }
+        let events = self.inbox.events().to_vec();
+        let kept = self.take(&events, io).is_ok() && also(self, &events, io);
+        self.inbox.show(io, |_| kept);
+        wait.min(self.canary.poll(round, io))
+    }
+
     /// Taking the same events again changes nothing.
     pub fn take(&mut self, events: &[Event], io: &mut Io) -> Result<(), Error> {
         for event in events {
@@ -311,12 +349,7 @@ impl Desk {
             } else if thread.size() < MAX_THREAD_BYTES {
                 break;
             }
-            id = ThreadId(
-                *Digest::of("lanternwire/1/thread-part", &[&id.0])
-                    .0
-                    .first_chunk()
-                    .expect("16 of 32"),
-            );
+            id = next_part(id);
         }
         self.order += 1;
         let state = if tip.fresh { State::Unread } else { State::Recovered };
@@ -374,6 +407,11 @@ impl Desk {
     }
 }
 
+/// The id under which a thread goes on once it is too long.
+pub(crate) fn next_part(id: ThreadId) -> ThreadId {
+    ThreadId(*Digest::of("lanternwire/1/thread-part", &[&id.0]).0.first_chunk().expect("16 of 32"))
+}
+
 impl Settings {
     fn inbox(&self, network: &Network, io: &mut Io) -> Result<Inbox, lanternwire_store::Error> {
         let (newsroom, keys) = (self.newsroom.clone(), self.keys.clone());
@@ -398,22 +436,7 @@ impl Machine for Desk {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        // Only a failing disk stops this. That is reported already, and the next poll tries again.
-        self.follow_replicas(io).ok();
-        let wait = self.inbox.poll(io);
-        self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);
-        let round = self.inbox.summary().round;
-        if let Some(round) = round {
-            self.today = self.day_of(round);
-            self.apply_retention(io.now.wall);
-        }
-        if self.inbox.is_idle() {
-            self.note_idle();
-        }
-        let events = self.inbox.events().to_vec();
-        let kept = self.take(&events, io).is_ok();
-        self.inbox.show(io, |_| kept);
-        wait.min(self.canary.poll(round, io))
+        self.poll_and(io, |_, _, _| true)
     }
 
     fn status(&self) -> serde_json::Value {

@@ -104,7 +104,7 @@ impl Desk {
         let digest = Digest::of("lanternwire/1/desk-reply", &[&form]);
         let id = MessageId(*digest.0.first_chunk().expect("16 of 32"));
         let sent = |thread: &mut Thread| clear(thread, typed, |draft| draft.reply.clear());
-        self.reply_as(id, login, typed.thread, &typed.reply, io, sent)
+        self.reply_and(login, &[(id, typed.thread, &typed.reply)], io, sent)
     }
 
     pub(crate) fn save_notes(

@@ -21,6 +21,8 @@ pub enum Error {
     Locked,
     #[error("only an administrator of this desk can do that")]
     NotAdmin,
+    #[error("another desk has the newsroom's key; run `lanternwire desk take-over` first")]
+    Displaced,
     #[error(
         "a passphrase needs at least {MIN_PASSPHRASE} characters; five random words make a good one"
     )]

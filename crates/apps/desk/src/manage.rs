@@ -100,12 +100,17 @@ impl Desk {
     }
 
     pub fn rotate(&mut self, login: &Login) -> Result<(), Error> {
-        self.check_admin(login).map(|()| self.inbox.rotate())
+        self.check_may_rotate(login).map(|()| self.inbox.rotate())
+    }
+
+    fn check_may_rotate(&self, login: &Login) -> Result<(), Error> {
+        self.check_admin(login)?;
+        (!self.inbox.summary().displaced).then_some(()).ok_or(Error::Displaced)
     }
 
     /// Rotates, to a key that no backup made so far will get.
     pub fn cut_off_backups(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
-        self.check_admin(login)?;
+        self.check_may_rotate(login)?;
         self.change_keys(io, |new| {
             new.keys.cut_off_backups();
             new.backed_up = None;

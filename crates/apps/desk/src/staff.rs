@@ -56,6 +56,11 @@ impl Member {
         Ok(Self { name, admin, salt, key: stretch(passphrase, &salt).public() })
     }
 
+    /// An administrator that is a program, and holds a random key in place of a passphrase.
+    pub fn holding(name: &str, key: &MixSecret) -> Self {
+        Self { name: tidy(name), admin: true, salt: [0; 16], key: key.public() }
+    }
+
     pub(crate) fn has_passphrase_of(&self, other: &Self) -> bool {
         self.key == other.key
     }
@@ -99,8 +104,13 @@ impl Keyholes {
             _ => called(name, self.0.iter().map(|(member, _)| member)).map(|at| &self.0[at]),
         };
         let secret = stretch(passphrase, &found.map_or([0; 16], |(member, _)| member.salt));
-        let (member, sealed) = found.ok_or(Error::Login)?;
-        let plain = Zeroizing::new(hpke::open(&secret, INFO, sealed).ok_or(Error::Login)?);
+        found.ok_or(Error::Login).and_then(|_| self.open_with(&secret))
+    }
+
+    pub(crate) fn open_with(&self, secret: &MixSecret) -> Result<(Login, Vec<Secret>), Error> {
+        let key = secret.public();
+        let (member, sealed) = self.0.iter().find(|(one, _)| one.key == key).ok_or(Error::Login)?;
+        let plain = Zeroizing::new(hpke::open(secret, INFO, sealed).ok_or(Error::Login)?);
         Ok((Login { member: member.clone() }, borsh::from_slice(&plain).map_err(|_| Error::Login)?))
     }
 }

@@ -5,6 +5,7 @@ use lanternwire_machine::Io;
 use lanternwire_message::{BadText, MessageId, ThreadId, check_text};
 use lanternwire_protocol::fold;
 
+use crate::desk::next_part;
 use crate::thread::{Author, Grace, Message, State, Thread};
 use crate::{Desk, Error, Login, ThreadView};
 
@@ -29,6 +30,21 @@ impl Desk {
         self.member(login)?;
         let thread = self.store.get(id).ok_or(Error::NoThread)?;
         Ok(thread.view(self.settings.retention_days, self.today))
+    }
+
+    /// A tip's text, and the part of its thread that it is in.
+    pub fn tip(
+        &self,
+        login: &Login,
+        thread: ThreadId,
+        id: MessageId,
+    ) -> Result<(ThreadId, &str), Error> {
+        self.member(login)?;
+        let parts = std::iter::successors(Some(thread), |part| Some(next_part(*part)));
+        let found = parts.map_while(|part| self.store.get(part)).find_map(|part| {
+            Some((part.id, part.messages.iter().rfind(|one| one.id == id)?.text.as_str()))
+        });
+        found.ok_or(Error::NoThread)
     }
 
     /// The thread as it stood, which is then marked as read.
@@ -61,38 +77,54 @@ impl Desk {
         io: &mut Io,
     ) -> Result<MessageId, Error> {
         let id = MessageId::random(io.rng);
-        self.reply_as(id, login, thread, text, io, |_| {}).map(|()| id)
+        self.reply_each(login, &[(id, thread, text)], io).map(|()| id)
     }
 
-    /// A second reply with the same `id` is not sent. `also` is saved in the same step.
-    pub(crate) fn reply_as(
+    /// Writes each page once, for all of these. A second reply with the same id is not sent.
+    pub fn reply_each(
         &mut self,
-        id: MessageId,
         login: &Login,
-        thread: ThreadId,
-        text: &str,
+        replies: &[(MessageId, ThreadId, &str)],
+        io: &mut Io,
+    ) -> Result<(), Error> {
+        self.reply_and(login, replies, io, |_| {})
+    }
+
+    /// As [`Desk::reply_each`], and `also` is saved in the same step.
+    pub(crate) fn reply_and(
+        &mut self,
+        login: &Login,
+        replies: &[(MessageId, ThreadId, &str)],
         io: &mut Io,
         also: impl Fn(&mut Thread),
     ) -> Result<(), Error> {
-        let from = Author::Staff(self.member(login)?.name.clone());
-        check_text(text)?;
-        if fold(text).is_empty() {
-            return Err(BadText::Empty.into());
+        let (from, day) = (Author::Staff(self.member(login)?.name.clone()), self.today);
+        let mut new = Vec::new();
+        for &(id, thread, text) in replies {
+            check_text(text)?;
+            if fold(text).is_empty() {
+                return Err(BadText::Empty.into());
+            } else if !self.undeleted(thread)?.has(id) {
+                let (from, state, text) = (from.clone(), State::Queued, text.to_owned());
+                new.push((thread, Message { id, day, from, state, text }));
+            }
         }
-        let (key, new) = self.undeleted(thread).map(|one| (one.key.clone(), !one.has(id)))?;
-        let reply = Message { id, day: self.today, from, state: State::Queued, text: text.into() };
-        self.edit(&[thread], io, |thread| {
+        let threads: Vec<ThreadId> = replies.iter().map(|(_, thread, _)| *thread).collect();
+        let saved = self.edit(&threads, io, |thread| {
+            let own = new.iter().filter(|(to, _)| *to == thread.id);
+            thread.messages.extend(own.map(|(_, reply)| reply.clone()));
             thread.junk = false;
-            thread.messages.extend(new.then(|| reply.clone()));
             also(thread);
-        })?;
-        if new {
-            self.mark_read(thread);
-            self.inbox.reply(&key, id, text)?;
-            self.queued.insert(id, thread);
-            self.save(io).ok();
+        });
+        // A disk that failed half way has kept some, and those must go.
+        for (id, reply) in &new {
+            if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
+                self.inbox.reply(&thread.key, reply.id, &reply.text)?;
+                self.queued.insert(reply.id, *id);
+                self.mark_read(*id);
+            }
         }
-        Ok(())
+        saved.map(|()| _ = self.save(io))
     }
 
     /// Passes over threads that a colleague has deleted meanwhile, unless that is all of them.

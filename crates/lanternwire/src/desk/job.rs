@@ -92,8 +92,7 @@ impl Action {
         let who = login.clone();
         let line = service.with(move |desk, _| desk.report(&who))?.line;
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
-        let rotates = needs_mailbox && reply.is_none();
-        let mut waits = (needs_mailbox && !reached) || (rotates && displaced);
+        let mut waits = needs_mailbox && !reached;
         if let Some(thread) = reply {
             let view = service.with(move |desk, _| desk.thread(&login, thread))?;
             let queued = view.messages.iter().any(|one| one.state == State::Queued);

@@ -31,6 +31,7 @@ pub fn draw(seed: u64) -> Scenario {
         network.epoch_rounds = 50;
     }
     faults.extend(failing_disks(&network, &adversaries, round_s, rng));
+    faults.extend(wrong_date(&network, &adversaries, round_s, rng));
     Scenario {
         name: format!("seed-{seed}"),
         seed,
@@ -149,6 +150,51 @@ fn failing_disks(
         }
     };
     (0..spells).map(spell).collect()
+}
+
+/// In one seed of three, clocks that are out by days or years. A server goes by its wall clock only
+/// as it starts, so most of these come with a restart, and some while no witness answers.
+fn wrong_date(
+    network: &Sizes,
+    hostile: &[Adversary],
+    round_s: f64,
+    rng: &mut Rng,
+) -> Vec<FaultBlock> {
+    use FaultRole::{Authority, Mailbox, Newsroom, Relay};
+    if rng.random_range(0..3) > 0 {
+        return Vec::new();
+    }
+    let role = pick(rng, &[Relay, Authority, Mailbox, Mailbox, Newsroom]);
+    let (at_s, rounds) =
+        (rng.random_range(0..ROUNDS * 70) as f64 * round_s / 100.0, pick(rng, &[1.0, 2.5, 6.0]));
+    let block = |kind, role, count, rounds: f64| FaultBlock {
+        at_s,
+        kind,
+        role,
+        count,
+        for_s: Some(rounds * round_s),
+        every_s: None,
+        ms: None,
+        ppm: None,
+        in_turn: false,
+    };
+    let most =
+        if role == Mailbox { 3 * network.newsrooms } else { most_at_once(role, network, hostile) };
+    let days = pick(rng, &[-1.0, 1.0, 1.0]) * pick(rng, &[2.0, 100.0, 365.0, 3650.0]);
+    let skew = block(FaultKind::ClockSkew, role, rng.random_range(1..=most), rounds + 6.0);
+    let mut blocks = vec![FaultBlock { ms: Some(days * 86_400e3), ..skew }];
+    if rng.random_bool(0.75) {
+        blocks.push(block(FaultKind::Restart, role, most, 0.3));
+    }
+    if role != Authority && rng.random() {
+        blocks.push(block(
+            FaultKind::Pause,
+            Authority,
+            most_at_once(Authority, network, hostile),
+            rounds,
+        ));
+    }
+    blocks
 }
 
 fn most_at_once(role: FaultRole, network: &Sizes, hostile: &[Adversary]) -> u32 {

@@ -10,7 +10,6 @@ use lanternwire_adversary::mailbox::{self as hostile_mailbox, HostileMailbox};
 use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
 use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
 use lanternwire_directory::Authority;
-use lanternwire_inbox::Inbox;
 use lanternwire_machine::{Duration, Input, Io, Machine, Now, Origin, Steady};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::{Epoch, Identity, NodeId, Round};
@@ -18,7 +17,7 @@ use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 use serde_json::Value;
 
-use crate::load::{Desk, Observer, Returns, Sources};
+use crate::load::{Journalist, Observer, Returns, Sources};
 use crate::{Adversary, Afflictions, Behaviour, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
 
 /// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
@@ -45,18 +44,12 @@ pub struct Stage {
 impl Stage {
     /// For a driver that brings about every fault but a drain itself. Call it at each start.
     pub fn open(&self, node: Node, io: &mut Io) -> Opened {
-        let network = self.cast.network().clone();
         match node.role {
             Role::Relay => self.relay(node, io),
             Role::Authority => self.authority(node, io),
             Role::Witness => self.witness(node, io),
             Role::Mailbox => self.mailbox(node, io),
-            Role::Desk => {
-                let config = lanternwire_inbox::Config::new(network, self.identity(node)?)?;
-                // The work that a first contact costs would only measure the load generator.
-                let inbox = Inbox::open(lanternwire_inbox::Config { work_bits: 0, ..config }, io)?;
-                Ok(Box::new(Desk::open(self.clone(), node, inbox, io)?))
-            }
+            Role::Desk => Ok(Box::new(Journalist::open(self.clone(), node, io)?)),
             Role::Phones => Ok(Box::new(Sources::open(self.clone(), node, io)?)),
             Role::Mob => self.mob(node),
             Role::Observer => Ok(Box::new(Observer::new(self.clone(), node))),

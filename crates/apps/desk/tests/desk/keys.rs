@@ -83,6 +83,7 @@ fn a_second_desk_gets_tips_only_by_taking_over_and_the_first_then_says_so_and_co
     let first = (office.swap(second), std::mem::replace(&mut office.ada, other));
     assert_eq!((card(&office), alarm(&mut office)), (before, (true, 1)));
     assert!(office.with(|desk, _, _| desk.is_idle()));
+    assert!(matches!(office.with(|desk, ada, _| desk.rotate(ada)), Err(Error::Displaced)));
 
     office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
     office.rig.run(6);

@@ -6,6 +6,7 @@ use lanternwire_protocol::HOPS;
 use serde::Serialize;
 
 use super::{Findings, Run, share};
+use crate::load::ERASED;
 use crate::{MessageId, Role};
 
 #[derive(Clone, Debug, Serialize)]
@@ -52,6 +53,8 @@ impl Run<'_> {
         findings.broke("confirmed and never shown", unshown.iter().map(MessageId::to_string));
         findings.broke("shown twice", twice.clone());
         findings.broke("shown, but not as written", altered.map(|(id, _)| id.to_string()));
+        let erased = self.record.counts.get(ERASED).map(u64::to_string);
+        findings.broke(ERASED, erased);
         let left = sent.iter().filter(|(id, one)| one.left || shown.contains_key(id)).count();
         // A tip takes several slots, and a network that dies for good may not have lasted for them.
         if left > 0 && shown.is_empty() && !self.is_cut_off() {

@@ -1,49 +1,101 @@
-//! A journalist who reads every tip as it comes, on the real inbox, and answers some.
+//! A journalist at the product's own desk, who sees every tip as it is stored and answers some.
 //!
-//! As in the product's desk, showing a tip is a synced commit to the desk's own disk. A tip that is
-//! offered again after a crash is the same showing. After the disk is lost, it is a second one.
+//! Seeing a tip is a synced note on the desk's disk. A tip that is offered again after a crash is
+//! the same showing. After the disk is lost, it is a second one, unless the desk calls it recovered.
+//! A journalist who finds the disk empty restores the backup that was made with the desk.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use lanternwire_inbox::{Event, Inbox};
-use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
+use lanternwire_crypto::MixSecret;
+use lanternwire_desk::{Desk, DeskKeys, Login, Member, Setup, ThreadId};
+use lanternwire_inbox::Event;
+use lanternwire_machine::{Duration, Input, Io, Machine, Now, Steady};
 use lanternwire_message::MessageId as LetterId;
-use lanternwire_store::{Error, Journal};
+use lanternwire_store::{Journal, MemoryDisk, snapshot};
+use rand::Rng as _;
 
 use super::writing;
-use crate::{Backlog, Message, MessageId, Node, Record, Showing, Stage};
+use crate::stage::OpenError;
+use crate::{Backlog, Cast, Message, MessageId, Node, Showing, Stage};
 
-pub struct Desk {
+/// No run lasts as long as a desk keeps its threads, so any of these breaks a promise.
+pub const ERASED: &str = "threads erased before their time";
+
+/// A file that is there once the backup has been restored whole.
+const RESTORED: &str = "restored";
+
+pub struct Journalist {
     stage: Stage,
     node: Node,
-    inbox: Inbox,
-    journal: Journal<(LetterId, Showing)>,
-    /// Tips in the journal that the inbox may still offer.
-    committed: BTreeMap<LetterId, Showing>,
+    desk: Desk,
+    login: Login,
+    notes: Notes,
+    /// Replies wait for the next poll, as a person would, so that the tips' marks leave first.
+    unsent: Vec<(LetterId, ThreadId, String)>,
+    /// How many threads the desk had when last asked.
+    threads: usize,
     report_at: Steady,
 }
 
-impl Desk {
-    pub fn open(stage: Stage, node: Node, inbox: Inbox, io: &mut Io) -> Result<Self, Error> {
-        let mut committed = BTreeMap::new();
-        let journal = Journal::open(io.disk, "showings", 1, |_, one| committed.extend([one]))?;
-        Ok(Self { stage, node, inbox, journal, committed, report_at: Steady::default() })
+struct Notes {
+    journal: Journal<(LetterId, Showing)>,
+    /// Tips in the journal that the desk may still offer.
+    showings: BTreeMap<LetterId, Showing>,
+}
+
+impl Journalist {
+    pub fn open(stage: Stage, node: Node, io: &mut Io) -> Result<Self, OpenError> {
+        let key = MixSecret::from_bytes(stage.cast.plan.rng(&format!("key of {node}")).random());
+        if snapshot::load::<()>(io.disk, RESTORED, 1)?.is_none() {
+            io.disk.list()?.iter().try_for_each(|file| io.disk.remove(file))?;
+            Desk::unpack(&backup(&stage.cast, node, &key)?, io.disk)?;
+            snapshot::save(io.disk, RESTORED, 1, &())?;
+        }
+        let mut showings = BTreeMap::new();
+        let journal = Journal::open(io.disk, "showings", 1, |_, one| showings.extend([one]))?;
+        let (desk, login) = Desk::unlock_with(&key, io)?;
+        let (notes, threads) = (Notes { journal, showings }, desk.report(&login)?.threads);
+        let (unsent, report_at) = Default::default();
+        Ok(Self { stage, node, desk, login, notes, unsent, threads, report_at })
     }
 
-    /// Commits the tips that the inbox offers, and leaves them on offer.
-    fn commit(&mut self, io: &mut Io) -> Result<(), Error> {
-        let mut offered = Vec::new();
-        self.inbox.show(io, |events| {
-            offered.extend(events.iter().filter_map(|event| match event {
-                Event::Tip(tip) if tip.fresh => Some(tip.id),
-                _ => None,
-            }));
-            false
+    fn report(&mut self, is_over: bool, now: Steady) {
+        let Some(round) = self.desk.round().filter(|_| now >= self.report_at) else { return };
+        self.report_at = now + self.stage.cast.plan.params.round() / 4;
+        let threads = self.desk.report(&self.login).expect("nobody removes the staff").threads;
+        let erased = std::mem::replace(&mut self.threads, threads).saturating_sub(threads);
+        let busy = u64::from(!is_over || !self.desk.is_idle());
+        let as_of = (round, now.0.as_millis() as u64);
+        self.stage.recorder.with(|record| {
+            record.backlog.insert(self.node, Backlog { as_of, in_flight: busy, unsent: busy });
+            if erased > 0 {
+                record.count(ERASED, erased as u64);
+            }
         });
-        for id in offered {
-            if let Entry::Vacant(entry) = self.committed.entry(id) {
+    }
+}
+
+/// It follows from the seed, so every start of the node has the same one.
+fn backup(cast: &Cast, node: Node, key: &MixSecret) -> Result<Vec<u8>, OpenError> {
+    let (disk, rng) = (&mut MemoryDisk::new(), &mut cast.plan.rng(&format!("backup of {node}")));
+    let keys = DeskKeys::generate(cast.identity(node).ok_or("a desk has a root key")?, rng);
+    // The work that a first contact costs would only measure the load generator.
+    let setup = Setup { network: cast.network().clone(), directory: None, keys, work_bits: 0 };
+    let io = &mut Io { now: Now::default(), disk, rng, actions: &mut Vec::new() };
+    Desk::create(setup, Member::holding("journalist", key), io)?;
+    let (mut desk, login) = Desk::unlock_with(key, io)?;
+    Ok(desk.backup(&login, io)?)
+}
+
+impl Notes {
+    fn commit(&mut self, events: &[Event], io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        for event in events {
+            if let Event::Tip(tip) = event
+                && tip.fresh
+                && let Entry::Vacant(entry) = self.showings.entry(tip.id)
+            {
                 let showing = Showing::new(io);
-                self.journal.append(io.disk, &(id, showing))?;
+                self.journal.append(io.disk, &(tip.id, showing))?;
                 entry.insert(showing);
             }
         }
@@ -51,60 +103,61 @@ impl Desk {
     }
 }
 
-impl Machine for Desk {
+impl Machine for Journalist {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        self.inbox.handle(input, io);
+        self.desk.handle(input, io);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        let wait = self.inbox.poll(io);
-        if self.commit(io).is_err() {
-            return wait;
-        }
         let Stage { cast, cue, recorder, .. } = &self.stage;
         // The network's round, because this machine's wall clock may be wrong.
-        let round = self.inbox.summary().round;
-        let is_over =
-            cast.rounds_from(0.0, cue).zip(round).is_some_and(|(all, now)| now >= all.end);
-        let mut replies = Vec::new();
-        let mut see = |event: &Event, record: &mut Record| match event {
-            Event::Tip(tip) if tip.fresh => {
-                let showing = self.committed.remove(&tip.id).expect("it was just committed");
-                if let MessageId::Tip(number) = record.show(showing, &tip.text)
-                    && !is_over
-                    && writing::gets_reply(&cast.plan, number)
-                {
-                    let text = writing::text(&cast.plan, MessageId::Reply(number));
-                    record.note(MessageId::Reply(number), Message::of(&text));
-                    replies.push((tip.thread.clone(), number, text));
+        let (all, round) = (cast.rounds_from(0.0, cue), self.desk.round());
+        let is_over = all.zip(round).is_some_and(|(all, now)| now >= all.end);
+        let unsent = std::mem::take(&mut self.unsent);
+        let replies: Vec<_> =
+            unsent.iter().map(|(id, to, text)| (*id, *to, text.as_str())).collect();
+        if !replies.is_empty() && self.desk.reply_each(&self.login, &replies, io).is_err() {
+            recorder.with(|record| record.count("times a desk's disk refused replies", 1));
+        }
+        let wait = self.desk.poll_and(io, |desk, events, io| {
+            if events.is_empty() || self.notes.commit(events, io).is_err() {
+                return false;
+            }
+            recorder.with(|record| {
+                for event in events {
+                    match event {
+                        Event::Tip(tip) if tip.fresh => {
+                            let showing = self.notes.showings.remove(&tip.id).expect("it is noted");
+                            // What counts is the text in the desk's store.
+                            if let Ok((thread, text)) =
+                                desk.tip(&self.login, tip.thread.id(), tip.id)
+                                && let MessageId::Tip(number) = record.show(showing, text)
+                                && !is_over
+                                && writing::gets_reply(&cast.plan, number)
+                            {
+                                let text = writing::text(&cast.plan, MessageId::Reply(number));
+                                record.note(MessageId::Reply(number), Message::of(&text));
+                                let id = LetterId(u128::from(number).to_le_bytes());
+                                self.unsent.push((id, thread, text));
+                            }
+                        }
+                        Event::ReplyStored(id) => {
+                            let stored = Message { confirmed: true, ..Message::default() };
+                            record.note(MessageId::Reply(u128::from_le_bytes(id.0) as u64), stored);
+                        }
+                        Event::Tip(_) | Event::KeysChanged | Event::LettersLost => {}
+                    }
                 }
-            }
-            Event::ReplyStored(id) => {
-                let stored = Message { confirmed: true, ..Message::default() };
-                record.note(MessageId::Reply(u128::from_le_bytes(id.0) as u64), stored);
-            }
-            Event::Tip(_) | Event::KeysChanged | Event::LettersLost => {}
-        };
-        self.inbox.show(io, |events| {
-            recorder.with(|record| events.iter().for_each(|event| see(event, record)));
+            });
             recorder.flush();
             true
         });
-        for (thread, number, text) in replies {
-            let id = LetterId(u128::from(number).to_le_bytes());
-            self.inbox.reply(&thread, id, &text).expect("a reply is neither empty nor too long");
-        }
-        if let Some(round) = round.filter(|_| io.now.steady >= self.report_at) {
-            self.report_at = io.now.steady + cast.plan.params.round() / 4;
-            let busy = u64::from(!is_over || !self.inbox.is_idle());
-            let as_of = (round, io.now.steady.0.as_millis() as u64);
-            let backlog = Backlog { as_of, in_flight: busy, unsent: busy };
-            recorder.with(|record| record.backlog.insert(self.node, backlog));
-        }
+        let wait = if self.unsent.is_empty() { wait } else { Duration::ZERO };
+        self.report(is_over, io.now.steady);
         wait
     }
 
     fn status(&self) -> serde_json::Value {
-        self.inbox.status()
+        self.desk.status()
     }
 }

@@ -11,7 +11,7 @@ mod sources;
 mod tries;
 mod writing;
 
-pub use desk::Desk;
+pub use desk::{ERASED, Journalist};
 pub use observer::Observer;
 pub use returns::Returns;
 pub use sources::Sources;
