@@ -19,11 +19,16 @@ from terminal import Demo, Phone
 COLLEAGUE = "Siobhán O'Brien"
 
 
+def new_word() -> str:
+    return secrets.token_hex(6)
+
+
 class Newsroom:
     """The demo's desk, restored into `folder` and given a colleague with the same passphrase."""
 
     def __init__(self, demo: Demo, folder: Path) -> None:
         self.demo, self.folder, self.home = demo, folder, Path(demo["folder"]) / "lanternwire-desk"
+        self.spare: list[str] = []
         self.passphrase = folder / "passphrase"
         self.passphrase.write_text(demo["desk_passphrase"])
         self.run("set", "--work-bits", "0")
@@ -50,18 +55,33 @@ class Newsroom:
     def find(self, words: str) -> list[str]:
         return [thread["id"] for thread in self.run("list", words)["threads"]]
 
-    def tips(self, count: int, text: str = "") -> str:
+    def receive(self, texts: list[str]) -> None:
+        """Has a new source send each, all at once, and waits until the desk has them."""
+
+        def write(text: str) -> None:
+            phone = Phone(self.demo, self.folder / new_word())
+            phone.json("send", "--to", self.demo["newsroom"], text)
+
+        expected = self.count() + len(texts)
+        with ThreadPoolExecutor(len(texts)) as pool:
+            list(pool.map(write, texts))
+        until(lambda: self.count() >= expected)
+
+    def count(self) -> int:
+        return int(self.run("list")["total"])
+
+    def tips(self, count: int) -> str:
         """Has that many new sources write. Returns a word that is in their tips alone."""
-        word = secrets.token_hex(6)
-
-        def write(number: int) -> None:
-            phone = Phone(self.demo, self.folder / f"{word}-{number}")
-            phone.json("send", "--to", self.demo["newsroom"], f"{word} {text}")
-
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(write, range(count)))
-        until(lambda: len(self.find(word)) == count)
+        word = new_word()
+        self.receive([word] * count)
         return word
+
+    def spare_tip(self) -> str:
+        """The word of a tip that no test has used. A batch arrives as soon as one would."""
+        if not self.spare:
+            self.spare = [new_word() for _ in range(7)]
+            self.receive(self.spare)
+        return self.spare.pop()
 
     @contextmanager
     def serving(self, *options: str) -> Iterator[str]:

@@ -14,7 +14,7 @@ DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
 
 @pytest.fixture
 def word(newsroom: Newsroom) -> str:
-    return newsroom.tips(1)
+    return newsroom.spare_tip()
 
 
 @pytest.fixture

@@ -78,7 +78,7 @@ def test_s_stars_and_unstars_a_row_a_selection_and_an_open_thread_and_keeps_the_
 def test_typing_a_name_after_a_assigns_the_thread_and_does_nothing_else(
     editor: Page, newsroom: Newsroom
 ) -> None:
-    word = newsroom.tips(1)
+    word = newsroom.spare_tip()
     open_thread(editor, word).keyboard.type("aMuhammad")
     editor.keyboard.press("Enter")
     editor.keyboard.press("Escape")
@@ -93,7 +93,7 @@ def test_typing_a_name_after_a_assigns_the_thread_and_does_nothing_else(
 def test_the_export_menu_opens_closes_and_downloads_from_the_keyboard(
     editor: Page, newsroom: Newsroom
 ) -> None:
-    word, menu = newsroom.tips(1), editor.locator("#export-menu")
+    word, menu = newsroom.spare_tip(), editor.locator("#export-menu")
     open_thread(editor, word).keyboard.press("e")
     expect(menu).to_be_visible()
     editor.keyboard.press("Escape")
@@ -107,14 +107,15 @@ def test_the_export_menu_opens_closes_and_downloads_from_the_keyboard(
 
 
 def test_a_ticked_box_stops_no_update_and_stays_ticked(editor: Page, newsroom: Newsroom) -> None:
-    [ticked] = newsroom.find(newsroom.tips(1))
+    [ticked] = newsroom.find(newsroom.spare_tip())
     editor.check(f"#tick-{ticked}")
     expect(rows(editor).filter(has_text=newsroom.tips(1))).to_be_visible()
     expect(editor.locator("#threads :checked")).to_have_id(f"tick-{ticked}")
 
 
 def test_an_override_reverses_nothing(editor: Page, newsroom: Newsroom) -> None:
-    open_thread(editor, newsroom.tips(1, "invoice\u202egnp.exe"))
+    newsroom.receive(["invoice\u202egnp.exe"])
+    open_thread(editor, "invoice")
     reads_forward = """text => {
         const [range, end] = [new Range(), text.lastChild];
         const left = (at) => (range.setStart(end, at), range.setEnd(end, at + 1),
@@ -134,7 +135,7 @@ def test_an_outage_is_reported_whether_it_began_before_the_unlock_or_after(
         expect(page.locator("#warnings")).to_contain_text("0 of 3")
         assert "arrived" not in page.inner_text("#health")
 
-    word = newsroom.tips(1)
+    word = newsroom.spare_tip()
     with newsroom.serving() as url:
         with newsroom.outage():
             page = open_thread(enter(visit(url), newsroom), word)
