@@ -1,13 +1,11 @@
 """Holds each early epoch against the draw that it repairs, by `docs/spec/documents.md`."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
 
 from .claims import standing
 from .formats import HOPS, Value
 
 LEAST_ROUNDS = 10
-MOST_GAPS = 2
 
 
 def cuts_of(head: Value) -> set[frozenset[bytes]]:
@@ -25,19 +23,20 @@ def due(head: Value) -> int:
 
 def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     cascades, drawn = cascades_of(head), cascades_of(draw)
-    links = {frozenset(pair) for cascade in cascades for pair in pairwise(cascade)}
     placed = [relay for cascade in cascades for relay in cascade]
+    positions = {relay: hop for cascade in cascades for hop, relay in enumerate(cascade)}
+    whole = [cascade for cascade in cascades_of(last) if positions.keys() >= {*cascade}]
     suspended = standing(head, "Suspended")
     freed = standing(last, "Suspended") & standing(head, "Good")
     began = head.certified.directory.starts - last.certified.directory.starts
     checks = {
         "it moves the next draw": due(head) != due(draw),
         "it comes too soon": began < LEAST_ROUNDS,
-        "it holds a cut link": links & cuts_of(head),
+        "it adds to the draw": len(cascades) > len(drawn),
         "it forgets a cut": cuts_of(last) - cuts_of(head),
         "it places a relay twice": len(set(placed)) < len(placed),
-        "it draws a cascade afresh": any(
-            all(len({*new} & {*old}) < HOPS - MOST_GAPS for old in drawn) for new in cascades
+        "it gives a working relay another position": any(
+            positions[relay] != hop for cascade in whole for hop, relay in enumerate(cascade)
         ),
         # Only the cap frees one, and then a third of the live relays, or all but five, stay out.
         "it ends a suspension": freed

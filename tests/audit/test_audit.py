@@ -164,17 +164,17 @@ def come_too_soon(repair: Value, _: Value) -> None:
     repair.certified.directory.params.epoch_rounds += 1
 
 
-def hold_a_cut_link(repair: Value, _: Value) -> None:
-    repair.cuts.append(Value(ends=cascades_of(repair)[0][:2]))
+def add_a_cascade(repair: Value, _: Value) -> None:
+    cascades = repair.certified.directory.cascades
+    cascades.append([Value(id=bytes([hop]) * 32) for hop in range(len(cascades[0]))])
 
 
 def forget_a_cut(_: Value, draw: Value) -> None:
     draw.cuts.append(Value(ends=[bytes(32), b"1" * 32]))
 
 
-def draw_afresh(repair: Value, _: Value) -> None:
-    for hop, relay in enumerate(repair.certified.directory.cascades[0][:3]):
-        relay.id = bytes([hop]) * 32
+def move_the_entry(repair: Value, _: Value) -> None:
+    repair.certified.directory.cascades[0].reverse()
 
 
 def end_a_suspension(_: Value, draw: Value) -> None:
@@ -183,7 +183,7 @@ def end_a_suspension(_: Value, draw: Value) -> None:
 
 @pytest.mark.parametrize(
     "doctor",
-    [move_the_draw, come_too_soon, hold_a_cut_link, forget_a_cut, draw_afresh, end_a_suspension],
+    [move_the_draw, come_too_soon, add_a_cascade, forget_a_cut, move_the_entry, end_a_suspension],
 )
 def test_a_doctored_repair_fails(run: Run, doctor: Callable[[Value, Value], None]) -> None:
     audit = Audit(run)

@@ -193,7 +193,7 @@ fn suspensions(view: &View) -> Markup {
     html! {
         section.card {
             h2 { "Suspensions" }
-            p.muted { "A relay that falls silent sits out for a while. It may only have crashed." }
+            p.muted { "A relay that falls silent, or keeps stopping, sits out for a while. It may only have crashed." }
             @if suspended.is_empty() { p { "No relay is suspended." } } @else {
                 table {
                     thead { tr { th { "Relay" } th { "Back in" } } }

@@ -1,12 +1,13 @@
 //! A relay's monthly bandwidth, spent a day at a time.
 //!
 //! Slowing a relay down would cost it links. So it runs at full speed until the day's part is
-//! spent, and then drains until the next day. Each relay's day begins at an hour drawn from its
+//! spent, and leaves at the next draw, until the next day. Each relay's day begins at an hour drawn from its
 //! id, so that capped relays don't all leave together.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use lanternwire_directory::Conduct;
 use lanternwire_machine::{Disk, NodeId, Wall};
 use lanternwire_store::snapshot;
 
@@ -26,6 +27,14 @@ pub struct Allowance {
     counted: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spent {
+    No,
+    Today,
+    /// Too much to wait for the draw. The drain is a lapse, but is restored before the relay is back.
+    Days,
+}
+
 impl Allowance {
     pub fn open(gb_per_month: NonZeroU32, relay: NodeId, disk: &mut dyn Disk) -> Self {
         let stored = snapshot::load(disk, FILE, 1).inspect_err(|error| tracing::warn!("{error}"));
@@ -35,12 +44,12 @@ impl Allowance {
         Self { daily, offset, day, spent, saved: spent, counted: 0 }
     }
 
-    /// Takes the bytes sent since the process started, and says whether today's are spent.
-    pub fn is_spent(&mut self, sent: u64, wall: Wall, disk: &mut dyn Disk) -> bool {
+    /// Takes the bytes sent since the process started, and says what is spent.
+    pub fn spent(&mut self, sent: u64, wall: Wall, disk: &mut dyn Disk) -> Spent {
         let today = (wall + self.offset).0.as_secs() / DAY;
         self.spent += sent - std::mem::replace(&mut self.counted, sent);
         if std::mem::replace(&mut self.day, today) != today {
-            // What a drain overspent comes out of the new day.
+            // What was overspent comes out of the new day.
             self.spent = self.spent.saturating_sub(self.daily);
         }
         if self.spent.abs_diff(self.saved) > self.daily / SAVES_A_DAY {
@@ -49,7 +58,11 @@ impl Allowance {
                 Err(error) => tracing::warn!("{error}"),
             }
         }
-        self.spent >= self.daily
+        match self.spent / self.daily {
+            0 => Spent::No,
+            1..=Conduct::RESTORE_DAYS => Spent::Today,
+            _ => Spent::Days,
+        }
     }
 }
 
@@ -64,11 +77,12 @@ mod tests {
         let open =
             |disk: &mut dyn Disk| Allowance::open(62.try_into().unwrap(), NodeId([0; 32]), disk);
         let hour = |n: u64| Wall(Duration::from_secs(n * 3600));
-        assert!(!open(disk).is_spent(GB, hour(1), disk));
+        assert_eq!(open(disk).spent(GB, hour(1), disk), Spent::No);
         let mut restarted = open(disk);
-        assert!(!restarted.is_spent(GB - 1, hour(2), disk));
-        assert!(restarted.is_spent(GB + GB / 2, hour(23), disk));
-        assert!(!restarted.is_spent(GB + GB / 2, hour(24), disk));
-        assert!(restarted.is_spent(3 * GB, hour(25), disk));
+        assert_eq!(restarted.spent(GB - 1, hour(2), disk), Spent::No);
+        assert_eq!(restarted.spent(GB + GB / 2, hour(23), disk), Spent::Today);
+        assert_eq!(restarted.spent(GB + GB / 2, hour(24), disk), Spent::No);
+        assert_eq!(restarted.spent(3 * GB, hour(25), disk), Spent::Today);
+        assert_eq!(restarted.spent(9 * GB, hour(26), disk), Spent::Days);
     }
 }

@@ -13,7 +13,7 @@ use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 
 use super::Process;
-use super::allowance::Allowance;
+use super::allowance::{Allowance, Spent};
 use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
@@ -117,26 +117,35 @@ fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
     })?)
 }
 
-/// Drains the relay while its allowance is spent. Ends only when the node does.
+/// Keeps the relay out while its allowance is spent. Ends only when the node does.
 fn keep_within(
     mut allowance: Allowance,
     relay: &Handle<Relay>,
     leaving: &Arc<AtomicBool>,
     params: &Params,
 ) -> Result<(), Stopped> {
-    let mut was_spent = false;
+    let mut before = Spent::No;
     loop {
         let (sent, leaving) = (relay.traffic()?.bytes_sent(), leaving.clone());
-        (allowance, was_spent) = relay.with(move |relay, io| {
-            let spent = allowance.is_spent(sent, io.now.wall, io.disk);
-            if spent && !was_spent {
-                tracing::info!(
-                    "today's part of max_gb_per_month is spent; draining until tomorrow"
-                );
-                relay.drain();
-            } else if was_spent && !spent && !leaving.load(Ordering::SeqCst) {
-                tracing::info!("a new day's bandwidth has begun");
-                relay.resume();
+        (allowance, before) = relay.with(move |relay, io| {
+            let spent = allowance.spent(sent, io.now.wall, io.disk);
+            match spent {
+                _ if spent == before || leaving.load(Ordering::SeqCst) => {}
+                Spent::No => {
+                    tracing::info!("a new day's bandwidth has begun");
+                    relay.resume();
+                }
+                Spent::Today => {
+                    tracing::info!(
+                        "today's part of max_gb_per_month is spent; leaving at the next draw"
+                    );
+                    relay.retire();
+                }
+                Spent::Days => {
+                    tracing::info!("several days' part of max_gb_per_month is spent; draining");
+                    relay.retire();
+                    relay.drain();
+                }
             }
             (allowance, spent)
         })?;

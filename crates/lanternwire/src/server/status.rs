@@ -1,9 +1,9 @@
 //! `status`: the running process's own account, and for a relay what the signed documents say.
 
 use anyhow::{Result, ensure};
-use lanternwire_directory::{Cut, Document};
+use lanternwire_directory::{Conduct, Cut, Document};
 use lanternwire_node::{Home, Role, files};
-use lanternwire_protocol::{Epoch, NodeId, Standing};
+use lanternwire_protocol::{Epoch, Network, NodeId, Standing};
 use lanternwire_web::inert;
 use serde_json::Value;
 
@@ -60,13 +60,6 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
         status.print();
-        let draining = status.node.as_ref().is_some_and(|node| node["draining"] == true);
-        if let Some(gb) = home.settings.max_gb_per_month.filter(|_| draining) {
-            row(
-                "cap",
-                format!("it drains when a day's part of {gb} GB is spent, until the next day"),
-            );
-        }
     }
     let path = home.path.display();
     ensure!(process.is_some(), "it is not running; start it with `lanternwire run --home {path}`");
@@ -85,7 +78,7 @@ impl Listing {
         };
         let newest = document(witnesses.newest.epoch)?;
         let (standing, why) = match newest.standing(id) {
-            Standing::Good => ("good", None),
+            Standing::Good => ("good", lapses(&newest, id, network)),
             Standing::Unknown => {
                 let ticket = files::read_value(&home.path.join(TICKET), "an invitation's id").ok();
                 let why = match ticket.is_some()
@@ -102,7 +95,9 @@ impl Listing {
                 };
                 (NO_MEMBER, Some(why.into()))
             }
-            Standing::Suspended { until } => ("suspended", Some(format!("until epoch {until}"))),
+            Standing::Suspended { until } => {
+                ("suspended", Some(sentence(&newest, id, until, network)))
+            }
             Standing::Expelled { epoch } => {
                 let mut all = document(epoch).into_iter().flat_map(|one| one.record.expulsions);
                 let why = all.find(|one| one.relay == id).map(|one| {
@@ -136,6 +131,31 @@ impl Listing {
             row("", "A cut is no sanction. Many suggest a slow link: run `lanternwire doctor`.");
         }
     }
+}
+
+/// What is left of a relay's allowance, if it has used any.
+fn lapses(document: &Document, id: NodeId, network: &Network) -> Option<String> {
+    let conduct = document.record.conduct_of(id)?;
+    let (left, all) =
+        (conduct.lapses_left(document.directory().starts, &network.params), Conduct::ALLOWANCE);
+    let (last, days) = (conduct.last.filter(|_| left < all)?, Conduct::RESTORE_DAYS);
+    Some(format!(
+        "lately it {last}; {left} of its {all} free lapses are left, and one comes back every {days} days"
+    ))
+}
+
+/// Why a relay is suspended, and until when. Repairs move the epoch, but not the time.
+fn sentence(document: &Document, id: NodeId, until: Epoch, network: &Network) -> String {
+    let terms = (until - document.epoch().0 - 1).0;
+    let round = document.directory().due() + terms * network.params.epoch_rounds;
+    let ms = network.start_ms.saturating_add(round.0.saturating_mul(network.params.round_ms));
+    let time = jiff::Timestamp::from_millisecond(ms as i64).unwrap_or(jiff::Timestamp::MAX);
+    let why = match document.record.conduct_of(id).and_then(|conduct| conduct.last) {
+        Some(last) if last.is_lapse() => format!("it {last}, with no free lapse left"),
+        Some(last) => format!("it {last}"),
+        None => "witnesses got no answer about a batch, or it signed twice for a round".to_owned(),
+    };
+    format!("until the draw at {}, because {why}", time.strftime("%Y-%m-%d %H:%M UTC"))
 }
 
 /// Other servers choose their own names, and those reach this text.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternwire_node::files;
+use lanternwire_protocol::codec;
 use lanternwire_source::{Source, SourceError, new_passphrase, page, wipe_folder};
 use lanternwire_web::Private;
 use serde_json::json;
@@ -186,7 +187,7 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
     let network = files::read_genesis(genesis)?;
     let advice = "a new passphrase would erase its messages, so choose another --home";
     ensure!(!is_phone(home), "{} is already a phone; {advice}", home.display());
-    let source = Source::open(folder(home)?, files::read(genesis)?)?;
+    let source = Source::open(folder(home)?, codec::encode(network.signed()).into())?;
     let passphrase = new_passphrase();
     let made = source.create(passphrase.clone()).and_then(|()| source.save()).map_err(Into::into);
     let made = made.and_then(|()| anyhow::Ok(files::write_genesis(&home.join(GENESIS), &network)?));

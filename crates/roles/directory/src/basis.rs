@@ -165,7 +165,7 @@ fn check_bounded<'a>(slots: impl Iterator<Item = &'a Slot> + Clone) -> Result<()
 fn refused(item: &Item) -> BadBasis {
     BadBasis::Item(match item {
         Item::Descriptor(_) => "a relay's descriptor",
-        Item::Evidence(_) => "a piece of evidence",
+        Item::Evidence(_) | Item::Lapse(_) | Item::Snub(_) | Item::Late(_) => "a piece of evidence",
         Item::Change(_) => "a change to the coalition",
     })
 }

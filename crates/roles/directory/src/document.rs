@@ -1,16 +1,18 @@
 //! An epoch's full document: the directory that everyone reads, and the record behind it.
 //! See `docs/spec/documents.md`.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
 use lanternwire_protocol::{
     BadDirectory, Certified, Digest, Directory, Epoch, Member, Network, NodeId, Proof, Roster,
-    Standing, codec,
+    Rules, Standing, codec,
 };
 
-use crate::{Basis, Term};
+use crate::{Basis, Conduct, Ledger, Term};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Document {
     pub certified: Certified,
     pub record: Record,
@@ -32,6 +34,9 @@ pub struct Record {
     /// The reports that the authorities agreed on.
     pub basis: Basis,
     pub beacon: SeedSignature,
+    /// Of each relay with anything to answer for, in order of id. Rules 1 have no such list.
+    #[borsh(skip)]
+    pub conduct: Vec<Conduct>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,7 +49,7 @@ pub struct Membership {
     pub standing: Standing,
     /// Suspensions not yet forgiven.
     pub strikes: u8,
-    /// The last epoch whose offences it has answered for.
+    /// It has answered for all that it did up to this epoch.
     pub judged: Epoch,
 }
 
@@ -93,6 +98,7 @@ impl Document {
             term: Term::default(),
             basis: Basis::default(),
             beacon: SeedSignature([0; 96]),
+            conduct: Vec::new(),
         };
         Self { certified: Roster::founding(network).certified().clone(), record }
     }
@@ -102,7 +108,7 @@ impl Document {
         let roster = self.certified.clone().verify(network)?;
         let covered = match roster.epoch {
             Epoch(0) => *self == Self::founding(network),
-            _ => roster.record == self.record.digest(),
+            _ => roster.record == self.record.digest(roster.params.rules),
         };
         covered.then_some(roster).ok_or(BadDocument::Record)
     }
@@ -120,6 +126,23 @@ impl Document {
     }
 }
 
+impl BorshSerialize for Document {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.certified.serialize(writer)?;
+        writer.write_all(&self.record.encode(self.directory().params.rules))
+    }
+}
+
+impl BorshDeserialize for Document {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (certified, mut record) = <(Certified, Record)>::deserialize_reader(reader)?;
+        if certified.directory.params.rules != Rules::RELEASED {
+            record.conduct = Vec::deserialize_reader(reader)?;
+        }
+        Ok(Self { certified, record })
+    }
+}
+
 impl Record {
     /// What the next record takes over from this one.
     pub(crate) fn following(last: &Self) -> Self {
@@ -131,11 +154,23 @@ impl Record {
             term: last.term.clone(),
             basis: Basis::default(),
             beacon: last.beacon,
+            conduct: last.conduct.clone(),
         }
     }
 
-    pub fn digest(&self) -> Digest {
-        Digest::of("lanternwire/1/record", &[&codec::bare(self)])
+    pub fn digest(&self, rules: Rules) -> Digest {
+        Digest::of("lanternwire/1/record", &[&self.encode(rules)])
+    }
+
+    fn encode(&self, rules: Rules) -> Vec<u8> {
+        match rules {
+            Rules::RELEASED => codec::bare(self),
+            _ => codec::bare(&(self, &self.conduct)),
+        }
+    }
+
+    pub fn conduct_of(&self, relay: NodeId) -> Option<&Conduct> {
+        self.conduct.iter().find(|one| one.relay == relay)
     }
 
     pub fn member(&self, relay: NodeId) -> Option<&Membership> {
@@ -171,9 +206,9 @@ impl Membership {
 }
 
 impl Cut {
-    /// A drawn link's cut stands for this many draws. Standing cuts would otherwise
-    /// let hostile relays steer their placement.
-    pub const LAPSE: u64 = 24;
+    /// A drawn link's cut stands for this many draws, as its notice does. Standing cuts would
+    /// otherwise let hostile relays steer their placement.
+    pub const LAPSE: u64 = Ledger::WINDOW;
 
     /// The draws for which it stands. Repairs make new links, and hostile relays must not gather
     /// more standing cuts by bringing repairs about.

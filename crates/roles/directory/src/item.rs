@@ -6,10 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::{accused, batch_of, check_evidence, judge};
 use lanternwire_protocol::{
-    Change, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Round, Signed, Silence, codec,
+    BatchId, Change, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Signed, Silence, codec,
 };
 
-use crate::{Cut, Ledger};
+use crate::{Cut, Lapse, Late, Ledger, Snub};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -17,6 +17,10 @@ pub enum Item {
     Descriptor(Signed<Descriptor>),
     Evidence(Evidence),
     Change(Change),
+    Lapse(Lapse),
+    /// It stands in for its witness's report of silence.
+    Snub(Signed<Snub>),
+    Late(Signed<Late>),
 }
 
 /// What an item is about. A pool or a report holds one item for each slot.
@@ -43,6 +47,11 @@ pub(crate) enum Slot {
     /// Any other statement about a batch. It matters only if it voids a report of silence, so
     /// these are bounded by the reports of silence, not by slots.
     Answer,
+    Lapse(NodeId),
+    Late {
+        relay: NodeId,
+        seat: u8,
+    },
     Ticket(NodeId),
     Newsroom(NodeId),
     Seat(u8),
@@ -53,15 +62,12 @@ impl Item {
         Digest::of("lanternwire/1/item", &[&codec::bare(self)])
     }
 
-    pub(crate) fn silence(&self) -> Option<&Silence> {
+    pub fn silence(&self) -> Option<&Silence> {
         match self {
             Self::Evidence(Evidence::Silence(silence)) => Some(&silence.body),
+            Self::Snub(snub) => Some(&snub.body.0),
             _ => None,
         }
-    }
-
-    pub(crate) fn voids(&self, silence: &Silence) -> bool {
-        matches!(self, Self::Evidence(evidence) if lanternwire_evidence::voids(evidence, silence))
     }
 }
 
@@ -78,6 +84,12 @@ impl Ledger {
             }
             Item::Evidence(evidence) => self.evidence_slot(evidence),
             Item::Change(change) => self.change_slot(change).ok(),
+            Item::Lapse(lapse) => {
+                let (batch, hop) = lapse.offence().map(|_| lapse.place())?;
+                self.unjudged(batch, hop).map(Slot::Lapse)
+            }
+            Item::Snub(snub) => self.silence_slot(snub.signer, &snub.body.0),
+            Item::Late(late) => self.late_slot(late.signer, &late.body),
         }
     }
 
@@ -86,9 +98,8 @@ impl Ledger {
         self.rulebook.is_authentic(self, item)
     }
 
-    /// Whether the item is anything but a report of silence about a round after `now`.
-    pub(crate) fn is_due(&self, item: &Item, now: Round) -> bool {
-        item.silence().is_none_or(|silence| self.rulebook.is_due(silence, now))
+    pub(crate) fn voids(&self, answer: &Item, silence: &Silence) -> bool {
+        matches!(answer, Item::Evidence(evidence) if self.rulebook.voids(evidence, silence))
     }
 
     pub(crate) fn is_signed(&self, item: &Item) -> bool {
@@ -99,11 +110,40 @@ impl Ledger {
                 .roster_of(batch_of(evidence).epoch)
                 .is_some_and(|roster| check_evidence(roster, evidence).is_ok()),
             Item::Change(change) => self.check_sponsors(change).is_ok(),
+            Item::Lapse(lapse) => {
+                self.roster_of(lapse.place().0.epoch).is_some_and(|roster| match lapse {
+                    Lapse::Drain(drain) => roster.check(drain).is_ok(),
+                    Lapse::Refusal(refusal) => roster.check(refusal).is_ok(),
+                })
+            }
+            // Their slots show that the signer was a witness.
+            Item::Snub(snub) => snub.check().is_ok(),
+            Item::Late(late) => late.check().is_ok(),
         }
     }
 
     fn serves(&self, relay: NodeId) -> bool {
         self.record().member(relay).is_some_and(|member| !member.is_expelled())
+    }
+
+    /// The relay at a place, if it has yet to answer for that epoch.
+    fn unjudged(&self, batch: &BatchId, hop: Hop) -> Option<NodeId> {
+        let relay = self.roster_of(batch.epoch)?.relay(batch, hop).ok()?;
+        let member = self.record().member(relay.id)?;
+        (!member.is_expelled() && member.judged < batch.epoch).then_some(member.id)
+    }
+
+    fn silence_slot(&self, witness: NodeId, Silence { batch, hop, .. }: &Silence) -> Option<Slot> {
+        let term = self.record().term.first(batch.epoch);
+        let accuser = self.rulebook.accuser(self.roster_of(batch.epoch)?.seat_of_witness(witness)?);
+        Some(Slot::Silence { relay: self.unjudged(batch, *hop)?, term, accuser })
+    }
+
+    fn late_slot(&self, witness: NodeId, Late { batch, hop }: &Late) -> Option<Slot> {
+        let seat = self.roster_of(batch.epoch)?.witnesses().position(|one| one == witness)? as u8;
+        let relay = self.unjudged(batch, *hop)?;
+        let mut listed = self.record().conduct_of(relay).into_iter().flat_map(|one| &one.late);
+        listed.all(|(by, _)| *by != seat).then_some(Slot::Late { relay, seat })
     }
 
     fn evidence_slot(&self, evidence: &Evidence) -> Option<Slot> {
@@ -113,12 +153,7 @@ impl Ledger {
         }
         let batch = *batch_of(evidence);
         let epoch = batch.epoch;
-        let roster = self.roster_of(epoch)?;
-        let cascade = roster.cascade(&batch).ok()?;
-        let unjudged = |hop: Hop| {
-            let member = self.record().member(cascade[hop.index()].id)?;
-            (!member.is_expelled() && member.judged < epoch).then_some(member.id)
-        };
+        let cascade = self.roster_of(epoch)?.cascade(&batch).ok()?;
         let cut = |a: Hop, b: Option<Hop>| {
             let ends = Cut::ends(cascade[a.index()].id, cascade[b?.index()].id);
             let cuts = &self.record().cuts;
@@ -128,7 +163,7 @@ impl Ledger {
         match evidence {
             Evidence::Proof(_) => None,
             Evidence::Doubled(pair) => {
-                Some(Slot::Doubled { relay: unjudged(pair[0].body.hop)?, epoch })
+                Some(Slot::Doubled { relay: self.unjudged(&batch, pair[0].body.hop)?, epoch })
             }
             Evidence::Notice(notice) => {
                 cut(notice.body.hop, notice.body.against()).or(Some(Slot::Answer))
@@ -136,11 +171,7 @@ impl Ledger {
             Evidence::Refusal(refusal) => {
                 cut(refusal.body.hop, refusal.body.hop.previous()).or(Some(Slot::Answer))
             }
-            Evidence::Silence(Signed { signer, body, .. }) => {
-                let term = self.record().term.first(epoch);
-                let accuser = self.rulebook.accuser(roster.seat_of_witness(*signer)?);
-                Some(Slot::Silence { relay: unjudged(body.hop)?, term, accuser })
-            }
+            Evidence::Silence(report) => self.silence_slot(report.signer, &report.body),
             Evidence::Receipt(_) | Evidence::Return(_) | Evidence::Delivery(_) => {
                 Some(Slot::Answer)
             }

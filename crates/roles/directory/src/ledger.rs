@@ -24,7 +24,7 @@ pub struct Ledger {
 impl Ledger {
     /// Notices and reports of silence count for this many terms, so that repairs can't hurry them
     /// out. Proofs never lapse.
-    const WINDOW: u64 = 4;
+    pub(crate) const WINDOW: u64 = 4;
 
     /// The oldest epoch whose evidence counts after `document`.
     pub(crate) fn window_start(document: &Document) -> Epoch {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes, Io, Now, Peer, Steady};
 use lanternwire_protocol::{
-    Change, Descriptor, Epoch, Evidence, Network, NodeId, Round, Signed, codec,
+    Change, Descriptor, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence, codec,
 };
 use lanternwire_store as store;
 
@@ -17,15 +17,15 @@ use crate::clerk::{Clerk, tick};
 use crate::item::Slot;
 use crate::pool::Offer;
 use crate::talk::{Hello, Talk};
-use crate::{BadChange, Bits, Document, Item, Ledger};
+use crate::{BadChange, Bits, Document, Item, Lapse, Late, Ledger, Snub};
 
 /// A relay is live for this many rounds after its last offer.
 const LIVE_ROUNDS: u64 = 3;
 
 pub struct Liaison {
     clerk: Clerk,
-    /// When each member last offered to serve.
-    offered: BTreeMap<NodeId, Awake>,
+    /// When each member last offered to serve, and the round since which it has been live.
+    offered: BTreeMap<NodeId, (Awake, Option<Round>)>,
     next_tick: Steady,
     ticks: u64,
     /// The network's time at the last poll, if it was known.
@@ -91,12 +91,13 @@ impl Liaison {
 
     /// Notes a relay's ping. One without a descriptor asks not to be placed.
     pub fn heard(&mut self, relay: NodeId, descriptor: Option<Signed<Descriptor>>, io: &mut Io) {
+        let since = self.live_since(relay, io.now).flatten();
         let Clerk { pool, ledger, .. } = &mut self.clerk;
         match descriptor.filter(|descriptor| descriptor.signer == relay) {
             None => drop(self.offered.remove(&relay)),
             Some(descriptor) => {
                 if pool.offer(ledger, relay, Item::Descriptor(descriptor)) == Offer::Held {
-                    self.offered.insert(relay, io.now.awake);
+                    self.offered.insert(relay, (io.now.awake, since.or(pool.round)));
                 }
             }
         }
@@ -105,8 +106,34 @@ impl Liaison {
     /// Passes evidence to every authority, again and again until a document has dealt with it.
     /// Evidence that is false, stale, early or already held goes no further.
     pub fn submit(&mut self, evidence: Evidence) {
+        self.offer(Item::Evidence(evidence));
+    }
+
+    /// Passes on this witness's own report, as a snub if the relay has been live ever since the batch.
+    pub fn report(&mut self, report: Signed<Silence>, witness: &Identity, now: Now) {
+        let Silence { batch, hop, .. } = report.body;
+        let roster = self.clerk.ledger.roster_of(batch.epoch);
+        let relay = roster.and_then(|roster| roster.relay(&batch, hop).ok());
+        let since = relay.and_then(|relay| self.live_since(relay.id, now)?);
+        match since.is_some_and(|since| since <= batch.round) {
+            true => self.offer(Item::Snub(Signed::new(Snub(report.body), witness))),
+            false => self.submit(Evidence::Silence(report)),
+        }
+    }
+
+    /// Passes on a drain or a refusal, if it is one that its signer answers for.
+    pub fn note_lapse(&mut self, lapse: Lapse) {
+        self.offer(Item::Lapse(lapse));
+    }
+
+    /// Passes on this witness's own finding that a relay lost a batch which it carried there.
+    pub fn report_late(&mut self, late: Signed<Late>) {
+        self.offer(Item::Late(late));
+    }
+
+    fn offer(&mut self, item: Item) {
         let Clerk { pool, ledger, me, .. } = &mut self.clerk;
-        pool.offer(ledger, *me, Item::Evidence(evidence));
+        pool.offer(ledger, *me, item);
     }
 
     /// Passes on a change to the coalition, if the next document could apply it.
@@ -164,10 +191,15 @@ impl Liaison {
         io.send(to, Talk::Hello(Box::new(hello)).to_message());
     }
 
+    /// None unless the relay is live. The round is unknown until the time is.
+    fn live_since(&self, relay: NodeId, now: Now) -> Option<Option<Round>> {
+        let (at, since) = self.offered.get(&relay)?;
+        (now.awake - *at <= self.clerk.params().rounds(LIVE_ROUNDS)).then_some(*since)
+    }
+
     fn live(&self, now: Now) -> Bits {
-        let life = self.clerk.params().rounds(LIVE_ROUNDS);
         let is_live = |relay: NodeId| {
-            self.offered.get(&relay).is_some_and(|at| now.awake - *at <= life)
+            self.live_since(relay, now).is_some()
                 && self.clerk.pool.get(&Slot::Descriptor(relay)).is_some()
         };
         self.clerk.ledger.record().members.iter().map(|member| is_live(member.id)).collect()

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternwire_protocol::{Digest, NodeId, Round, Silence};
+use lanternwire_protocol::{Digest, NodeId, Round, Signed, Silence};
 
 use crate::item::Slot;
 use crate::{Item, Ledger};
@@ -49,8 +49,9 @@ impl Pool {
     /// Keeps an item if it is new and authentic.
     pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> Offer {
         // The sender's clock may be in the next round already.
-        let is_due = self.round.is_none_or(|round| ledger.is_due(&item, round + 1));
-        let Some(slot) = ledger.slot(&item).filter(|_| is_due) else { return Offer::Idle };
+        let is_early =
+            item.silence().zip(self.round).is_some_and(|(one, now)| one.batch.round > now + 1);
+        let Some(slot) = ledger.slot(&item).filter(|_| !is_early) else { return Offer::Idle };
         if slot.may_void() {
             if self.void_with(ledger, &item) == Offer::False {
                 return Offer::False;
@@ -58,14 +59,16 @@ impl Pool {
             self.set_aside(from, item.clone());
         }
         let held = self.items.get(&slot);
-        if slot == Slot::Answer || held.is_some_and(|held| !self.replaces(&item, slot, &held.item))
+        if slot == Slot::Answer
+            || held.is_some_and(|held| !self.replaces(ledger, &item, slot, &held.item))
         {
             return Offer::Held;
         }
         if !ledger.is_authentic(&item) {
             return Offer::False;
         }
-        let answers = item.silence().map(|silence| self.answers_to(silence)).unwrap_or_default();
+        let answers =
+            item.silence().map(|silence| self.answers_to(ledger, silence)).unwrap_or_default();
         self.lasting_changed |= is_lasting(&slot);
         let entry = self.entry(item);
         self.items.insert(slot, entry);
@@ -138,20 +141,29 @@ impl Pool {
         self.items.values().chain(self.voiders.values())
     }
 
-    /// A relay's new key replaces its old one, and a report of silence replaces a void one.
-    fn replaces(&self, new: &Item, slot: Slot, held: &Item) -> bool {
-        if let (Item::Descriptor(new), Item::Descriptor(held)) = (new, held) {
-            let (new, held) = (&new.body, &held.body);
-            return new.issued >= held.issued
-                && (new.mix_key, &new.endpoint) != (held.mix_key, &held.endpoint);
+    /// A relay's new key replaces its old one, and an earlier lapse one that may never fall due.
+    /// A report of silence replaces a void one, and a snub any plain one.
+    fn replaces(&self, ledger: &Ledger, new: &Item, slot: Slot, held: &Item) -> bool {
+        match (new, held) {
+            (
+                Item::Descriptor(Signed { body: new, .. }),
+                Item::Descriptor(Signed { body: held, .. }),
+            ) => {
+                new.issued >= held.issued
+                    && (new.mix_key, &new.endpoint) != (held.mix_key, &held.endpoint)
+            }
+            (Item::Lapse(new), Item::Lapse(held)) => new.place().0.round < held.place().0.round,
+            _ => {
+                let is_graver = matches!((new, held), (Item::Snub(_), Item::Evidence(_)));
+                (is_graver || self.voiders.contains_key(&slot))
+                    && new.silence().is_some_and(|one| self.answers_to(ledger, one).is_empty())
+            }
         }
-        self.voiders.contains_key(&slot)
-            && new.silence().is_some_and(|silence| self.answers_to(silence).is_empty())
     }
 
     fn void_with(&mut self, ledger: &Ledger, answer: &Item) -> Offer {
         let voided = self.items.iter().filter(|(slot, entry)| {
-            entry.item.silence().is_some_and(|silence| answer.voids(silence))
+            entry.item.silence().is_some_and(|silence| ledger.voids(answer, silence))
                 && !self.voiders.contains_key(slot)
         });
         let voided: Vec<_> = voided.map(|(slot, _)| *slot).collect();
@@ -180,9 +192,9 @@ impl Pool {
         answers.push_back(entry);
     }
 
-    fn answers_to(&self, silence: &Silence) -> Vec<Item> {
+    fn answers_to(&self, ledger: &Ledger, silence: &Silence) -> Vec<Item> {
         let all = self.checked().chain(self.spare.values().flatten()).map(|entry| &entry.item);
-        all.filter(|answer| answer.voids(silence)).cloned().collect()
+        all.filter(|answer| ledger.voids(answer, silence)).cloned().collect()
     }
 
     fn entry(&mut self, item: Item) -> Entry {

@@ -13,21 +13,23 @@ use crate::Ledger;
 /// The shortest epoch, which is also the shortest that a genesis may set.
 const LEAST_ROUNDS: u64 = 10;
 
-/// Terms in which the longest suspension ends and every strike is forgiven.
+/// Terms for which repairs are listed. It is far more than a cut or any evidence lasts.
 const REMEMBERED: u64 = 6 * 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Term {
-    /// The cascades as they were drawn. Every repair starts from these.
+    /// The cascades as they were drawn. No repair makes more.
     pub drawn: Vec<[NodeId; HOPS]>,
-    /// The epochs that were repairs, in rising order, for as long as a sanction can need them.
+    /// The epochs that were repairs, in rising order, for some days.
     pub repairs: Vec<Epoch>,
 }
 
 impl Term {
-    /// Each such share of a term allows one more repair. Every phone fetches every directory, and
-    /// servers hold each for as long as its batches can be traced.
-    pub const MOST_REPAIRS: u64 = 6;
+    /// Every phone fetches every directory, and servers hold each for as long as its batches can
+    /// be traced.
+    pub const MOST_REPAIRS: u64 = 12;
+    /// This many may come at any time. The rest are allowed one by one as the term goes on.
+    pub const FIRST_REPAIRS: u64 = 4;
 
     pub fn is_repair(&self, epoch: Epoch) -> bool {
         self.repairs.binary_search(&epoch).is_ok()
@@ -59,10 +61,19 @@ impl Ledger {
         if last.cascades.is_empty() {
             return Round(1)..=Round(0);
         }
-        let made = last.epoch.0 - self.record().term.first(last.epoch).0;
-        let allowed = last.due() - usual.epoch_rounds
-            + made * usual.epoch_rounds.div_ceil(Term::MOST_REPAIRS);
         let rest = LEAST_ROUNDS.max(2 * usual.lead_rounds);
-        allowed.max(last.starts + LEAST_ROUNDS)..=last.due() - rest
+        self.repair_allowed(0).max(last.starts + LEAST_ROUNDS)..=last.due() - rest
+    }
+
+    /// Whether another repair could follow as soon as one that starts in `round` may end.
+    pub(crate) fn has_repair_in_hand(&self, round: Round) -> bool {
+        self.repair_allowed(1) <= round + LEAST_ROUNDS
+    }
+
+    /// The round from which the term allows the repair that comes `later` after the next.
+    fn repair_allowed(&self, later: u64) -> Round {
+        let (last, rounds) = (self.roster(), self.network().params.epoch_rounds);
+        let made = last.epoch.0 - self.record().term.first(last.epoch).0;
+        last.due() - rounds + self.rulebook.repair_delay(made + later, rounds)
     }
 }

@@ -10,8 +10,8 @@ use lanternwire_store::snapshot;
 /// The newest directories that are always held. Older ones stay while their batches can be asked
 /// about, for up to this many terms, so that repairs don't push them out early.
 const HELD: u64 = 16;
-/// A term has at most seven epochs.
-const MOST_HELD: u64 = 7 * HELD;
+/// A term has at most thirteen epochs.
+const MOST_HELD: u64 = 13 * HELD;
 /// Rounds for which a witness may go on asking about a batch whose lists have just expired.
 const ASKING_ROUNDS: u64 = 64;
 const FILE: &str = "directory-";

@@ -125,9 +125,14 @@ impl<M: Mixer + 'static> Relay<M> {
         self.node.draining = true;
     }
 
-    /// Ends a drain. Its cascades open again.
+    /// Serves out this term, and stays away from the next draw. Unlike a drain, that is no lapse.
+    pub fn retire(&mut self) {
+        self.node.retiring = true;
+    }
+
+    /// Ends a drain or a retirement. Its cascades open again.
     pub fn resume(&mut self) {
-        self.node.draining = false;
+        (self.node.draining, self.node.retiring) = (false, false);
     }
 
     /// Whether a drain is complete, so that the process may stop.
@@ -238,8 +243,13 @@ impl<M: Mixer + 'static> Relay<M> {
     /// Offers a key for the next epoch, unless the relay is leaving or can't write.
     fn offer(&mut self, io: &mut Io) {
         let node = &mut self.node;
-        let epoch = node.follower.newest().epoch + 1;
-        let wanted = (!node.draining && !node.disk_failed).then_some(epoch);
+        let newest = node.follower.newest();
+        // By then no repair can come, and the authorities have yet to report for the draw.
+        let is_free = newest.place_of(node.signer.id()).is_none()
+            || node.follower.round(io.now) + (newest.params.lead_rounds + 1) >= newest.due();
+        let leaves = node.draining || node.disk_failed || node.retiring && is_free;
+        let epoch = newest.epoch + 1;
+        let wanted = (!leaves).then_some(epoch);
         if self.offered == wanted {
             return;
         }

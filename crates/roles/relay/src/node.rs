@@ -28,6 +28,8 @@ pub struct Node<M: ?Sized = dyn Mixer> {
     pub cargo: BatchFiles,
     pub totals: Totals,
     pub draining: bool,
+    /// Whether it means to leave at the next draw.
+    pub retiring: bool,
     pub disk_failed: bool,
     pub signer: Signer<M>,
 }
@@ -59,6 +61,7 @@ impl<M: Mixer> Node<M> {
             follower: Follower::open(network, me, io),
             totals: Totals::default(),
             draining: false,
+            retiring: false,
             disk_failed: false,
             endpoint,
         })

@@ -155,9 +155,8 @@ impl<M: Mixer + 'static> Relay<M> {
                  its running process was cloned: tell the coalition."
             ),
             Standing::Suspended { until } => format!(
-                "Suspended until epoch {until}, because witnesses got no answer about a batch or \
-                 it signed twice for a round. Check its connection and disk and leave it running. \
-                 Drain it before any stop."
+                "Suspended until epoch {until}; `lanternwire status` says why. Check its \
+                 connection and disk, and leave it running: it comes back by itself."
             ),
             _ if node.disk_failed => {
                 "The disk takes no writes, so batches are refused. Free some space; the relay \
@@ -175,6 +174,9 @@ impl<M: Mixer + 'static> Relay<M> {
                 "This epoch's mix key was lost with the disk. Leave it running: it is back in the \
                  next epoch."
                     .into()
+            }
+            _ if node.retiring => {
+                "Today's part of max_gb_per_month is spent, so it takes no new place.".into()
             }
             _ if placement.is_none() => "Waiting for a place in a cascade. Nothing to do.".into(),
             _ => "Nothing to do.".into(),

@@ -70,9 +70,9 @@ impl Witness {
                 }
             }
             Message::Unaccounted(report) => events.extend(cases.hear_unaccounted(from, report)),
-            Message::Drain(drain) => {
-                let may_check = || accounts.allow(from, Spending::Statements, station);
-                charges.closures.hear_drain(&drain, may_check, station, io.now);
+            Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
+                charges.closures.hear_drain(&drain, station, io.now);
+                station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain));
             }
             // Its statements count at once. Its lists are checked when their turn comes.
             Message::Trail(trail) => {

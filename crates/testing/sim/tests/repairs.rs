@@ -1,22 +1,26 @@
 //! Cascades that lose a relay come back within rounds, and traffic crosses over without loss.
 
+use lanternwire_machine::Duration;
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Report;
 
-/// Eight cascades, an epoch that outlasts the load, and trouble from round 10.
-fn run(trouble: &str) -> Report {
-    let report = Simulation::of(&format!(
+/// An epoch that outlasts the load, and trouble from round 10.
+fn simulation(relays: u32, trouble: &str) -> Simulation {
+    Simulation::of(&format!(
         r#"
 name = "repair"
 seed = 1
 duration_s = 16
-network = {{ relays = 40, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 70 }}
+network = {{ relays = {relays}, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 70 }}
 traffic = {{ phones = 96, rate = 160, tip_share = 0.2, reply_share = 0.3, tip_bytes = [30, 200] }}
 params = {{ relay_loops = 1, witness_loops = 1 }}
 {trouble}
 "#
     ))
-    .finish();
+}
+
+fn run(trouble: &str) -> Report {
+    let report = simulation(40, trouble).finish();
     assert!(report.passed(), "{:#?}", report.broken);
     if report.sanctions.harmed == 0 {
         assert_eq!(report.packets.confirmed_share, 1.0);
@@ -39,6 +43,30 @@ fn killing_five_relays_costs_one_cascade() {
         open(&run(r#"fault = [{ at_s = 3, kind = "kill", role = "relay", count = 5 }]"#));
     assert!(least <= 5);
     assert_eq!(last, 7);
+}
+
+/// The cascades that returned a batch in the tenth round after the trouble began.
+fn carrying_ten_rounds_on(relays: u32, killed: u32) -> usize {
+    let fault =
+        format!(r#"fault = [{{ at_s = 3, kind = "kill", role = "relay", count = {killed} }}]"#);
+    let mut simulation = simulation(relays, &fault);
+    simulation.run_to(Duration::from_secs(3));
+    let tenth = simulation.cast().round_at(simulation.now_ms()) + 9;
+    simulation.run_to(Duration::from_secs(8));
+    simulation
+        .stage
+        .recorder
+        .with(|record| record.returned.iter().filter(|one| one.round == tenth).count())
+}
+
+#[test]
+fn within_ten_rounds_of_a_tenth_dying_all_the_rest_carry() {
+    assert_eq!(carrying_ten_rounds_on(100, 10), 18);
+}
+
+#[test]
+fn within_ten_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
+    assert_eq!(carrying_ten_rounds_on(61, 1), 12);
 }
 
 #[test]

@@ -165,8 +165,8 @@ pub struct Document {
     pub certified: Certified,
     pub expelled: BTreeSet<NodeId>,
     pub suspended: BTreeSet<NodeId>,
-    /// The epoch of the offence for which each of those is suspended.
-    pub offences: BTreeMap<NodeId, Epoch>,
+    /// The relays that it charges with a lapse, whether or not their allowance covers it.
+    pub lapsed: BTreeSet<NodeId>,
     pub cuts: BTreeSet<[NodeId; 2]>,
     /// What the evidence in its basis says against whom.
     pub charges: BTreeSet<Charge>,

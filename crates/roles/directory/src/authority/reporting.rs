@@ -7,13 +7,12 @@
 //! It reports before the next draw is due only for a repair. That takes a quorum of reports like
 //! any epoch, so the liars can neither bring one about nor hold one back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lanternwire_crypto::MixKey;
 use lanternwire_machine::{Now, Steady};
-use lanternwire_protocol::{Epoch, HOPS, NodeId, Round, Signed};
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
 
 use crate::build::{due, notice_rounds, wants_repair};
 use crate::clerk::{Clerk, tick};
@@ -45,9 +44,6 @@ pub struct Reporting {
     enough_since: Option<Steady>,
     /// The round of its last report, and how many proofs and changes that held.
     made: Option<(Round, usize)>,
-    /// The first key that each relay offered in this epoch. One that offers another has lost its disk.
-    offered: BTreeMap<NodeId, MixKey>,
-    keyless: BTreeSet<NodeId>,
     /// The round in which it last looked for damage, and how many times running it has found some.
     damage: (Round, u8),
     pub holdup: Option<Holdup>,
@@ -103,17 +99,9 @@ impl Reporting {
         if std::mem::replace(&mut self.damage.0, round) == round {
             return;
         }
-        let items = self.report(clerk);
-        for item in &items {
-            if let Item::Descriptor(Signed { signer, body, .. }) = item
-                && *self.offered.entry(*signer).or_insert(body.mix_key) != body.mix_key
-            {
-                self.keyless.insert(*signer);
-            }
-        }
         let allowed = repair_report_rounds(&clerk.ledger);
         let found = (allowed.contains(&round) || allowed.contains(&(round + 1)))
-            && wants_repair(&clerk.ledger, &items, &self.keyless);
+            && wants_repair(&clerk.ledger, &self.report(clerk), round);
         self.damage.1 = if found { self.damage.1.saturating_add(1) } else { 0 };
     }
 

@@ -1,39 +1,44 @@
 //! Whether a repair is worth an epoch, by what one authority would report.
 //!
-//! It tries the repair on its own items and counts the cascades gained. Cuts alone gain none, so
-//! false notices start no epoch.
+//! It tries the repair on its own items. Cuts gain nothing, so false notices start no epoch.
 
-use std::collections::BTreeSet;
+use lanternwire_protocol::{Cascade, NodeId, Round};
 
-use lanternwire_protocol::{HOPS, NodeId};
+use super::{Grounds, candidates, repair, sanctions};
+use crate::{Item, Ledger, Offence, Record};
 
-use super::{Repair, candidates, ids, sanctions};
-use crate::{Item, Ledger, Record};
+/// Damage is great if it is to one in this many of the drawn cascades.
+const GREAT: usize = 10;
 
-/// A repair must bring back one in this many of the drawn cascades.
-const WORTH: usize = 10;
-
-/// `keyless` are the relays that seem to have lost this epoch's mix key. Any new epoch mends that.
-pub(crate) fn wants_repair(ledger: &Ledger, items: &[Item], keyless: &BTreeSet<NodeId>) -> bool {
+pub(crate) fn wants_repair(ledger: &Ledger, items: &[Item], round: Round) -> bool {
     let offers = items.iter().filter_map(|item| match item {
         Item::Descriptor(offer) => Some((offer.signer, &offer.body)),
         _ => None,
     });
-    let live = offers.collect();
-    let items: Vec<_> = items.iter().filter_map(|item| Some((ledger.slot(item)?, item))).collect();
+    let grounds = Grounds::new(ledger, items, offers.collect(), round);
     let mut record = Record::following(ledger.record());
     record.term.add_repair(ledger.next_epoch());
-    sanctions::apply(ledger, &items, &live, &mut record);
+    sanctions::apply(ledger, &grounds, &mut record);
 
-    let candidates = candidates(ledger, &record, &live);
-    let repair = Repair::new(&candidates, &record.cuts, record.term.first(ledger.epoch()));
-    let works = |one: &[NodeId; HOPS]| {
-        !repair.lacks(one) && !one.iter().any(|relay| keyless.contains(relay))
+    let (last, drawn) = (ledger.roster(), record.term.drawn.len());
+    let candidates = candidates(ledger, &record, &grounds.live);
+    let serves = |id: NodeId| candidates.binary_search_by_key(&id, |one| one.entry.id).is_ok();
+    let works = |cascade: &&Cascade| {
+        cascade.iter().all(|relay| serves(relay.id) && !must_answer(ledger, &record, relay.id))
     };
-    let before: Vec<_> = ledger.roster().cascades.iter().map(ids).filter(works).collect();
-    let after: Vec<_> =
-        repair.place(&record.term.drawn, &ledger.roster().seed).iter().map(ids).collect();
-    let sound = |all: &[[NodeId; HOPS]]| all.iter().filter(|one| !repair.doubts(*one)).count();
-    let least = record.term.drawn.len().div_ceil(WORTH);
-    after.len() >= before.len() + least || sound(&after) >= sound(&before) + least
+    let after = repair(&last.cascades, drawn, &candidates, &last.seed).len();
+    let gain = after - last.cascades.iter().filter(works).count();
+    // Small damage never takes the last repair that is allowed for now.
+    gain > 0 && (gain >= drawn.div_ceil(GREAT) || ledger.has_repair_in_hand(round))
+}
+
+/// Whether a relay that keeps its place has a lapse that shouldn't wait for the draw. The new epoch
+/// mends what a drain or a lost key has closed, and one that goes on lapsing soon has no allowance
+/// left. A cascade gets over one restart by itself.
+fn must_answer(ledger: &Ledger, record: &Record, relay: NodeId) -> bool {
+    let judged = |record: &Record| record.member(relay).map(|member| member.judged);
+    let last = |record: &Record| record.conduct_of(relay)?.last;
+    let is_first_restart =
+        last(record) == Some(Offence::Restart) && last(ledger.record()).is_none();
+    judged(record) != judged(ledger.record()) && !is_first_restart
 }

@@ -2,7 +2,9 @@
 //! `docs/spec/documents.md` gives the same rules.
 
 mod changes;
+mod charges;
 mod damage;
+mod grounds;
 mod placement;
 mod repair;
 mod sanctions;
@@ -14,11 +16,14 @@ use lanternwire_protocol::{
     Cascade, Certified, Descriptor, Directory, HOPS, NodeId, Params, RelayEntry, Round, Standing,
 };
 
+pub(crate) use charges::apply as charge;
 pub(crate) use damage::wants_repair;
+pub(crate) use grounds::Grounds;
 pub use placement::{Candidate, place};
-pub use repair::Repair;
+pub use repair::repair;
+pub(crate) use sanctions::{LONGEST, suspend};
 
-use crate::{Checked, Document, Item, Ledger, Membership, Record};
+use crate::{Checked, Document, Ledger, Membership, Record};
 
 /// The document that follows `ledger`, without its certificate's signatures.
 pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Document {
@@ -42,22 +47,19 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         directory.params.epoch_rounds = last.due().0 - starts.0;
         record.term.add_repair(epoch);
     }
-    let items = checked.basis().items.iter().filter(|item| ledger.is_due(item, reported));
-    let items: Vec<_> = items.filter_map(|item| Some((ledger.slot(item)?, item))).collect();
-    let live = live(ledger, checked);
-    sanctions::apply(ledger, &items, &live, &mut record);
+    let grounds = Grounds::of(ledger, checked.basis());
+    sanctions::apply(ledger, &grounds, &mut record);
 
-    let candidates = candidates(ledger, &record, &live);
+    let candidates = candidates(ledger, &record, &grounds.live);
     if repair.is_some() {
-        let repair = Repair::new(&candidates, &record.cuts, record.term.first(epoch));
-        directory.cascades = repair.place(&record.term.drawn, &directory.seed);
+        directory.cascades = ledger.rulebook.repair(ledger, &record, &candidates, &directory.seed);
     } else {
         directory.cascades = place(candidates, &record.cuts, &directory.seed);
         record.term.drawn = directory.cascades.iter().map(ids).collect();
     }
 
-    changes::apply(ledger, checked, &items, &mut directory, &mut record);
-    directory.record = record.digest();
+    changes::apply(ledger, checked, &grounds.items, &mut directory, &mut record);
+    directory.record = record.digest(directory.params.rules);
     Document { certified: Certified { directory, signatures: Vec::new() }, record }
 }
 
@@ -89,21 +91,4 @@ pub(crate) fn due(last: &Directory) -> Round {
 /// the reports were made, and about a second more.
 pub(crate) fn notice_rounds(params: &Params) -> u64 {
     (1 + 900_u64.div_ceil(params.round_ms)).min(params.lead_rounds)
-}
-
-/// The relays that enough reports list, each with the newest of its descriptors.
-fn live<'a>(ledger: &Ledger, checked: &'a Checked) -> BTreeMap<NodeId, &'a Descriptor> {
-    let basis = checked.basis();
-    let mut seen: BTreeMap<NodeId, (usize, &Descriptor)> = BTreeMap::new();
-    for (index, item) in basis.items.iter().enumerate() {
-        let Item::Descriptor(offer) = item else { continue };
-        let (reports, newest) = seen.entry(offer.signer).or_insert((0, &offer.body));
-        *reports += basis.reports.iter().filter(|(_, bits)| bits.get(index)).count();
-        if offer.body.issued > newest.issued {
-            *newest = &offer.body;
-        }
-    }
-    let enough =
-        seen.into_iter().filter(|(_, (count, _))| *count >= ledger.network().some_honest());
-    enough.map(|(relay, (_, descriptor))| (relay, descriptor)).collect()
 }

@@ -1,117 +1,71 @@
-//! Fills the places that relays have left, between two draws.
+//! Makes new cascades between two draws, from the relays that have none.
 //!
-//! Invariant: every cascade that comes out is a drawn one, with each of its relays that can still
-//! serve, and with no cut link. An honest relay therefore leaves a cascade only by failing, and
-//! nothing that hostile relays do or give up brings five of them together. No cut moves a relay
-//! to either end of its cascade.
+//! An enemy chooses which cascades break, so those left over may be nearly all its own. They are
+//! therefore never kept together, but spread as thinly as can be over the working cascades, and
+//! the new ones are made of those whose places they take. See `journal/repairs.md`.
+//!
+//! Invariant: every relay of a working cascade keeps a place, at the same position.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS, NodeId};
+use lanternwire_protocol::{Cascade, Digest, HOPS, NodeId};
 
-use super::Candidate;
-use crate::Cut;
+use super::{Candidate, place};
 
-/// A cascade that has lost more than this is taken apart: most of it is still as drawn.
-const MOST_GAPS: usize = 2;
-
-/// The orders in which a cascade may run, the drawn one first.
-const ORDERS: [[usize; HOPS]; 6] = [
-    [0, 1, 2, 3, 4],
-    [0, 1, 3, 2, 4],
-    [0, 2, 1, 3, 4],
-    [0, 2, 3, 1, 4],
-    [0, 3, 1, 2, 4],
-    [0, 3, 2, 1, 4],
-];
-
-/// What a repair works from.
-pub struct Repair<'a> {
-    relays: BTreeMap<NodeId, &'a Candidate>,
-    cuts: BTreeSet<[NodeId; 2]>,
-    /// Both ends of each link that was cut in this term, if both can still serve. One of them may
-    /// close any cascade that it is moved to.
-    doubted: BTreeSet<NodeId>,
+struct Row<'a> {
+    relays: [&'a Candidate; HOPS],
+    /// How many of them had no working cascade.
+    newcomers: usize,
 }
 
-type Row<'a> = [Option<&'a Candidate>; HOPS];
+/// The cascades that follow `running`, up to `most` in all.
+pub fn repair(
+    running: &[Cascade],
+    most: usize,
+    candidates: &[Candidate],
+    seed: &Digest,
+) -> Vec<Cascade> {
+    let all: BTreeMap<NodeId, _> = candidates.iter().map(|one| (one.entry.id, one)).collect();
+    let row = |cascade: &Cascade, newcomers| {
+        let whole = cascade.iter().all(|relay| all.contains_key(&relay.id));
+        whole.then(|| Row { relays: cascade.each_ref().map(|relay| all[&relay.id]), newcomers })
+    };
+    let mut working: Vec<_> = running.iter().filter_map(|one| row(one, 0)).collect();
+    let mut free = all.clone();
+    working.iter().flat_map(|one| one.relays).for_each(|one| _ = free.remove(&one.entry.id));
+    let dealt = place(free.into_values().cloned().collect(), &[], seed);
+    let dealt = dealt.iter().take(most.saturating_sub(working.len()));
+    let mut new: Vec<_> = dealt.filter_map(|one| row(one, HOPS)).collect();
 
-impl<'a> Repair<'a> {
-    /// `first` is the epoch of the draw.
-    pub fn new(candidates: &'a [Candidate], cuts: &[Cut], first: Epoch) -> Self {
-        let relays: BTreeMap<_, _> = candidates.iter().map(|one| (one.entry.id, one)).collect();
-        let unexplained =
-            |cut: &&Cut| cut.epoch >= first && cut.ends.iter().all(|end| relays.contains_key(end));
-        let doubted = cuts.iter().filter(unexplained).flat_map(|cut| cut.ends).collect();
-        Self { relays, cuts: cuts.iter().map(|cut| cut.ends).collect(), doubted }
-    }
-
-    /// Keeps as many of the drawn cascades as the spares and the rest can fill, the soundest first.
-    pub fn place(&self, drawn: &[[NodeId; HOPS]], seed: &Digest) -> Vec<Cascade> {
-        let lot = |id: &NodeId| Digest::of("lanternwire/1/draw", &[&seed.0, &id.0]);
-        let mut order: Vec<_> =
-            drawn.iter().filter_map(|ids| Some((ids, self.row(ids)?))).collect();
-        order.sort_by_cached_key(|(ids, row)| (self.doubts(*ids), gaps(row), lot(&ids[0])));
-
-        let mut free: BTreeSet<_> =
-            self.relays.keys().filter(|id| !self.doubted.contains(id)).collect();
-        let (mut kept, mut wanted) = (Vec::new(), 0);
-        for (ids, row) in order {
-            wanted += gaps(&row);
-            if wanted + ids.iter().filter(|id| free.contains(id)).count() > free.len() {
-                break;
-            }
-            free.retain(|id| !ids.contains(id));
-            kept.push(row);
-        }
-        let mut free: Vec<_> = free.into_iter().map(|id| self.relays[id]).collect();
-        free.sort_by_cached_key(|one| lot(&one.entry.id));
-        kept.into_iter().filter_map(|row| self.fill(row, &mut free)).collect()
-    }
-
-    /// Whether a cascade has a relay that can no longer serve.
-    pub fn lacks(&self, cascade: &[NodeId]) -> bool {
-        cascade.iter().any(|id| !self.relays.contains_key(id))
-    }
-
-    /// Whether a cascade has an end of a link that was cut while both its ends could serve.
-    pub fn doubts(&self, cascade: &[NodeId]) -> bool {
-        cascade.iter().any(|id| self.doubted.contains(id))
-    }
-
-    /// What is left of a drawn cascade, in the first order with no cut link, if it is to be kept.
-    fn row(&self, ids: &[NodeId; HOPS]) -> Option<Row<'a>> {
-        let mut rows =
-            ORDERS.iter().map(|order| order.map(|at| self.relays.get(&ids[at]).copied()));
-        let is_cut =
-            |pair: &[Option<&Candidate>]| matches!(pair, [Some(a), Some(b)] if self.is_cut(a, b));
-        rows.find(|row: &Row| !row.windows(2).any(is_cut)).filter(|row| gaps(row) <= MOST_GAPS)
-    }
-
-    /// Takes nothing from `free` unless every gap can be filled.
-    fn fill(&self, mut row: Row<'a>, free: &mut Vec<&'a Candidate>) -> Option<Cascade> {
-        for at in 0..HOPS {
-            if row[at].is_none() {
-                row[at] = Some(free.iter().find(|one| self.fits(&row, at, one))?);
+    let mut hosts: Vec<_> = working.iter_mut().collect();
+    hosts.sort_by_cached_key(|one| {
+        Digest::of("lanternwire/1/host", &[&seed.0, &one.relays[0].entry.id.0])
+    });
+    for at in 0..HOPS {
+        let mut untouched: Vec<_> = hosts.iter_mut().collect();
+        for row in &mut new {
+            let fits = untouched.iter().enumerate().filter(|(_, host)| row.can_trade(at, host));
+            if let Some((index, _)) = fits.min_by_key(|(_, host)| host.newcomers) {
+                row.trade(at, untouched.remove(index));
             }
         }
-        let cascade = row.map(|one| one.expect("every gap was filled").entry.clone());
-        free.retain(|one| cascade.iter().all(|placed| placed.id != one.entry.id));
-        Some(cascade)
     }
-
-    fn fits(&self, row: &Row, at: usize, new: &Candidate) -> bool {
-        let mut others = row.iter().enumerate().filter_map(|(hop, one)| Some((hop, (*one)?)));
-        others.all(|(hop, one)| {
-            one.operator != new.operator && !(hop.abs_diff(at) == 1 && self.is_cut(one, new))
-        })
-    }
-
-    fn is_cut(&self, a: &Candidate, b: &Candidate) -> bool {
-        self.cuts.contains(&Cut::ends(a.entry.id, b.entry.id))
-    }
+    working.iter().chain(&new).map(|row| row.relays.map(|one| one.entry.clone())).collect()
 }
 
-fn gaps(row: &Row) -> usize {
-    row.iter().filter(|one| one.is_none()).count()
+impl Row<'_> {
+    /// Whether that would spread the newcomers more evenly, and leave five operators in each.
+    fn can_trade(&self, at: usize, host: &Self) -> bool {
+        self.newcomers > host.newcomers + 1 && self.takes(at, host) && host.takes(at, self)
+    }
+
+    fn takes(&self, at: usize, from: &Self) -> bool {
+        (0..HOPS).all(|hop| hop == at || self.relays[hop].operator != from.relays[at].operator)
+    }
+
+    fn trade(&mut self, at: usize, host: &mut Self) {
+        std::mem::swap(&mut self.relays[at], &mut host.relays[at]);
+        self.newcomers -= 1;
+        host.newcomers += 1;
+    }
 }

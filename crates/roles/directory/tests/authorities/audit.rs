@@ -51,7 +51,8 @@ fn each_kind_of_tampering_is_named() {
         tamper(&mut document);
         assert!(ledger.clone().append(Arc::new(document.clone())).is_err(), "{cause}");
 
-        document.certified.directory.record = document.record.digest();
+        document.certified.directory.record =
+            document.record.digest(lanternwire_protocol::Rules::CURRENT);
         let digest = document.directory().digest();
         let keys = rig.coalition.authorities.iter().map(|keys| keys.authority.sign(&digest));
         document.certified.signatures = (0..).zip(keys).collect();

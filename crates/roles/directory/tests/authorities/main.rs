@@ -4,6 +4,7 @@
 mod agreement;
 mod audit;
 mod changes;
+mod charges;
 mod placement;
 mod recovery;
 mod released;

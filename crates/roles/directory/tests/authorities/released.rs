@@ -83,6 +83,7 @@ fn a_released_network_goes_on_under_the_current_rules_and_never_back() {
 
     let (mut ledger, mut older) = (steps[45].0.clone(), Document::clone(&newest));
     older.certified.directory.params.rules = Rules::RELEASED;
+    older.certified.directory.record = older.record.digest(Rules::RELEASED);
     let digest = older.directory().digest();
     let signatures = rig.coalition.authorities.iter().map(|keys| keys.authority.sign(&digest));
     older.certified.signatures = (0..).zip(signatures).collect();

@@ -1,6 +1,6 @@
 //! Early epochs that fill the places which relays have left.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour;
@@ -12,7 +12,7 @@ use crate::rig::{ROUND, Rig, spec};
 
 const TERM: u32 = 120;
 
-fn started(authorities: usize, relays: usize, liars: &[(usize, Behaviour)]) -> Rig {
+pub fn started(authorities: usize, relays: usize, liars: &[(usize, Behaviour)]) -> Rig {
     let mut spec = spec(authorities, relays);
     spec.params.epoch_rounds = TERM.into();
     let mut rig = Rig::new(1, spec, liars);
@@ -20,7 +20,7 @@ fn started(authorities: usize, relays: usize, liars: &[(usize, Behaviour)]) -> R
     rig
 }
 
-fn next(rig: &mut Rig) -> Arc<Document> {
+pub fn next(rig: &mut Rig) -> Arc<Document> {
     let document = rig.next_within(TERM / crate::rig::EPOCH_ROUNDS + 1);
     rig.run(ROUND * 2);
     document
@@ -82,7 +82,7 @@ fn stopped_relays_are_replaced_within_rounds_whatever_two_liars_do() {
 }
 
 #[test]
-fn notices_false_silence_and_a_small_loss_start_no_epoch() {
+fn notices_false_silence_and_a_loss_without_a_spare_start_no_epoch() {
     let mut rig = started(9, 100, &[(2, Behaviour::Censor), (3, Behaviour::Censor)]);
     (1..20).for_each(|cascade| _ = cut(&mut rig, cascade));
     stop(&mut rig, 1);
@@ -103,58 +103,81 @@ fn two_authorities_that_see_damage_alone_start_no_epoch() {
 }
 
 #[test]
-fn a_repair_moves_nobody_out_of_a_cascade_that_it_keeps_and_spends_cut_ones_first() {
-    let mut rig = started(4, 50, &[]);
-    let drawn = rig.latest();
-    let (down, ends) = (stop(&mut rig, 3), cut(&mut rig, 9));
-    let repaired = next(&mut rig);
-    let mut origins = BTreeMap::new();
-    for cascade in &repaired.directory().cascades {
-        let kept = |row: &&[NodeId; HOPS]| {
-            row.iter().zip(cascade).all(|(was, is)| *was == is.id || down.contains(was))
-        };
-        origins.insert(drawn.record.term.drawn.iter().find(kept).unwrap(), cascade);
+fn a_lone_cascade_is_rebuilt_with_a_spare_and_its_relays_are_kept_apart() {
+    let mut rig = started(4, 101, &[]);
+    for _ in 0..3 {
+        let before = rig.latest();
+        rig.run_to(before.directory().starts + 10);
+        rig.relays.borrow_mut().down.clear();
+        let (down, then) = (stop(&mut rig, 1), rig.world.elapsed());
+        let repaired = next(&mut rig);
+        let (old, new) = (&before.directory().cascades, &repaired.directory().cascades);
+        assert!(ROUND * repaired.directory().starts.0 as u32 <= then + ROUND * 8);
+        assert_eq!(new.len(), 20);
+        assert_eq!(&placed(&before) - &placed(&repaired), down);
+        let shared = |a: &Cascade, b: &Cascade| a.iter().filter(|one| b.contains(one)).count();
+        assert!(new.iter().all(|one| shared(one, &old[0]) <= 1));
+        assert!(old[1..].iter().zip(new).all(|(was, is)| shared(was, is) >= HOPS - 1));
     }
-    assert_eq!(origins.len(), 9);
-    assert!(placed(&repaired).is_disjoint(&ends.into()));
 }
 
 #[test]
-fn a_repair_reorders_the_middle_to_avoid_a_cut_and_the_new_links_cuts_soon_lapse() {
-    let mut rig = started(4, 54, &[]);
-    let is_link = |document: &Document, [a, b]: [NodeId; 2]| {
-        let mut pairs = document.directory().cascades.iter().flat_map(|one| one.windows(2));
-        pairs.any(|pair| Cut::ends(pair[0].id, pair[1].id) == Cut::ends(a, b))
-    };
-    let (before, first) = (rig.latest(), cut(&mut rig, 9));
-    stop(&mut rig, 2);
-    let repaired = next(&mut rig);
-    let (cascade, _) = repaired.directory().place_of(first[0]).unwrap();
-    let ids = |one: &Cascade| one.each_ref().map(|relay| relay.id);
-    let [a, b, c, d, e] = ids(&before.directory().cascades[9]);
-    assert_eq!(ids(&repaired.directory().cascades[usize::from(cascade)]), [a, c, b, d, e]);
-
-    let (second, third) = (cut(&mut rig, cascade), cut(&mut rig, 0));
-    assert!(!is_link(&before, second) && is_link(&before, third));
-    for lengths in [3, 3, 2] {
-        let document = next(&mut rig);
-        assert_eq!(document.record.cuts.len(), lengths);
-        assert!(document.record.cuts.iter().all(|cut| !is_link(&document, cut.ends)));
+fn a_relay_that_drains_and_stays_is_replaced_within_four_repairs() {
+    let mut rig = started(4, 51, &[]);
+    let relay = rig.place(2).2.id();
+    for _ in 0..4 {
+        rig.lapse(rig.place_of(relay), None);
+        let repaired = next(&mut rig);
+        assert!(is_repair(&repaired) && repaired.directory().cascades.len() == 10);
     }
+    assert!(rig.latest().record.suspended().eq([relay]));
+}
+
+#[test]
+fn the_cut_of_a_link_that_a_repair_made_lapses_sooner() {
+    let mut rig = started(4, 51, &[]);
+    stop(&mut rig, 1);
+    next(&mut rig);
+    cut(&mut rig, 9);
+    assert_eq!([(); 3].map(|()| next(&mut rig).record.cuts.len()), [1, 1, 0]);
+}
+
+#[test]
+fn one_quick_restart_starts_no_epoch_and_a_second_does() {
+    let mut rig = started(4, 50, &[]);
+    let relay = rig.place(2).2.id();
+    let repairs = [(); 2].map(|()| {
+        rig.lapse(rig.place_of(relay), Some(Reason::Restarted));
+        is_repair(&next(&mut rig))
+    });
+    assert_eq!(repairs, [false, true]);
+}
+
+#[test]
+fn small_damage_always_leaves_a_repair_in_hand_for_great_damage() {
+    let mut spec = spec(4, 114);
+    spec.params.epoch_rounds = 900;
+    let mut rig = Rig::new(1, spec, &[]);
+    rig.next();
+    for _ in 0..5 {
+        stop(&mut rig, 1);
+        rig.run(ROUND * 14);
+    }
+    assert_eq!(rig.latest().epoch(), Epoch(4));
+    stop(&mut rig, 10);
+    rig.run(ROUND * 8);
+    assert_eq!(rig.latest().epoch(), Epoch(5));
 }
 
 #[test]
 fn relays_that_come_back_get_their_cascades_back() {
     let mut rig = started(4, 50, &[]);
-    let drawn = rig.latest();
     stop(&mut rig, 10);
     assert_eq!(next(&mut rig).directory().cascades.len(), 8);
     rig.relays.borrow_mut().down.clear();
     let restored = next(&mut rig);
     assert!(is_repair(&restored));
-    assert!(
-        drawn.directory().cascades.iter().all(|one| restored.directory().cascades.contains(one))
-    );
+    assert_eq!(restored.directory().cascades.len(), 10);
 }
 
 #[test]
@@ -163,21 +186,25 @@ fn relays_that_lost_their_keys_serve_again_with_new_ones() {
     rig.run(ROUND * 3);
     let relay = rig.place(0).2.id();
     rig.relays.borrow_mut().wipe(relay);
+    rig.lapse(rig.place(0), Some(Reason::NoMixKey));
     let repaired = next(&mut rig);
     assert!(is_repair(&repaired) && placed(&repaired).contains(&relay));
 }
 
 #[test]
-fn relays_that_come_and_go_get_six_repairs_at_most_and_never_put_off_the_draw() {
-    let mut rig = started(4, 50, &[]);
+fn relays_that_come_and_go_get_twelve_repairs_at_most_and_never_put_off_the_draw() {
+    let mut spec = spec(4, 100);
+    spec.params.epoch_rounds = 270;
+    let mut rig = Rig::new(1, spec, &[]);
+    rig.next();
     let mut documents = vec![rig.latest()];
     while documents.len() == 1 || is_repair(&rig.latest()) {
         if std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
-            stop(&mut rig, 10);
+            stop(&mut rig, 15);
         }
         documents.push(next(&mut rig));
     }
-    assert_eq!(documents.len(), 1 + 6 + 1);
+    assert_eq!(documents.len(), 1 + 12 + 1);
     assert_eq!(rig.latest().directory().starts, documents[0].directory().due());
     assert!(documents.is_sorted_by(|a, b| a.directory().starts + 10 <= b.directory().starts));
 }
@@ -195,7 +222,7 @@ fn repairs_shorten_no_suspension_and_no_cut() {
         *(if is_repair(&document) { &mut repairs } else { &mut draws }) += 1;
         let member = document.record.member(silent).unwrap();
         assert_eq!(member.is_suspended(), draws < 2);
-        assert_eq!(member.strikes, u8::from(draws < 24));
+        assert_eq!(member.strikes, 1);
         let listed = document.record.cuts.iter().any(|cut| cut.ends.contains(&ends[0]));
         assert_eq!(listed, draws <= Cut::LAPSE);
     }
@@ -206,13 +233,15 @@ fn repairs_shorten_no_suspension_and_no_cut() {
 fn a_late_report_of_silence_counts_for_four_terms_however_many_repairs_they_hold() {
     let mut rig = started(4, 50, &[]);
     let [early, late, too_late] = [1, 2, 3].map(|hop| rig.place(hop));
-    let suspends = |rig: &mut Rig, (batch, hop, relay): (BatchId, Hop, Identity)| {
+    let is_charged = |rig: &mut Rig, (batch, hop, relay): (BatchId, Hop, Identity)| {
         crate::sanctions::report_at(rig, batch, hop, 3);
-        next(rig).record.member(relay.id()).unwrap().is_suspended()
+        next(rig).record.conduct_of(relay.id()).is_some()
     };
+    let others: BTreeSet<_> =
+        rig.latest().directory().cascades[1..].iter().map(|one| one[0].id).collect();
     for _ in 0..5 {
         if std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
-            stop(&mut rig, 10);
+            rig.relays.borrow_mut().down = others.clone();
         }
         assert!(is_repair(&next(&mut rig)));
     }
@@ -220,10 +249,13 @@ fn a_late_report_of_silence_counts_for_four_terms_however_many_repairs_they_hold
     rig.crash(0..4);
     rig.start(0..4);
     rig.run(ROUND * 2);
-    assert!(suspends(&mut rig, early));
+    assert!(is_charged(&mut rig, early));
     while rig.latest().record.term.draws(Epoch(1), rig.latest().epoch()) < 3 {
         next(&mut rig);
     }
-    assert!(suspends(&mut rig, late));
-    assert!(!is_repair(&rig.latest()) && !suspends(&mut rig, too_late));
+    assert!(is_charged(&mut rig, late));
+    while rig.latest().record.term.draws(Epoch(1), rig.latest().epoch()) < 4 {
+        next(&mut rig);
+    }
+    assert!(!is_charged(&mut rig, too_late));
 }

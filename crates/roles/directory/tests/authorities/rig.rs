@@ -7,7 +7,7 @@ use lanternwire_adversary::authority::{Behaviour, HostileAuthority, Plan};
 use lanternwire_crypto::merkle::Commitment;
 use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_directory::talk::{Talk, Vote};
-use lanternwire_directory::{BadChange, Config, Document, Liaison};
+use lanternwire_directory::{BadChange, Conduct, Config, Document, Lapse, Liaison};
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::Message;
@@ -206,11 +206,40 @@ impl Rig {
         self.world.with(self.witnesses[seat], |one, _| one.liaison.submit(evidence)).unwrap();
     }
 
+    /// Has a seat's witness find a relay silent.
+    pub fn report(&mut self, seat: usize, silence: Silence) {
+        let key = &self.coalition.authorities[seat].witness;
+        let report = Signed::new(silence, key);
+        self.world.with(self.witnesses[seat], |one, io| one.liaison.report(report, key, io.now));
+    }
+
+    /// Shows a witness a relay's drain, or its refusal for a reason.
+    pub fn lapse(&mut self, (batch, hop, key): (BatchId, Hop, Identity), why: Option<Reason>) {
+        let lapse = match why {
+            None => Lapse::Drain(Signed::new(Drain { batch, hop }, &key)),
+            Some(reason) => Lapse::Refusal(Signed::new(Refusal { batch, hop, reason }, &key)),
+        };
+        self.world.with(self.witnesses[0], |one, _| one.liaison.note_lapse(lapse)).unwrap();
+    }
+
+    /// A relay's place in the newest document.
+    pub fn place_of(&self, relay: NodeId) -> (BatchId, Hop, Identity) {
+        let roster = self.latest().verify(&self.coalition.network).unwrap();
+        let (cascade, hop) = roster.place_of(relay).unwrap();
+        (roster.batch(cascade, roster.starts), hop, self.relays.borrow().keys[&relay].clone())
+    }
+
+    /// The lapses that the newest document still allows a relay.
+    pub fn lapses_left(&self, relay: NodeId) -> u64 {
+        let latest = self.latest();
+        let left =
+            |one: &Conduct| one.lapses_left(latest.directory().starts, &latest.directory().params);
+        latest.record.conduct_of(relay).map_or(Conduct::ALLOWANCE, left)
+    }
+
     /// A place in the first cascade of the newest document, with its relay's key.
     pub fn place(&self, hop: usize) -> (BatchId, Hop, Identity) {
-        let roster = self.latest().verify(&self.coalition.network).unwrap();
-        let key = self.relays.borrow().keys[&roster.cascades[0][hop].id].clone();
-        (roster.batch(0, roster.starts), Hop::new(hop).unwrap(), key)
+        self.place_of(self.latest().directory().cascades[0][hop].id)
     }
 
     /// A receipt of the relay at `hop`, for a batch of `count` packets.

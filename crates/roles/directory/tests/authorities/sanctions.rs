@@ -26,9 +26,7 @@ pub fn report_at(rig: &mut Rig, batch: BatchId, hop: Hop, witnesses: usize) {
 
 pub fn report_now(rig: &mut Rig, batch: BatchId, hop: Hop, witnesses: usize) {
     for seat in 0..witnesses {
-        let silence = Silence { batch, hop, owed: Owed::Receipt };
-        let signed = Signed::new(silence, &rig.coalition.authorities[seat].witness);
-        rig.submit(seat, Evidence::Silence(signed));
+        rig.report(seat, Silence { batch, hop, owed: Owed::Receipt });
     }
 }
 
@@ -52,9 +50,7 @@ fn an_answer_shown_by_any_witness_voids_silence_whichever_comes_first() {
     rig.run(crate::rig::ROUND);
     let [first, second, third] = [1, 2, 3].map(|hop| report_silence(&mut rig, hop, 3));
     rig.run(crate::rig::ROUND);
-    let (batch, hop, key) = rig.place(2);
-    let late = Signed::new(Refusal { batch, hop, reason: Reason::Restarted }, &key);
-    rig.submit(3, Evidence::Refusal(late));
+    rig.submit(3, Evidence::Receipt(Box::new(rig.receipt(2, 0, 1))));
     let forged = Signed { signer: third, ..rig.receipt(3, 0, 1) };
     let forged = Signed { signature: rig.receipt(1, 0, 1).signature, ..forged };
     rig.submit(3, Evidence::Receipt(Box::new(forged)));
@@ -64,7 +60,19 @@ fn an_answer_shown_by_any_witness_voids_silence_whichever_comes_first() {
 }
 
 #[test]
-fn suspensions_double_up_to_24_epochs_and_are_forgiven_with_time() {
+fn a_refusal_after_the_reports_wipes_out_none_of_them() {
+    for reason in [Reason::TooLate, Reason::Restarted] {
+        let mut rig = started(2, 20);
+        let silent = report_silence(&mut rig, 2, 3);
+        let (batch, hop, key) = rig.place(2);
+        let late = Evidence::Refusal(Signed::new(Refusal { batch, hop, reason }, &key));
+        (0..4).for_each(|seat| rig.submit(seat, late.clone()));
+        assert_eq!(rig.next().record.suspended().collect::<Vec<_>>(), [silent]);
+    }
+}
+
+#[test]
+fn suspensions_double_up_to_24_terms_and_are_forgiven_only_in_service() {
     let mut rig = started(3, 10);
     let relay = rig.place(0).2.id();
     let offend = |rig: &mut Rig| {
@@ -75,7 +83,11 @@ fn suspensions_double_up_to_24_epochs_and_are_forgiven_with_time() {
     };
     let lengths: Vec<u32> = (0..7).map(|_| offend(&mut rig)).collect();
     assert_eq!(lengths, [1, 2, 4, 8, 16, 24, 24]);
+    rig.relays.borrow_mut().down.insert(relay);
     (0..48).for_each(|_| drop(rig.next()));
+    assert_eq!(rig.latest().record.member(relay).unwrap().strikes, 5);
+    rig.relays.borrow_mut().down.clear();
+    (0..49).for_each(|_| drop(rig.next()));
     assert_eq!(offend(&mut rig), 8);
 }
 
@@ -111,7 +123,7 @@ fn two_receipts_expel_under_one_boot_id_and_only_suspend_under_two() {
 }
 
 #[test]
-fn a_cut_keeps_its_ends_apart_for_24_epochs_and_then_lapses() {
+fn a_cut_keeps_its_ends_apart_for_four_draws_and_then_lapses() {
     let mut rig = started(6, 10);
     let ((batch, hop, filer), other) = (rig.place(2), rig.place(3).2.id());
     let notice = Notice { batch, hop, missing: Owed::Receipt };

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use lanternwire_directory::{Basis, Checked, Item, Report, build};
+use lanternwire_directory::{Basis, Checked, Item, Report, Snub, build};
 use lanternwire_protocol::*;
 
 use crate::rig::{ROUND, Rig, spec};
@@ -29,7 +29,8 @@ fn standing_after_reports_by(turns: &[usize]) -> Standing {
         let silence =
             Silence { batch: roster.batch(cascade, roster.starts), hop, owed: Owed::Receipt };
         rig.run_to(roster.starts + 1);
-        rig.submit(0, Evidence::Silence(Signed::new(silence, &keys[at])));
+        let (report, key) = (Signed::new(silence, &keys[at]), &keys[at]);
+        rig.world.with(rig.witnesses[0], |one, io| one.liaison.report(report, key, io.now));
 
         keys[at] = Identity::generate(rig.world.rng());
         let last = roster.seats[at].body.clone();
@@ -79,7 +80,7 @@ fn silence_in_a_round_after_the_reports_counts_for_nothing() {
             [batch.round, batch.round, third].into_iter().zip(keys).map(|(round, keys)| {
                 let silence =
                     Silence { batch: BatchId { round, ..batch }, hop, owed: Owed::Receipt };
-                let item = Item::Evidence(Evidence::Silence(Signed::new(silence, &keys.witness)));
+                let item = Item::Snub(Signed::new(Snub(silence), &keys.witness));
                 let (round, items) = (round.max(now), Digest::default());
                 let report = Report { network, epoch: ledger.next_epoch(), previous, round, items };
                 Basis::sign(report, [item], &keys.authority).check(&ledger, 1, &mut HashSet::new())

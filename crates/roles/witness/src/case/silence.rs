@@ -110,6 +110,6 @@ mod tests {
         let batch = BatchId { network, epoch: Epoch(1), directory, cascade: 0, round: Round(0) };
         let at = |round, newest| is_remembered(batch, (Round(round), Epoch(newest)), 900);
         assert!(at(1800, 15) && at(7200, 9));
-        assert!(!at(7200, 10) && !at(1800, 58));
+        assert!(!at(7200, 10) && !at(1800, 106));
     }
 }

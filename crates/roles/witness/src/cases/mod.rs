@@ -151,6 +151,7 @@ impl Cases {
             match news {
                 News::Silence(report) => {
                     self.silences += 1;
+                    station.liaison.report(report.clone(), &station.identity, io.now);
                     let report = Evidence::Silence(report);
                     self.file(&report, station, io.now);
                     station.pass_on(report, io);

@@ -106,18 +106,9 @@ impl Closures {
         news
     }
 
-    /// `may_check` is asked before the signature is checked.
-    pub fn hear_drain(
-        &mut self,
-        drain: &Signed<Drain>,
-        may_check: impl FnOnce() -> bool,
-        station: &Station,
-        now: Now,
-    ) {
+    pub fn hear_drain(&mut self, drain: &Signed<Drain>, station: &Station, now: Now) {
         let (Drain { batch, hop }, round) = (drain.body.clone(), station.round);
-        // An entry also answers with a drain when asked for a batch that it never made.
         if (round - 1..=round + DRAIN_LEAD_ROUNDS).contains(&batch.round)
-            && may_check()
             && station.follower.roster_of(&batch).is_some_and(|roster| roster.check(drain).is_ok())
         {
             let closing = Closing { cause: Cause::Drain, hop, round: batch.round };

@@ -1,12 +1,13 @@
 //! Checking evidence, and passing on what is new to the relays, the witnesses and the authority.
 //!
-//! What goes to the authority is bounded by the number of relays: one proof a relay, one doubled
+//! What goes to the authority is bounded by the number of relays: one proof a relay, one lapse and doubled
 //! receipt a relay an epoch, and one notice or refusal for each end of a link an epoch.
 
 pub mod closures;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternwire_directory::Lapse;
 use lanternwire_evidence::{Blame, Conviction, Fact, accused, batch_of, check_evidence, judge};
 use lanternwire_machine::{Disk, Io, NodeId, Now};
 use lanternwire_protocol::wire::{Decline, Message};
@@ -176,6 +177,7 @@ impl Charges {
                 ((one.signer, blame), (Cause::Notice, one.body.hop))
             }
             (Fact::Cut(blame), Evidence::Refusal(one)) => {
+                station.liaison.note_lapse(Lapse::Refusal(one.clone()));
                 ((one.signer, blame), (Cause::Refusal, one.body.hop))
             }
             (_, Evidence::Return(one)) if one.body.hop == Hop::ENTRY => {

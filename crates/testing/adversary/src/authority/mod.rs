@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lanternwire_directory::talk::{Ballot, Talk};
-use lanternwire_directory::{Authority, Basis, Config, Item, OpenError};
+use lanternwire_directory::{Authority, Basis, Config, OpenError};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine};
 use lanternwire_protocol::{Digest, Epoch, Identity, NodeId, Round};
 
@@ -133,7 +133,7 @@ impl HostileAuthority {
             Talk::Items { boot, from, to, mut items }
                 if self.plan.behaviour == Behaviour::Censor =>
             {
-                items.retain(|item| !matches!(item, Item::Evidence(_)));
+                items.retain(|item| !reports::is_evidence(item));
                 Talk::Items { boot, from, to, items }
             }
             Talk::Ballot(mut ballot) => {

@@ -3,15 +3,15 @@
 
 use std::collections::HashSet;
 
-use lanternwire_directory::{Basis, Checked, Item};
-use lanternwire_protocol::{Evidence, Hop, Identity, Owed, Signed, Silence};
+use lanternwire_directory::{Basis, Checked, Item, Snub};
+use lanternwire_protocol::{Hop, Identity, Owed, Signed, Silence};
 
 use super::{Behaviour, HostileAuthority};
 
 impl HostileAuthority {
     /// Without evidence, and with false silence or with half of the live relays.
     pub(super) fn twin_report(&self, report: &Basis) -> Basis {
-        let kept = report.items.iter().filter(|item| !matches!(item, Item::Evidence(_))).cloned();
+        let kept = report.items.iter().filter(|item| !is_evidence(item)).cloned();
         let items: Vec<_> = match self.plan.behaviour {
             Behaviour::Censor => kept.chain(self.false_silence(&self.plan.witness)).collect(),
             Behaviour::RotateKeys => kept.collect(),
@@ -27,9 +27,8 @@ impl HostileAuthority {
         let is_own = |single: &Basis| single.reports[0].0.signer == self.config.identity.id();
         singles.iter_mut().filter(|one| is_own(one)).for_each(|own| *own = self.twin_report(own));
         singles.sort_by_cached_key(|single| {
-            let evidence = single.items.iter().filter(|item| matches!(item, Item::Evidence(_)));
-            let against_colluders =
-                evidence.filter(|item| !matches!(item, Item::Evidence(Evidence::Silence(_))));
+            let evidence = single.items.iter().filter(|item| is_evidence(item));
+            let against_colluders = evidence.filter(|item| item.silence().is_none());
             (!is_own(single), against_colluders.count())
         });
         singles.truncate(ledger.network().quorum());
@@ -50,10 +49,14 @@ impl HostileAuthority {
         let report = |(cascade, hop)| {
             let batch = roster.batch(cascade, roster.starts);
             let silence = Silence { batch, hop, owed: Owed::Receipt };
-            Item::Evidence(Evidence::Silence(Signed::new(silence, witness)))
+            Item::Snub(Signed::new(Snub(silence), witness))
         };
         places.map(report).collect()
     }
+}
+
+pub(super) fn is_evidence(item: &Item) -> bool {
+    matches!(item, Item::Evidence(_) | Item::Lapse(_) | Item::Snub(_) | Item::Late(_))
 }
 
 fn split(basis: &Basis) -> Vec<Basis> {

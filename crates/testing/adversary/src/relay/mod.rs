@@ -66,6 +66,10 @@ impl HostileRelay {
         self.relay.drain();
     }
 
+    pub fn retire(&mut self) {
+        self.relay.retire();
+    }
+
     pub fn score(&self) -> Score {
         self.relay.mixer().score
     }

@@ -225,6 +225,18 @@ fn a_rolling_upgrade_under_load_costs_no_link() {
 }
 
 #[test]
+fn a_relay_that_retires_serves_until_the_draw_and_has_no_lapse() {
+    let mut rig = Rig::with(1, params(), 11, 12);
+    let (id, drawn) = (rig.id(2), rig.document());
+    rig.world.with(rig.relays[&id], |relay, _| relay.retire());
+    rig.run_until(50, |rig| rig.document().epoch() > drawn.epoch());
+    let next = rig.document();
+    assert_eq!(next.directory().starts, drawn.directory().due());
+    assert!(next.directory().place_of(id).is_none() && next.record.conduct.is_empty());
+    rig.assert_spotless();
+}
+
+#[test]
 fn a_quick_restart_between_two_batches_costs_no_link() {
     let mut rig = Rig::new(1);
     for hop in 0..HOPS {

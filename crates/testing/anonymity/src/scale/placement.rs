@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_directory::{Cut, Term, place};
+use lanternwire_directory::{Cut, Term, place, repair};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS};
 use rand::seq::IteratorRandom;
 use rand::{Rng as _, SeedableRng};
 
-use super::repairs::{repair, without};
+use super::repairs::without;
 use super::{HOSTILE, RELAYS, candidates, is_hostile};
 use crate::report::Score;
 use crate::{Bound, Effort, Job, Kind, Row, Unit, job};
@@ -65,10 +65,13 @@ fn run(seed: u64, epochs: usize, lapse: bool, repairs: bool) -> Vec<[bool; HOPS]
                 standing.insert(ends, Cut { ends, epoch, drawn });
             }
         };
+        let mut running = drawn.clone();
         for _ in (0..Term::MOST_REPAIRS).filter(|_| repairs) {
-            let hostile = drawn.iter().map(|one| one.iter().filter(|relay| is_hostile(relay)));
+            let hostile = running.iter().map(|one| one.iter().filter(|relay| is_hostile(relay)));
             let away = hostile.filter_map(|one| Some(one.choose(rng)?.id)).collect();
-            cut(&repair(&drawn, &without(&relays, &away), rng), false);
+            let left = without(&relays, &away);
+            running = repair(&running, drawn.len(), &left, &Digest(rng.random()));
+            cut(&running, false);
         }
         cut(&drawn, true);
     }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use lanternwire_directory::Conduct;
 use lanternwire_protocol::{Epoch, NodeId, Round, Schedule};
 use serde::Serialize;
 
 use super::packets::names;
 use super::{Caught, Findings, Run, list};
-use crate::{Charge, ChargeKind, Document, Node};
+use crate::{Charge, ChargeKind, Document, Fault, FaultKind, Node};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanctions {
@@ -48,6 +49,7 @@ impl Run<'_> {
         findings.broke("honest relays expelled", expelled.iter().filter(honest).map(say));
         let sound = suspended.iter().filter(honest).filter(|one| !self.is_suspension_excused(one));
         findings.broke("sound relays suspended", sound.map(say));
+        findings.broke("relays charged with more lapses than they had faults", self.overcharged());
         let sound = cuts.iter().filter(honest).filter(|one| !self.is_cut_excused(one));
         let sound_links_cut = sound.clone().count();
         findings.broke("sound links cut", sound.map(say));
@@ -118,6 +120,31 @@ impl Run<'_> {
         digests.into_iter().filter(|(_, all)| all.len() > 1).map(|one| one.0.to_string()).collect()
     }
 
+    fn lapses(&self, relay: NodeId, by: Epoch) -> usize {
+        self.epochs.range(..=by).filter(|(_, one)| one.lapsed.contains(&relay)).count()
+    }
+
+    /// Nobody else can bring about an honest relay's lapse, or have one counted twice. Only a disk
+    /// that fails now and then can cause several.
+    fn overcharged(&self) -> Vec<String> {
+        let charge = |(epoch, id): (Epoch, NodeId)| {
+            let node = self.cast.node(id).filter(|node| self.cast.plan.is_honest(*node))?;
+            let by_ms = self.cast.start_of(self.epochs[&epoch].certified.directory.starts);
+            let begun = |one: &&Fault| self.zero_ms + (one.start.as_millis() as u64) < by_ms;
+            let kinds: Vec<_> =
+                self.cast.plan.faults_of(node).filter(begun).map(|one| one.kind).collect();
+            let flaky = kinds
+                .iter()
+                .any(|kind| matches!(kind, FaultKind::FlakyDisk | FaultKind::SyncFails));
+            let real = self.record.outages.keys().filter(|one| one.0 == node && one.2 < by_ms);
+            (!flaky && self.lapses(id, epoch) > kinds.len().max(real.count()))
+                .then(|| format!("{node} in epoch {epoch}"))
+        };
+        let all =
+            self.epochs.iter().flat_map(|(epoch, one)| one.lapsed.iter().map(|id| (*epoch, *id)));
+        all.filter_map(charge).collect()
+    }
+
     /// The charges that a sanction's document holds against its relay, or its link.
     fn charges(&self, one: &Sanction) -> impl Iterator<Item = &Charge> {
         let named = |charge: &Charge| {
@@ -143,8 +170,14 @@ impl Run<'_> {
     }
 
     /// Whether the relay could not have answered for a batch that it is suspended for, for as long
-    /// as witnesses ask. For a second receipt, it must have lost its disk.
+    /// as witnesses ask. For a second receipt, it must have lost its disk, and for a lapse it
+    /// must have used up its allowance.
     fn is_suspension_excused(&self, one: &Sanction) -> bool {
+        if let Some(id) = one.nodes.first().and_then(|node| self.cast.id(*node))
+            && self.epochs[&one.epoch].lapsed.contains(&id)
+        {
+            return self.lapses(id, one.epoch) as u64 > Conduct::ALLOWANCE;
+        }
         let asking_ms = (Schedule::ASKING_ROUNDS - 1) * self.cast.plan.params.round_ms;
         let excuses = |node: Node, charge: &Charge| {
             let life = self.life_until(&charge.batch, one.starts);

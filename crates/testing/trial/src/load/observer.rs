@@ -1,11 +1,11 @@
 //! Reads every document from every authority's public port, and keeps those that are certified.
 
-use lanternwire_directory::Item;
+use lanternwire_directory::{Item, Offence, Snub};
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Epoch, codec};
+use lanternwire_protocol::{Epoch, Signed, Silence, codec};
 
-use crate::{Backlog, Charge, Document, Node, Role, Stage};
+use crate::{Backlog, Charge, ChargeKind, Document, Node, Role, Stage};
 
 pub struct Observer {
     stage: Stage,
@@ -50,14 +50,20 @@ impl Observer {
                 let roster = whole.verify(cast.network()).ok()?;
                 let wanted = &mut self.seats[index].wanted;
                 (roster.epoch == *wanted).then(|| *wanted = *wanted + 1)?;
-                let suspended = whole.record.members.iter().filter(|one| one.is_suspended());
+                let lapsed = whole.record.conduct.iter().filter(|one| {
+                    let judged = whole.record.member(one.relay).map(|member| member.judged);
+                    one.last.is_some_and(Offence::is_lapse) && judged == Some(roster.epoch - 1)
+                });
                 let charge = |item: &Item| match item {
                     Item::Evidence(evidence) => Charge::of(evidence),
-                    Item::Descriptor(_) | Item::Change(_) => None,
+                    Item::Snub(Signed { body: Snub(Silence { batch, hop, .. }), .. }) => {
+                        Some(Charge { batch: batch.into(), hop: *hop, kind: ChargeKind::Silence })
+                    }
+                    Item::Descriptor(_) | Item::Change(_) | Item::Lapse(_) | Item::Late(_) => None,
                 };
                 let document = Document {
                     charges: whole.record.basis.items.iter().filter_map(charge).collect(),
-                    offences: suspended.map(|one| (one.id, one.judged)).collect(),
+                    lapsed: lapsed.map(|one| one.relay).collect(),
                     expelled: whole.record.expelled().collect(),
                     suspended: whole.record.suspended().collect(),
                     cuts: whole.record.cuts.iter().map(|cut| cut.ends).collect(),

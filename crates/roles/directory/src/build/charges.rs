@@ -1,0 +1,88 @@
+//! Who has offended, and whom that suspends.
+//!
+//! Invariant: a document charges a relay at most once, and that settles every earlier epoch. One
+//! restart leaves a drain, refusals and reports of silence, and a hostile witness can draw more
+//! refusals for old rounds, but it is one lapse.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_protocol::{Epoch, NodeId, Standing};
+
+use super::Grounds;
+use super::sanctions::{LONGEST, suspend};
+use crate::item::Slot;
+use crate::{Conduct, Item, Ledger, Offence, Record};
+
+pub(crate) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
+    let (epoch, params) = (ledger.next_epoch(), &ledger.network().params);
+    let is_repair = record.term.is_repair(epoch);
+    let (offences, mut late) = (offences(ledger, grounds, is_repair), lateness(grounds));
+    let mut held: BTreeMap<_, _> = record.conduct.drain(..).map(|one| (one.relay, one)).collect();
+    for member in record.members.iter_mut().filter(|member| !member.is_expelled()) {
+        let mut conduct = held.remove(&member.id).unwrap_or(Conduct::new(member.id));
+        let mut offence = offences.get(&member.id).copied();
+        conduct.late.retain(|(_, then)| record.term.draws(*then, epoch) <= LONGEST);
+        if offence.is_none() && grounds.live.contains_key(&member.id) {
+            conduct.late.extend(late.remove(&member.id).unwrap_or_default());
+            if conduct.late.len() >= ledger.network().suspenders() {
+                (offence, conduct.late) = (Some(Offence::Late), Vec::new());
+            }
+        }
+        conduct.late.sort();
+        if let Some(offence) = offence {
+            member.judged = ledger.epoch();
+            if !conduct.excuses(offence, grounds.round, params) {
+                suspend(member, epoch, &record.term);
+                conduct.served = 0;
+            }
+        } else if member.strikes > 0
+            && !is_repair
+            && member.standing == Standing::Good
+            && ledger.roster().place_of(member.id).is_some()
+        {
+            conduct.served = (conduct.served + 1) % LONGEST as u8;
+            member.strikes -= u8::from(conduct.served == 0);
+        }
+        conduct.last.take_if(|_| member.strikes == 0 && conduct.restored <= grounds.round);
+        if member.strikes > 0 || conduct.last.is_some() || !conduct.late.is_empty() {
+            record.conduct.push(conduct);
+        }
+    }
+}
+
+/// For each relay, the seats that newly find it late.
+fn lateness(grounds: &Grounds) -> BTreeMap<NodeId, BTreeMap<u8, Epoch>> {
+    let mut all: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+    for (slot, item) in &grounds.items {
+        if let (Slot::Late { relay, seat }, Item::Late(late)) = (*slot, item) {
+            all.entry(relay).or_default().entry(seat).or_insert(late.body.batch.epoch);
+        }
+    }
+    all
+}
+
+/// Each offender's gravest.
+fn offences(ledger: &Ledger, grounds: &Grounds, is_repair: bool) -> BTreeMap<NodeId, Offence> {
+    // To stay away from a draw costs nobody anything.
+    let absent = grounds.absent.iter().filter(|_| is_repair);
+    let mut found: BTreeSet<_> = absent.map(|relay| (*relay, Offence::Absence)).collect();
+    let mut accusers: BTreeMap<_, BTreeSet<NodeId>> = BTreeMap::new();
+    for (slot, item) in grounds.unvoided(ledger) {
+        match (*slot, item) {
+            (Slot::Doubled { relay, .. }, _) => _ = found.insert((relay, Offence::Doubled)),
+            (Slot::Lapse(relay), Item::Lapse(lapse)) => {
+                found.extend(lapse.offence().map(|offence| (relay, offence)));
+            }
+            (Slot::Silence { relay, term, accuser }, _) => {
+                let snub = matches!(item, Item::Snub(_)).then_some(Offence::Snub);
+                for offence in snub.into_iter().chain([Offence::Silence]) {
+                    accusers.entry((relay, term, offence)).or_default().insert(accuser);
+                }
+            }
+            _ => {}
+        }
+    }
+    accusers.retain(|_, seats| seats.len() >= ledger.network().suspenders());
+    found.extend(accusers.into_keys().map(|(relay, _, offence)| (relay, offence)));
+    found.into_iter().collect()
+}

@@ -1,0 +1,65 @@
+//! What a set of reports says, read once for all the steps that build a document.
+
+use std::collections::BTreeMap;
+
+use lanternwire_protocol::{Descriptor, NodeId, Round};
+
+use crate::item::Slot;
+use crate::{Basis, Item, Ledger};
+
+pub(crate) struct Grounds<'a> {
+    /// When the reports were made.
+    pub round: Round,
+    /// Those that count by then.
+    pub items: Vec<(Slot, &'a Item)>,
+    /// The relays that enough reports list, each with the newest of its descriptors.
+    pub live: BTreeMap<NodeId, &'a Descriptor>,
+    /// The placed relays that a whole quorum of the reports leaves out.
+    pub absent: Vec<NodeId>,
+}
+
+impl<'a> Grounds<'a> {
+    pub fn of(ledger: &Ledger, basis: &'a Basis) -> Self {
+        let network = ledger.network();
+        let mut seen: BTreeMap<NodeId, (usize, &Descriptor)> = BTreeMap::new();
+        for (index, item) in basis.items.iter().enumerate() {
+            let Item::Descriptor(offer) = item else { continue };
+            let (reports, newest) = seen.entry(offer.signer).or_insert((0, &offer.body));
+            *reports += basis.reports.iter().filter(|(_, bits)| bits.get(index)).count();
+            if offer.body.issued > newest.issued {
+                *newest = &offer.body;
+            }
+        }
+        let listing = |relay: &NodeId| seen.get(relay).map_or(0, |(reports, _)| *reports);
+        let is_live = |relay: &NodeId| listing(relay) >= network.some_honest();
+        let is_absent = |relay: &NodeId| {
+            !is_live(relay) && listing(relay) + network.quorum() <= basis.reports.len()
+        };
+        let live = seen.iter().filter(|(relay, _)| is_live(relay));
+        let live = live.map(|(relay, (_, descriptor))| (*relay, *descriptor)).collect();
+        let placed = ledger.roster().cascades.iter().flatten().map(|relay| relay.id);
+        let absent = placed.filter(is_absent).collect();
+        Self { absent, ..Self::new(ledger, &basis.items, live, basis.round(network)) }
+    }
+
+    /// With nobody absent.
+    pub fn new(
+        ledger: &Ledger,
+        items: &'a [Item],
+        live: BTreeMap<NodeId, &'a Descriptor>,
+        round: Round,
+    ) -> Self {
+        let due = items.iter().filter(|item| ledger.rulebook.is_due(item, round));
+        let items = due.filter_map(|item| Some((ledger.slot(item)?, item))).collect();
+        Self { round, items, live, absent: Vec::new() }
+    }
+
+    /// The items, less the reports of silence that another of them voids.
+    pub fn unvoided(&self, ledger: &Ledger) -> impl Iterator<Item = &(Slot, &'a Item)> {
+        let answers: Vec<_> = self.items.iter().filter(|(slot, _)| slot.may_void()).collect();
+        self.items.iter().filter(move |(_, item)| {
+            let is_void = |silence| answers.iter().any(|(_, answer)| ledger.voids(answer, silence));
+            !item.silence().is_some_and(is_void)
+        })
+    }
+}

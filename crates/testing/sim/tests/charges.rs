@@ -1,0 +1,58 @@
+//! Reboots and hostile witnesses cost an honest relay only what they should.
+
+use lanternwire_sim::Simulation;
+
+fn simulation(trouble: &str) -> Simulation {
+    Simulation::of(&format!(
+        r#"
+name = "charges"
+seed = 1
+duration_s = 24
+network = {{ relays = 16, authorities = 9, newsrooms = 1, round_ms = 300, epoch_rounds = 50 }}
+traffic = {{ phones = 24, rate = 40, tip_share = 0.2, reply_share = 0.3, tip_bytes = [30, 200] }}
+params = {{ relay_loops = 1, witness_loops = 1 }}
+{trouble}
+"#
+    ))
+}
+
+/// The lapses that the documents charge, and the relays that they suspend.
+fn charged(trouble: &str) -> (usize, usize) {
+    let mut simulation = simulation(trouble);
+    let report = simulation.finish();
+    assert!(report.passed(), "{:#?}", report.broken);
+    let lapses = |record: &mut lanternwire_trial::Record| {
+        record.documents.values().map(|one| one.lapsed.len()).sum()
+    };
+    (simulation.stage.recorder.with(lapses), report.sanctions.suspended.len())
+}
+
+const FRAMERS: &str =
+    r#"adversary = [{ role = "authority", behaviour = "frame", count = 2, from_s = 0 }]"#;
+
+#[test]
+fn hostile_witnesses_draw_no_lapse_from_a_relay_that_never_stopped() {
+    assert_eq!(charged(FRAMERS), (0, 0));
+}
+
+#[test]
+fn a_reboot_of_any_length_is_one_lapse_and_no_suspension_whatever_hostile_witnesses_ask() {
+    for (kind, for_s) in [("restart", 0.1), ("kill", 9.0), ("drain", 4.0), ("wipe_disk", 2.0)] {
+        let fault = format!(
+            r#"{{ at_s = 5, kind = "{kind}", role = "relay", count = 2, for_s = {for_s} }}"#
+        );
+        let (lapses, suspended) = charged(&format!("fault = [{fault}]\n{FRAMERS}"));
+        assert!((1..=2).contains(&lapses) && suspended == 0, "{kind}: {lapses}, {suspended}");
+    }
+}
+
+#[test]
+fn a_feigned_restart_is_a_lapse_and_relays_that_drain_and_stay_are_suspended() {
+    let hostile = |behaviour: &str| {
+        charged(&format!(
+            r#"adversary = [{{ role = "relay", behaviour = "{behaviour}", count = 5, from_s = 0 }}]"#
+        ))
+    };
+    assert!(hostile("refuse_slice").0 > 0);
+    assert!(hostile("drain_and_stay").1 >= 5);
+}
