@@ -12,8 +12,8 @@ use rayon::prelude::*;
 
 use crate::{Handle, Node, World};
 
-/// Checking a signature, serving a connection, and opening, hashing and storing a byte. They are
-/// fitted to real processes: see `journal/lines.md`.
+/// Checking a signature, serving a connection, and opening, hashing and storing a byte. For how near
+/// they come to real processes, see `journal/lines.md`.
 const MESSAGE: Duration = Duration::from_micros(60);
 const CONNECTION: Duration = Duration::from_micros(55);
 const BYTE_NANOS: u64 = 6;

@@ -1,0 +1,55 @@
+# Obstruction without a lie
+
+## The problem
+
+Only a signed lie expels. A relay that signs nothing false can still keep sources from being heard, so we wrote each way
+that we knew as a behaviour ([lab.md](../docs/lab.md#adversaries)), and measured it before changing anything.
+
+## What each did to cascades with one entry
+
+`lanternwire-lab simulate scenarios/obstruction-third.toml --settle-s 400`, with its `behaviour` changed, on the protocol of
+`7d10781`. A third of 60 relays are hostile, for 16 draws. For `refuse_exits`, the three replicas of the busiest newsroom are. Each row is one run.
+
+| Behaviour | Cascades carrying, of 12 | `tip_slots` p50 | p99 | Uploads a packet | Messages shown | Links cut |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 12.0 | 1.8 | 4.3 | 1.05 | 668 | 0 |
+| `drain_and_stay` | 1.4 | 1.8 | 9.0 | 12.7 | 584 | 0 |
+| `witnesses_only` | 1.8 | 2.0 | 8.5 | 12.2 | 564 | 425 |
+| `refuse_slice` | 8.3 | 1.9 | 7.5 | 1.48 | 603 | 66 |
+| `keep_answers` | 12.0 | 8.2 | 45 | 1.46 | 210 | 0 |
+| `fail_slice` | 12.0 | 2.0 | 25 | 1.05 | 403 | 0 |
+| `refuse_exits` | 12.0 | 2.0 | 42 | 1.05 | 331 | 0 |
+| `lie_about_time` | 12.0 | 2.0 | never | 1.08 | 286 | 0 |
+| `shut_door` | 12.0 | 1.8 | 5.0 | 1.47 | 660 | 0 |
+| `swallow` | 12.0 | 1.8 | 4.5 | 1.48 | 672 | 0 |
+| `obstruct` | 2.0 | never | never | 7.8 | 10 | 0 |
+
+Nobody was suspended or expelled in any run. `shut_door` and `swallow` cost only retries, since a phone moves to the next
+cascade: `swallow` took a packet's p99 wait from 0.9 rounds to 4.4. The false time is the one harm that outlasts the cheating,
+and it fails the run, with confirmed replies never shown.
+
+`obstruction.toml`, cut to ten draws and one loop a witness, left 21.9 of 60 cascades carrying, and `tip_slots` was 7.0 and never.
+We have not run it whole. Its first 700 s of 17,280 took nine minutes of processor time, most of it in key exchanges.
+
+## Choosing `obstruct`
+
+Every mix also lied about the time. The first four ran a few commits earlier, when a short tip was one fragment and the
+run without enemies showed 915 messages.
+
+| Mix | Carrying | `tip_slots` p50 | Messages shown |
+| --- | --- | --- | --- |
+| Always drain | 1.4 | 2.0 | 124 |
+| Keep phones' answers where the entry is hostile, and otherwise drain | 4.9 | never | 35 |
+| The same, but fail slices where the exit is hostile | 7.5 | never | 49 |
+| Keep answers only where a second relay is hostile too | 4.2 | never | 32 |
+| As the second, and keep witnesses' answers too. Chosen | 2.0 | never | 10 |
+
+Draining alone leaves mostly honest cascades, which at this light load carry every tip. Keeping answers stops tips, but needs
+the cascade open. We expected an entry to be reported for keeping witnesses' answers as well, and none was suspended.
+
+## Reading these figures
+
+- A real phone begins a tip only when the last is stored, so quick phones write more tips, and a stuck one counts once. Cheating
+  also ends with the load, and that tip is then stored. `tip_slots` therefore understates the harm; read it with the messages shown.
+- The crowd shares one clock, so one false time stops all of it. Under `lie_about_time`, only 1,929 of 7,680 packets were offered.
+- A cascade whose entry keeps every answer doesn't count as carrying, though its packets reach their mailboxes.
