@@ -27,7 +27,7 @@ the three free lapses. The rest we argued on paper, and then tested:
 | --- | --- |
 | One restart leaves a drain, refusals and four reports, which can be shown one document at a time | A charge settles every earlier epoch |
 | A drain reaches the reports before the relay is missed, so it is placed again and drains twice | A lapse counts only after two rounds |
-| Two liars leave a relay out of their reports, and choose two more that missed it | That loses it its place, as it always did. The lapse takes six reports |
+| Two liars leave a relay out of their reports | Two honest seats must have missed it too, as for silence |
 | Two liars call a rebooting relay's silence a snub | It takes four seats, and an honest witness saw its offers stop |
 | A request makes a running relay sign `Restarted` | It signs that only for a round that began before its start, or after a write has failed. The checker fails any run in which an honest relay has more lapses than faults |
 | The enemy fills a relay's disk | Batches are bounded. A small disk can still be filled, and that is a lapse |
@@ -36,7 +36,8 @@ the three free lapses. The rest we argued on paper, and then tested:
 
 - **Leaving a place is a lapse, with no statement.** The first plan charged only drains, refusals and reports. A relay that just
   stopped offering itself, or an entry that died, would then bring a [repair](repairs.md) for nothing, and each repair is a small chance of a wholly hostile
-  cascade. Staying away from a draw is free. So a relay with a bandwidth cap, which used to drain every day, now serves out the term.
+  cascade. We first charged it only if six reports left the relay out, to be safe. But when two liars withhold theirs, a relay that
+  pings just two honest witnesses then loses its place for free. Staying away from a draw is free. So a relay with a bandwidth cap, which used to drain every day, now serves out the term.
 - **Who kept offering itself is the witness's word.** We first meant to ask whether the relay is live in the document. But one that
   was down for a minute is live again by the next draw. Its descriptor's date would have shown a restart, and a hostile relay can sign any date.
 - **The allowance runs on time, and strikes on service.** A weekly reboot must be safe with any length of term. Strikes that lapsed with

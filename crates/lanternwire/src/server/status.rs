@@ -208,3 +208,30 @@ fn print_cascade(post: &Value) {
     let end = |name, or: &str| post[name].as_str().map_or(or.into(), |id| format!("relay {id:.8}"));
     row("links", format!("from {} to {}", end("previous", "phones"), end("next", "the mailboxes")));
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_directory::Offence;
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_protocol::{Params, Round};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_suspended_volunteer_is_told_why_and_until_when() {
+        let spec = Spec { start_ms: 0, ..Spec::named(Params::default(), 1, 1, 0) };
+        let rng = &mut lanternwire_crypto::Rng::seed_from_u64(1);
+        let network = Coalition::generate(spec, rng).unwrap().network;
+        let mut document = Document::founding(&network);
+        let (relay, last) = (network.relays[0].id, Some(Offence::Drain));
+        let conduct = Conduct { relay, last, restored: Round(1), served: 0, late: Vec::new() };
+        document.record.conduct.push(conduct);
+        assert!(lapses(&document, relay, &network).unwrap().contains("2 of its 3 free lapses"));
+        assert_eq!(
+            sentence(&document, relay, Epoch(3), &network),
+            "until the draw at 1970-01-01 03:00 UTC, because it drained while it had a place in a \
+             cascade, with no free lapse left"
+        );
+    }
+}

@@ -64,8 +64,9 @@ fn lateness(grounds: &Grounds) -> BTreeMap<NodeId, BTreeMap<u8, Epoch>> {
 /// Each offender's gravest.
 fn offences(ledger: &Ledger, grounds: &Grounds, is_repair: bool) -> BTreeMap<NodeId, Offence> {
     // To stay away from a draw costs nobody anything.
-    let absent = grounds.absent.iter().filter(|_| is_repair);
-    let mut found: BTreeSet<_> = absent.map(|relay| (*relay, Offence::Absence)).collect();
+    let placed = ledger.roster().cascades.iter().flatten().filter(|_| is_repair);
+    let absent = placed.filter(|relay| !grounds.live.contains_key(&relay.id));
+    let mut found: BTreeSet<_> = absent.map(|relay| (relay.id, Offence::Absence)).collect();
     let mut accusers: BTreeMap<_, BTreeSet<NodeId>> = BTreeMap::new();
     for (slot, item) in grounds.unvoided(ledger) {
         match (*slot, item) {

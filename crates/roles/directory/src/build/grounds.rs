@@ -14,8 +14,6 @@ pub(crate) struct Grounds<'a> {
     pub items: Vec<(Slot, &'a Item)>,
     /// The relays that enough reports list, each with the newest of its descriptors.
     pub live: BTreeMap<NodeId, &'a Descriptor>,
-    /// The placed relays that a whole quorum of the reports leaves out.
-    pub absent: Vec<NodeId>,
 }
 
 impl<'a> Grounds<'a> {
@@ -30,19 +28,11 @@ impl<'a> Grounds<'a> {
                 *newest = &offer.body;
             }
         }
-        let listing = |relay: &NodeId| seen.get(relay).map_or(0, |(reports, _)| *reports);
-        let is_live = |relay: &NodeId| listing(relay) >= network.some_honest();
-        let is_absent = |relay: &NodeId| {
-            !is_live(relay) && listing(relay) + network.quorum() <= basis.reports.len()
-        };
-        let live = seen.iter().filter(|(relay, _)| is_live(relay));
-        let live = live.map(|(relay, (_, descriptor))| (*relay, *descriptor)).collect();
-        let placed = ledger.roster().cascades.iter().flatten().map(|relay| relay.id);
-        let absent = placed.filter(is_absent).collect();
-        Self { absent, ..Self::new(ledger, &basis.items, live, basis.round(network)) }
+        let live = seen.into_iter().filter(|(_, (reports, _))| *reports >= network.some_honest());
+        let live = live.map(|(relay, (_, descriptor))| (relay, descriptor)).collect();
+        Self::new(ledger, &basis.items, live, basis.round(network))
     }
 
-    /// With nobody absent.
     pub fn new(
         ledger: &Ledger,
         items: &'a [Item],
@@ -51,7 +41,7 @@ impl<'a> Grounds<'a> {
     ) -> Self {
         let due = items.iter().filter(|item| ledger.rulebook.is_due(item, round));
         let items = due.filter_map(|item| Some((ledger.slot(item)?, item))).collect();
-        Self { round, items, live, absent: Vec::new() }
+        Self { round, items, live }
     }
 
     /// The items, less the reports of silence that another of them voids.

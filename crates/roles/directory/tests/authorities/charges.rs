@@ -1,6 +1,6 @@
 //! What counts as a lapse, how many are free, and what the rest cost.
 
-use lanternwire_adversary::authority::Behaviour::Censor;
+use lanternwire_adversary::authority::Behaviour::{Censor, Silent};
 use lanternwire_directory::{Conduct, Late, Offence};
 use lanternwire_protocol::*;
 
@@ -121,18 +121,31 @@ fn to_leave_a_place_is_a_lapse_and_to_stay_away_from_a_draw_is_none() {
     assert_eq!([left, retired].map(|relay| rig.lapses_left(relay)), [2, 3]);
 }
 
+/// Otherwise it could have its cascade dealt again and again for nothing.
 #[test]
-fn two_liars_and_two_deaf_seats_charge_nobody_with_leaving() {
-    let mut rig = started(9, 22, &[(2, Censor), (3, Censor)]);
+fn a_relay_that_is_heard_by_just_too_few_seats_pays_for_its_place() {
+    let mut rig = started(9, 22, &[(2, Silent), (3, Silent)]);
     let hidden = rig.place(0).2.id();
-    for seat in 2..6 {
+    for seat in 1..8 {
         rig.world.with(rig.witnesses[seat], |one, _| one.deaf_to.insert(hidden)).unwrap();
     }
     let stopped = rig.latest().directory().cascades[1][0].id;
     rig.relays.borrow_mut().down.insert(stopped);
-    let repaired = next(&mut rig);
-    assert!(repaired.directory().place_of(hidden).is_none(), "a liar chose the reports");
-    assert_eq!(rig.lapses_left(hidden), Conduct::ALLOWANCE);
+    assert!(next(&mut rig).directory().place_of(hidden).is_none());
+    assert_eq!(rig.lapses_left(hidden), Conduct::ALLOWANCE - 1);
+}
+
+#[test]
+fn two_liars_and_a_deaf_seat_cost_a_running_relay_nothing() {
+    let mut rig = started(9, 22, &[(2, Censor), (3, Censor)]);
+    let hidden = rig.place(0).2.id();
+    for seat in 2..5 {
+        rig.world.with(rig.witnesses[seat], |one, _| one.deaf_to.insert(hidden)).unwrap();
+    }
+    let stopped = rig.latest().directory().cascades[1][0].id;
+    rig.relays.borrow_mut().down.insert(stopped);
+    assert!(next(&mut rig).directory().place_of(hidden).is_some());
+    assert_eq!([hidden, stopped].map(|relay| rig.lapses_left(relay)), [3, 2]);
 }
 
 /// The standing of a relay after these seats have each found it late, this many draws apart.
