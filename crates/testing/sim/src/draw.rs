@@ -182,9 +182,11 @@ fn wrong_date(
         if role == Mailbox { 3 * network.newsrooms } else { most_at_once(role, network, hostile) };
     let days = pick(rng, &[-1.0, 1.0, 1.0]) * pick(rng, &[2.0, 100.0, 365.0, 3650.0]);
     let skew = block(FaultKind::ClockSkew, role, rng.random_range(1..=most), rounds + 6.0);
-    let mut blocks = vec![FaultBlock { ms: Some(days * 86_400e3), ..skew }];
+    // It begins while they are down, since a running server would save its clock's error.
+    let mut blocks =
+        vec![FaultBlock { at_s: at_s + 0.1 * round_s, ms: Some(days * 86_400e3), ..skew }];
     if rng.random_bool(0.75) {
-        blocks.push(block(FaultKind::Restart, role, most, 0.3));
+        blocks.push(block(FaultKind::Kill, role, most, 0.3));
     }
     if role != Authority && rng.random() {
         blocks.push(block(

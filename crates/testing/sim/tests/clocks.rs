@@ -86,3 +86,13 @@ fn relays_that_start_on_a_wrong_year_while_witnesses_are_away_move_no_round() {
         survives(&format!("{kills}, {}", skew(15, 3.0, 6.0, ms).replace("authority", "relay")));
     }
 }
+
+#[test]
+fn replicas_that_start_a_year_ahead_while_no_witness_answers_erase_no_thread() {
+    survives(&format!(
+        r#"{{ kind = "clock_skew", role = "mailbox", count = 3, at_s = 6.05, for_s = 4, ms = {} }},
+        {{ kind = "kill", role = "mailbox", count = 3, at_s = 6, for_s = 0.1 }},
+        {{ kind = "pause", role = "authority", count = 4, at_s = 6, for_s = 1.8 }}"#,
+        YEARS[0]
+    ));
+}
