@@ -10,7 +10,17 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     decode::<Response>(bytes);
     let message = decode::<Message>(bytes);
     assert_eq!(bulk::decode(&bytes.to_vec().into()).ok(), message);
+    bulk::batch_of(bytes);
     match message {
+        Some(Message::Forwarded(forwarded)) if !bulk::is_forwarded(&forwarded.message) => {
+            assert_eq!(bulk::batch_of(bytes), bulk::batch_of(&forwarded.message));
+        }
+        Some(Message::Summons(mut summons)) => {
+            summons.votes.iter_mut().for_each(|one| SAMPLED.sign(one));
+            if let Some(roster) = SAMPLED.roster(summons.batch.epoch) {
+                summons.is_warranted(SAMPLED.network(), roster);
+            }
+        }
         Some(Message::Directory(certified)) => drop(certified.verify(SAMPLED.network())),
         Some(Message::Keys(mut bundle)) => {
             bundle.keys.iter_mut().for_each(|one| SAMPLED.sign(one));

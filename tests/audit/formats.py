@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from typing import Any
 
 HOPS = 5
+CASCADES = 8192
 
 
 class Broken(Exception):
@@ -93,8 +94,14 @@ def decode(shape: Shape, message: bytes) -> Any:
     return value
 
 
-def batch_id(directory: Value, digest: bytes, cascade: int, round_: int) -> bytes:
-    return struct.pack("<32sQ32sHQ", directory.network, directory.epoch, digest, cascade, round_)
+def batch_id(directory: Value, digest: bytes, cascade: int, round_: int, part: int) -> bytes:
+    strand = cascade + CASCADES * part
+    return struct.pack("<32sQ32sHQ", directory.network, directory.epoch, digest, strand, round_)
+
+
+def read_batch(reader: Reader) -> Value:
+    batch = record(network=DIGEST, epoch=U64, directory=DIGEST, strand=U16, round=U64)(reader)
+    return Value(**vars(batch), part=batch.strand // CASCADES, cascade=batch.strand % CASCADES)
 
 
 ADDRESS = record(host=blob, port=U16)
@@ -166,7 +173,7 @@ BUNDLE = record(
     ),
 )
 
-BATCH = record(network=DIGEST, epoch=U64, directory=DIGEST, cascade=U16, round=U64)
+BATCH = read_batch
 COMMITMENT = record(root=DIGEST, count=U32)
 PATH = record(first=U32, siblings=many(DIGEST))
 OWED = choice(Batch=None, Receipt=None, Return=None, Slice=U16)
@@ -244,14 +251,20 @@ RESPONSE = choice(
     Status=STATUS,
     Directory=CERTIFIED,
     Keys=BUNDLE,
-    Taken=record(wait_ms=U32),
+    Taken=fixed(16),
     Accepted=record(receipt=RECEIPT, path=PATH),
-    Answered=record(returned=RETURN, path=PATH, answer=blob, status=STATUS, outage=maybe(RETURN)),
+    Answered=record(returned=RETURN, outage=maybe(RETURN), status=STATUS, path=PATH, answer=blob),
     Verdict=VERDICT,
     Trail=TRAIL,
     Document=blob,
     Done=None,
     Declined=record(reason=U8, status=STATUS),
+    Placard=signed(
+        "placard",
+        batch=BATCH,
+        says=choice(Open=record(parts=U8, share=U32, journey=U16), Closed=None, Stalling=None),
+    ),
+    Bulletins=many(signed("bulletin", time_ms=U64, epoch=U64, closed=blob, crowded=U8, parts=U8)),
 )
 
 # The start of a document: all that comes before its reports.

@@ -125,6 +125,9 @@ class Loop:
     digests: list[bytes]
     answer_keys: list[bytes]
 
+    def token(self) -> bytes:
+        return hashed("lanternwire/1/taken", self.answer_keys[0])[:16]
+
     def is_answered_by(self, answer: bytes) -> bool:
         """Only the mailbox can make an answer that opens to the last layer."""
         inner: bytes | None = answer

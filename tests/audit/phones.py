@@ -1,7 +1,7 @@
 """Phones that join a running lab, and record every packet and all that comes back for it.
 
-They make no attempt to hide. Each round they send a few loops into every cascade, and they chase
-each accepted one that isn't answered until someone accounts for it.
+They make no attempt to hide. Each round they send a few loops into every cascade, each by any
+door, and they chase each accepted one that isn't answered until someone accounts for it.
 """
 
 import asyncio
@@ -18,12 +18,10 @@ from .claims import Batch, Network, directory_digest
 from .formats import BATCH, CERTIFIED, RESPONSE, Broken, Reader, Value, batch_id, decode, require
 from .onion import Loop, build
 
-KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE = (
-    bytes([index]) for index in (2, 3, 4, 5, 6, 9, 10)
+KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE, HELLO = (
+    bytes([index]) for index in (2, 3, 4, 5, 6, 9, 10, 13)
 )
 ANSWER_ROUNDS = 4
-# How often a crowded entry may say to come back before witnesses are asked too.
-VISITS = 3
 CHASE_ROUNDS = 40
 RECALL_ROUNDS, RECALLS = 4, 5
 
@@ -33,6 +31,7 @@ class Try:
     """One packet. `responses` holds each one's bytes, with the round in which it came."""
 
     loop: Loop
+    door: int
     responses: list[tuple[float, bytes]] = field(default_factory=list)
 
     def batch(self) -> Value:
@@ -45,6 +44,8 @@ class Try:
 @dataclass
 class Record:
     tries: list[Try] = field(default_factory=list)
+    # The hellos that no door welcomed.
+    turned_away: int = 0
     # Each witness's response for each epoch, by seat and epoch.
     documents: dict[tuple[int, int], bytes] = field(default_factory=dict)
     directories: dict[int, Value] = field(default_factory=dict)
@@ -52,6 +53,10 @@ class Record:
     recalls: list[tuple[Try, int, list[bytes]]] = field(default_factory=list)
     # The round in which the network was last seen running.
     ended: float = 0
+
+
+def frame(request: bytes) -> bytes:
+    return struct.pack(">IIB", len(request) + 1, 0, 1) + request
 
 
 class Phones:
@@ -64,20 +69,31 @@ class Phones:
     def now(self) -> float:
         return self.network.rounds_at(time.time())
 
-    async def call(self, to: Value, request: bytes, rounds: float = 2) -> list[tuple[float, bytes]]:
-        """The responses that come before the last one, a failure or the deadline."""
+    async def call(
+        self,
+        to: Value,
+        request: bytes,
+        rounds: float = 2,
+        then: Callable[[bytes], bytes | None] | None = None,
+    ) -> list[tuple[float, bytes]]:
+        """The responses that come before the last one, a failure or the deadline.
+
+        `then` sees the first, and may give a second request for the same connection.
+        """
         host, responses = to.peers.host.decode(), []
         require(ip_address(host).is_loopback, "the audit sends load only to loopback")
         with suppress(OSError, EOFError):
             async with asyncio.timeout(rounds * self.round_s):
                 reader, writer = await asyncio.open_connection(host, to.public_port)
                 try:
-                    writer.write(struct.pack(">IIB", len(request) + 1, 0, 1) + request)
+                    writer.write(frame(request))
                     tag = 0
                     while not tag >> 31:
                         length, tag = struct.unpack(">II", await reader.readexactly(8))
                         body = await reader.readexactly(length)
                         responses.append((self.now(), body))
+                        if then and len(responses) == 1 and (second := then(body)):
+                            writer.write(frame(second))
                 finally:
                     writer.close()
         return responses
@@ -106,33 +122,41 @@ class Phones:
             await asyncio.sleep(self.round_s / 4)
 
     async def send(self, directory: Value, cascade: int, round_: int, key: Value) -> None:
-        name = batch_id(directory, directory_digest(directory), cascade, round_)
-        loop, packet = build(name, directory, cascade, key)
-        one, entry = Try(loop), directory.cascades[cascade][0].endpoint
+        relays = [relay.endpoint for relay in directory.cascades[cascade]]
+        head, begun = struct.pack("<QQ", directory.epoch, round_), list[Try]()
+
+        def upload(welcome: bytes) -> bytes | None:
+            kind, placard = decode(RESPONSE, welcome)
+            if kind != "Placard" or placard.says[0] != "Open":
+                return None
+            part = random.randrange(max(placard.says[1].parts, 1))
+            name = batch_id(directory, directory_digest(directory), cascade, round_, part)
+            loop, packet = build(name, directory, cascade, key)
+            begun.append(Try(loop, door))
+            return SUBMIT + head + struct.pack("<BI", part, len(packet)) + packet
+
+        door = random.randrange(len(relays))
+        said = await self.call(relays[door], HELLO + head, ANSWER_ROUNDS, upload)
+        if not begun:
+            self.record.turned_away += 1
+            return
+        one, loop = begun[0], begun[0].loop
+        one.responses += said
         self.record.tries.append(one)
-        head = struct.pack("<QQ", directory.epoch, round_)
-        request = SUBMIT + head + struct.pack("<I", len(packet)) + packet
-        collect = COLLECT + head + loop.digests[0]
-        for _ in range(VISITS):
-            one.responses += (said := await self.call(entry, request, ANSWER_ROUNDS))
-            kind, body = decode(RESPONSE, said[-1][1]) if said else ("Nothing", Value())
-            if kind != "Taken":
-                break
-            await asyncio.sleep(min(body.wait_ms / 1000, ANSWER_ROUNDS * self.round_s))
-            request = collect
         receipt = next(
             (body.receipt for _, (kind, body) in one.heard() if kind == "Accepted"), None
         )
         if receipt is None:
             return
         batch = Batch(self.network, directory, one.batch())
-        relays = [relay.endpoint for relay in directory.cascades[cascade]]
+        name = loop.batch
+        collect = COLLECT + head + bytes([batch.id.part]) + loop.digests[0]
         new = one.responses
         while not any(batch.fate(decode(RESPONSE, raw), loop) for _, raw in new):
             if self.now() > round_ + CHASE_ROUNDS:
                 return
             calls = [
-                self.call(entry, collect),
+                self.call(random.choice(relays), collect),
                 self.call(random.choice(self.witnesses), INQUIRE + receipt.raw + receipt.signature),
                 self.call(random.choice(self.witnesses), TRAIL + name),
                 self.call(random.choice(relays), TRAIL + name),

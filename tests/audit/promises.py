@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import ceil, inf
 
-from .claims import Batch, Fate, convicts, directory_digest, standing
+from .claims import Batch, Fate, convicts, directory_digest, require_signed, standing
 from .formats import DOCUMENT_HEAD, RESPONSE, Broken, Reader, Value, decode, require
 from .lab import Json, Run
 from .onion import hashed, require_placed
@@ -44,6 +44,7 @@ class Audit:
         self.lies: dict[bytes, int] = {}
         # By link and epoch, the first batch's round that ended in a notice or a refusal.
         self.failed_links: dict[tuple[frozenset[bytes], int], int] = {}
+        self.counts["turned away before the upload"] = run.record.turned_away
         self.check_served()
         for one in run.record.tries:
             self.check_try(one)
@@ -107,6 +108,14 @@ class Audit:
         round_ = batch.id.round
         name = f"epoch {batch.id.epoch}, cascade {batch.id.cascade}, round {round_}"
         self.counts["sent"] += 1
+        is_door_honest = not self.part(batch.relays[one.door])["behaviour"]
+        try:
+            require_signed(heard[0][1][1], batch.relays[0])
+            tokens = {body for _, (kind, body) in heard if kind == "Taken"}
+            require(tokens <= {one.loop.token()}, "the token is not this packet's")
+        except Broken as error:
+            if is_door_honest and not self.part(batch.relays[0])["behaviour"]:
+                self.broken["false welcome"].append(f"{name}: {error}")
         acceptance = next((body for _, (kind, body) in heard if kind == "Accepted"), None)
         if acceptance is None:
             return
@@ -114,11 +123,12 @@ class Audit:
             batch.require_own(acceptance.receipt, 0)
             require_placed(acceptance.receipt.input, one.loop.digests[:1], acceptance.path)
         except Broken as error:
-            if not self.part(batch.relays[0])["behaviour"]:
+            if is_door_honest and not self.part(batch.relays[0])["behaviour"]:
                 self.broken["false receipt"].append(f"{name}: {error}")
             return
         self.counts["accepted"] += 1
-        self.counts["accepted by a crowded entry"] += heard[0][1][0] == "Taken"
+        self.counts["accepted through another door"] += one.door > 0
+        self.counts["accepted in a later part"] += batch.id.part > 0
         self.counts["accepted in a long batch"] += acceptance.receipt.input.count >= LONG_BATCH
         fates = [(at, fate) for at, said in heard if (fate := batch.fate(said, one.loop))]
         arrived = min((at for at, fate in fates if not fate.relays), default=inf)

@@ -27,14 +27,13 @@ def test_every_promise_holds_with_a_dropper_and_restarts(run: Run) -> None:
     assert {what: cases for what, cases in audit.broken.items() if what not in TIMED} == {}
     assert audit.counts["expelled"] == 1
     assert audit.counts["receipts shown again"] and audit.counts["messages confirmed"]
+    assert audit.counts["accepted through another door"]
 
 
 def answered(run: Run) -> Try:
     """A try that was accepted and answered, and asked nothing more."""
-    tries = run.record.tries
-    return next(
-        one for one in tries if [k for _, (k, _) in one.heard()] == ["Accepted", "Answered"]
-    )
+    plain = ["Placard", "Taken", "Accepted", "Answered"]
+    return next(one for one in run.record.tries if [k for _, (k, _) in one.heard()] == plain)
 
 
 def dropper(run: Run) -> Json:
@@ -52,13 +51,19 @@ def lose_an_answer(run: Run) -> None:
 
 def forge_an_answer(run: Run) -> None:
     responses = answered(run).responses
-    responses[1] = (responses[1][0], flip(responses[1][1], len(responses[1][1]) - 100))
+    responses[3] = (responses[3][0], flip(responses[3][1], len(responses[3][1]) - 100))
     run.record.ended += 100
 
 
 def delay_an_answer(run: Run) -> None:
     responses = answered(run).responses
-    responses[1] = (responses[1][0] + 10, responses[1][1])
+    responses[3] = (responses[3][0] + 10, responses[3][1])
+
+
+def forge_a_token(run: Run) -> None:
+    responses = answered(run).responses
+    responses[1] = (responses[1][0], flip(responses[1][1], 2))
+    dropper(run)["behaviour"] = None
 
 
 def accept_another_packet(run: Run) -> None:
@@ -115,6 +120,7 @@ def alter_a_message(run: Run) -> None:
         (lose_an_answer, "lost in silence"),
         (forge_an_answer, "lost in silence"),
         (delay_an_answer, "delivered late"),
+        (forge_a_token, "false welcome"),
         (accept_another_packet, "false receipt"),
         (call_the_dropper_honest, "honest relay expelled"),
         (add_a_liar_that_got_away, "liar not expelled"),

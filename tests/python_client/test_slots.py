@@ -1,16 +1,21 @@
-"""A slot on a running network, whose first entry misbehaves on the way to this client only."""
+"""A slot on a running network, whose doors misbehave on the way to this client only."""
 
 import asyncio
+from contextvars import ContextVar
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import pytest
-from lanternwire_client import wire
+from lanternwire_client import doors, wire
 from lanternwire_client.codec import encode
 from lanternwire_client.documents import read_genesis
 from lanternwire_client.messages import Nothing, Payload, cover, read_answer
 from lanternwire_client.network import Network
-from lanternwire_client.slots import Slots, cascade_order
+from lanternwire_client.packet import packet_digest
+from lanternwire_client.placards import Closed, Offer, Placard
+from lanternwire_client.signed import Signed
+from lanternwire_client.slots import Flight, Slots, cascade_order
 from lanternwire_client.statements import Acceptance
 
 LANE = 1
@@ -28,8 +33,14 @@ async def silent(response):
     await asyncio.Event().wait()
 
 
-async def crowded(response):
-    return wire.Taken(wait_ms=100)
+async def false_token(response):
+    return wire.Taken(bytes(16))
+
+
+async def false_placard(response):
+    if isinstance(response, Signed):
+        return replace(response, body=replace(response.body, says=Closed()))
+    return response
 
 
 async def false_receipt(response):
@@ -44,56 +55,94 @@ async def false_answer(response):
     return response
 
 
-@pytest.mark.parametrize(
-    ("entry", "moves_on"),
-    [(each, False) for each in (honest, crowded)]
-    + [(each, True) for each in (broken, silent, false_receipt, false_answer)],
-)
-def test_a_phone_moves_on_only_from_an_entry_that_fails_it(demo, monkeypatch, entry, moves_on):
-    ask, spoilt = wire.ask, list[bytes]()
+def fly(demo, monkeypatch, meddle):
+    """Gives what one slot brought, and its tries from the first that a door welcomed.
 
-    async def meddle(server, request, *limit):
-        is_submit = request[0] == 3
-        async for response in ask(server, request, *limit):
-            # A slot that falls on the change of epoch is declined first, and that passes untouched.
-            if is_submit and not spoilt and isinstance(response, Acceptance):
-                spoilt.extend([request, encode(response.receipt.body.batch)])
-            yield await entry(response) if request in spoilt else response
+    `meddle` gets each of that try's responses from the welcome on, and whether it is that door's.
+    """
+    take, receive, target = doors.Try._converse, wire.Call.receive, list[Any]()
+    line = ContextVar[tuple[Any, Any]]("line", default=(None, None))
+
+    async def converse(one, door, request):
+        line.set((one, door))
+        await take(one, door, request)
+
+    async def meddled(call):
+        response = await receive(call)
+        one, door = line.get()
+        # A slot that falls on the change of epoch is declined first, and that passes untouched.
+        if not target and isinstance(response, Signed) and isinstance(response.body.says, Offer):
+            target.extend([one, door])
+        return await meddle(response, door == target[1]) if one in target[:1] else response
 
     async def one_slot():
         slots = Slots(Network(read_genesis(Path(demo["genesis"]).read_bytes())), LANE, phase=0)
         await slots.wait()
-        return await slots.carry(0, encode(cover(), Payload))
+        # The earliest moment of a slot, which leaves the most time for other doors.
+        slots.round += slots.network.params.slot_rounds
+        await asyncio.sleep(slots.network.seconds_until(slots.round + 0.15))
+        flight = Flight(slots, 0, encode(cover(), Payload))
+        return await flight.run(), list(flight.tries)
 
-    monkeypatch.setattr(wire, "ask", meddle)
-    carried = asyncio.run(asyncio.wait_for(one_slot(), 60))
+    monkeypatch.setattr(doors.Try, "_converse", converse)
+    monkeypatch.setattr(wire.Call, "receive", meddled)
+    carried, tries = asyncio.run(asyncio.wait_for(one_slot(), 60))
+    return carried, tries[tries.index(target[0]) :]
+
+
+@pytest.mark.parametrize(
+    "door", [honest, broken, silent, false_token, false_placard, false_receipt, false_answer]
+)
+def test_a_door_that_fails_a_phone_leaves_it_in_its_batch(demo, monkeypatch, door):
+    async def meddle(response, is_first_door):
+        return await (door if is_first_door else honest)(response)
+
+    carried, tries = fly(demo, monkeypatch, meddle)
     assert read_answer(carried.answer) == Nothing()
-    assert (encode(carried.receipt.acceptance.receipt.body.batch) != spoilt[1]) == moves_on
+    assert carried.receipt.packet == packet_digest(0, tries[0].sent.packet)
+
+
+@pytest.mark.parametrize("door", [broken, false_token, false_placard, false_receipt, false_answer])
+def test_a_phone_that_every_door_fails_moves_on_with_cover(demo, monkeypatch, door):
+    carried, tries = fly(demo, monkeypatch, lambda response, _: door(response))
+    assert carried.receipt.acceptance.receipt.body.batch != tries[0].batch
+    assert carried.answer is None and tries[-1].cargo.is_stand_in
+
+
+def test_cover_goes_on_when_only_the_entry_says_that_it_is_closed(demo, monkeypatch):
+    async def close(response, _):
+        closed = Placard(response.body.batch, Closed())
+        signed.append(closed)
+        return replace(response, body=closed)
+
+    signed, authentic = list[Placard](), vars(Signed)["authentic"].fget
+    monkeypatch.setattr(Signed, "authentic", property(lambda s: s.body in signed or authentic(s)))
+    carried, tries = fly(demo, monkeypatch, close)
+    assert tries[0].setback == doors.Setback.PRIVATE and not tries[0].sent
+    assert carried.answer is None and tries[-1].cargo.is_stand_in
 
 
 def test_a_phone_stops_connecting_when_its_round_ends_and_tries_again_later(demo, monkeypatch):
     network = Network(read_genesis(Path(demo["genesis"]).read_bytes()))
-    connect, rounds = asyncio.open_connection, list[int]()
+    connect, given_up = asyncio.open_connection, list[float]()
+    slots = Slots(network, LANE, phase=0)
 
     async def full_port(*address):
-        if rounds:
+        if network.now() >= slots.round + 1:
             return await connect(*address)
-        rounds.append(int(network.now()))
         try:
             await asyncio.Event().wait()
         finally:
-            given_up.append(network.now() - rounds[0])
+            given_up.append(network.now() - slots.round)
 
     async def one_slot():
-        slots = Slots(network, LANE, phase=0)
         await slots.wait()
         monkeypatch.setattr(asyncio, "open_connection", full_port)
         return await slots.carry(0, encode(cover(), Payload))
 
-    given_up = list[float]()
     carried = asyncio.run(asyncio.wait_for(one_slot(), 60))
-    assert 0.99 < given_up[0] < 1.75
-    assert carried.receipt.acceptance.receipt.body.batch.round > rounds[0]
+    assert given_up and all(0.99 < at < 1.75 for at in given_up)
+    assert carried.receipt.acceptance.receipt.body.batch.round > slots.round
 
 
 @pytest.mark.parametrize("count", [2, 5, 12])
@@ -102,8 +151,8 @@ def test_lanes_land_evenly_and_each_tries_every_cascade(demo, count):
     asyncio.run(asyncio.wait_for(network.refresh(), 60))
     params = replace(network.params, lanes=count)
     directory = replace(network.newest, params=params, cascades=network.newest.cascades[:1] * count)
-    orders = [cascade_order(directory, lane, 100) for lane in range(count)]
+    orders = [cascade_order(directory, lane, 0, 100) for lane in range(count)]
     for choices in [*orders, *zip(*orders, strict=True)]:
         assert sorted(choices) == list(range(count))
-    next_first = cascade_order(directory, 0, 100 + params.slot_rounds)[0]
+    next_first = cascade_order(directory, 0, 0, 100 + params.slot_rounds)[0]
     assert next_first in orders[0][1:][-2:]

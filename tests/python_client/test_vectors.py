@@ -1,16 +1,21 @@
 """The Python client obeys every vector, and rejects what the vectors say must be rejected."""
 
 import json
+from types import SimpleNamespace
+from typing import Any
 
 import pytest
-from lanternwire_client import hpke, messages, packet
+from lanternwire_client import hpke, messages, packet, wire
 from lanternwire_client.codec import U16, Invalid, decode, decode_padded, encode
 from lanternwire_client.documents import read_genesis
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
+from lanternwire_client.placards import Offer
 from lanternwire_client.signed import verifies
+from lanternwire_client.slots import cascade_order, group_of
 from lanternwire_client.verdicts import verify_exhibit
 
+from audit import formats
 from audit.claims import is_signed
 from support import ROOT
 
@@ -89,6 +94,45 @@ def test_answers_and_digests_match_on_every_link():
         assert packet.packet_digest(number, link["packet"]) == link["packet_digest"]
         assert packet.answer_digest(link["answer"]) == link["answer_digest"]
         assert Sent(b"", SENT.answer_keys[number:]).open(link["answer"]) == JOURNEY["answer"]
+
+
+def test_the_token_matches():
+    assert SENT.token == JOURNEY["token"]
+
+
+DOORS, SAMPLES = load("doors"), load("wire")["samples"]
+
+
+@pytest.mark.parametrize("case", DOORS["batches"])
+def test_a_batchs_part_shares_its_cascades_number(case):
+    batch, audits = BatchId(**case["batch"]), formats.BATCH(formats.Reader(case["bytes"]))
+    assert encode(batch) == case["bytes"] and decode(case["bytes"], BatchId) == batch
+    assert (audits.cascade, audits.part) == (batch.cascade, batch.part)
+
+
+@pytest.mark.parametrize("case", DOORS["orders"])
+def test_each_group_has_its_order_of_cascades(case):
+    params = SimpleNamespace(lanes=case["lanes"], slot_rounds=case["slot_rounds"])
+    directory: Any = SimpleNamespace(seed=case["seed"], params=params)
+    directory.cascades = range(case["cascades"])
+    orders = [cascade_order(directory, case["lane"], group, case["round"]) for group in range(6)]
+    assert orders == case["by_group"]
+    assert group_of(case["lane"], case["lanes"]) == case["group"]
+
+
+@pytest.mark.parametrize("case", DOORS["offers"])
+def test_an_offer_fixes_each_groups_part_and_how_long_it_waits(case):
+    offer = decode(case["bytes"], Offer)
+    assert [offer.part(group) for group in range(6)] == case["part_by_group"]
+    assert offer.answered_by == case["answered_by"] / 100
+
+
+@pytest.mark.parametrize("name", [name for name in SAMPLES if name.startswith("response")])
+def test_each_sample_response_is_read(name):
+    sample = SAMPLES[name]
+    assert formats.decode(formats.RESPONSE, sample)[0] == name.split()[1]
+    if sample[1] in wire.RESPONSES:
+        assert encode(wire.read_response(sample), wire.RESPONSES[sample[1]]) == sample[2:]
 
 
 @pytest.mark.parametrize("bad", PACKETS["bad_packets"], ids=lambda bad: bad["why"])

@@ -1,8 +1,8 @@
 """Borsh, driven by type annotations, and the labelled hash.
 
 A dataclass is a struct, and a union of dataclasses is an enum whose variants are numbered in the
-order written. Decoding accepts only the one encoding of a value, so a decoded value can be encoded
-again to find its digest.
+order written. A class that has a type named `Encoded` is encoded as that. Decoding accepts only the
+one encoding of a value, so a decoded value can be encoded again to find its digest.
 """
 
 import hashlib
@@ -70,6 +70,10 @@ def encode(value: Any, kind: Any = None) -> bytes:
         return encode(len(value), U32) + b"".join(encode(item, arguments[0]) for item in value)
     if origin is tuple:
         return b"".join(encode(*pair) for pair in zip(value, arguments, strict=True))
+    if kind is bool:
+        return bytes([value])
+    if hasattr(kind, "Encoded"):
+        return encode(value.packed(), kind.Encoded)
     if kind is str:
         return encode(value.encode())
     if kind is bytes:
@@ -106,6 +110,10 @@ class Reader:
             return [self.read(arguments[0]) for _ in range(self.read(U32))]
         if origin is tuple:
             return tuple(self.read(of) for of in arguments)
+        if kind is bool:
+            return self._choose([False, True])
+        if hasattr(kind, "Encoded"):
+            return kind.unpacked(*self.read(kind.Encoded))
         if kind is bytes:
             return self.take(self.read(U32))
         if kind is str:

@@ -9,6 +9,8 @@ from random import SystemRandom
 from . import wire
 from .codec import Invalid
 from .documents import Bundle, Certified, Directory, Endpoint, Genesis, KeyRing
+from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
+from .signed import Signed
 
 random = SystemRandom()
 
@@ -43,6 +45,15 @@ class Network:
         self._epoch_heard = max(self._epoch_heard, status.epoch)
         if status.time_ms / self.params.round_ms > self.now() + 0.1:
             self.doubt_clock()
+
+    def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
+        """A door's bulletins, unless they are too few, forged or out of date."""
+        shown, seats = shown[: self.genesis.liars + 1], self.newest.seats
+        signers = {one.signer for one in shown if one.authentic}
+        if len(signers & {seat.body.witness for seat in seats}) <= self.genesis.liars:
+            return None
+        last = min(one.body.time_ms for one in shown) // self.params.round_ms + BULLETIN_ROUNDS
+        return Bulletins([one.body for one in shown], last) if int(self.now()) <= last else None
 
     def doubt_clock(self) -> None:
         self._survey_due = 0.0

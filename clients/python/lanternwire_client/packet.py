@@ -11,16 +11,29 @@ from .codec import U16, U64, Bytes32, Invalid, digest, encode, require
 
 HOPS = 5
 EXIT = HOPS - 1
+GROUPS, CASCADE_BITS = 6, 13
 RULES = RELEASED, CURRENT = 1, 2
 
 
 @dataclass(frozen=True)
 class BatchId:
-    network: Bytes32
-    epoch: U64
-    directory: Bytes32
-    cascade: U16
-    round: U64
+    network: bytes
+    epoch: int
+    directory: bytes
+    cascade: int
+    round: int
+    part: int = 0
+
+    Encoded = tuple[Bytes32, U64, Bytes32, U16, U64]
+
+    def packed(self) -> Encoded:
+        strand = self.part << CASCADE_BITS | self.cascade
+        return self.network, self.epoch, self.directory, strand, self.round
+
+    @staticmethod
+    def unpacked(network: bytes, epoch: int, directory: bytes, strand: int, at: int) -> "BatchId":
+        part, cascade = divmod(strand, 1 << CASCADE_BITS)
+        return BatchId(network, epoch, directory, cascade, at, part)
 
 
 class Damaged(Invalid):
@@ -73,6 +86,11 @@ class Sent:
 
     packet: bytes
     answer_keys: list[bytes]
+
+    @property
+    def token(self) -> bytes:
+        """What the entry shows once it has opened its layer."""
+        return digest("taken", self.answer_keys[0])[:16]
 
     def open(self, answer: bytes) -> bytes:
         for layer, key in enumerate(self.answer_keys):

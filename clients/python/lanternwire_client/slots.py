@@ -1,27 +1,25 @@
 """Carries one payload in each of a phone's slots (docs/spec/phones.md).
 
 Any checked answer ends a slot, whether or not it opens, so that damage to one packet changes
-nothing that an observer can see.
+nothing that an observer can see. The payload rides a retry only while the whole cohort retries.
 """
 
 import asyncio
-from contextlib import aclosing, suppress
-from dataclasses import dataclass
+from collections.abc import Callable
 
-from . import wire
-from .codec import U16, U64, Invalid, digest, encode, require
-from .documents import Certified, Directory
+from .codec import U16, U64, digest, encode, require
+from .documents import Directory
+from .doors import Cargo, Carried, Setback, Try, wait
+from .messages import Payload, cover
 from .network import Network, random
-from .packet import EXIT, Damaged, answer_digest, build, packet_digest
-from .statements import Acceptance, belonging, check_return
-from .verdicts import ReceiptExhibit
+from .packet import GROUPS
+from .placards import Bulletins
 
-PATIENCE_ROUNDS, FIRST_TRIES, LATER_TRIES = 10, 16, 6
-RECALL_ROUNDS, COLLECTS = 5, 6
-FIRST_BUSY, LATER_BUSY, LONGEST_REST = 4, 2, 3
+PATIENCE_ROUNDS, RESTARTS = 10, 2
+FIRST_REFUSALS, LATER_REFUSALS, LONGEST_REST = 8, 2, 4
 
 
-def cascade_order(directory: Directory, lane: int, round: int) -> list[int]:
+def cascade_order(directory: Directory, lane: int, group: int, round: int) -> list[int]:
     """The cascades that a slot in `round` tries, in order."""
     count, params = len(directory.cascades), directory.params
 
@@ -31,109 +29,15 @@ def cascade_order(directory: Directory, lane: int, round: int) -> list[int]:
 
     ring, steps = shuffle("cascade-ring", 0), shuffle("cascade-steps", round)
     steps.sort(key=lambda step: 0 if step == 0 else 2 if step in (1, count - 1) else 1)
+    turning = count - 3 if count > 4 else count - 1
+    first = 1 + group * turning // GROUPS
+    steps[1 : 1 + turning] = steps[first : 1 + turning] + steps[1:first]
     start = lane % params.lanes + round // params.slot_rounds
     return [ring[(start + step) % count] for step in steps]
 
 
-@dataclass(frozen=True)
-class Carried:
-    """A packet that came back. `answer` is None if it didn't open."""
-
-    receipt: ReceiptExhibit
-    answer: bytes | None
-    failed_mailboxes: list[int]
-
-
-class Try:
-    """One fresh packet, handed to one entry."""
-
-    def __init__(self, network: Network, certified: Certified, cascade: int, round: int) -> None:
-        self.network, self.certified, self.directory = network, certified, certified.directory
-        self.batch = self.directory.batch(cascade, round)
-        self.acceptance: Acceptance | None = None
-        self.declined: wire.Why | None = None
-        self.unreached = False
-        self.patient_until = round + 1.75
-
-    async def run(self, mailbox: int, key: bytes, payload: bytes) -> Carried | None:
-        with suppress(*wire.FAILURES):
-            self.sent = build(self.directory.layers(self.batch), mailbox, key, payload)
-            self.digest = packet_digest(0, self.sent.packet)
-            closes = self.batch.round + 1
-            request = wire.submit_request(self.batch, self.sent.packet)
-            last = await self._ask(request, self.network.seconds_until(closes))
-            self.unreached = last is None and self.network.now() >= closes
-            for _ in range(COLLECTS):
-                if not isinstance(last, wire.Taken | Acceptance):
-                    break
-                await asyncio.sleep(self._plan_visit(last) * self.network.round_seconds)
-                last = await self._ask(wire.collect_request(self.batch, self.digest))
-            if isinstance(last, wire.Answered):
-                return self._check_answer(last)
-            if isinstance(last, wire.Declined):
-                self.network.hear(last.status)
-                self.declined = last.why
-            if isinstance(last, wire.Judged):
-                # An unfounded verdict counts as silence, which takes longer to move a phone on.
-                await self._wait_unless_founded(last)
-        return None
-
-    def _plan_visit(self, last: wire.Taken | Acceptance) -> float:
-        """The rounds until the phone collects."""
-        if isinstance(last, Acceptance):
-            return random.uniform(0.125, 0.75)
-        now, latest = self.network.now(), self.batch.round + RECALL_ROUNDS
-        wait = min(last.wait_ms / self.directory.params.round_ms, max(latest - now, 1))
-        self.patient_until = max(self.patient_until, min(now + wait + 2, latest + 0.75))
-        return wait
-
-    def _accept(self, acceptance: Acceptance) -> None:
-        acceptance.check(self.directory, self.batch, self.digest)
-        self.acceptance, params = acceptance, self.directory.params
-        thousands = min(acceptance.receipt.body.input.count, params.max_batch) // 1000
-        answered_by = self.batch.round + 2.75 + 150 * thousands / params.round_ms
-        self.patient_until = max(self.patient_until, answered_by)
-
-    async def _ask(self, request: bytes, connect_seconds: float | None = None) -> object:
-        """The last response, or the acceptance if the connection breaks after one."""
-        entry = self.directory.cascades[self.batch.cascade][0].endpoint
-        with suppress(OSError, EOFError):
-            async with aclosing(wire.ask(entry, request, connect_seconds)) as responses:
-                async for response in responses:
-                    if not isinstance(response, Acceptance):
-                        return response
-                    self._accept(response)
-        return self.acceptance
-
-    def _check_answer(self, answered: wire.Answered) -> Carried | None:
-        if not self.acceptance:
-            return None
-        belonging(answered.returned, self.directory, self.batch)
-        returned, path = check_return(answered.returned, self.acceptance.receipt), answered.path
-        require(path.first == self.acceptance.path.first, "the answer is another packet's")
-        placed = path.places([answer_digest(answered.answer)], returned.answers_out)
-        require(placed, "the return lacks the answer")
-        self.network.hear(answered.status)
-        try:
-            answer = self.sent.open(answered.answer)
-        except Damaged:
-            answer = None
-        receipt = ReceiptExhibit(self.certified, self.digest, self.acceptance)
-        return Carried(receipt, answer, self._failed(answered))
-
-    def _failed(self, answered: wire.Answered) -> list[int]:
-        """Only the exit's word counts, or the entry could steer each phone's next packet."""
-        with suppress(Invalid):
-            if answered.outage and answered.outage.body.hop == EXIT:
-                return belonging(answered.outage, self.directory, self.batch).failed
-        return []
-
-    async def _wait_unless_founded(self, judged: wire.Judged) -> None:
-        with suppress(*wire.FAILURES):
-            outcome = judged.verdict.check(self.network.genesis, self.directory)
-            if outcome.batch == self.batch and outcome.mailbox is None:
-                return
-        await asyncio.sleep(self.network.seconds_until(self.batch.round + 2.75))
+def group_of(lane: int, lanes: int) -> int:
+    return lane // lanes % GROUPS
 
 
 class Slots:
@@ -145,77 +49,116 @@ class Slots:
         """Sleeps until the next slot is due."""
         network = self.network
         await network.refresh()
-        moment = random.uniform(0.2, 0.8)
+        moment = random.uniform(0.15, 0.75)
         earliest = max(int(network.now() - moment) + 1, self.round + 1)
         self.round = earliest + (self.phase - earliest) % network.params.slot_rounds
         await asyncio.sleep(network.seconds_until(self.round + moment))
 
     async def carry(self, mailbox: int, payload: bytes) -> Carried | None:
-        """Fills the slot that is due. Earlier tries stay open while later ones run."""
+        """Fills the slot that is due."""
         require(len(payload) <= self.network.params.room_in, "the payload is too long")
-        payload = payload.ljust(self.network.params.room_in, b"\0")
-        tasks: list[asyncio.Task[Carried | None]] = []
+        flight = Flight(self, mailbox, payload)
         try:
             async with asyncio.timeout(self.network.seconds_until(self.round + PATIENCE_ROUNDS)):
-                return await self._try_in_turn(mailbox, payload, tasks)
+                return await flight.run()
         except TimeoutError:
             return None
         finally:
-            for task in tasks:
+            for task in flight.tries.values():
                 task.cancel()
 
-    async def _try_in_turn(
-        self, mailbox: int, payload: bytes, tasks: list[asyncio.Task[Carried | None]]
-    ) -> Carried | None:
-        network, number, busy, rests = self.network, 0, 0, 0
-        rounds: list[int] = []
-        while True:
-            round = int(network.now())
-            certified = network.running(round)
-            key = network.ring.keys.get((mailbox, round // network.params.key_rounds))
-            order = cascade_order(certified.directory, self.lane, self.round) if certified else []
-            allowed = FIRST_TRIES if not rounds or round == rounds[0] else LATER_TRIES
-            if certified and key and order and rounds.count(round) < allowed:
-                attempt = Try(network, certified, order[number % len(order)], round)
-                rounds.append(round)
-                tasks.append(asyncio.create_task(attempt.run(mailbox, key.body.key, payload)))
-                carried, until = None, 0.0
-                while not carried and until < attempt.patient_until:
-                    until = attempt.patient_until
-                    carried = await self._watch(tasks, until, tasks[-1])
-                stale = attempt.declined in (wire.Why.WRONG_EPOCH, wire.Why.WRONG_ROUND)
-                number += not (stale and len(tasks) == 1)
-                if attempt.declined == wire.Why.WRONG_ROUND:
-                    network.doubt_clock()
-                busy += attempt.declined == wire.Why.BUSY or attempt.unreached
-                if not carried and busy >= min(len(order), LATER_BUSY if rests else FIRST_BUSY):
-                    busy, rests = 0, rests + 1
-                    rest = attempt.unreached + min(rests, LONGEST_REST)
-                    later = round + rest + random.uniform(0, 0.85)
-                    carried = await self._watch(tasks, later)
-                elif not carried and attempt.unreached:
-                    carried = await self._watch(tasks, round + 1 + random.uniform(0, 0.85))
-            else:
-                carried = await self._watch(tasks, round + 1.2)
-                network.doubt_clock()
-            if carried:
-                return carried
-            await network.refresh()
 
-    async def _watch(
-        self,
-        tasks: list[asyncio.Task[Carried | None]],
-        until_round: float,
-        until_done: asyncio.Task[Carried | None] | None = None,
-    ) -> Carried | None:
-        """Waits for any try's answer."""
-        timer = asyncio.create_task(asyncio.sleep(self.network.seconds_until(until_round)))
-        try:
-            while True:
-                carried = next(filter(None, (task.result() for task in tasks if task.done())), None)
-                if carried or timer.done() or (until_done and until_done.done()):
-                    return carried
-                running = [task for task in tasks if not task.done()]
-                await asyncio.wait([timer, *running], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            timer.cancel()
+class Flight:
+    """One slot's tries. Earlier ones stay open while later ones run."""
+
+    def __init__(self, slots: Slots, mailbox: int, payload: bytes) -> None:
+        self.network, self.lane, self.round = slots.network, slots.lane, slots.round
+        self.mailbox = mailbox
+        self.payload: bytes | None = payload
+        self.tries: dict[Try, asyncio.Task[None]] = {}
+        self.changed = asyncio.Condition()
+        self.bulletins: Bulletins | None = None
+        # The group whose order it follows, which its first failure fixes.
+        self.spread: int | None = None
+        self.step = self.restarts = self.refusals = self.rests = 0
+
+    async def run(self) -> Carried | None:
+        while not self._carried():
+            round = int(self.network.now() + 1 / 8)
+            if not (one := self._begin(round)):
+                await self._rest(round)
+            elif await self._follow(one) == Setback.CROWDED:
+                break
+            await self.network.refresh()
+        return self._carried()
+
+    def _carried(self) -> Carried | None:
+        return next(filter(None, (one.carried for one in self.tries)), None)
+
+    async def _wait(self, until: float, done: Callable[[], object] = bool) -> None:
+        await wait(self.network, self.changed, lambda: self._carried() or done(), until)
+
+    async def _rest(self, round: int) -> None:
+        rounds = min(1 << self.rests, LONGEST_REST)
+        self.refusals, self.rests, self.bulletins = 0, self.rests + 1, None
+        await self._wait(round + rounds + random.uniform(0, 0.5))
+
+    def _begin(self, round: int) -> Try | None:
+        """The next try, if any cascade is worth one."""
+        certified, cargo = self.network.running(round), self._cargo(round)
+        if not (certified and certified.directory.cascades and cargo):
+            self.network.doubt_clock()
+            return None
+        directory, news = certified.directory, self.bulletins
+        order = cascade_order(directory, self.lane, self.spread or 0, self.round)
+        for step in range(self.step, self.step + len(order)):
+            cascade = order[step % len(order)]
+            if step and news and round <= news.last_round and news.lists(directory.epoch, cascade):
+                continue
+            place = cascade, round, group_of(self.lane, directory.params.lanes)
+            self.step, one = step, Try(self.network, certified, place, cargo, self.changed)
+            self.tries[one] = asyncio.create_task(one.run())
+            return one
+        return None
+
+    def _cargo(self, round: int) -> Cargo | None:
+        params, ring = self.network.params, self.network.ring.keys
+        period = round // params.key_rounds
+        keys = {mailbox: key.body.key for (mailbox, of), key in ring.items() if of == period}
+        if not keys:
+            return None
+        has_left = any(one.sent for one in self.tries)
+        if self.mailbox not in keys or has_left or round != self.round:
+            self.payload = None
+        mailbox = self.mailbox if self.payload else random.choice(list(keys))
+        payload = (self.payload or encode(cover(), Payload)).ljust(params.room_in, b"\0")
+        return Cargo(mailbox, keys[mailbox], payload, is_stand_in=not self.payload)
+
+    async def _follow(self, one: Try) -> Setback | None:
+        """Waits for a try, and readies the next if it brings nothing."""
+        while not (self._carried() or one.setback) and self.network.now() < one.patient_until:
+            await self._wait(one.patient_until, lambda: one.setback)
+        if self._carried():
+            return None
+        why, self.bulletins = one.setback or Setback.PRIVATE, one.bulletins or self.bulletins
+        if why == Setback.MISSED:
+            await self._wait(one.batch.round + 1 + random.uniform(0, 0.5))
+        if why in (Setback.MISSED, Setback.NEW_EPOCH) and self.restarts < RESTARTS:
+            self.restarts += 1
+        elif why != Setback.CROWDED:
+            await self._move_on(one, why)
+        return why
+
+    async def _move_on(self, one: Try, why: Setback) -> None:
+        parts = self.bulletins.parts if self.bulletins and why != Setback.BUSY else None
+        if why != Setback.PUBLIC or not parts:
+            self.payload = None
+        if self.spread is None or why == Setback.BUSY:
+            # The groups that would have shared a batch stay together.
+            groups = GROUPS // (parts or GROUPS)
+            self.spread = one.group // groups * groups
+        weight = 2 if why == Setback.BUSY and not self.rests else 1
+        self.step, self.refusals = self.step + 1, self.refusals + weight
+        most = LATER_REFUSALS if self.rests else FIRST_REFUSALS
+        if self.refusals >= min(most, weight * len(one.directory.cascades)):
+            await self._rest(int(self.network.now() + 1 / 8))

@@ -1,13 +1,14 @@
 """What is signed about a batch, and whether it belongs to a directory (docs/spec/statements.md)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import TypeVar
 
 from .codec import U16, Bytes16, Bytes32, require
 from .documents import Directory
 from .merkle import Commitment, Path
-from .packet import BatchId, Layer
+from .packet import GROUPS, BatchId, Layer
+from .placards import Placard
 from .signed import Signed
 
 Hop = IntEnum("Hop", "ENTRY SECOND THIRD FOURTH EXIT", start=0)
@@ -103,7 +104,9 @@ class Unaccounted:
     batch: BatchId
 
 
-S = TypeVar("S", bound=Receipt | Delivery | Return | Refusal | Notice | Silence | Unaccounted)
+S = TypeVar(
+    "S", bound=Receipt | Delivery | Return | Refusal | Notice | Silence | Unaccounted | Placard
+)
 
 
 def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
@@ -111,7 +114,8 @@ def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
     body, label = statement.verified(), statement.label
     require(body.batch == batch, f"a {label} is about another batch")
     require(
-        batch == directory.batch(batch.cascade, batch.round)
+        replace(batch, part=0) == directory.batch(batch.cascade, batch.round)
+        and batch.part < GROUPS
         and batch.cascade < len(directory.cascades)
         and batch.round >= directory.starts,
         "the batch is not this directory's",

@@ -1,17 +1,18 @@
-"""The public port: one request on each connection (docs/spec/wire.md)."""
+"""The public port: one call on each connection (docs/spec/wire.md)."""
 
 import asyncio
 import struct
-from collections.abc import AsyncGenerator
-from contextlib import aclosing, closing
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
-from .codec import U32, U64, VERSION, Invalid, decode_file, encode, require
+from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Endpoint
 from .merkle import Path
 from .packet import BatchId
+from .placards import Bulletin, Placard
 from .signed import Signed
 from .statements import Acceptance, Return
 from .verdicts import Verdict
@@ -30,12 +31,20 @@ def directory_request(epoch: int | None) -> bytes:
     return b"\x01" + encode(epoch, U64 | None)
 
 
+def hello_request(batch: BatchId) -> bytes:
+    return b"\x0d" + encode((batch.epoch, batch.round), tuple[U64, U64])
+
+
 def submit_request(batch: BatchId, packet: bytes) -> bytes:
-    return b"\x03" + encode((batch.epoch, batch.round, packet), tuple[U64, U64, bytes])
+    return b"\x03" + _place(batch) + encode(packet)
 
 
 def collect_request(batch: BatchId, packet_digest: bytes) -> bytes:
-    return b"\x04" + encode((batch.epoch, batch.round), tuple[U64, U64]) + packet_digest
+    return b"\x04" + _place(batch) + encode(packet_digest, Bytes32)
+
+
+def _place(batch: BatchId) -> bytes:
+    return encode((batch.epoch, batch.round, batch.part), tuple[U64, U64, U8])
 
 
 @dataclass(frozen=True)
@@ -47,16 +56,21 @@ class Status:
 
 @dataclass(frozen=True)
 class Taken:
-    wait_ms: U32
+    token: Bytes16
 
 
 @dataclass(frozen=True)
 class Answered:
     returned: Signed[Return]
+    outage: Signed[Return] | None
+    status: Status
     path: Path
     answer: bytes
-    status: Status
-    outage: Signed[Return] | None
+
+
+@dataclass(frozen=True)
+class Shown:
+    bulletins: list[Signed[Bulletin]]
 
 
 @dataclass(frozen=True)
@@ -75,24 +89,35 @@ class Declined:
 
 # Responses 7 to 9 answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES[10] = Declined
+RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown}
 
 
-async def ask(
-    server: Endpoint, request: bytes, connect_seconds: float | None = None
-) -> AsyncGenerator[object, None]:
-    """Yields each response. Once it has connected, the caller sets the time limit."""
-    async with asyncio.timeout(connect_seconds):
-        reader, writer = await asyncio.open_connection(server.peers.host, server.public_port)
-    with closing(writer):
-        writer.write(HEADER.pack(1 + len(request), 0) + VERSION + request)
-        tag = 0
-        while tag != LAST:
-            length, tag = HEADER.unpack(await reader.readexactly(HEADER.size))
-            require(2 <= length <= MAX_RESPONSE, "a response has an impossible length")
-            body = await reader.readexactly(length)
-            require(body[1] in RESPONSES, "a response is of the wrong kind")
-            yield decode_file(body[:1] + body[2:], RESPONSES[body[1]])
+def read_response(body: bytes) -> object:
+    require(body[1] in RESPONSES, "a response is of the wrong kind")
+    return decode_file(body[:1] + body[2:], RESPONSES[body[1]])
+
+
+class Call:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.reader, self.writer, self.is_over = reader, writer, False
+
+    def send(self, request: bytes) -> None:
+        self.writer.write(HEADER.pack(1 + len(request), 0) + VERSION + request)
+
+    async def receive(self) -> object:
+        length, tag = HEADER.unpack(await self.reader.readexactly(HEADER.size))
+        require(2 <= length <= MAX_RESPONSE, "a response has an impossible length")
+        self.is_over = tag == LAST
+        return read_response(await self.reader.readexactly(length))
+
+
+@asynccontextmanager
+async def call(server: Endpoint, request: bytes) -> AsyncIterator[Call]:
+    """Connects and makes the first request. The caller sets the time limit."""
+    one = Call(*await asyncio.open_connection(server.peers.host, server.public_port))
+    with closing(one.writer):
+        one.send(request)
+        yield one
 
 
 R = TypeVar("R")
@@ -101,8 +126,8 @@ R = TypeVar("R")
 async def ask_for(kind: type[R], server: Endpoint, request: bytes, seconds: float) -> R | None:
     """The one response, if it comes in time and is of that kind."""
     try:
-        async with asyncio.timeout(seconds), aclosing(ask(server, request)) as responses:
-            response = await anext(responses)
+        async with asyncio.timeout(seconds), call(server, request) as one:
+            response = await one.receive()
     except FAILURES:
         return None
     return response if isinstance(response, kind) else None

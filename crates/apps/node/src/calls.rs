@@ -96,11 +96,10 @@ impl Calls {
         }
     }
 
-    pub fn withdraw(&mut self, call: CallId, net: &mut Net) {
-        if matches!(self.calls.get(&call), Some(&(slot, ONLY)) if !self.lines[slot].outbox.is_empty())
-        {
-            self.hang_up(call, net);
-            net.inputs.push(Input::Ended { call });
+    pub fn go_on(&mut self, call: CallId, bytes: Bytes) {
+        if let Some(&(slot, tag)) = self.calls.get(&call) {
+            self.lines[slot].outbox.push(tag, bytes);
+            self.list(slot);
         }
     }
 

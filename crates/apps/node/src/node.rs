@@ -19,7 +19,7 @@ use crate::links::Links;
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
 use crate::net::{Net, Source};
-use crate::public::Public;
+use crate::public::{Public, Then};
 use crate::{Error, Handle, Listening, Options, Running};
 
 const SWEEP: Duration = Duration::from_secs(1);
@@ -267,12 +267,27 @@ impl<M: Machine + 'static> Node<M> {
                     sent = true;
                 }
                 (Action::Respond { request, bytes, last }, _, Some(public)) => {
-                    public.respond(request, bytes, last, net);
+                    public.respond(
+                        request,
+                        bytes,
+                        if last { Then::Close } else { Then::Hold },
+                        net,
+                    );
+                }
+                (Action::Invite { request, bytes }, _, Some(public)) => {
+                    public.respond(request, bytes, Then::Listen, net);
                 }
                 (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
-                (Action::Withdraw(call), _, _) => self.calls.withdraw(call, net),
-                (Action::Admit(_) | Action::Send { .. } | Action::Respond { .. }, _, _) => {}
+                (Action::GoOn { call, bytes, .. }, _, _) => self.calls.go_on(call, bytes),
+                (
+                    Action::Admit(_)
+                    | Action::Send { .. }
+                    | Action::Respond { .. }
+                    | Action::Invite { .. },
+                    _,
+                    _,
+                ) => {}
             }
         }
         if let Some(links) = self.links.as_mut().filter(|_| sent) {

@@ -97,8 +97,11 @@ pub enum Action {
     Call { call: CallId, to: Address, bytes: Bytes },
     /// Abandons a call.
     HangUp(CallId),
-    /// Ends a call if its request has not left yet, because its connection is still being made.
-    Withdraw(CallId),
+    /// Sends a response that lets the caller make one more request on the same call. That comes as
+    /// another [`Input::Request`], and this one is over.
+    Invite { request: RequestId, bytes: Bytes },
+    /// Makes that request. Only `server` is to read it, and the responses that follow.
+    GoOn { call: CallId, server: NodeId, bytes: Bytes },
 }
 
 /// A server with a pinned identity. One without an address, such as a desk, only dials in.
@@ -144,7 +147,11 @@ impl Io<'_> {
         self.actions.push(Action::HangUp(call));
     }
 
-    pub fn withdraw(&mut self, call: CallId) {
-        self.actions.push(Action::Withdraw(call));
+    pub fn invite(&mut self, request: RequestId, bytes: Bytes) {
+        self.actions.push(Action::Invite { request, bytes });
+    }
+
+    pub fn go_on(&mut self, call: CallId, server: NodeId, bytes: Bytes) {
+        self.actions.push(Action::GoOn { call, server, bytes });
     }
 }

@@ -1,22 +1,18 @@
 //! Hands out each phone's slots as they come due.
 //!
-//! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. A phone that
-//! was asleep misses its slots.
+//! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. Slots fall on
+//! whole percents of a round, so that a host of many phones builds their packets together. A phone
+//! that was asleep misses its slots.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_machine::{Rng, Steady};
-use lanternwire_protocol::Round;
+use lanternwire_protocol::{Round, Schedule};
 use rand::Rng as _;
 
 use crate::clock::Clock;
 use crate::cohort::Cohort;
 use crate::{PhoneId, Slot};
-
-/// The part of a round, in percent, in which slots fall. The margins absorb clock error, and
-/// leave time to walk past closed cascades. Slots fall on whole percents, so that a host of many
-/// phones builds their packets together.
-const WINDOW: std::ops::Range<u32> = 20..80;
 
 /// A host that falls further behind than this many rounds has been asleep.
 const CATCH_UP: u64 = 2;
@@ -51,7 +47,7 @@ impl Calendar {
             Some(next) if next.0.abs_diff(current.0) <= CATCH_UP => next,
             _ => {
                 self.due.clear();
-                current + u64::from(now > clock.at(current, WINDOW.start))
+                current + u64::from(now > clock.at(current, Schedule::SLOTS.start))
             }
         };
         while round <= current {
@@ -59,7 +55,9 @@ impl Calendar {
             let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
             let mut slots: Vec<_> = phones
                 .chain(extra)
-                .map(|&phone| (clock.at(round, rng.random_range(WINDOW)), Slot { round, phone }))
+                .map(|&phone| {
+                    (clock.at(round, rng.random_range(Schedule::SLOTS)), Slot { round, phone })
+                })
                 .collect();
             slots.sort_unstable();
             self.due.extend(slots);

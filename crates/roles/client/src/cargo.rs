@@ -28,6 +28,11 @@ impl Cargo {
         Self { mailbox, payload: payload.encode(), purpose, dropped_at: u16::MAX }
     }
 
+    /// Has try `number` and every later one carry cover.
+    pub fn leave_behind(&mut self, number: u16) {
+        self.dropped_at = self.dropped_at.min(number);
+    }
+
     /// Readies it for try `number`, given which mailboxes have a key for that try's round. It fails
     /// only if none has, since a phone that fell silent would show where its packet was bound.
     pub fn ready(
@@ -37,15 +42,10 @@ impl Cargo {
         mailboxes: impl Iterator<Item = MailboxId>,
         rng: &mut Rng,
     ) -> Option<()> {
-        let stranded = !is_keyed(&self.mailbox);
-        if stranded {
+        if !is_keyed(&self.mailbox) || self.dropped_at != u16::MAX {
             self.mailbox = rand::seq::IteratorRandom::choose(mailboxes.filter(is_keyed), rng)?;
-        }
-        // An entry can force one phone to retry, and a witness that then saw a complaint arrive
-        // in the other batch would know whose it was.
-        if stranded || self.purpose == Purpose::Complaint && number == 1 {
             self.payload = Payload::cover(rng).encode();
-            self.dropped_at = self.dropped_at.min(number);
+            self.leave_behind(number);
         }
         Some(())
     }

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Directory, Params, Round};
+use lanternwire_protocol::{Directory, GROUPS, Params, Round};
 use rand::Rng as _;
 
 /// Two random numbers, which the directory's `lanes` and `slot_rounds` reduce.
@@ -19,6 +19,11 @@ pub struct Cohort {
 impl Cohort {
     pub fn draw(rng: &mut Rng) -> Self {
         Self { lane: rng.random(), phase: rng.random() }
+    }
+
+    /// Which of its lane's groups it is in. That fixes its batch when a round has several.
+    pub fn group(self, params: &Params) -> u8 {
+        (self.lane / u32::from(params.lanes) % u32::from(GROUPS)) as u8
     }
 
     /// Equal for the phones that share their batches.
@@ -63,10 +68,15 @@ impl Order {
         }
     }
 
-    /// The cascade that a lane tries after `step` others have failed it.
-    pub fn cascade(&self, lane: u32, step: usize) -> u16 {
-        let count = self.ring.len();
+    /// The cascade that a lane tries after `step` others have failed it. Each group takes the
+    /// steps after the first, other than the last resorts, from a place of its own.
+    pub fn cascade(&self, lane: u32, group: u8, step: usize) -> u16 {
+        let (count, mut step) = (self.ring.len(), step % self.ring.len());
+        let turning = if count > 4 { count - 3 } else { count - 1 };
+        if (1..=turning).contains(&step) {
+            step = 1 + (step - 1 + usize::from(group) * turning / usize::from(GROUPS)) % turning;
+        }
         let start = (lane % self.lanes) as usize + (self.turn % count as u64) as usize;
-        self.ring[(start + usize::from(self.steps[step % count])) % count]
+        self.ring[(start + usize::from(self.steps[step])) % count]
     }
 }

@@ -1,44 +1,37 @@
 //! A slot's packet, from when it is due until it is answered: when to try again, and where.
 //!
-//! Only things that befall a whole batch or an entry cause a retry. Any answer ends the flight,
-//! damaged or not, and nothing here depends on the payload.
+//! Any answer ends the flight, damaged or not, and nothing here depends on the payload. The payload
+//! leaves at most once, in its slot's own round, and in a batch that its whole cohort is in.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use lanternwire_machine::{Duration, Io, Steady};
+use lanternwire_machine::{Io, Steady};
 use lanternwire_protocol::packet::{self, Route};
-use lanternwire_protocol::{BatchId, Epoch, MailboxId, Params, Roster, Round};
+use lanternwire_protocol::{BatchId, Epoch, GROUPS, MailboxId, Roster, Round, Schedule};
 use rand::Rng as _;
 
+use crate::bulletins::{Consensus, LIFE_ROUNDS};
 use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
-use crate::cohort::Order;
+use crate::cohort::{Cohort, Order};
 use crate::timers::Timers;
-use crate::tries::{Setback, Tries};
+use crate::tries::{Key, Setback, Tries};
 use crate::view::View;
 use crate::{Slot, TryId};
 
 /// In percent of a round from the start of a try's own: when to try elsewhere if the entry has not
-/// signed, and if it has but no answer has come. Both leave time to join the round then open, and
-/// both outlast a pause of half a round.
-const ACCEPTED_BY: u32 = 175;
-const ANSWERED_BY: u32 = 275;
+/// signed. It outlasts a pause of half a round, and leaves time to join the round then open.
+const ACCEPTED_BY: u32 = 170;
 
-/// What each thousand packets of its batch add to the wait for an answer. A large batch takes
-/// that long over five hops, and trying again meanwhile would make the next one larger still.
-pub const PER_THOUSAND: Duration = Duration::from_millis(150);
+/// The cascades that may turn a packet away before its first rest, and between later ones. A full
+/// one counts twice at first. Past that most are closed or full, and more would only add to the load.
+const FIRST_REFUSALS: u16 = 8;
+const LATER_REFUSALS: u16 = 2;
+/// Each rest is twice as long as the last, from one round up to this.
+const LONGEST_REST: u64 = 4;
 
-/// The tries that a packet may make in its first round of trying, and in each later one. Past
-/// that the network is mostly closed, and more would only add to its load.
-const FIRST_TRIES: u16 = 16;
-const LATER_TRIES: u16 = 6;
-
-/// The full entries that a packet may meet before its first rest, and between later ones. A refusal
-/// costs an entry a third of what a packet does, so a full network must not be asked ever harder.
-const FIRST_BUSY: u16 = 4;
-const LATER_BUSY: u16 = 2;
-/// Each rest is a round longer than the last, up to this.
-const LONGEST_REST: u64 = 3;
+/// The times that a packet starts again at its first cascade, for a new epoch or a missed round.
+const RESTARTS: u8 = 2;
 
 /// Packets built in one call, so that a host of many phones keeps reading its sockets.
 const BUILT_AT_ONCE: usize = 256;
@@ -49,6 +42,8 @@ pub struct Flights {
     open: HashMap<Slot, Flight>,
     /// Each names the try that is due then, unless it has been made.
     timers: Timers<TryId>,
+    /// Tries that a door has welcomed, and whose packets are yet to be built.
+    welcomed: VecDeque<(TryId, Key, BatchId, Roster)>,
     orders: BTreeMap<(Round, Epoch), Order>,
 }
 
@@ -58,18 +53,26 @@ pub struct Flight {
     /// An answer has come, or time has run out.
     pub landed: bool,
     pub confirmed: bool,
-    /// Whether an entry signed for the first try.
-    pub first_accepted: bool,
-    lane: u32,
-    /// The place in the lane's order of the next try.
+    /// Whether an entry signed for a try that carried the payload.
+    pub cargo_accepted: bool,
+    cohort: Cohort,
+    /// The place in the cohort's order of the next try, and the group whose order that is.
     step: usize,
+    spread: Option<u8>,
+    /// Why the last try was left. Running out of patience is a private reason.
+    left_for: Option<Setback>,
+    restarts: u8,
+    news: Option<Consensus>,
     made: u16,
+    /// The tries after which it has picked the next step.
+    moved: u16,
+    built: bool,
     unfinished: u16,
-    /// Full entries met since the last rest, and the rests so far.
-    busy: u16,
-    rests: u64,
-    /// The last try's round, and how many more may be made in it.
-    budget: (Round, u16),
+    /// The refusals since the last rest, and the rests so far.
+    refusals: u16,
+    rests: u32,
+    /// The last try's.
+    round: Round,
     /// The next try is not made before this, whatever earlier timers say.
     not_before: Steady,
 }
@@ -93,71 +96,74 @@ impl Flights {
     }
 
     pub fn wake(&self) -> Option<Steady> {
-        self.timers.wake()
+        if self.welcomed.len() >= BUILT_AT_ONCE {
+            Some(Steady::default())
+        } else {
+            self.timers.wake()
+        }
     }
 
-    pub fn begin(&mut self, slot: Slot, lane: u32, due: Steady, cargo: Cargo) {
+    pub fn begin(&mut self, slot: Slot, cohort: Cohort, due: Steady, cargo: Cargo) {
         let flight = Flight {
             due,
             cargo,
             landed: false,
             confirmed: false,
-            first_accepted: false,
-            lane,
+            cargo_accepted: false,
+            cohort,
             step: 0,
+            spread: None,
+            left_for: None,
+            restarts: 0,
+            news: None,
             made: 0,
+            moved: 0,
+            built: false,
             unfinished: 0,
-            busy: 0,
+            refusals: 0,
             rests: 0,
-            budget: (slot.round, 0),
+            round: slot.round,
             not_before: due,
         };
         self.open.insert(slot, flight);
         self.timers.set(due, TryId { slot, number: 0 });
     }
 
-    /// Gives a try that was accepted longer to be answered.
-    pub fn accepted(&mut self, id: TryId, (round, packets): (Round, u32), clock: &Clock) {
-        let Some(flight) = self.open.get_mut(&id.slot) else { return };
-        flight.first_accepted |= id.number == 0;
-        self.postpone(id, clock.at(round, ANSWERED_BY) + PER_THOUSAND * (packets / 1000));
+    pub fn welcomed(&mut self, id: TryId, key: Key, batch: BatchId, roster: Roster) {
+        self.welcomed.push_back((id, key, batch, roster));
     }
 
     /// Makes no further try before `until`, unless this one has a setback.
     pub fn postpone(&mut self, id: TryId, until: Steady) {
-        let waits = |flight: &Flight| flight.made == id.number + 1 && flight.not_before < until;
+        let waits = |one: &Flight| one.made == id.number + 1 && one.left_for.is_none();
         if self.open.get(&id.slot).is_some_and(waits) {
             self.retry_at(id.slot, until);
         }
     }
 
     /// Tries again, unless a later try is already out.
-    pub fn setback(&mut self, id: TryId, setback: Setback, clock: &Clock, io: &mut Io) {
+    pub fn setback(
+        &mut self,
+        id: TryId,
+        why: Setback,
+        news: Option<Consensus>,
+        clock: &Clock,
+        io: &mut Io,
+    ) {
         let now = io.now.steady;
-        let latest = |flight: &&mut Flight| flight.made == id.number + 1;
+        let latest = |one: &&mut Flight| one.made == id.number + 1 && one.left_for.is_none();
         let Some(flight) = self.open.get_mut(&id.slot).filter(latest) else { return };
-        let at = match setback {
-            Setback::Elsewhere => now,
+        flight.news = news.or(flight.news.take());
+        flight.left_for = Some(why);
+        flight.refusals += match why {
+            Setback::Busy if flight.rests == 0 => 2,
+            Setback::Missed | Setback::NewEpoch if flight.restarts < RESTARTS => 0,
+            _ => 1,
+        };
+        let at = match why {
             // Every phone that a full port left out learns of it at the same moment.
-            Setback::Unreached => {
-                flight.busy += 1;
-                now.max(some_time_in(flight.budget.0 + 1, clock, io))
-            }
-            Setback::Busy => {
-                flight.busy += 1;
-                now
-            }
-            // The cascade is not at fault, so the phone stays with its cohort. An entry that
-            // says so again is passed by.
-            Setback::Missed | Setback::NewEpoch if id.number > 0 => now,
-            Setback::NewEpoch => {
-                flight.step = 0;
-                now
-            }
-            Setback::Missed => {
-                flight.step = 0;
-                now.max(clock.at(flight.budget.0 + 1, 0))
-            }
+            Setback::Missed => now.max(early_in(flight.round + 1, clock, io)),
+            _ => now,
         };
         self.retry_at(id.slot, at);
     }
@@ -176,8 +182,8 @@ impl Flights {
         }
     }
 
-    /// Builds and sends the tries that are due. Returns the flights that ran out of time with no
-    /// try still open.
+    /// Begins the tries that are due, and builds the packets that doors are waiting for. Returns
+    /// the flights that have been given up with no try still open.
     pub fn poll(
         &mut self,
         view: &mut View,
@@ -185,111 +191,151 @@ impl Flights {
         tries: &mut Tries,
         io: &mut Io,
     ) -> Vec<(Slot, Flight)> {
+        self.build(view, tries, io);
         let now = io.now.steady;
         let round = open_round(view, clock, now);
-        let (mut leaving, mut expired) = (Vec::new(), Vec::new());
-        while leaving.len() < BUILT_AT_ONCE
-            && let Some(id) = self.timers.pop(now)
-        {
+        let mut expired = Vec::new();
+        while let Some(id) = self.timers.pop(now) {
             let Some(flight) = self.open.get_mut(&id.slot) else { continue };
             if flight.landed || flight.made != id.number || flight.not_before > now {
                 continue;
             }
-            if round >= id.slot.round + Params::DELIVERY_ROUNDS || round + 2 < id.slot.round {
+            let is_over =
+                round >= id.slot.round + Schedule::DELIVERY_ROUNDS || round + 2 < id.slot.round;
+            if is_over || flight.left_for == Some(Setback::Crowded) {
                 flight.landed = true;
                 if flight.unfinished == 0 {
                     expired.extend(self.open.remove_entry(&id.slot));
                 }
                 continue;
             }
-            match self.route(id.slot, view, clock, io) {
-                Ok(batch) => leaving.push((id, batch)),
-                Err(later) => self.retry_at(id.slot, later),
-            }
+            let next = self.route(id, view, clock, tries, io).unwrap_or_else(|later| later);
+            self.retry_at(id.slot, next);
         }
-        if let Some(roster) = view.running(round) {
-            self.send(&leaving, roster, view, clock, tries, io);
-        }
-        self.orders.retain(|(of, _), _| *of + Params::DELIVERY_ROUNDS >= round);
+        self.orders.retain(|(of, _), _| *of + Schedule::DELIVERY_ROUNDS >= round);
         expired
     }
 
-    /// Picks the batch for a flight's next try, or says when to ask again.
+    /// Begins a flight's next try, or doesn't yet. Either way it says when to look again.
     fn route(
         &mut self,
-        slot: Slot,
+        id: TryId,
         view: &mut View,
-        clock: &Clock,
-        io: &mut Io,
-    ) -> Result<BatchId, Steady> {
-        let now = io.now.steady;
-        let round = open_round(view, clock, now);
-        let flight = self.open.get_mut(&slot).expect("the caller has just seen it");
-        if flight.made > 0 && view.expects_directory(now) {
-            return Err(now + view.params().round() / 40);
-        }
-        let period = view.params().key_period(round);
-        let is_keyed = |mailbox: &MailboxId| view.keys.key(*mailbox, period).is_some();
-        let ready = |roster: &&Roster| {
-            flight.cargo.ready(flight.made, is_keyed, roster.mailbox_ids(), io.rng).is_some()
-        };
-        let Some(roster) = view.running(round).filter(ready) else {
-            return Err(early_in(round + 1, clock, io));
-        };
-        let most = if flight.rests == 0 { FIRST_BUSY } else { LATER_BUSY };
-        if usize::from(flight.busy) >= roster.cascades.len().clamp(1, most.into()) {
-            (flight.busy, flight.rests) = (0, flight.rests + 1);
-            return Err(some_time_in(round + flight.rests.min(LONGEST_REST), clock, io));
-        }
-        if flight.made == 0 || flight.budget.0 != round {
-            let most = if flight.made <= 2 { FIRST_TRIES } else { LATER_TRIES };
-            // One more than there are cascades allows for the try that learns of a new epoch.
-            let cascades = u16::try_from(roster.cascades.len() + 1).unwrap_or(u16::MAX);
-            flight.budget = (round, most.min(cascades));
-        }
-        let Some(left) = flight.budget.1.checked_sub(1) else {
-            view.doubt();
-            return Err(early_in(round + 1, clock, io));
-        };
-        let order = self.orders.entry((slot.round, roster.epoch));
-        let order = order.or_insert_with(|| Order::new(roster, slot.round));
-        let batch = roster.batch(order.cascade(flight.lane, flight.step), round);
-        flight.budget.1 = left;
-        flight.step += 1;
-        flight.made += 1;
-        flight.unfinished += 1;
-        self.retry_at(slot, clock.at(round, ACCEPTED_BY));
-        Ok(batch)
-    }
-
-    fn send(
-        &self,
-        leaving: &[(TryId, BatchId)],
-        roster: &Roster,
-        view: &View,
         clock: &Clock,
         tries: &mut Tries,
         io: &mut Io,
-    ) {
-        let describe = |(id, batch): &(TryId, BatchId)| {
-            let cargo = &self.open[&id.slot].cargo;
-            let key = view.keys.key(cargo.mailbox, view.params().key_period(batch.round));
-            let route = Route {
-                batch: *batch,
-                first: 0,
-                relays: &roster.cascades[usize::from(batch.cascade)],
-                mailboxes: roster.mailbox_count(),
-                mailbox: cargo.mailbox,
-                key: key.expect("the packet was routed with this key"),
-            };
-            (route, &cargo.payload[..])
-        };
-        let packets: Vec<_> = leaving.iter().map(describe).collect();
-        for ((id, _), sent) in
-            leaving.iter().zip(packet::build_all(&roster.params, &packets, io.rng))
-        {
-            tries.submit(*id, sent, roster, clock, io);
+    ) -> Result<Steady, Steady> {
+        let now = io.now.steady;
+        let round = open_round(view, clock, now);
+        let flight = self.open.get_mut(&id.slot).expect("the caller has just seen it");
+        if flight.made > 0 && view.expects_directory(now) {
+            return Err(now + view.params().round() / 40);
         }
+        let Some(roster) = view.running(round).filter(|_| !view.reachable().is_empty()).cloned()
+        else {
+            return Err(early_in(round + 1, clock, io));
+        };
+        let count = roster.cascades.len();
+        let most = if flight.rests == 0 { FIRST_REFUSALS } else { LATER_REFUSALS };
+        let weight =
+            if flight.left_for == Some(Setback::Busy) && flight.rests == 0 { 2 } else { 1 };
+        if flight.refusals >= most.min(weight * count.min(most.into()) as u16) {
+            return Err(flight.rest(round, clock, io));
+        }
+        let group = flight.cohort.group(&roster.params);
+        if flight.made > flight.moved {
+            flight.move_on(group);
+        }
+        let order = self.orders.entry((id.slot.round, roster.epoch));
+        let order = order.or_insert_with(|| Order::new(&roster, id.slot.round));
+        let (lane, spread) = (flight.cohort.lane, flight.spread.unwrap_or(0));
+        let cascade = |step| order.cascade(lane, spread, step);
+        let round_ms = roster.params.round_ms;
+        let news =
+            flight.news.as_ref().filter(|one| one.time_ms() / round_ms + LIFE_ROUNDS >= round.0);
+        let is_open = |step: &usize| {
+            *step == 0 || news.is_none_or(|one| !one.is_closed(roster.epoch, cascade(*step)))
+        };
+        let Some(step) = (flight.step..flight.step + count).find(is_open) else {
+            flight.news = None;
+            return Err(flight.rest(round, clock, io));
+        };
+        let batch = roster.batch(cascade(step), round);
+        (flight.step, flight.round, flight.left_for) = (step, round, None);
+        flight.made += 1;
+        flight.unfinished += 1;
+        tries.begin(id, (batch, group), &roster, clock, io);
+        Ok(clock.at(round, ACCEPTED_BY))
+    }
+
+    fn build(&mut self, view: &View, tries: &mut Tries, io: &mut Io) {
+        let mut leaving = Vec::new();
+        for (id, key, batch, roster) in
+            self.welcomed.drain(..self.welcomed.len().min(BUILT_AT_ONCE))
+        {
+            let Some(flight) = self.open.get_mut(&id.slot) else { continue };
+            let period = roster.params.key_period(batch.round);
+            let is_keyed = |mailbox: &MailboxId| view.keys.key(*mailbox, period).is_some();
+            // Relays can have one phone retry. A mailbox that then saw a payload twice, or in a batch
+            // that its cohort is not in, would know whose it was.
+            let is_complaint = flight.cargo.purpose == Purpose::Complaint;
+            if flight.built || batch.round != id.slot.round || is_complaint && flight.step > 0 {
+                flight.cargo.leave_behind(id.number);
+            }
+            flight.built = true;
+            match flight.cargo.ready(id.number, is_keyed, roster.mailbox_ids(), io.rng) {
+                Some(()) => leaving.push((id, key, batch, roster)),
+                None => tries.finish(key, None, io),
+            }
+        }
+        let describe = |(id, _, batch, roster): &'_ (TryId, Key, BatchId, Roster)| {
+            let cargo = &self.open[&id.slot].cargo;
+            let key = view.keys.key(cargo.mailbox, roster.params.key_period(batch.round));
+            (*batch, cargo, key.expect("the cargo was readied with this key"))
+        };
+        let mut packets = Vec::new();
+        for one in &leaving {
+            let ((batch, cargo, key), roster) = (describe(one), &one.3);
+            let (relays, mailboxes) =
+                (&roster.cascades[usize::from(batch.cascade)], roster.mailbox_count());
+            let route = Route { batch, first: 0, relays, mailboxes, mailbox: cargo.mailbox, key };
+            packets.push((route, &cargo.payload[..]));
+        }
+        for ((_, key, ..), sent) in
+            leaving.iter().zip(packet::build_all(view.params(), &packets, io.rng))
+        {
+            tries.submit(*key, sent, io);
+        }
+    }
+}
+
+impl Flight {
+    /// When to try again, after too many refusals.
+    fn rest(&mut self, round: Round, clock: &Clock, io: &mut Io) -> Steady {
+        let rounds = LONGEST_REST.min(1 << self.rests.min(8));
+        (self.refusals, self.rests) = (0, self.rests + 1);
+        early_in(round + rounds, clock, io)
+    }
+
+    /// Picks the next try's place in the order, by why the last one was left.
+    fn move_on(&mut self, group: u8) {
+        self.moved = self.made;
+        let why = *self.left_for.get_or_insert(Setback::Private);
+        // The cascade is not at fault, so the phone stays with its cohort.
+        if matches!(why, Setback::NewEpoch | Setback::Missed) && self.restarts < RESTARTS {
+            self.restarts += 1;
+            return;
+        }
+        let parts = self.news.as_ref().and_then(Consensus::parts).filter(|_| why != Setback::Busy);
+        if why != Setback::Public || parts.is_none() {
+            self.cargo.leave_behind(self.made);
+        }
+        // Each part goes its own way, so that no one cascade gets them all.
+        if self.spread.is_none() || why == Setback::Busy {
+            let groups = GROUPS / parts.unwrap_or(GROUPS);
+            self.spread = Some(group / groups * groups);
+        }
+        self.step += 1;
     }
 }
 
@@ -298,14 +344,7 @@ fn early_in(round: Round, clock: &Clock, io: &mut Io) -> Steady {
     clock.at(round, io.rng.random_range(0..50))
 }
 
-/// A random moment in `round`, spread as widely as leaves time to make its batch.
-fn some_time_in(round: Round, clock: &Clock, io: &mut Io) -> Steady {
-    let start = clock.at(round, 0);
-    start + (clock.at(round, 85) - start).mul_f32(io.rng.random())
-}
-
-/// The first round whose batch a packet that leaves now can safely make. Entries take packets
-/// for the next round too.
+/// The first round whose batch a packet that leaves now can safely make.
 fn open_round(view: &View, clock: &Clock, now: Steady) -> Round {
-    clock.round(now + view.params().round() / 16)
+    clock.round(now + view.params().round() / 8)
 }

@@ -8,6 +8,7 @@
 //! packet. The modules that make calls (`view`, `flight`, `tries`, `inquiry`) never read a payload
 //! or open an answer, and those that do (`mail`, `complaint`) only ever fill the next slot.
 
+mod bulletins;
 mod calendar;
 mod cargo;
 mod clock;

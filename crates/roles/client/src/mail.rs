@@ -61,6 +61,10 @@ struct Kept {
     again: Round,
 }
 
+/// A fragment that relays keep from its mailbox costs one slot, this many times in a row. After that
+/// it backs off, since a mailbox could be failing it in order to see it again.
+const FREE_MISSES: u8 = 4;
+
 /// When something may next take a slot.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Turn {
@@ -70,6 +74,9 @@ struct Turn {
     quick: u8,
     #[borsh(skip)]
     out: bool,
+    /// The fragments in a row that got no answer at all.
+    #[borsh(skip)]
+    unanswered: u8,
 }
 
 /// What one call on a phone's mail needs.
@@ -296,7 +303,7 @@ impl Mail {
         match purpose {
             Purpose::Fragment { thread: id, number, index } => {
                 if let Some(thread) = self.threads.get_mut(&id) {
-                    thread.settle_fragment(id, number, index, answer == Some(Answer::Stored), cx);
+                    thread.settle_fragment(id, number, index, answer, cx);
                 }
             }
             Purpose::Poll(id) => {
@@ -331,11 +338,15 @@ impl Thread {
         id: ThreadId,
         number: u32,
         index: u16,
-        stored: bool,
+        answer: Option<Answer>,
         cx: &mut Context,
     ) {
+        let stored = answer == Some(Answer::Stored);
         if stored {
             self.resend = Turn { quick: self.resend.quick, ..Turn::default() };
+        } else if answer.is_none() && self.resend.unanswered < FREE_MISSES {
+            self.resend.unanswered += 1;
+            (self.resend.due, self.resend.out) = (cx.round, false);
         } else {
             self.resend.back_off(cx);
         }

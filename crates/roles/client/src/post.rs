@@ -74,7 +74,7 @@ impl Post {
         match std::mem::replace(&mut flight.cargo.purpose, Purpose::Cover) {
             Purpose::Cover => {}
             Purpose::Complaint => {
-                let accepted = flight.first_accepted;
+                let accepted = flight.cargo_accepted;
                 self.with_complaints(cx.phone, |held| held.settle(answer(), accepted, cx));
             }
             purpose => {

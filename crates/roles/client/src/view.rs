@@ -10,12 +10,13 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, CallId, Duration, Io, Rng, Steady};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Bundle, Certified, Epoch, HOPS, KeyRing, MailboxId, Network, NewsroomCard, Params, Roster,
-    Round,
+    Bulletin, Bundle, Certified, Epoch, HOPS, KeyRing, MailboxId, Network, NewsroomCard, Params,
+    Roster, Round, Signed,
 };
 use lanternwire_store::snapshot;
 use rand::seq::{SliceRandom, index};
 
+use crate::bulletins::{Bulletins, Consensus, LIFE_ROUNDS};
 use crate::clock::{Clock, SleepWatch, Survey};
 use crate::errand::Errands;
 use crate::{Event, Refused};
@@ -50,6 +51,7 @@ pub struct View {
     keys_digest: [u8; 8],
     /// How many statuses in a row have named another key ring.
     other_keys: u32,
+    bulletins: Bulletins,
     errands: Errands<Need>,
     survey: Option<Survey>,
     sleep: SleepWatch,
@@ -110,6 +112,7 @@ impl View {
             stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten(),
             keys_digest: [0; 8],
             other_keys: 0,
+            bulletins: Bulletins::default(),
             errands: Errands::new(first_call),
             survey: None,
             sleep: SleepWatch::default(),
@@ -175,6 +178,17 @@ impl View {
         let all = cascades.len() * HOPS;
         let address = |at: usize| cascades[at / HOPS][at % HOPS].endpoint.public();
         index::sample(rng, all, count.min(all)).into_iter().map(address).collect()
+    }
+
+    /// What a door's bulletins say, unless they are forged or out of date.
+    pub fn fresh_bulletins(
+        &mut self,
+        shown: Vec<Signed<Bulletin>>,
+        now: Steady,
+    ) -> Option<Consensus> {
+        let (roster, round) = (self.rosters.back()?, self.clock?.round(now));
+        let news = self.bulletins.check(shown, roster, self.network.some_honest())?;
+        (news.time_ms() / roster.params.round_ms + LIFE_ROUNDS >= round.0).then_some(news)
     }
 
     /// Takes a server's status as a reason to ask others, and as nothing more.

@@ -164,10 +164,9 @@ impl Follower {
     ) -> BTreeSet<NodeId> {
         let mut neighbours = BTreeSet::new();
         for roster in rosters {
-            if let Some((index, hop)) = roster.place_of(self.me) {
+            if let Some((index, _)) = roster.place_of(self.me) {
                 let cascade = &roster.cascades[usize::from(index)];
-                let beside = hop.previous().into_iter().chain(hop.next());
-                neighbours.extend(beside.map(|hop| cascade[hop.index()].id));
+                neighbours.extend(cascade.iter().map(|relay| relay.id).filter(|id| *id != self.me));
             }
         }
         neighbours

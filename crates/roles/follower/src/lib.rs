@@ -4,6 +4,7 @@
 //! and believes only what is signed, or what enough witnesses say to include an honest one. With
 //! no witness in reach it goes on with what it holds.
 
+mod bulletins;
 mod clock;
 mod confirmed;
 mod exchange;
@@ -50,6 +51,7 @@ pub struct Follower {
     /// Peers that the role admits besides those in the directories.
     others: Vec<Peer>,
     heard: BTreeMap<NodeId, Heard>,
+    bulletins: bulletins::Selection,
     /// Costly messages taken from each peer since the last ping.
     spent: BTreeMap<NodeId, u8>,
     next_ping: Steady,
@@ -87,6 +89,7 @@ impl Follower {
             descriptor: None,
             others: Vec::new(),
             heard: BTreeMap::new(),
+            bulletins: Default::default(),
             spent: BTreeMap::new(),
             next_ping: io.now.steady,
             next_key_fetch: io.now.steady,
@@ -228,7 +231,7 @@ impl Follower {
         believed.max_by_key(votes).unwrap_or_default()
     }
 
-    /// A witness's reply to a ping, less `closed` and `standing`.
+    /// A witness's reply to a ping, less `closed`, `standing` and `bulletin`.
     pub fn pong(&mut self, from: NodeId, ping: &Ping, now: Now) -> Pong {
         let is_placed = !self.clock.is_locked() && self.last_placed().contains(&from);
         if let Some(time) = ping.time.filter(|_| is_placed) {

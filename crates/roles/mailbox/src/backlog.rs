@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round, Slice, bulk};
+use lanternwire_protocol::{BatchId, HOPS, Params, Round, Slice, bulk};
 
-use crate::intake::is_timely;
+use crate::intake::{is_timely, may_bring};
 
 /// The slices that one sender may have waiting. More are ignored.
 const MAX_EACH: usize = 64;
@@ -61,10 +61,8 @@ impl Backlog {
     pub fn offer(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, now: Now) {
         let timely = is_timely(slice.receipt.body.batch.round, follower.round(now));
         let roster = follower.roster(slice.receipt.body.batch.epoch);
-        let entitled = roster.is_none_or(|roster| {
-            let exit = roster.relay(&slice.receipt.body.batch, Hop::EXIT);
-            exit.is_ok_and(|exit| exit.id == from) || follower.newest().is_witness(from)
-        });
+        let batch = &slice.receipt.body.batch;
+        let entitled = roster.is_none_or(|roster| may_bring(from, batch, roster, follower));
         let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
         let new = Waiting { from, slice, since: now.awake, known: roster.is_some() };
         let admitted = timely && entitled && short && self.admit(new);
@@ -109,8 +107,9 @@ impl Backlog {
     /// have had the least go first, so that one exit can't keep the others out.
     pub fn next(&mut self, now: Awake, openable: impl Fn(&BatchId) -> bool) -> Option<Waiting> {
         let rank = |one: &Waiting| {
-            let BatchId { cascade, round, .. } = one.slice.receipt.body.batch;
-            let claimed = self.claimed.iter().any(|all| all.contains(&(cascade, round)));
+            let batch = one.slice.receipt.body.batch;
+            let claimed =
+                self.claimed.iter().any(|all| all.contains(&(batch.strand(), batch.round)));
             let passed_on = now - one.since > self.nudge();
             (claimed, one.is_carried(), passed_on, self.taken.get(&one.from), Reverse(one.since))
         };
@@ -176,7 +175,7 @@ mod tests {
         let (exit, tree) = (Identity::from_seed([cascade; 32]), Tree::new(Vec::new()));
         let receipt = Receipt {
             batch: BatchId { cascade: cascade.into(), round: Round(round), ..BatchId::default() },
-            hop: Hop::EXIT,
+            hop: lanternwire_protocol::Hop::EXIT,
             boot: Default::default(),
             mix_key: Default::default(),
             mailboxes: 1,

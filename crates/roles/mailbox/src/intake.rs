@@ -12,7 +12,8 @@ use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::{self, Peeled};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Params, Round, Signed, Slice, codec,
+    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Params, Roster, Round, Signed, Slice,
+    codec,
 };
 
 use crate::dated::DatedKeys;
@@ -60,7 +61,7 @@ impl Intake {
         Self { identity, deliveries: BTreeMap::new(), by_age: VecDeque::new(), remembered: 0 }
     }
 
-    /// Checks and opens a slice from its exit or a witness, has `answer` answer each payload, and
+    /// Checks and opens a slice from one of its cascade or a witness, has `answer` answer each payload, and
     /// signs for the answers. The caller sends the message once what it promised is true.
     pub fn take(
         &mut self,
@@ -129,6 +130,17 @@ pub(crate) fn is_timely(slice: Round, now: Round) -> bool {
 }
 
 /// Returns the commitment to the slice's own digests. Cheap checks come first.
+/// A slice comes from its exit, by way of another relay of its cascade, or by way of a witness.
+pub(crate) fn may_bring(
+    from: NodeId,
+    batch: &BatchId,
+    roster: &Roster,
+    follower: &Follower,
+) -> bool {
+    roster.cascade(batch).is_ok_and(|relays| relays.iter().any(|relay| relay.id == from))
+        || follower.newest().is_witness(from)
+}
+
 fn check(
     from: NodeId,
     slice: &Slice,
@@ -144,7 +156,7 @@ fn check(
     let roster = follower.roster(receipt.batch.epoch).ok_or(BadSlice::UnknownEpoch)?;
     let shaped = receipt.hop == Hop::EXIT
         && slice.mailbox == keys.mailbox()
-        && (from == slice.receipt.signer || follower.newest().is_witness(from))
+        && may_bring(from, &receipt.batch, roster, follower)
         && packets.len() <= params.max_packets(HOPS)
         && slice.packets.len().is_multiple_of(packet::packet_len(params, HOPS));
     if !shaped || roster.check(&slice.receipt).is_err() {

@@ -82,7 +82,7 @@ impl Replica {
     }
 
     fn commit(&mut self, records: Vec<Record>, owed: Vec<Owed>, io: &mut Io) {
-        let batches = owed.iter().map(|one| (one.slice.0.cascade, one.slice.0.round));
+        let batches = owed.iter().map(|one| (one.slice.0.strand(), one.slice.0.round));
         let opened = Talk::Opened(batches.collect()).encode(&self.params, 0);
         self.peers.iter().for_each(|one| io.send(one.peer, opened.clone()));
         let id = io.rng.random();

@@ -53,7 +53,7 @@ pub enum Talk {
         dated: Vec<DatedKey>,
         papers: Box<Papers>,
     },
-    /// One replica to its peers: "I have opened these cascades' slices of these rounds."
+    /// One replica to its peers: "I have opened the slices of these batches." Each is a strand and a round.
     Opened(Vec<(u16, Round)>),
 }
 

@@ -4,13 +4,14 @@ use lanternwire_evidence::{BadTrail, List};
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, Delivery, Evidence, Hop, MailboxId, Progress, Reason, Round, Signed, codec,
+    Answers, BatchId, Delivery, Evidence, Hop, MailboxId, Progress, Reason, Return, Signed, codec,
 };
 use lanternwire_signer::{AnswerSet, Sealed};
 
+use crate::entry::Ending;
 use crate::held::BatchState;
 use crate::node::Cx;
-use crate::placement::Placement;
+use crate::placement::{Placement, Position};
 use crate::timers::Watch;
 
 /// What an exit has in place of a successor's return.
@@ -22,15 +23,17 @@ pub struct Gathered {
 impl Placement {
     /// Passes receipts upstream as they come, so that every hop knows where a batch stands.
     pub fn take_progress(&mut self, progress: Progress, cx: &mut Cx) {
-        let Some(round) = progress.receipts.first().map(|one| one.0.body.batch.round) else {
-            return;
-        };
-        let Some(held) = self.batches.get_mut(&round) else { return };
+        let Some(batch) = progress.receipts.first().map(|one| one.0.body.batch) else { return };
+        let upstream = self.place.hop.previous().map(|previous| self.way(previous, batch));
+        let Some(held) = self.batches.get_mut(&batch) else { return };
         let before = held.chain.receipts().len();
         let taken = held.chain.take_progress(progress).map(drop);
         if let Some(first) = held.chain.receipts().get(before).map(|new| new.body.hop) {
             let sent = held.sent;
-            self.entry.throttle.heard(round, &self.place.roster.params, cx.io.now.awake);
+            let (params, known) = (&self.place.roster.params, &mut cx.node.experience);
+            for _ in before..held.chain.receipts().len() {
+                self.pace.crossed(&batch, params, known, cx.io.now.awake);
+            }
             if let Some(wait) = held.wait() {
                 (wait.watch, wait.overdue) = (Watch::default(), false);
             }
@@ -38,13 +41,13 @@ impl Placement {
             if held.chain.receipts().len() > self.place.hop.index() + 2 {
                 held.onward = None;
             }
-            if let Some(previous) = self.place.previous() {
+            if let Some(previous) = upstream {
                 let news = Message::Progress(held.chain.progress_from(first));
                 self.place.carry(previous, codec::encode(&news), cx);
             }
             if held.stall().is_some() {
                 held.save_soon(cx);
-                self.examine_loops(round, &[], cx);
+                self.examine_loops(batch, &[], cx);
             }
             // Links carry batches one after another. A hostile hop that releases several at once
             // must not make an honest hop blame the next for the time that they spend in line.
@@ -56,15 +59,15 @@ impl Placement {
                     wait.watch = Watch::default();
                 }
             }
-            self.weigh_stalls(round, cx);
+            self.weigh_stalls(batch, cx);
         }
         self.report(taken, cx);
     }
 
     pub fn take_answers(&mut self, answers: Answers, cx: &mut Cx) {
         let Some(last) = answers.back.returns.last() else { return };
-        let round = last.body.batch.round;
-        let Some(held) = self.batches.get_mut(&round) else { return };
+        let batch = last.body.batch;
+        let Some(held) = self.batches.get_mut(&batch) else { return };
         if Some(last.body.hop) != self.place.hop.next() {
             return;
         }
@@ -79,33 +82,34 @@ impl Placement {
             held.chain.take_listed_answers(answers.back, set.list().clone()).map(|_| set)
         });
         match taken {
-            Ok(set) => self.send_back(round, &set, None, cx),
+            Ok(set) => self.send_back(batch, &set, None, cx),
             Err(bad) => self.report(Err(bad), cx),
         }
     }
 
     pub fn send_back(
         &mut self,
-        round: Round,
+        batch: BatchId,
         answers: &AnswerSet,
         exit: Option<Gathered>,
         cx: &mut Cx,
     ) {
-        if let Err(reason) = self.seal(round, answers, exit, cx) {
-            self.refuse(round, reason, cx);
+        if let Err(reason) = self.seal(batch, answers, exit, cx) {
+            self.refuse(batch, reason, cx);
         }
-        self.examine_loops(round, answers.bytes(), cx);
+        self.examine_loops(batch, answers.bytes(), cx);
     }
 
     fn seal(
         &mut self,
-        round: Round,
+        batch: BatchId,
         answers: &AnswerSet,
         exit: Option<Gathered>,
         cx: &mut Cx,
     ) -> Result<(), Reason> {
         let (place, hop) = (&self.place, self.place.hop);
-        let held = self.batches.get_mut(&round).ok_or(Reason::Restarted)?;
+        let upstream = hop.previous().map(|previous| self.way(previous, batch));
+        let held = self.batches.get_mut(&batch).ok_or(Reason::Restarted)?;
         let pending = held.pending.take().ok_or(Reason::Restarted)?;
         let grounds = match (&exit, hop.next().and_then(|next| held.chain.returned(next))) {
             (Some(exit), _) => (Delivery::digest_all(&exit.deliveries), exit.failed.clone()),
@@ -123,25 +127,46 @@ impl Placement {
         };
         pushed.map_err(|_| Reason::Invalid)?;
 
+        let (was_clean, was_doubted) = (held.is_waiting(), held.is_doubted());
         (held.state, held.onward) = (BatchState::Returned(cx.round, None), None);
         held.save_soon(cx);
-        if let Some(previous) = place.previous() {
+        if let Some(previous) = upstream {
             let message = codec::encode(&Message::Answers(held.chain.answers_from(hop, sealed)));
             held.state = BatchState::Returned(cx.round, Some(message.clone()));
             place.carry(previous, message, cx);
         } else {
-            if let Some(audience) = &mut held.audience {
-                let outage =
-                    held.chain.returned(Hop::EXIT).filter(|one| !one.body.failed.is_empty());
-                audience.answer((returned.clone(), outage.cloned()), tree, sealed, cx);
-            }
-            self.entry_returned(returned.clone(), cx);
+            let exit = held.chain.returned(Hop::EXIT).filter(|one| !one.body.failed.is_empty());
+            let returns = Box::new((Signed::clone(&returned), exit.cloned()));
+            let ending = Ending::Answers(returns, tree, sealed);
+            self.tell(&batch, |audience, status, out| audience.end(ending, status, out), cx);
+        }
+        self.pace.returned(&batch, &mut cx.node.experience, cx.io.now.awake);
+        if was_clean {
+            self.carried(&returned, was_doubted, cx);
         }
         Ok(())
     }
 
-    pub fn examine_loops(&mut self, round: Round, answers: &[u8], cx: &mut Cx) {
-        let Some(held) = self.batches.get(&round) else { return };
+    /// A batch has come back with no word against it.
+    fn carried(&mut self, returned: &Signed<Return>, was_doubted: bool, cx: &mut Cx) {
+        let (BatchId { round, part, .. }, was_closed) =
+            (returned.body.batch, self.gate.ground().is_some());
+        self.gate.returned(round);
+        let Position::Entry(entry) = &mut self.position else { return };
+        if was_doubted && part + 1 == self.door.parts(round).unwrap_or(0) {
+            entry.was_wrong();
+        }
+        if self.gate.ground().is_none() && entry.opening.drained(cx.round).is_none() {
+            entry.opening.carried(cx.round);
+            if std::mem::take(&mut entry.tell_witnesses) || was_closed {
+                let message = Message::Evidence(Evidence::Return(Box::new(returned.clone())));
+                cx.node.follower.tell_witnesses(&message, cx.io);
+            }
+        }
+    }
+
+    pub fn examine_loops(&mut self, batch: BatchId, answers: &[u8], cx: &mut Cx) {
+        let Some(held) = self.batches.get(&batch) else { return };
         for proof in held.loops.examine(&held.chain, answers) {
             self.accuse(Evidence::Proof(proof), cx);
         }

@@ -5,7 +5,7 @@
 
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{Batch, Receipt, Round, Schedule, bulk};
+use lanternwire_protocol::{Batch, BatchId, Receipt, Round, Schedule, bulk};
 use lanternwire_signer::{Input, Pile};
 
 use crate::forward::is_current;
@@ -17,8 +17,8 @@ const RUN: usize = 512;
 /// A placement's one half-peeled batch.
 #[derive(Default)]
 pub struct Early {
-    /// The newest round begun. Each is begun once, so a neighbour can't have junk peeled for ever.
-    round: Option<Round>,
+    /// The newest batch begun. Each is begun once, so a neighbour can't have junk peeled for ever.
+    batch: Option<BatchId>,
     work: Option<Work>,
 }
 
@@ -70,31 +70,31 @@ impl Early {
         (len, size): (usize, usize),
         cx: &Cx,
     ) -> Option<Work> {
-        let (round, count) = (sender.batch.round, sender.output.count as usize);
+        let (batch, count) = (sender.batch, sender.output.count as usize);
         let wanted = place.carries(&sender.batch)
             && count <= place.roster.params.max_packets(place.hop.index())
-            && self.round < Some(round)
-            && is_current(round, cx);
+            && self.batch < Some(batch)
+            && is_current(batch.round, cx);
         // The packets are the message's tail.
         let start = wanted.then(|| len.checked_sub(count * size))??;
-        self.round = Some(round);
+        self.batch = Some(batch);
         Some(Work {
             next: 0,
             start,
             carry: Vec::new(),
-            pile: cx.node.signer.pile(place.layer(round))?,
+            pile: cx.node.signer.pile(place.layer(batch))?,
         })
     }
 
     /// The batch's packets, if all of this very batch came in pieces.
-    pub fn finish(&mut self, round: Round, batch: &Batch) -> Option<Input> {
-        let input = self.work.take_if(|_| self.round == Some(round))?.pile.close();
+    pub fn finish(&mut self, id: BatchId, batch: &Batch) -> Option<Input> {
+        let input = self.work.take_if(|_| self.batch == Some(id))?.pile.close();
         (batch.receipts.last()?.body.output == input.tree().commitment()).then_some(input)
     }
 
     /// Lets go of a batch that can no longer be taken.
     pub fn tidy(&mut self, place: &Place, now: Round) {
-        if self.round.is_some_and(|round| now > Schedule::last_round(round, place.hop.index())) {
+        if self.batch.is_some_and(|one| now > Schedule::last_round(one.round, place.hop.index())) {
             self.work = None;
         }
     }

@@ -1,4 +1,4 @@
-//! Bulky data, one file a batch: an entry's packets, every hop's trail, and stalled cargo.
+//! Bulky data, one file a batch: an entry's packets, every hop's trail, and what is stuck.
 //!
 //! The files have no checksum, because a signed receipt commits to all that they hold.
 
@@ -13,14 +13,15 @@ const WRITE_BYTES: usize = 256 << 10;
 
 pub struct BatchFiles {
     kind: &'static str,
-    held: BTreeSet<(Round, Epoch)>,
+    held: BTreeSet<Key>,
 }
 
 impl BatchFiles {
     pub fn open(kind: &'static str, files: &[String]) -> Self {
         let parse = |file: &String| {
             let (round, epoch) = file.strip_prefix(kind)?.strip_prefix('-')?.split_once('-')?;
-            Some((Round(round.parse().ok()?), Epoch(epoch.parse().ok()?)))
+            let (epoch, part) = epoch.split_once('-').unwrap_or((epoch, "0"));
+            Some((Round(round.parse().ok()?), Epoch(epoch.parse().ok()?), part.parse().ok()?))
         };
         Self { kind, held: files.iter().filter_map(parse).collect() }
     }
@@ -90,12 +91,17 @@ impl BatchFiles {
         self.held.len()
     }
 
-    fn name(&self, (round, epoch): (Round, Epoch)) -> String {
-        format!("{}-{round}-{epoch}", self.kind)
+    fn name(&self, (round, epoch, part): Key) -> String {
+        match part {
+            0 => format!("{}-{round}-{epoch}", self.kind),
+            _ => format!("{}-{round}-{epoch}-{part}", self.kind),
+        }
     }
 }
 
-/// A relay has one place in an epoch, so these two name a batch.
-fn key(batch: &BatchId) -> (Round, Epoch) {
-    (batch.round, batch.epoch)
+/// A relay has one place in an epoch, so a round, an epoch and a part name a batch.
+type Key = (Round, Epoch, u8);
+
+fn key(batch: &BatchId) -> Key {
+    (batch.round, batch.epoch, batch.part)
 }

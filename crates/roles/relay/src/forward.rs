@@ -1,6 +1,6 @@
 //! The way out: check a batch, mix it, sign and sync the receipt, and only then send anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::{BadTrail, Chain, List, accused};
@@ -8,39 +8,40 @@ use lanternwire_machine::{Bytes, Duration, NodeId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Batch, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Schedule, Signed, bulk, codec,
+    Batch, BatchId, Epoch, Evidence, Hop, Owed, Reason, Receipt, Round, Schedule, Signed, bulk,
+    codec,
 };
 use lanternwire_signer::{Input, Output};
 
-use crate::cargo::Cargo;
-use crate::gate::Cause;
+use crate::bridge::Way;
 use crate::held::{HeldBatch, is_overdue};
 use crate::loops::Loops;
 use crate::node::Cx;
-use crate::placement::Placement;
+use crate::placement::{Placement, Position};
+use crate::stowage::Goods;
 
 /// A checked batch, and what came with it.
 pub struct Arrival {
     /// The earlier hops' receipts. Empty at the entry.
     pub chain: Chain,
     pub input: Input,
-    pub probe: bool,
+    pub escort: Option<NodeId>,
     /// The packets as they came. The output is a little shorter, and takes their memory.
     pub spent: Bytes,
 }
 
 impl Placement {
-    pub fn take_batch(&mut self, from: NodeId, batch: Batch, cx: &mut Cx) {
+    pub fn take_batch(&mut self, from: Way, batch: Batch, cx: &mut Cx) {
         let link = self.place.hop.index();
         let Some(id) = batch.receipts.first().map(|first| first.body.batch) else { return };
         let round = id.round;
         if batch.receipts.len() != link || !is_current(round, cx) {
             return;
         }
-        if let Some(held) = self.batches.get(&round) {
+        if let Some(held) = self.batches.get(&id) {
             let fork = batch.receipts.iter().try_for_each(|one| held.chain.compare_receipt(one));
             self.report(fork, cx);
-            return self.produce_held(from, round, Owed::Receipt, cx);
+            return self.produce_held(from, id, Owed::Receipt, cx);
         }
         let page = cx.page(&id);
         // Only a batch that a restart interrupted is mixed twice.
@@ -55,10 +56,10 @@ impl Placement {
             (None, Some(refusal)) => return cx.show(from, Evidence::Refusal(refusal.clone())),
             (None, None) => {}
         }
-        let neighbour = self.place.previous() == Some(from);
+        let neighbour = self.place.previous() == Some(from.hand());
         let (roster, len) = (&self.place.roster, packet_len(&self.place.roster.params, link));
-        let mut input = self.early.finish(round, &batch).or_else(|| {
-            let mut pile = cx.node.signer.pile(self.place.layer(round))?;
+        let mut input = self.early.finish(id, &batch).or_else(|| {
+            let mut pile = cx.node.signer.pile(self.place.layer(id))?;
             let fits = batch.packets.len() / len <= roster.params.max_packets(link);
             let packets = batch.packets.chunks(len).filter(|_| fits);
             packets.for_each(|packet| _ = pile.add(batch.packets.slice_ref(packet)));
@@ -77,61 +78,66 @@ impl Placement {
             Ok(chain) => chain,
             // A refusal cuts the link to the previous hop, so only that hop can earn one with junk.
             Err(bad) if !neighbour => return self.report(Err(bad), cx),
-            Err(BadTrail::TooLarge(_)) => return self.refuse(round, Reason::TooLarge, cx),
-            Err(_) => return self.refuse(round, Reason::Invalid, cx),
+            Err(BadTrail::TooLarge(_)) => return self.refuse(id, Reason::TooLarge, cx),
+            Err(_) => return self.refuse(id, Reason::Invalid, cx),
         };
-        self.expect_after(round, batch.probe || !neighbour);
-        let reason = page.receipt.is_none().then(|| self.objection(round, cx)).flatten();
+        // A hop that is still sending hasn't heard, or has chosen not to.
+        if let Some((_, proof)) = &self.gate.lie {
+            self.gate.warned.get_or_insert(round);
+            self.place.previous().into_iter().for_each(|previous| cx.send(previous, proof));
+        }
+        let of_round = self.batches.iter().filter(|(other, _)| other.round == round);
+        let packets = entered(of_round.map(|(_, held)| &held.chain).chain([&chain]));
+        let too_large = (packets > roster.params.max_packets(0)).then_some(Reason::TooLarge);
+        let reason = page.receipt.is_none().then(|| self.objection(id, cx).or(too_large)).flatten();
         let (None, Some(input)) = (reason, input.take()) else {
-            return self.refuse(round, reason.unwrap_or(Reason::NoMixKey), cx);
+            return self.refuse(id, reason.unwrap_or(Reason::NoMixKey), cx);
         };
-        let probe = batch.probe;
+        let escort = from.through.map(|through| through.server).filter(|id| cx.is_witness(*id));
         drop((batch.receipts, batch.lists));
         // An exit's slices each need memory of their own.
         let spent = self.place.next().and(Some(batch.packets)).unwrap_or_default();
-        if let Err(reason) = self.pass_on(Arrival { chain, input, probe, spent }, cx) {
-            self.refuse(round, reason, cx);
-        }
-        // An entry that is still sending hasn't heard, or has chosen not to.
-        if let Some(closure) = self.gate.closure.as_ref().filter(|one| one.cause == Cause::Lie) {
-            cx.send(from, &closure.ground);
+        if let Err(reason) = self.pass_on(Arrival { chain, input, escort, spent }, cx) {
+            self.refuse(id, reason, cx);
         }
     }
 
-    /// Why this relay won't sign a new receipt for `round`, if it won't.
-    pub fn objection(&self, round: Round, cx: &Cx) -> Option<Reason> {
-        let link = self.place.hop.index();
+    /// Why this relay won't sign a new receipt for `batch`, if it won't.
+    pub fn objection(&self, batch: BatchId, cx: &Cx) -> Option<Reason> {
+        let (link, round) = (self.place.hop.index(), batch.round);
         // Each hop allows more than the one before, so that only the first honest hop after a
         // hostile one ever refuses.
         let most = usize::from(self.place.roster.params.max_in_flight) + 2 + link;
         // A cascade goes on after a proof only if its entry is hostile too. An entry gets a round
         // to hear of the proof, unless it is the liar.
-        let defied = self.gate.closure.as_ref().is_some_and(|closure| {
-            let Message::Evidence(Evidence::Proof(proof)) = &closure.ground else { return false };
-            let is_entry = accused(proof).0 == self.place.relays()[0].id;
-            round >= closure.from + link.saturating_sub(is_entry.into()) as u64
+        let defied = self.gate.lie.as_ref().is_some_and(|(heard, ground)| {
+            let Message::Evidence(Evidence::Proof(proof)) = ground else { return false };
+            let is_entry = accused(proof).0 == self.place.relay(Hop::ENTRY);
+            // The hop before may have forgotten it in a restart.
+            let heard = self.gate.warned.filter(|_| link > 1).unwrap_or(*heard).max(*heard);
+            round >= heard + link.saturating_sub(is_entry.into()) as u64
         });
         let reasons = [
             (!self.has_key, Reason::NoMixKey),
             (cx.node.began_before_start(round), Reason::Restarted),
             (!self.is_in_time(round, cx), Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
-            (self.in_flight() >= most, Reason::Busy),
+            (self.rounds_in_flight() > most, Reason::Busy),
             (defied, Reason::Invalid),
         ];
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }
 
-    pub fn in_flight(&self) -> usize {
-        self.batches.values().filter(|held| held.is_waiting()).count()
+    pub fn rounds_in_flight(&self) -> usize {
+        let waiting = self.batches.iter().filter(|(_, held)| held.is_waiting());
+        waiting.map(|(batch, _)| batch.round).collect::<BTreeSet<_>>().len()
     }
 
     /// Every hop counts the entry's packets, and has no more batches out than the hop before it.
     /// So no hop allows a batch more time than those upstream do.
     fn transit(&self, new: &Chain) -> Duration {
         let ahead = self.batches.values().filter(|one| one.is_waiting()).map(|one| &one.chain);
-        let packets: usize =
-            ahead.chain([new]).filter_map(|one| one.packets(0)).map(<[_]>::len).sum();
+        let packets = entered(ahead.chain([new]));
         let params = &self.place.roster.params;
         params.schedule().transit(packets * packet_len(params, 0))
     }
@@ -143,7 +149,7 @@ impl Placement {
     /// Mixes a batch, makes its receipt durable, and sends both on.
     /// Gives the tree of its input.
     pub fn pass_on(&mut self, arrival: Arrival, cx: &mut Cx) -> Result<Tree, Reason> {
-        let Arrival { mut chain, input, probe, spent } = arrival;
+        let Arrival { mut chain, input, escort, spent } = arrival;
         let (place, batch, hop) = (&self.place, *chain.batch(), self.place.hop);
         let (node, mut loops) = (&mut *cx.node, Loops::default());
         let add = |rng: &mut _| {
@@ -162,25 +168,33 @@ impl Placement {
         let count = input.leaves().len() as u64;
         let order = (*cx.node.totals.at(hop).batches, self.transit(&chain));
         let mut held = HeldBatch::new(chain, pending, loops, order);
-        if let Some(previous) = place.previous() {
+        held.escort = escort;
+        let way = |to| self.bridges.way(place, batch, to, escort);
+        if let Some(previous) = hop.previous() {
             let progress = Message::Progress(held.chain.progress_from(hop));
-            place.carry(previous, codec::encode(&progress), cx);
+            place.carry(way(previous), codec::encode(&progress), cx);
         }
-        if let Some(next) = place.next() {
-            let onward = Message::Batch(held.chain.batch_from(hop, Bytes::new(), probe));
+        if let Some(next) = hop.next().map(way) {
+            let onward = Message::Batch(held.chain.batch_from(hop, Bytes::new()));
             let onward = bulk::encode_over(spent, &onward, &packets);
             place.carry(next, onward.clone(), cx);
-            held.onward = Some(Cargo::Memory(onward));
-        } else {
-            held.parcels = self.mailboxes.post(place, &held.chain, &tree, &packets, cx);
+            held.onward = Some(Goods::Memory(onward));
+        } else if let Position::Exit(mailboxes) = &self.position {
+            held.parcels = mailboxes.post(place, &held.chain, &tree, &packets, cx);
         }
         let totals = cx.node.totals.at(hop);
         *totals.packets += count;
         *totals.batches += 1;
-        self.batches.insert(batch.round, held);
-        self.weigh_stalls(batch.round, cx);
+        self.pace.sent(batch, entered([&held.chain]), &mut cx.node.experience, cx.io.now.awake);
+        self.batches.insert(batch, held);
+        self.weigh_stalls(batch, cx);
         Ok(input)
     }
+}
+
+/// The packets that the entry signed for in these batches.
+fn entered<'a>(chains: impl IntoIterator<Item = &'a Chain>) -> usize {
+    chains.into_iter().filter_map(|one| one.packets(0)).map(<[_]>::len).sum()
 }
 
 /// Whether a batch of this round is worth looking at. One that comes before the middle of its own
@@ -203,7 +217,7 @@ pub fn recover(placements: &mut BTreeMap<Epoch, Placement>, cx: &mut Cx) {
         let settled = cx.page(&batch).stalls().any(|(hop, _)| hop >= place.hop);
         let Some(placement) = placements.get_mut(&batch.epoch) else {
             if !settled {
-                place.refusal(batch.round, Reason::Restarted, cx);
+                place.refusal(batch, Reason::Restarted, cx);
             }
             continue;
         };
@@ -211,11 +225,11 @@ pub fn recover(placements: &mut BTreeMap<Epoch, Placement>, cx: &mut Cx) {
             place.next().is_some() && is_overdue(batch.round, cx) && cx.node.trails.holds(&batch);
         match (settled, waited_out) {
             (true, _) => {}
-            (false, true) => placement.file(batch.round, Owed::Return, cx),
-            (false, false) => placement.refuse(batch.round, Reason::Restarted, cx),
+            (false, true) => placement.file(batch, Owed::Return, cx),
+            (false, false) => placement.refuse(batch, Reason::Restarted, cx),
         }
         if placement.is_in_time(batch.round, cx) && place.hop == Hop::ENTRY {
-            placement.resend_accepted(batch.round, cx);
+            placement.resend_accepted(batch, cx);
         } else if let Some(previous) =
             place.previous().filter(|_| placement.is_in_time(batch.round, cx))
         {

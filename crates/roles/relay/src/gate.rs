@@ -1,91 +1,52 @@
-//! Whether a cascade takes new packets, and when a closed one may be tried again.
+//! Whether a cascade is carrying, by the newest news of its batches. Every hop keeps this view.
 
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Round, Schedule};
+use lanternwire_protocol::{BatchId, Round};
 
-use crate::timers::MAX_BACKOFF_ROUNDS;
-
+#[derive(Default)]
 pub struct Gate {
-    pub closure: Option<Closure>,
-    /// The round from which a knock last showed all five relays ready. Evidence about earlier
-    /// rounds closes nothing, so an old notice can't be replayed.
-    pub opened: Option<Round>,
-    /// Closures that each came soon after the last.
-    relapses: u32,
-}
-
-pub struct Closure {
-    pub cause: Cause,
-    /// The first round that takes no packets.
-    pub from: Round,
-    /// The first round for which the cascade may open again.
-    pub retry: Round,
-    /// The signed statement or proof that closed it.
-    pub ground: Message,
-}
-
-/// In rising order of gravity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Cause {
-    /// It opens as soon as the relay is back.
-    Drain,
-    /// It opens only in an outage.
-    Cut,
-    /// It never opens.
-    Lie,
+    /// The newest round of which a batch came back with no word against it.
+    returned: Option<Round>,
+    /// The newest batch that failed, with the statement that says so.
+    failed: Option<(BatchId, Message)>,
+    /// A proof against one of the five, and the round in which it came. Nothing opens it again.
+    pub lie: Option<(Round, Message)>,
+    /// The first batch that came after the proof, whose sender was then shown it.
+    pub warned: Option<Round>,
 }
 
 impl Gate {
-    pub fn new() -> Self {
-        Self { closure: None, opened: None, relapses: 0 }
+    pub fn returned(&mut self, round: Round) {
+        self.returned = self.returned.max(Some(round));
     }
 
-    pub fn admits(&self, round: Round) -> bool {
-        self.opened.is_some_and(|opened| round >= opened) && !self.is_closed(round)
+    pub fn forget_rounds(&mut self) {
+        (self.returned, self.failed) = (None, None);
     }
 
-    pub fn is_closed(&self, round: Round) -> bool {
-        self.closure.as_ref().is_some_and(|one| one.cause > Cause::Drain || round >= one.from)
+    pub fn has_returned(&self) -> bool {
+        self.returned.is_some()
     }
 
-    /// The cheap check: whether evidence of this kind, about this round, would change anything.
-    pub fn would_close(&self, cause: Cause, about: Round) -> bool {
-        let current = cause == Cause::Lie || self.opened.is_none_or(|opened| about >= opened);
-        current && self.closure.as_ref().is_none_or(|held| cause > held.cause)
+    /// The cheap check: whether a failure of this batch would be news.
+    pub fn would_fail(&self, batch: &BatchId) -> bool {
+        let newest = self.failed.as_ref().map(|(batch, _)| batch.round);
+        Some(batch.round) > newest && Some(batch.round) >= self.returned
     }
 
-    /// Returns whether anything changed.
-    pub fn close(&mut self, cause: Cause, about: Round, ground: Message, now: Round) -> bool {
-        if !self.would_close(cause, about) {
-            return false;
+    /// Returns whether that was news.
+    pub fn fail(&mut self, batch: BatchId, ground: Message) -> bool {
+        let news = self.would_fail(&batch);
+        if news {
+            self.failed = Some((batch, ground));
         }
-        if self.closure.is_none()
-            && self.opened.is_some_and(|opened| now > opened + Schedule::HOLD_ROUNDS)
-        {
-            self.relapses = 0;
-        }
-        let (from, backoff) = match cause {
-            Cause::Drain => (about, 1),
-            Cause::Cut | Cause::Lie => (now, MAX_BACKOFF_ROUNDS.min(2 << self.relapses.min(16))),
-        };
-        self.closure = Some(Closure { cause, from, retry: from.max(about) + backoff, ground });
-        true
+        news
     }
 
-    /// Whether the cascade may open for `round`, if all five relays answer.
-    pub fn may_open(&self, round: Round, outage: impl FnOnce() -> bool) -> bool {
-        self.closure.as_ref().is_none_or(|closure| match closure.cause {
-            Cause::Drain => round >= closure.retry,
-            Cause::Cut => round >= closure.retry && outage(),
-            Cause::Lie => false,
-        })
-    }
-
-    pub fn open(&mut self, round: Round) {
-        if self.closure.take().is_some_and(|closure| closure.cause == Cause::Cut) {
-            self.relapses += 1;
-        }
-        self.opened = Some(round);
+    /// The statement that has it closed, if one has. A later round's return opens it.
+    pub fn ground(&self) -> Option<&Message> {
+        let failed = self.failed.as_ref().filter(|(batch, _)| Some(batch.round) >= self.returned);
+        self.lie.as_ref().map(|(_, proof)| proof).or(failed.map(|(_, ground)| ground))
     }
 }
 
@@ -93,29 +54,20 @@ impl Gate {
 mod tests {
     use super::*;
 
-    fn close(gate: &mut Gate, cause: Cause, round: u64) -> bool {
-        gate.close(cause, Round(round), Message::WantKeys, Round(round))
+    fn fail(gate: &mut Gate, round: u64) -> bool {
+        gate.fail(BatchId { round: Round(round), ..BatchId::default() }, Message::WantKeys)
     }
 
     #[test]
-    fn a_cascade_that_keeps_failing_waits_longer_each_time() {
-        let (mut gate, mut round, mut waits) = (Gate::new(), 0, Vec::new());
-        for _ in 0..7 {
-            assert!(close(&mut gate, Cause::Cut, round));
-            let next = (round..).find(|at| gate.may_open(Round(*at), || true)).unwrap();
-            gate.open(Round(next));
-            waits.push(next - std::mem::replace(&mut round, next));
-        }
-        assert_eq!(waits, [2, 4, 8, 16, 32, 64, 64]);
-    }
-
-    #[test]
-    fn an_old_notice_closes_nothing_and_an_old_lie_closes_for_good() {
-        let mut gate = Gate::new();
-        gate.open(Round(20));
-        assert!(!close(&mut gate, Cause::Cut, 19));
-        assert!(gate.admits(Round(21)));
-        assert!(close(&mut gate, Cause::Lie, 3));
-        assert!(!gate.admits(Round(21)) && !gate.may_open(Round(999), || true));
+    fn only_a_later_rounds_return_opens_and_an_old_notice_closes_nothing() {
+        let mut gate = Gate::default();
+        assert!(fail(&mut gate, 20));
+        gate.returned(Round(20));
+        assert!(gate.ground().is_some());
+        gate.returned(Round(21));
+        assert!(!fail(&mut gate, 20) && gate.ground().is_none());
+        gate.lie = Some((Round(3), Message::WantKeys));
+        gate.returned(Round(99));
+        assert!(gate.ground().is_some());
     }
 }

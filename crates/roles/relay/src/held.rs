@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
-use lanternwire_protocol::{Owed, Round, Schedule, Verdict, codec};
+use lanternwire_protocol::{MailboxId, Owed, Round, Schedule, Verdict, codec};
 use lanternwire_signer::Pending;
 
-use crate::cargo::Cargo;
 use crate::entry::Audience;
 use crate::exit::Parcel;
 use crate::loops::Loops;
 use crate::node::Cx;
+use crate::stowage::Goods;
 use crate::timers::{RESEND_ROUNDS, Watch};
 
 /// How often one peer is sent the same packets again, and the same answers or lists. Packets are
@@ -25,11 +25,15 @@ pub struct HeldBatch {
     pub pending: Option<Pending>,
     pub loops: Loops,
     /// The encoded batch for the next relay, until the one after has signed for it or it returns.
-    pub onward: Option<Cargo>,
+    pub onward: Option<Goods>,
     /// At the exit, the slices that no mailbox has signed for, or all of them until it returns.
     pub parcels: Vec<Parcel>,
     /// At the entry, the phones.
     pub audience: Option<Audience>,
+    /// The witness that its traffic goes through.
+    pub escort: Option<NodeId>,
+    /// The mailboxes to which this hop has passed the exit's slice, and whether each has answered.
+    pub passed: BTreeMap<MailboxId, bool>,
     /// Its place in the order in which this relay sent batches on.
     pub sent: u64,
     pub state: BatchState,
@@ -73,6 +77,8 @@ impl HeldBatch {
             onward: None,
             parcels: Vec::new(),
             audience: None,
+            escort: None,
+            passed: BTreeMap::new(),
             sent,
             state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),
             save_at: None,
@@ -82,6 +88,10 @@ impl HeldBatch {
 
     pub fn is_waiting(&self) -> bool {
         matches!(self.state, BatchState::Forwarded(_))
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.audience.as_ref().is_none_or(|audience| audience.doubted)
     }
 
     pub fn wait(&mut self) -> Option<&mut Wait> {
@@ -103,7 +113,7 @@ impl HeldBatch {
     /// `newest` is the round of the last batch that this hop took.
     pub fn is_held(&self, now: Round, newest: Round) -> bool {
         let until = match self.returned_in().filter(|_| self.parcels.is_empty()) {
-            Some(returned) if let Some(audience) = &self.audience => audience.held_until(returned),
+            Some(returned) if self.audience.is_some() => returned + Schedule::COLLECT_ROUNDS,
             // Batches still come, so the previous hop could have asked again by now.
             Some(returned) if newest > returned => returned + 1,
             Some(returned) => returned + RESEND_ROUNDS,

@@ -9,26 +9,27 @@
 //! - It blames a neighbour only by its own awake clock, and never because someone asked it to.
 
 mod back;
-mod cargo;
+mod bridge;
+mod door;
 mod early;
 mod entry;
 mod exit;
+mod expected;
 mod files;
 mod forward;
 mod gate;
 mod held;
-mod intake;
-mod knock;
 mod lookup;
 mod loops;
 mod node;
+mod pace;
 mod placement;
 mod produce;
 mod queries;
-mod recall;
+pub mod signal;
 mod stall;
 mod status;
-mod throttle;
+mod stowage;
 mod timers;
 
 use std::collections::BTreeMap;
@@ -37,17 +38,19 @@ use lanternwire_evidence::{accused, batch_of};
 use lanternwire_machine::{Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
-    BatchId, Endpoint, Epoch, Evidence, Identity, Network, Params, Round, Schedule, bulk, codec,
+    BatchId, Endpoint, Epoch, Evidence, Forwarded, Identity, Network, Params, Round, Schedule,
+    bulk, codec,
 };
 
-pub use knock::Signal;
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
 pub use status::{CascadeState, CascadeStatus, Status, Totals};
 
-use crate::entry::Caller;
+use crate::bridge::{Through, Way};
+use crate::door::Caller;
 use crate::node::{Cx, Node, Place};
 use crate::placement::Placement;
 use crate::queries::Queries;
+use crate::signal::Signal;
 use crate::timers::SOON;
 
 /// A server may send one message for each millisecond of a round, and at least this many.
@@ -78,8 +81,9 @@ pub struct Relay<M = Honest> {
     node: Node<M>,
     placements: BTreeMap<Epoch, Placement>,
     queries: Queries,
-    /// How much of its share of this round each server has used.
-    allowance: Allowance<NodeId>,
+    /// How much of its share of this round each server has used. What it only forwards is counted
+    /// apart, since it doesn't read that.
+    allowance: Allowance<(NodeId, bool)>,
     /// The epoch for which a descriptor is on offer.
     offered: Option<Epoch>,
     /// The round of the last chores. `None` until the clock has settled.
@@ -104,6 +108,12 @@ impl<M: Mixer + 'static> Relay<M> {
             tidied: None,
             now: io.now,
         })
+    }
+
+    /// Sets the fewest packets that this relay, as an entry, puts in a batch when it divides a round.
+    /// It is for tests, whose crowds are small.
+    pub fn set_part_packets(&mut self, packets: usize) {
+        self.node.part_packets = packets.max(1);
     }
 
     pub fn mixer(&self) -> &M {
@@ -150,20 +160,53 @@ impl<M: Mixer + 'static> Relay<M> {
     /// Gives each server a share of this relay's time in each round. Otherwise a hostile one could
     /// keep it checking signatures until an honest neighbour blamed it for being late.
     fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
-        if !self.allowance.has_room(&from) {
+        let sender = (from, bulk::is_forwarded(&bytes));
+        if !self.allowance.has_room(&sender) {
             self.node.totals.ignored_messages += 1;
             return;
         }
         let (message, bad) = (bulk::decode(&bytes), self.node.totals.bad_messages);
-        // So that a batch's memory is freed as soon as it has been peeled.
-        drop(bytes);
         match message {
-            Ok(message) => self.take_message(from, message, io),
+            Ok(Message::Forwarded(forwarded)) => self.take_forwarded(from, *forwarded, bytes, io),
+            Ok(message) => {
+                // So that a batch's memory is freed as soon as it has been peeled.
+                drop(bytes);
+                self.take_message(from, message, io)
+            }
             Err(_) => self.node.totals.bad_messages += 1,
         }
         let share = share(&self.node.follower.network().params);
         let cost = if self.node.totals.bad_messages > bad { share / BAD_MESSAGES } else { 1 };
-        self.allowance.charge(from, cost);
+        self.allowance.charge(sender, cost);
+    }
+
+    /// Passes on a mate's message, or takes one that a mate or an escort has passed on.
+    fn take_forwarded(&mut self, server: NodeId, forwarded: Forwarded, whole: Bytes, io: &mut Io) {
+        let (cx, Forwarded { batch, from, to, message }) =
+            (&mut Cx::new(&mut self.node, io), forwarded);
+        let Some(placement) = self.placements.get_mut(&batch.epoch) else {
+            return cx.node.follower.ask(server, batch.epoch, cx.io);
+        };
+        let place = &placement.place;
+        if !place.carries(&batch) || from.index().abs_diff(to.index()) != 1 || from == place.hop {
+            cx.node.totals.bad_messages += 1;
+        } else if to != place.hop {
+            if server == place.relay(from) {
+                placement.tolls.forward(place, (from, to), whole, cx);
+            }
+        } else if place.has(server) || cx.is_witness(server) {
+            let through = Some(Through { server, batch, hops: (to, from) });
+            let way = Way { peer: place.relay(from), through };
+            let decoded = bulk::decode(&message).ok().filter(|one| subject(one) == Some(batch));
+            drop((whole, message));
+            match decoded {
+                Some(Message::Produce(_, owed)) => {
+                    produce::serve(&mut self.placements, way, &batch, owed, cx)
+                }
+                Some(message) => placement.take(way, message, cx),
+                None => cx.node.totals.bad_messages += 1,
+            }
+        }
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
@@ -173,10 +216,17 @@ impl<M: Mixer + 'static> Relay<M> {
         let cx = &mut Cx::new(&mut self.node, io);
         let placements = &mut self.placements;
         match message {
-            Message::Produce(batch, owed) => produce::serve(placements, from, &batch, owed, cx),
+            Message::Produce(batch, owed) => {
+                produce::serve(placements, from.into(), &batch, owed, cx)
+            }
             Message::WantTrail(batch) => self.queries.ask(placements, from, batch, true, cx),
             Message::WantStatements(batch) => self.queries.ask(placements, from, batch, false, cx),
             Message::Trail(trail) => drop(self.queries.lookup.take_copy(from, *trail, cx)),
+            Message::Evidence(Evidence::Receipt(own))
+                if own.signer == cx.node.signer.id() && cx.is_witness(from) =>
+            {
+                cx.node.place(&own.body.batch).into_iter().for_each(|place| place.recall(&own, cx));
+            }
             // A liar closes every cascade that it sits in, whichever epoch it lied in.
             Message::Evidence(Evidence::Proof(proof)) => {
                 let liar = accused(&proof).0;
@@ -189,7 +239,7 @@ impl<M: Mixer + 'static> Relay<M> {
                 let Some(batch) = subject(&message) else { return };
                 match placements.get_mut(&batch.epoch) {
                     Some(placement) if placement.place.carries(&batch) => {
-                        placement.take(from, message, cx)
+                        placement.take(from.into(), message, cx)
                     }
                     Some(_) => {}
                     None => cx.node.follower.ask(from, batch.epoch, cx.io),
@@ -200,18 +250,15 @@ impl<M: Mixer + 'static> Relay<M> {
 
     fn take_request(&mut self, caller: Caller, request: Request, io: &mut Io) {
         let cx = &mut Cx::new(&mut self.node, io);
-        let (Request::Submit { epoch, round, .. } | Request::Collect { epoch, round, .. }) =
-            request
+        cx.node.unreached_rounds = 0;
+        let (Request::Hello { epoch, round }
+        | Request::Submit { epoch, round, .. }
+        | Request::Collect { epoch, round, .. }) = request
         else {
             return self.queries.request(&self.placements, caller, request, cx);
         };
-        match (self.placements.get_mut(&epoch), request) {
-            (Some(placement), Request::Submit { packet, .. }) => {
-                placement.submit(caller, round, packet, cx)
-            }
-            (Some(placement), Request::Collect { packet, .. }) => {
-                placement.collect(caller, round, packet, cx)
-            }
+        match self.placements.get_mut(&epoch) {
+            Some(placement) => placement.visit(caller, request, cx),
             _ if cx.node.follower.running(round).epoch == epoch => {
                 cx.decline(caller.request, Decline::Closed);
             }
@@ -232,7 +279,11 @@ impl<M: Mixer + 'static> Relay<M> {
             if !self.placements.contains_key(&roster.epoch)
                 && ends.is_none_or(|ends| cx.round < ends + Schedule::HOLD_ROUNDS)
             {
-                self.placements.insert(roster.epoch, Placement::new(place, cx));
+                let ids = |place: &Place| place.relays().each_ref().map(|relay| relay.id);
+                let before = self.placements.get(&(roster.epoch - 1));
+                let before = before.filter(|before| ids(&before.place) == ids(&place));
+                let bridges = before.map(|before| before.bridges.clone()).unwrap_or_default();
+                self.placements.insert(roster.epoch, Placement::new(place, bridges, cx));
             }
             if let (Some(placement), Some(ends)) = (self.placements.get_mut(&roster.epoch), ends) {
                 placement.end_at(ends, cx);
@@ -271,6 +322,9 @@ impl<M: Mixer + 'static> Relay<M> {
             Some(_) => {}
         }
         self.allowance.renew();
+        // Witnesses call at each door of an open cascade every round or two.
+        let is_open = self.placements.values().any(|one| one.door.parts(cx.round) > Some(0));
+        cx.node.unreached_rounds += u64::from(is_open && cx.params().witness_loops > 0);
         self.queries.lane.renew();
         self.placements.retain(|_, placement| !placement.is_over(cx.round));
         let newest = cx.node.follower.newest().epoch;
@@ -304,7 +358,9 @@ pub fn subject(message: &Message) -> Option<BatchId> {
             *batch
         }
         Message::Trail(trail) => trail.batch,
-        Message::Private(bytes) => codec::decode::<Signal>(bytes).ok()?.batch(),
+        Message::Private(bytes) => Signal::batch_of(bytes)?,
+        Message::Forwarded(forwarded) => forwarded.batch,
+        Message::Summons(summons) => summons.batch,
         _ => return None,
     })
 }
@@ -320,7 +376,7 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
             Input::Underway { peer, leaving, head } => {
                 let Some(batch) = bulk::batch_of(&head) else { return };
                 if let Some(placement) = self.placements.get_mut(&batch.epoch) {
-                    placement.take_underway(peer, leaving, batch.round, io.now.awake);
+                    placement.take_underway(peer, leaving, batch, io.now.awake);
                 }
             }
             Input::Piece { from, at, len, bytes } => {

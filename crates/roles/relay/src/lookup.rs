@@ -139,7 +139,7 @@ impl Lookup {
 }
 
 pub fn in_hand<'a>(placements: &'a Placements, batch: &BatchId) -> Option<&'a HeldBatch> {
-    placements.get(&batch.epoch)?.batches.get(&batch.round).filter(|one| one.chain.batch() == batch)
+    placements.get(&batch.epoch)?.batches.get(batch)
 }
 
 pub fn trail(placements: &Placements, batch: &BatchId, cx: &mut Cx) -> Option<Trail> {

@@ -11,12 +11,17 @@ use lanternwire_protocol::{
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
 
+use crate::bridge::Way;
 use crate::files::BatchFiles;
+use crate::pace::Experience;
 use crate::status::Totals;
 use crate::{Config, Error};
 
 /// The file that tests whether a failed disk takes writes again, and its size.
 const ROOM: (&str, usize) = ("room", 64 << 10);
+
+/// Enough that a batch still has 2,500 phones, besides witnesses' loops.
+const PART_PACKETS: usize = 2600;
 
 pub struct Node<M: ?Sized = dyn Mixer> {
     pub endpoint: Endpoint,
@@ -25,8 +30,13 @@ pub struct Node<M: ?Sized = dyn Mixer> {
     /// An entry's accepted packets, until their batch returns.
     pub packets: BatchFiles,
     /// Batches and slices that are stuck, and too large to wait in memory.
-    pub cargo: BatchFiles,
+    pub stowed: BatchFiles,
     pub totals: Totals,
+    pub experience: Experience,
+    /// An entry divides a round only into batches of at least this many packets.
+    pub part_packets: usize,
+    /// The rounds in an open cascade since the public port last had a request.
+    pub unreached_rounds: u64,
     pub draining: bool,
     /// Whether it means to leave at the next draw.
     pub retiring: bool,
@@ -57,9 +67,12 @@ impl<M: Mixer> Node<M> {
             signer: Signer::open(identity, network.params, mixer, &files, io)?,
             trails: BatchFiles::open("trail", &files),
             packets: BatchFiles::open("packets", &files),
-            cargo: BatchFiles::open("cargo", &files),
+            stowed: BatchFiles::open("cargo", &files),
             follower: Follower::open(network, me, io),
             totals: Totals::default(),
+            experience: Experience::default(),
+            part_packets: PART_PACKETS,
+            unreached_rounds: 0,
             draining: false,
             retiring: false,
             disk_failed: false,
@@ -92,7 +105,7 @@ impl<M: Mixer + ?Sized> Node<M> {
         if self.follower.clock().is_locked() || !self.began_before_start(round - params.list_rounds)
         {
             let expired = (self.packets.expire(round - Schedule::HOLD_ROUNDS, disk))
-                .and(self.cargo.expire(round - Schedule::HOLD_ROUNDS, disk))
+                .and(self.stowed.expire(round - Schedule::HOLD_ROUNDS, disk))
                 .and(self.trails.expire(round - params.list_rounds, disk))
                 .and(self.signer.ledger_mut().expire(round - params.keep_rounds, disk));
             self.stored(expired);
@@ -145,11 +158,12 @@ impl<'a, 'b> Cx<'a, 'b> {
         self.node.stored(noted);
     }
 
-    pub fn send(&mut self, to: NodeId, message: &Message) {
-        self.io.send(to, codec::encode(message));
+    pub fn send(&mut self, to: impl Into<Way>, message: &Message) {
+        let to = to.into();
+        self.io.send(to.hand(), to.wrap(codec::encode(message)));
     }
 
-    pub fn show(&mut self, to: NodeId, evidence: Evidence) {
+    pub fn show(&mut self, to: impl Into<Way>, evidence: Evidence) {
         self.send(to, &Message::Evidence(evidence));
     }
 
@@ -169,13 +183,17 @@ impl Place {
         self.roster.batch(self.cascade, round)
     }
 
-    pub fn carries(&self, batch: &BatchId) -> bool {
-        *batch == self.batch(batch.round) && batch.round >= self.roster.starts
+    pub fn part(&self, round: Round, part: u8) -> BatchId {
+        BatchId { part, ..self.batch(round) }
     }
 
-    pub fn layer(&self, round: Round) -> Layer {
+    pub fn carries(&self, batch: &BatchId) -> bool {
+        batch.cascade == self.cascade && self.roster.cascade(batch).is_ok()
+    }
+
+    pub fn layer(&self, batch: BatchId) -> Layer {
         let (mix_key, mailboxes) = (self.entry().mix_key, self.roster.mailbox_count());
-        Layer { batch: self.batch(round), hop: self.hop, mix_key, mailboxes }
+        Layer { batch, hop: self.hop, mix_key, mailboxes }
     }
 
     pub fn relays(&self) -> &Cascade {
@@ -187,22 +205,37 @@ impl Place {
         &self.relays()[self.hop.index()]
     }
 
+    pub fn relay(&self, hop: Hop) -> NodeId {
+        self.relays()[hop.index()].id
+    }
+
+    pub fn hop_of(&self, id: NodeId) -> Option<Hop> {
+        Hop::all().find(|hop| self.relay(*hop) == id)
+    }
+
     pub fn has(&self, id: NodeId) -> bool {
-        self.relays().iter().any(|relay| relay.id == id)
+        self.hop_of(id).is_some()
     }
 
     pub fn previous(&self) -> Option<NodeId> {
-        Some(self.relays()[self.hop.previous()?.index()].id)
+        Some(self.relay(self.hop.previous()?))
     }
 
     pub fn next(&self) -> Option<NodeId> {
-        Some(self.relays()[self.hop.next()?.index()].id)
+        Some(self.relay(self.hop.next()?))
     }
 
     /// Sends a batch's own traffic, which counts towards this position's bytes.
-    pub fn carry(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
+    pub fn carry(&self, to: impl Into<Way>, bytes: Bytes, cx: &mut Cx) {
+        let to = to.into();
         *cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
-        cx.io.send(to, bytes);
+        cx.io.send(to.hand(), to.wrap(bytes));
+    }
+
+    /// Answers a phone at this relay's door, which counts too.
+    pub fn respond(&self, request: RequestId, bytes: Bytes, last: bool, cx: &mut Cx) {
+        *cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
+        if last { cx.io.finish(request, bytes) } else { cx.io.respond(request, bytes) }
     }
 
     /// Sends to the rest of the cascade and to every witness.
@@ -216,8 +249,7 @@ impl Place {
 
     /// This relay's refusal of a batch: the one that it has already signed, or else a new one,
     /// which it announces.
-    pub fn refusal(&self, round: Round, reason: Reason, cx: &mut Cx) -> Signed<Refusal> {
-        let batch = self.batch(round);
+    pub fn refusal(&self, batch: BatchId, reason: Reason, cx: &mut Cx) -> Signed<Refusal> {
         if let Some(refusal) = cx.page(&batch).refusal(self.hop) {
             return refusal.clone();
         }

@@ -2,60 +2,81 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Duration, NodeId};
-use lanternwire_protocol::wire::Message;
+use lanternwire_machine::{Duration, NodeId, Steady};
+use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
-    Digest, Drain, HOPS, Hop, Params, Reason, Round, Schedule, Signed, codec,
+    BatchId, Digest, Drain, HOPS, Hop, Params, Placard, Reason, Round, Says, Schedule, Signed,
+    codec,
 };
 
+use crate::bridge::{Bridges, Tolls, Way};
+use crate::door::{Caller, Door};
 use crate::early::Early;
 use crate::entry::Entry;
 use crate::exit::Mailboxes;
-use crate::gate::{Cause, Gate};
+use crate::expected::Expected;
+use crate::gate::Gate;
 use crate::held::HeldBatch;
 use crate::node::{Cx, Place};
-use crate::stall::Expected;
-use crate::timers::GRACE_ROUNDS;
+use crate::pace::Pace;
+use crate::signal::{Body, Signal};
+use crate::stall::Accusation;
 
 pub struct Placement {
     pub place: Place,
+    pub position: Position,
     /// False if the key that the directory lists was lost.
     pub has_key: bool,
-    pub gate: Gate,
-    pub batches: BTreeMap<Round, HeldBatch>,
     /// The first round that belongs to the next epoch, once that is known.
     pub ends: Option<Round>,
-    pub entry: Entry,
+    pub batches: BTreeMap<BatchId, HeldBatch>,
+    pub door: Door,
+    pub gate: Gate,
+    pub bridges: Bridges,
+    pub tolls: Tolls,
+    pub pace: Pace,
     pub early: Early,
-    pub mailboxes: Mailboxes,
-    /// The batch that the second hop is waiting for.
-    pub expected: Option<Expected>,
     pub drain: Option<Signed<Drain>>,
     /// The relays against which evidence has been passed on, so that each is passed on once.
-    pub accused: BTreeSet<(NodeId, Cause)>,
-    /// The round in which the closure and the drain were last repeated.
-    repeated: Round,
+    pub accused: BTreeSet<(NodeId, Accusation)>,
+    /// The round of the last chores.
+    renewed: Round,
+    said_ready: Option<Steady>,
+}
+
+/// What a hop has besides what all five do.
+pub enum Position {
+    Entry(Box<Entry>),
+    Second(Expected),
+    Middle,
+    Exit(Mailboxes),
 }
 
 impl Placement {
-    pub fn new(place: Place, cx: &mut Cx) -> Self {
+    /// `bridges` are those of the same five relays in the epoch before.
+    pub fn new(place: Place, bridges: Bridges, cx: &mut Cx) -> Self {
         let first = place.roster.starts.max(cx.round);
-        // A relay that restarted in the epoch doesn't know who has drained, so it blames nobody
-        // for a cascade that is standing still.
-        let fresh = !cx.node.began_before_start(place.roster.starts);
-        let second = place.hop.previous() == Some(Hop::ENTRY);
+        let restarted = cx.node.began_before_start(place.roster.starts);
         let mut placement = Self {
-            entry: Entry::new(first, fresh.then_some(first + GRACE_ROUNDS)),
-            expected: (fresh && second).then(|| Expected::after_knock(first)),
-            early: Early::default(),
-            gate: Gate::new(),
-            batches: BTreeMap::new(),
+            position: match (place.hop.index(), place.hop.next()) {
+                (0, _) => Position::Entry(Box::new(Entry::new(first, restarted))),
+                (1, _) => Position::Second(Expected::default()),
+                (_, Some(_)) => Position::Middle,
+                (_, None) => Position::Exit(Mailboxes::default()),
+            },
+            has_key: cx.node.signer.pile(place.layer(place.batch(first))).is_some(),
             ends: None,
-            mailboxes: Mailboxes::default(),
+            batches: BTreeMap::new(),
+            door: Door::new(cx),
+            gate: Gate::default(),
+            tolls: Tolls::new(&place, cx.node.experience.load),
+            pace: Pace::default(),
+            early: Early::default(),
             drain: None,
             accused: BTreeSet::new(),
-            repeated: cx.round,
-            has_key: cx.node.signer.pile(place.layer(first)).is_some(),
+            renewed: cx.round,
+            said_ready: None,
+            bridges,
             place,
         };
         let epoch = placement.place.roster.epoch;
@@ -64,12 +85,12 @@ impl Placement {
         }
         if !placement.has_key {
             tracing::warn!("the mix key of epoch {epoch} is lost; the relay is back in the next");
-            placement.refuse(first, Reason::NoMixKey, cx);
+            placement.refuse(placement.place.batch(first), Reason::NoMixKey, cx);
         } else if placement.place.hop != Hop::ENTRY && cx.node.began_before_start(first) {
             // It must refuse the round in which it started. If the entry hears of that before it
             // closes the batch, a quick restart costs no link.
             let drain = Message::Drain(Box::new(placement.sign_drain(first, cx)));
-            cx.send(placement.place.relays()[0].id, &drain);
+            cx.send(placement.place.relay(Hop::ENTRY), &drain);
         }
         placement
     }
@@ -80,10 +101,10 @@ impl Placement {
 
     /// Takes a message about one of this cascade's batches. Witnesses may stand in for either
     /// neighbour.
-    pub fn take(&mut self, from: NodeId, message: Message, cx: &mut Cx) {
-        let courier = cx.is_witness(from);
-        let upstream = courier || self.place.previous() == Some(from);
-        let downstream = courier || self.place.next() == Some(from);
+    pub fn take(&mut self, from: Way, message: Message, cx: &mut Cx) {
+        let courier = cx.is_witness(from.peer);
+        let upstream = courier || self.place.previous() == Some(from.peer);
+        let downstream = courier || self.place.next() == Some(from.peer);
         match message {
             _ if !lists_fit(&message, &self.place.roster.params) => {
                 cx.node.totals.bad_messages += 1
@@ -91,27 +112,114 @@ impl Placement {
             Message::Batch(batch) if upstream => self.take_batch(from, batch, cx),
             Message::Progress(progress) if downstream => self.take_progress(progress, cx),
             Message::Answers(answers) if downstream => self.take_answers(answers, cx),
-            Message::Delivery(one, answers) => self.take_delivery(from, *one, answers, cx),
-            Message::Evidence(evidence) => self.take_evidence(from, evidence, cx),
-            Message::Drain(drain) => self.take_drain(from, *drain, cx),
+            Message::Evidence(evidence) => self.take_evidence(from.peer, evidence, cx),
+            _ if from.through.is_some() => cx.node.totals.bad_messages += 1,
+            Message::Slice(slice) => self.pass_slice(from.peer, slice, cx),
+            Message::Delivery(one, answers) => self.take_delivery(from.peer, *one, answers, cx),
+            Message::Drain(drain) => self.take_drain(from.peer, *drain, cx),
+            Message::Summons(summons) if courier => self.take_summons(from.peer, *summons, cx),
             Message::Private(bytes) => {
-                if let Ok(signal) = codec::decode(&bytes) {
-                    self.take_signal(from, signal, cx);
+                match (self.place.hop_of(from.peer), codec::decode(&bytes)) {
+                    (Some(hop), Ok(signal)) => self.take_signal(hop, signal, cx),
+                    _ => cx.node.totals.bad_messages += 1,
                 }
             }
             _ => cx.node.totals.bad_messages += 1,
         }
     }
 
+    fn take_signal(&mut self, from: Hop, Signal { batch, body }: Signal, cx: &mut Cx) {
+        match (body, from == Hop::ENTRY) {
+            (Body::Ready(lacks), false) => self.take_ready(from, batch.round, lacks, cx),
+            (Body::Requests(requests), false) => self.take_requests(from, requests, cx),
+            (Body::Responses(responses), true) => self.door.hand_over(responses, &self.place, cx),
+            (Body::Waiting, false) if from == Hop::EXIT => self.pace.hear(cx.io.now.awake),
+            (Body::Placard(placard), true) => self.take_placard(*placard, cx),
+            _ => cx.node.totals.bad_messages += 1,
+        }
+    }
+
+    fn take_placard(&mut self, placard: Signed<Placard>, cx: &mut Cx) {
+        let Placard { batch, says } = placard.body;
+        let near = cx.round - Schedule::DELIVERY_ROUNDS..=cx.round + 2;
+        if !self.place.carries(&batch)
+            || !near.contains(&batch.round)
+            || !self.door.wants(&placard.body)
+        {
+            return;
+        }
+        if self.place.roster.check(&placard).is_err() {
+            cx.node.totals.bad_messages += 1;
+            return;
+        }
+        // An entry that has restarted doesn't know of the proof.
+        if let (Says::Open(_), Some((_, proof))) = (says, &self.gate.lie) {
+            cx.send(placard.signer, proof);
+        }
+        if let Position::Second(expected) = &mut self.position {
+            expected.follow(&placard.body);
+        }
+        self.post_at_door(placard, cx);
+    }
+
+    pub fn post_at_door(&mut self, placard: Signed<Placard>, cx: &mut Cx) {
+        let round = placard.body.batch.round;
+        self.door.post(placard, &self.place, cx);
+        for caller in self.door.take_early(round) {
+            self.door.greet(caller, round, self.gate.ground().is_none(), &self.place, cx);
+        }
+    }
+
+    /// Takes a phone's `Hello`, `Submit` or `Collect`.
+    pub fn visit(&mut self, caller: Caller, request: Request, cx: &mut Cx) {
+        let place = &self.place;
+        match request {
+            Request::Hello { round, .. } if self.runs(round) => {
+                self.door.greet(caller, round, self.gate.ground().is_none(), place, cx)
+            }
+            Request::Submit { round, part, packet, .. } if self.runs(round) => {
+                self.door.submit(caller, place.part(round, part), &packet, place, cx)
+            }
+            Request::Collect { round, part, packet, .. } => {
+                self.door.collect(caller, place.part(round, part), packet, place, cx)
+            }
+            _ => cx.decline(caller.request, Decline::WrongEpoch),
+        }
+        self.mind_door(cx);
+    }
+
+    fn mind_door(&mut self, cx: &mut Cx) -> Duration {
+        match self.door.requests(cx.io.now.steady) {
+            None => {}
+            Some(requests) if self.place.hop == Hop::ENTRY => {
+                self.take_requests(Hop::ENTRY, requests, cx)
+            }
+            Some(requests) => {
+                let batch = self.place.batch(cx.round.max(self.place.roster.starts));
+                let signal = Signal { batch, body: Body::Requests(requests) };
+                self.place.carry(self.place.relay(Hop::ENTRY), signal.encode(), cx);
+            }
+        }
+        self.door.wait(cx.io.now.steady)
+    }
+
     /// Learns when the next epoch starts. An entry that hears late still closes the batch that it
     /// has begun.
     pub fn end_at(&mut self, starts: Round, cx: &mut Cx) {
-        let ends = starts.max(self.entry.begun().min(cx.round + 1));
+        let ends = match &self.position {
+            Position::Entry(entry) => starts.max(entry.begun().min(cx.round + 1)),
+            _ => starts,
+        };
         self.ends = Some(self.ends.map_or(ends, |known| known.min(ends)));
     }
 
     pub fn runs(&self, round: Round) -> bool {
         round >= self.place.roster.starts && self.ends.is_none_or(|ends| round < ends)
+    }
+
+    /// Whether this relay could sign for a round's batches.
+    pub fn is_able(&self, round: Round, cx: &Cx) -> bool {
+        self.has_key && !cx.node.disk_failed && !cx.node.began_before_start(round)
     }
 
     /// Whether nothing more can arrive, so that the mix key may be erased.
@@ -123,37 +231,87 @@ impl Placement {
     /// Whether the relay could stop now and owe nobody anything.
     pub fn is_drained(&self, round: Round) -> bool {
         let Some(drain) = &self.drain else { return false };
-        let closed = self.gate.closure.as_ref().filter(|one| one.cause > Cause::Drain);
-        let stops = self.ends.into_iter().chain(closed.map(|closure| closure.from + 1));
-        let stops = stops.fold(drain.body.batch.round, Round::min);
-        // The last batch has passed, or it is too late for it, or there never was one.
+        let stops = self.ends.into_iter().fold(drain.body.batch.round, Round::min);
+        // The last round's batches have passed, or it is too late for them, or there never were any.
         let (last, roster) = (stops - 1, &self.place.roster);
-        let quiet = round > stops
-            && (self.batches.contains_key(&last) || self.place.hop == Hop::ENTRY)
+        let has_passed = self.door.parts(last).is_some_and(|parts| {
+            (0..parts).all(|part| self.batches.contains_key(&self.place.part(last, part)))
+        });
+        let quiet = round > stops && (has_passed || self.place.hop == Hop::ENTRY)
             || round > Schedule::last_round(last, self.place.hop.index())
             || round < last && stops == roster.starts;
-        // Witnesses may ask for a failed slice for as long as it is held.
-        quiet && self.batches.values().all(|held| held.is_settled() && held.parcels.is_empty())
+        // Witnesses may ask for a stalled batch or a failed slice for as long as it is held.
+        let is_done = |held: &HeldBatch| {
+            held.is_settled() && held.onward.is_none() && held.parcels.is_empty()
+        };
+        quiet && self.batches.values().all(is_done)
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Duration {
+        if cx.round + 1 < self.renewed {
+            self.step_back(cx);
+        }
         self.mind_drain(cx);
-        if std::mem::replace(&mut self.repeated, cx.round) != cx.round {
+        if std::mem::replace(&mut self.renewed, cx.round) != cx.round {
+            self.door.renew(cx);
+            self.tolls = Tolls::new(&self.place, cx.node.experience.load);
+            self.renew_entry();
             self.repeat(cx);
         }
         // Watches come before the entry's work, so that a new one starts at the next call.
         let mut wait = self.mind_expected(cx);
-        for round in self.batches.keys().copied().collect::<Vec<_>>() {
-            wait = wait.min(self.mind_batch(round, cx));
+        for batch in self.batches.keys().copied().collect::<Vec<_>>() {
+            wait = wait.min(self.mind_batch(batch, cx));
         }
-        let newest = self.batches.last_key_value().map_or(cx.round, |(round, _)| *round);
+        let newest = self.batches.last_key_value().map_or(cx.round, |(batch, _)| batch.round);
         self.batches.retain(|_, held| held.is_held(cx.round, newest));
-        self.mind_cargo(cx);
+        self.mind_stowage(cx);
         self.early.tidy(&self.place, cx.round);
-        if self.place.hop == Hop::ENTRY {
-            wait = wait.min(self.mind_entry(cx));
+        wait.min(self.mind_door(cx)).min(self.mind_ready(cx)).min(self.mind_entry(cx))
+    }
+
+    /// Forgets what it has noted of rounds to come. A clock steps back when witnesses first correct
+    /// a wall clock that was ahead.
+    fn step_back(&mut self, cx: &mut Cx) {
+        self.gate.forget_rounds();
+        (self.door, self.pace) = (Door::new(cx), Pace::default());
+        match &mut self.position {
+            Position::Entry(entry) => {
+                **entry = Entry::new(self.place.roster.starts.max(cx.round), true)
+            }
+            Position::Second(expected) => *expected = Expected::default(),
+            Position::Middle | Position::Exit(_) => {}
         }
-        wait
+    }
+
+    /// Tells the entry that it is ready: once a round, or oftener while it lacks a placard.
+    fn mind_ready(&mut self, cx: &mut Cx) -> Duration {
+        let (params, now) = (cx.params(), cx.io.now.steady);
+        let first = cx.node.follower.clock().round_at_start() + 1;
+        let round = cx.round.max(self.place.roster.starts).max(first);
+        let is_willing = self.drain.is_none() && self.gate.lie.is_none();
+        if self.place.hop == Hop::ENTRY
+            || !self.runs(round)
+            || !self.is_able(round, cx)
+            || !is_willing
+        {
+            return Duration::MAX;
+        }
+        let gap = if self.door.placard(cx.round).is_some() {
+            params.round()
+        } else {
+            params.schedule().nudge()
+        };
+        if let Some(due) = self.said_ready.map(|last| last + gap).filter(|due| *due > now) {
+            return due - now;
+        }
+        self.said_ready = Some(now);
+        let ready = Signal {
+            batch: self.place.batch(round),
+            body: Body::Ready(self.door.placard(round).is_none()),
+        };
+        cx.io.send(self.place.relay(Hop::ENTRY), ready.encode());
+        gap
     }
 
     fn mind_drain(&mut self, cx: &mut Cx) {
@@ -166,6 +324,18 @@ impl Placement {
             self.repeat(cx);
             self.take_drain(drain.signer, drain, cx);
         }
+        if let (Position::Entry(entry), None) = (&mut self.position, &self.drain) {
+            entry.opening.ready(Hop::ENTRY, cx.round);
+        }
+    }
+
+    /// The statement that has the cascade closed in a round, if this hop knows of one.
+    pub fn ground(&self, round: Round) -> Option<Message> {
+        let drain = match &self.position {
+            Position::Entry(entry) => entry.opening.drained(round),
+            _ => self.drain.as_ref().filter(|own| own.body.batch.round <= round),
+        };
+        self.gate.ground().cloned().or_else(|| Some(Message::Drain(Box::new(drain?.clone()))))
     }
 
     /// Says again what others may have missed: messages to a peer out of reach are dropped.
@@ -176,16 +346,29 @@ impl Placement {
         if let Some(drain) = &self.drain {
             self.place.announce(&Message::Drain(Box::new(drain.clone())), cx);
         }
-        let Some(closure) = self.gate.closure.as_ref().filter(|one| one.from < cx.round) else {
-            return;
-        };
+        let Some(ground) = self.ground(cx.round) else { return };
         let listed = |closed: &(_, Vec<u16>)| {
             closed.0 != self.place.roster.epoch || closed.1.contains(&self.place.cascade)
         };
         let pongs = cx.node.follower.pongs(cx.io.now);
         let unaware: Vec<NodeId> =
             pongs.filter(|(_, pong)| !listed(&pong.closed)).map(|(id, _)| id).collect();
-        unaware.into_iter().for_each(|witness| cx.send(witness, &closure.ground));
+        unaware.into_iter().for_each(|witness| cx.send(witness, &ground));
+    }
+
+    /// The way to a neighbour for a batch's own traffic.
+    pub fn way(&self, to: Hop, batch: BatchId) -> Way {
+        let escort = self.batches.get(&batch).and_then(|held| held.escort);
+        self.bridges.way(&self.place, batch, to, escort)
+    }
+
+    /// Sends something short to a neighbour, directly and by any detour.
+    pub fn tell_neighbour(&self, to: Hop, batch: BatchId, message: &Message, cx: &mut Cx) {
+        let way = self.way(to, batch);
+        cx.send(way.peer, message);
+        if way.through.is_some() {
+            cx.send(way, message);
+        }
     }
 }
 

@@ -1,36 +1,36 @@
 //! Answering "send me what you owe for this batch", from a neighbour or a witness.
 //!
 //! A request alone never makes a relay sign anything, or a hostile witness could cut any link.
-//! The exceptions are a round that began before a restart, for which it may have lost its word,
-//! and one whose trail it could not write.
+//! The exception is a batch that it did sign for, and then lost in a restart or on a full disk.
 
 use std::collections::BTreeMap;
 
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Hop, Owed, Reason, Round, Schedule, Trail, codec,
+    BatchId, Epoch, Evidence, Hop, Owed, Reason, Receipt, Schedule, Signed, Trail, codec,
 };
 
-use crate::cargo::Cargo;
+use crate::bridge::Way;
 use crate::forward::is_current;
 use crate::held::BatchState;
-use crate::knock::Signal;
 use crate::node::{Cx, Place};
-use crate::placement::Placement;
+use crate::placement::{Placement, Position};
+use crate::stowage::Goods;
+use lanternwire_signer::Record;
 
 pub fn serve(
     placements: &mut BTreeMap<Epoch, Placement>,
-    from: NodeId,
+    from: Way,
     batch: &BatchId,
     owed: Owed,
     cx: &mut Cx,
 ) {
-    let witness = cx.is_witness(from);
+    let witness = cx.is_witness(from.peer);
     let Some(place) = cx.node.place(batch) else {
-        cx.node.follower.ask(from, batch.epoch, cx.io);
+        cx.node.follower.ask(from.hand(), batch.epoch, cx.io);
         return if witness {
-            no_record(from, batch, cx)
+            no_record(from.peer, batch, cx)
         };
     };
     let owed_to = match owed {
@@ -38,7 +38,7 @@ pub fn serve(
         Owed::Receipt | Owed::Return => place.previous(),
         Owed::Slice(_) => None,
     };
-    if !witness && owed_to != Some(from) {
+    if !witness && owed_to != Some(from.peer) {
         return;
     }
     // Anything older is a matter for `WantStatements`, which waits its turn for the disk.
@@ -50,17 +50,26 @@ pub fn serve(
     cx.page(batch).evidence().for_each(|evidence| cx.show(from, evidence));
     let mut placement = placements.get_mut(&batch.epoch);
     if let Some(placement) =
-        placement.as_mut().filter(|placement| placement.batches.contains_key(&batch.round))
+        placement.as_mut().filter(|placement| placement.batches.contains_key(batch))
     {
-        return placement.produce_held(from, batch.round, owed, cx);
+        return placement.produce_held(from, *batch, owed, cx);
     }
-    let next_to_close = placement.as_ref().map(|placement| placement.entry.next);
-    if produce_recorded(&place, from, batch, owed, next_to_close, cx).is_err() {
+    if let Some(placement) = placement.as_mut().filter(|_| !witness)
+        && let Position::Entry(entry) = &placement.position
+        && cx.page(batch).receipt.is_none()
+    {
+        // It promised a batch that it then skipped, in a long pause or a restart.
+        if batch.round < entry.next && batch.round + Schedule::DELIVERY_ROUNDS > cx.round {
+            placement.post_closed(*batch, cx);
+        }
+        return;
+    }
+    if produce_recorded(&place, from, batch, owed, cx).is_err() {
         let restarted = cx.node.began_before_start(batch.round);
         let reason = if restarted { Reason::Restarted } else { Reason::DiskFull };
         match placement {
-            Some(placement) => placement.refuse(batch.round, reason, cx),
-            None => drop(place.refusal(batch.round, reason, cx)),
+            Some(placement) => placement.refuse(*batch, reason, cx),
+            None => drop(place.refusal(*batch, reason, cx)),
         }
     }
 }
@@ -71,13 +80,12 @@ struct Lost;
 /// Answers for a batch that is not in memory.
 fn produce_recorded(
     place: &Place,
-    from: NodeId,
+    from: Way,
     batch: &BatchId,
     owed: Owed,
-    next_to_close: Option<Round>,
     cx: &mut Cx,
 ) -> Result<(), Lost> {
-    let (page, witness) = (cx.page(batch), cx.is_witness(from));
+    let (page, witness) = (cx.page(batch), cx.is_witness(from.peer));
     let forgotten =
         cx.node.follower.clock().is_settled(cx.io.now) && cx.node.began_before_start(batch.round);
     let Some(receipt) = page.receipt.clone() else {
@@ -88,18 +96,18 @@ fn produce_recorded(
             // The batch itself, not this request, will earn a refusal if it must.
             let wanted = (witness || is_current(batch.round, cx)).then_some(from);
             wanted.into_iter().for_each(|to| cx.send(to, &Message::Produce(*batch, Owed::Batch)));
-        } else if entry && !witness {
-            let passed = next_to_close.is_some_and(|next| batch.round < next);
-            Signal::Rest(*batch).send(passed.then_some(from), cx);
-        } else if forgotten {
-            return Err(Lost);
         } else if witness {
-            no_record(from, batch, cx);
+            no_record(from.peer, batch, cx);
         }
         return Ok(());
     };
     cx.show(from, Evidence::Receipt(Box::new(receipt)));
-    let Some(returned) = page.returned else { return if forgotten { Err(Lost) } else { Ok(()) } };
+    let Some(returned) = page.returned.clone() else {
+        // A notice accounts for the batch, but a witness may want its packets while they are held.
+        let is_accounted_for = page.stalls().any(|(hop, _)| hop >= place.hop);
+        let wanted = witness && !cx.node.began_before_start(Schedule::last_held(batch.round) + 1);
+        return if forgotten && (wanted || !is_accounted_for) { Err(Lost) } else { Ok(()) };
+    };
     // The return was synced. A restart then took its answers or a failed slice, or a restart or a
     // full disk took the trail that shows the next hop's receipt. A witness reports a relay that
     // gives neither these nor a refusal.
@@ -119,6 +127,22 @@ fn is_trail_lost(batch: &BatchId, cx: &mut Cx) -> bool {
     cx.round < batch.round + cx.params().list_rounds && !cx.node.trails.holds(batch)
 }
 
+impl Place {
+    /// Takes back its own receipt, which a lost disk has taken from its ledger. Only a relay that
+    /// did take a batch then refuses it.
+    pub fn recall(&self, own: &Signed<Receipt>, cx: &mut Cx) {
+        let batch = &own.body.batch;
+        if cx.node.began_before_start(batch.round)
+            && cx.round <= batch.round + cx.params().list_rounds
+            && cx.page(batch).receipt.is_none()
+            && own.body.boot != cx.node.signer.boot()
+            && self.roster.check(own).is_ok()
+        {
+            cx.note(Record::Receipt(own.clone()));
+        }
+    }
+}
+
 /// A sign of life for a witness.
 pub fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
     cx.send(to, &Message::Trail(Box::new(Trail { batch: *batch, ..Trail::default() })));
@@ -126,13 +150,17 @@ pub fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
 
 impl Placement {
     /// Sends what is owed for a batch in memory, or the statement that shows it is no longer owed.
-    pub fn produce_held(&mut self, to: NodeId, round: Round, owed: Owed, cx: &mut Cx) {
-        let (place, hop) = (&self.place, self.place.hop);
-        let Some(held) = self.batches.get_mut(&round) else { return };
+    pub fn produce_held(&mut self, to: Way, batch: BatchId, owed: Owed, cx: &mut Cx) {
+        let (place, hop, witness) = (&self.place, self.place.hop, cx.is_witness(to.peer));
+        // Any mate could claim to speak for a neighbour, and have megabytes sent for a few bytes.
+        if to.through.is_some_and(|via| self.way(via.hops.1, batch).hand() != via.server) {
+            return;
+        }
+        let Some(held) = self.batches.get_mut(&batch) else { return };
         if matches!(owed, Owed::Receipt | Owed::Return) {
             // Answers can't be checked without every receipt, and each new one restarts a watch.
             let known = held.chain.receipts().len();
-            if held.may_resend(to, Owed::Receipt, known, cx) {
+            if held.may_resend(to.hand(), Owed::Receipt, known, cx) {
                 let progress = Message::Progress(held.chain.progress_from(hop));
                 place.carry(to, codec::encode(&progress), cx);
             }
@@ -142,7 +170,7 @@ impl Placement {
         let (goods, word) = match owed {
             // A witness has no use for a batch that has crossed the link.
             Owed::Batch => match hop.next().and_then(receipt) {
-                Some(word) if cx.is_witness(to) => (None, Some(word)),
+                Some(word) if witness => (None, Some(word)),
                 word => (held.onward.clone(), word),
             },
             Owed::Receipt => (None, receipt(hop)),
@@ -150,7 +178,7 @@ impl Placement {
                 let returned =
                     chain.returned(hop).map(|one| Evidence::Return(Box::new(one.clone())));
                 let BatchState::Returned(_, answers) = &held.state else { return };
-                (answers.clone().map(Cargo::Memory), returned)
+                (answers.clone().map(Goods::Memory), returned)
             }
             Owed::Slice(mailbox) => {
                 let parcel = held.parcels.iter().find(|parcel| parcel.mailbox == mailbox);
@@ -159,12 +187,12 @@ impl Placement {
             }
         };
         match (goods, word) {
-            (Some(cargo), _) if held.may_resend(to, owed, 0, cx) => {
-                if let Some(bytes) = cargo.fetch(&place.batch(round), cx) {
+            (Some(goods), _) if held.may_resend(to.hand(), owed, 0, cx) => {
+                if let Some(bytes) = goods.fetch(&batch, cx) {
                     place.carry(to, bytes, cx);
                 }
             }
-            (_, Some(word)) if cx.is_witness(to) => cx.show(to, word),
+            (_, Some(word)) if witness => cx.show(to, word),
             _ => {}
         }
     }

@@ -13,7 +13,7 @@ use lanternwire_machine::{
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Params, Schedule, Trail, codec};
 
-use crate::entry::Caller;
+use crate::door::Caller;
 use crate::lookup::{Lookup, Placements, in_hand, trail, visits, without_lists};
 use crate::node::Cx;
 use crate::produce::no_record;

@@ -3,12 +3,15 @@
 use lanternwire_evidence::accused;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Epoch, Evidence, Hop, MailboxId, NodeId, Owed, Reason, Round, Standing,
+    Epoch, Evidence, Hop, MailboxId, NodeId, Owed, Reason, Round, Says, Standing,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::placement::Placement;
+use crate::placement::{Placement, Position};
 use crate::{Mixer, Relay};
+
+/// A placed relay that has had no caller for this many rounds says so.
+const UNREACHED_ROUNDS: u64 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "role", rename = "relay")]
@@ -49,6 +52,8 @@ pub struct CascadeStatus {
     pub next: Option<NodeId>,
     pub state: CascadeState,
     pub why: Option<String>,
+    /// The hops, from 1, whose link to the next is cut and goes through a mate.
+    pub bridged: Vec<usize>,
     pub mailboxes_down: Vec<MailboxId>,
 }
 
@@ -75,7 +80,12 @@ pub struct Totals {
     pub exit_packets: u64,
     pub exit_bytes: u64,
     pub declined: u64,
-    pub recalled: u64,
+    /// Packets that phones gave this relay as a door.
+    pub door_packets: u64,
+    /// Batches whose phones were told that they were stalling.
+    pub doubts: u64,
+    /// Messages passed between two mates whose link is cut.
+    pub forwarded: u64,
     pub notices: u64,
     pub refusals: u64,
     pub proofs: u64,
@@ -178,6 +188,12 @@ impl<M: Mixer + 'static> Relay<M> {
             _ if node.retiring => {
                 "Today's part of max_gb_per_month is spent, so it takes no new place.".into()
             }
+            _ if placement.is_some() && node.unreached_rounds >= UNREACHED_ROUNDS => format!(
+                "No phone or witness has reached the public port, {}, for {UNREACHED_ROUNDS} rounds. \
+                 Its cascade goes on through the other relays. Open or forward that TCP port in the \
+                 firewall and the router.",
+                node.endpoint.public()
+            ),
             _ if placement.is_none() => "Waiting for a place in a cascade. Nothing to do.".into(),
             _ => "Nothing to do.".into(),
         }
@@ -187,10 +203,13 @@ impl<M: Mixer + 'static> Relay<M> {
 impl Placement {
     fn describe(&self, now: Round) -> CascadeStatus {
         let (place, round) = (&self.place, now.max(self.place.roster.starts));
+        let says = self.door.placard(round).map(|placard| placard.body.says);
+        let by_entry = || (says == Some(Says::Closed)).then(|| "its entry has closed it".into());
+        let why = self.ground(round).as_ref().map(why_closed).or_else(by_entry);
         let state = match () {
-            () if self.gate.is_closed(round) => CascadeState::Closed,
+            () if why.is_some() => CascadeState::Closed,
             () if round > now => CascadeState::Upcoming,
-            () if self.gate.opened.is_some() || !self.batches.is_empty() => CascadeState::Open,
+            () if says.is_some() || !self.batches.is_empty() => CascadeState::Open,
             () => CascadeState::Opening,
         };
         CascadeStatus {
@@ -202,35 +221,42 @@ impl Placement {
             previous: place.previous(),
             next: place.next(),
             state,
-            why: self.gate.closure.as_ref().map(|_| self.why_closed()),
-            mailboxes_down: self.mailboxes.down.iter().copied().collect(),
+            why,
+            bridged: Hop::all()
+                .filter(|hop| hop.next().and_then(|next| self.bridges.mate((*hop, next))).is_some())
+                .map(|hop| hop.index() + 1)
+                .collect(),
+            mailboxes_down: match &self.position {
+                Position::Exit(mailboxes) => mailboxes.down.iter().copied().collect(),
+                _ => Vec::new(),
+            },
         }
     }
+}
 
-    pub fn why_closed(&self) -> String {
-        match self.gate.closure.as_ref().map(|closure| &closure.ground) {
-            Some(Message::Drain(drain)) => format!("hop {} is draining", drain.body.hop),
-            Some(Message::Evidence(Evidence::Proof(proof))) => {
-                format!("relay {} signed a lie", accused(proof).0.short())
-            }
-            Some(Message::Evidence(Evidence::Doubled(both))) => {
-                format!("hop {} signed twice for one round, across a restart", both[0].body.hop)
-            }
-            Some(Message::Evidence(Evidence::Notice(notice))) => {
-                let (hop, round) = (notice.body.hop, notice.body.batch.round);
-                let missing = match notice.body.missing {
-                    Owed::Batch => "batch from the hop before",
-                    Owed::Receipt => "receipt from the hop after",
-                    Owed::Return | Owed::Slice(_) => "answers from the hop after",
-                };
-                format!("hop {hop} says that it got no {missing} it for round {round}")
-            }
-            Some(Message::Evidence(Evidence::Refusal(refusal))) => {
-                let (hop, round) = (refusal.body.hop, refusal.body.batch.round);
-                format!("hop {hop} refused round {round}: {}", explain(refusal.body.reason))
-            }
-            _ => String::new(),
+pub(crate) fn why_closed(ground: &Message) -> String {
+    match ground {
+        Message::Drain(drain) => format!("hop {} is draining", drain.body.hop),
+        Message::Evidence(Evidence::Proof(proof)) => {
+            format!("relay {} signed a lie", accused(proof).0.short())
         }
+        Message::Evidence(Evidence::Doubled(both)) => {
+            format!("hop {} signed twice for one round, across a restart", both[0].body.hop)
+        }
+        Message::Evidence(Evidence::Notice(notice)) => {
+            let (hop, round) = (notice.body.hop, notice.body.batch.round);
+            let missing = match notice.body.missing {
+                Owed::Batch => "batch from the hop before",
+                Owed::Receipt => "receipt from the hop after",
+                Owed::Return | Owed::Slice(_) => "answers from the hop after",
+            };
+            format!("hop {hop} says that it got no {missing} it for round {round}")
+        }
+        Message::Evidence(Evidence::Refusal(refusal)) => {
+            let (hop, round) = (refusal.body.hop, refusal.body.batch.round);
+            format!("hop {hop} refused round {round}: {}", explain(refusal.body.reason))
+        }
+        _ => String::new(),
     }
 }
 

@@ -4,10 +4,6 @@ use lanternwire_machine::{Awake, Duration};
 
 /// The most rounds for which answers are held after their return, in case they must be sent again.
 pub const RESEND_ROUNDS: u64 = 6;
-/// A new cascade may take this many rounds to answer a knock before the entry probes it.
-pub const GRACE_ROUNDS: u64 = 4;
-/// The longest that a cascade which keeps failing stays closed before it is tried again.
-pub const MAX_BACKOFF_ROUNDS: u64 = 64;
 
 /// The shortest wait that a relay asks its driver for.
 pub const SOON: Duration = Duration::from_millis(1);

@@ -167,11 +167,10 @@ impl Machine for Witness {
                     self.cases.read_sign(sign, &self.station, &mut self.events, io);
                 }
             }
-            Input::Ended { call } => self.loops.ended(call),
             Input::Underway { peer, leaving, .. } => {
                 self.freight.moved(peer, leaving, io.now.awake)
             }
-            Input::Piece { .. } => {}
+            Input::Piece { .. } | Input::Ended { .. } => {}
         }
         self.route(io);
     }

@@ -9,19 +9,22 @@ use lanternwire_evidence::{check_acceptance, check_answered};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Bytes, CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
-use lanternwire_protocol::wire::{Answered, Request, Response};
+use lanternwire_protocol::wire::{Answered, Decline, Request, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Digest, HOPS, Hop, MailboxId, Receipt, Return, Roster, Round, Schedule,
-    Signed, codec,
+    Acceptance, BatchId, Digest, GROUPS, HOPS, Hop, MailboxId, Receipt, Return, Roster, Round,
+    Says, Schedule, Signed, codec,
 };
 use rand::Rng as _;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom as _;
 
 use crate::charges::closures::Closures;
 use crate::freight::transit_rounds;
 
-/// Loops leave at a random time in this part of the round, as phones' packets do.
-const WINDOW: std::ops::Range<f64> = 0.2..0.7;
+/// The network is crowded once this percentage of cascades have most of their doors full. A third of
+/// the relays can make about 41 seem so.
+const CROWDED_PERCENT: usize = 60;
+/// The low bits of a call's id count its loop's visits.
+const VISIT_BITS: u32 = 3;
 /// The cascades that are sent to in one poll.
 const CASCADES_A_POLL: usize = 8;
 /// In large batches, a witness sends this many times `witness_loops`.
@@ -37,7 +40,15 @@ pub struct Loops {
     round: Round,
     /// This round's cascades that are still to be sent to, each with its time, the latest first.
     plan: Vec<(Duration, u16)>,
+    /// Calls that have greeted a door, and those that it has welcomed.
+    greeting: BTreeMap<CallId, (BatchId, Hop)>,
+    welcomed: Vec<(CallId, BatchId, Hop, Round)>,
     flying: BTreeMap<CallId, Loop>,
+    /// What each cascade's doors have said in this round, and in the last.
+    doors: [BTreeMap<u16, Doors>; 2],
+    pub is_crowded: bool,
+    /// How many batches most rounds have.
+    pub parts: u8,
     calls: u64,
     /// The largest batch that was seen to take a loop in this round, and in the last.
     largest: [u32; 2],
@@ -47,12 +58,22 @@ pub struct Loops {
     pub damaged: u64,
 }
 
+#[derive(Default)]
+struct Doors {
+    open: u16,
+    full: u16,
+    parts: u8,
+}
+
 struct Loop {
     sent: Sent,
     roster: Roster,
     acceptance: Option<Acceptance>,
-    /// The entry hung up, so the answer must be collected.
-    parted: bool,
+    /// The door that it went to last.
+    door: Hop,
+    visits: u64,
+    /// The round by whose start the entry's placard led it to expect the answer.
+    due: Round,
     overdue: bool,
 }
 
@@ -81,14 +102,15 @@ impl Loops {
         let mut signs = Vec::new();
         if round != self.round && follower.clock().is_settled(io.now) {
             (self.round, self.largest) = (round, [0, self.largest[0]]);
-            let (start, length) = (roster.params.rounds(round.0), roster.params.round());
-            let times =
-                std::iter::repeat_with(|| start + length.mul_f64(io.rng.random_range(WINDOW)));
+            self.sum_up_doors();
+            let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
+            let times = std::iter::repeat_with(|| start + io.rng.random_range(slots.clone()));
             self.plan = times.zip(0..roster.cascades.len() as u16).collect();
             self.plan.sort_unstable_by(|a, b| b.cmp(a));
             self.shunned.retain(|_, until| *until > round);
             signs = self.review(io);
         }
+        self.send(follower, io);
         for _ in 0..CASCADES_A_POLL {
             let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
             let count = match closures.closing(roster.epoch, cascade) {
@@ -96,7 +118,7 @@ impl Loops {
                 // One is enough to see it reopen, or to test an entry that ignores the closing.
                 Some(_) => roster.params.witness_loops.min(1),
             };
-            self.send(follower, roster.batch(cascade, round), count.min(most), io);
+            self.greet(roster, roster.batch(cascade, round), count.min(most), io);
         }
         (self.plan.last().map_or(Duration::MAX, |(due, _)| due.saturating_sub(time)), signs)
     }
@@ -110,45 +132,65 @@ impl Loops {
         u16::try_from(share).unwrap_or(u16::MAX).clamp(least, GROWTH * least)
     }
 
-    fn send(&mut self, follower: &Follower, batch: BatchId, count: u16, io: &mut Io) {
-        let Some(roster) = follower.roster_of(&batch) else { return };
-        let Ok(relays) = roster.cascade(&batch) else { return };
-        let (period, mailboxes) = (roster.params.key_period(batch.round), roster.mailbox_count());
-        let open = roster.mailbox_ids().filter(|mailbox| !self.shunned.contains_key(mailbox));
-        let keyed: Vec<_> =
-            open.filter_map(|id| Some((id, follower.keys().key(id, period)?))).collect();
-        let picks = (0..count).filter_map(|_| keyed.choose(io.rng).copied());
-        let route = |(mailbox, key)| Route { batch, first: 0, relays, mailboxes, mailbox, key };
-        let routes: Vec<(Route, &[u8])> = picks.map(|pick| (route(pick), &[][..])).collect();
-        for mut sent in build_all(&roster.params, &routes, io.rng) {
-            let packet = sent.take_packet().into();
-            let submit = Request::Submit { epoch: batch.epoch, round: batch.round, packet };
-            let roster = roster.clone();
-            self.call(
-                Loop { sent, roster, acceptance: None, parted: false, overdue: false },
-                &submit,
-                io,
-            );
-            self.sent += 1;
+    /// Loops go through every door in turn, so an entry can tell only a fifth of them from phones'.
+    fn greet(&mut self, roster: &Roster, batch: BatchId, count: u16, io: &mut Io) {
+        let count = if roster.cascade(&batch).is_ok() { count } else { 0 };
+        self.sent += u64::from(count);
+        let hello = Request::Hello { epoch: batch.epoch, round: batch.round };
+        for door in Hop::all().cycle().skip(io.rng.random_range(0..HOPS)).take(count.into()) {
+            self.calls += 1;
+            let call = CallId(self.calls << VISIT_BITS);
+            visit(call, roster, (&batch, door), &hello, io);
+            self.greeting.insert(call, (batch, door));
         }
     }
 
-    fn call(&mut self, one: Loop, request: &Request, io: &mut Io) {
-        if let Ok(entry) = one.roster.relay(&one.sent.batch, Hop::ENTRY) {
-            self.calls += 1;
-            io.call(CallId(self.calls), entry.endpoint.public(), codec::encode(request));
-            self.flying.insert(CallId(self.calls), one);
+    /// Builds the loops that doors are waiting for.
+    fn send(&mut self, follower: &Follower, io: &mut Io) {
+        let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
+        for (call, batch, door, due) in std::mem::take(&mut self.welcomed) {
+            let route = follower.roster_of(&batch).and_then(|roster| {
+                let (period, mailboxes) =
+                    (roster.params.key_period(batch.round), roster.mailbox_count());
+                let open =
+                    roster.mailbox_ids().filter(|mailbox| !self.shunned.contains_key(mailbox));
+                let keyed = open.filter_map(|id| Some((id, follower.keys().key(id, period)?)));
+                let ((mailbox, key), relays) =
+                    (keyed.choose(io.rng)?, roster.cascade(&batch).ok()?);
+                leaving.push((call, roster, door, due));
+                Some(Route { batch, first: 0, relays, mailboxes, mailbox, key })
+            });
+            match route {
+                Some(route) => routes.push((route, &[])),
+                None => io.hang_up(call),
+            }
+        }
+        let built = build_all(&follower.network().params, &routes, io.rng);
+        for ((call, roster, door, due), mut sent) in leaving.into_iter().zip(built) {
+            let BatchId { epoch, cascade, round, part, .. } = sent.batch;
+            let submit = Request::Submit { epoch, round, part, packet: sent.take_packet().into() };
+            io.go_on(
+                call,
+                roster.cascades[usize::from(cascade)][door.index()].id,
+                codec::encode(&submit),
+            );
+            let roster = roster.clone();
+            self.flying.insert(
+                call,
+                Loop { sent, roster, acceptance: None, door, visits: 0, due, overdue: false },
+            );
         }
     }
 
     /// Once a round: collects, names what is overdue, and gives up on what is past hope.
     fn review(&mut self, io: &mut Io) -> Vec<Sign> {
         let mut signs = Vec::new();
+        std::mem::take(&mut self.greeting).into_keys().for_each(|call| io.hang_up(call));
         for (call, mut one) in std::mem::take(&mut self.flying) {
-            let BatchId { epoch, round, .. } = one.sent.batch;
+            let BatchId { epoch, round, part, .. } = one.sent.batch;
             let packets = one.acceptance.as_ref().map(|held| held.receipt.body.input.count);
             let slack = transit_rounds(&one.roster.params, packets.unwrap_or(0));
-            if self.round >= round + (OVERDUE_ROUNDS + u64::from(slack))
+            if self.round >= (one.due + 1).max(round + OVERDUE_ROUNDS) + u64::from(slack)
                 && let Some(acceptance) = one.acceptance.as_ref().filter(|_| !one.overdue)
             {
                 signs.push(Sign::Missing(
@@ -158,12 +200,22 @@ impl Loops {
                 one.overdue = true;
             }
             let patience =
-                if packets.is_some() { Schedule::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS };
+                if packets.is_some() { Schedule::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS + 1 };
             if self.round > round + patience {
-                io.hang_up(call);
-            } else if std::mem::take(&mut one.parted) {
-                let collect = Request::Collect { epoch, round, packet: one.sent.digest(0) };
-                self.call(one, &collect, io);
+                one.hang_up(call, io);
+            } else if (one.due..one.due + HOPS as u64).contains(&self.round) {
+                // Its door may be keeping the answer.
+                one.visits += 1;
+                one.door = one.door.next().unwrap_or(Hop::ENTRY);
+                let collect = Request::Collect { epoch, round, part, packet: one.sent.digest(0) };
+                visit(
+                    CallId(call.0 + one.visits),
+                    &one.roster,
+                    (&one.sent.batch, one.door),
+                    &collect,
+                    io,
+                );
+                self.flying.insert(call, one);
             } else {
                 self.flying.insert(call, one);
             }
@@ -172,24 +224,27 @@ impl Loops {
     }
 
     pub fn reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Sign> {
+        if self.greeting.contains_key(&call) {
+            self.hear_door(call, codec::decode(bytes).ok(), io);
+            return None;
+        }
+        let call = CallId(call.0 >> VISIT_BITS << VISIT_BITS);
         let one = self.flying.get_mut(&call)?;
         let answered = match codec::decode(bytes) {
-            Ok(Response::Taken { .. }) => return None,
             Ok(Response::Accepted(new)) if one.is_accepted_by(&new) => {
                 self.largest[0] = self.largest[0].max(new.receipt.body.input.count);
                 one.acceptance = Some(*new);
                 return None;
             }
-            Ok(Response::Answered(answered)) => Some(answered),
-            _ => None,
+            Ok(Response::Answered(answered)) if one.is_answered_by(&answered) => Some(answered),
+            Ok(Response::Verdict(_)) => None,
+            // Anything else is only the door's word, and the next door will be asked.
+            _ => return None,
         };
-        io.hang_up(call);
-        let Loop { sent, roster, acceptance, .. } = self.flying.remove(&call)?;
+        one.hang_up(call, io);
+        let Loop { sent, acceptance, .. } = self.flying.remove(&call)?;
         let acceptance = acceptance?;
-        let signed = |one: &Answered| {
-            check_answered(&roster, &acceptance, (&one.returned, &one.path, &one.answer)).is_ok()
-        };
-        let Some(answered) = answered.filter(|one| signed(one)) else {
+        let Some(answered) = answered else {
             return Some(Sign::Missing(Box::new(sent), Box::new(acceptance.receipt)));
         };
         let failed = answered.returned.body.failed.contains(&sent.mailbox);
@@ -209,9 +264,36 @@ impl Loops {
         self.flying.values().map(|one| &one.sent).filter(move |sent| sent.batch == *batch)
     }
 
-    pub fn ended(&mut self, call: CallId) {
-        if let Some(one) = self.flying.get_mut(&call) {
-            one.parted = true;
+    fn sum_up_doors(&mut self) {
+        let all = || self.doors.iter().flat_map(BTreeMap::values);
+        let full = all().filter(|doors| doors.full > doors.open).count();
+        self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * all().count();
+        let mut parts: Vec<u8> =
+            all().filter(|doors| doors.open > 0).map(|doors| doors.parts).collect();
+        parts.sort_unstable();
+        self.parts = parts.get(parts.len() / 2).copied().unwrap_or(self.parts);
+        self.doors = [BTreeMap::new(), std::mem::take(&mut self.doors[0])];
+    }
+
+    fn hear_door(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+        if matches!(response, Some(Response::Bulletins(_))) {
+            return;
+        }
+        let Some((batch, door)) = self.greeting.remove(&call) else { return };
+        match response {
+            Some(Response::Placard(placard)) if let Says::Open(offer) = placard.body.says => {
+                let part = offer.part(io.rng.random_range(0..GROUPS));
+                let due = batch.round + u64::from(offer.answered_by().div_ceil(100));
+                self.welcomed.push((call, BatchId { part, ..batch }, door, due));
+                let doors = self.doors[0].entry(batch.cascade).or_default();
+                (doors.open, doors.parts) = (doors.open + 1, offer.parts);
+            }
+            other => {
+                if let Some(Response::Declined(Decline::Busy, _)) = other {
+                    self.doors[0].entry(batch.cascade).or_default().full += 1;
+                }
+                io.hang_up(call);
+            }
         }
     }
 
@@ -220,7 +302,27 @@ impl Loops {
     }
 }
 
+fn visit(
+    call: CallId,
+    roster: &Roster,
+    (batch, door): (&BatchId, Hop),
+    request: &Request,
+    io: &mut Io,
+) {
+    let relay = &roster.cascades[usize::from(batch.cascade)][door.index()];
+    io.call(call, relay.endpoint.public(), codec::encode(request));
+}
+
 impl Loop {
+    fn hang_up(&self, first: CallId, io: &mut Io) {
+        (0..=self.visits).for_each(|visit| io.hang_up(CallId(first.0 + visit)));
+    }
+
+    fn is_answered_by(&self, Answered { returned, path, answer, .. }: &Answered) -> bool {
+        let fits = |held| check_answered(&self.roster, held, (returned, path, answer)).is_ok();
+        self.acceptance.as_ref().is_some_and(fits)
+    }
+
     fn is_accepted_by(&self, new: &Acceptance) -> bool {
         new.receipt.body.batch == self.sent.batch
             && check_acceptance(&self.roster, self.sent.digest(0), new).is_ok()

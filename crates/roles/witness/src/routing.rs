@@ -22,7 +22,16 @@ impl Witness {
         let Some(message) = station.follower.handle(from, message, io) else { return };
         match message {
             Message::Ping(ping) => {
-                station.answer_ping(from, &ping, charges.closures.closed(station), io);
+                station.answer_ping(
+                    from,
+                    &ping,
+                    (
+                        charges.closures.closed(station),
+                        self.loops.is_crowded,
+                        self.loops.parts.max(1),
+                    ),
+                    io,
+                );
                 if accounts.allow(from, Spending::Pings, station) {
                     station.liaison.heard(from, ping.descriptor, io);
                 }

@@ -8,12 +8,13 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, Io, Now, Peer};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params, Round, Schedule,
-    Standing, Trail, codec,
+    BatchId, Bulletin, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params, Round,
+    Schedule, Signed, Standing, Trail, codec,
 };
 
 use crate::freight::trail_bytes;
 
+const BULLETINS_A_ROUND: u64 = 4;
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
 /// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
@@ -52,6 +53,7 @@ pub struct Station {
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
     announced: Epoch,
+    bulletin: Option<Signed<Bulletin>>,
 }
 
 /// What a witness knows of the present, during one call.
@@ -88,6 +90,7 @@ impl Station {
             answered: BTreeMap::new(),
             hears_relays: false,
             announced: follower.newest().epoch,
+            bulletin: None,
             follower,
         })
     }
@@ -116,10 +119,29 @@ impl Station {
             2 * placed.iter().filter(|relay| late.contains(&relay.id)).count() > placed.len();
     }
 
-    /// `closed` lists the running cascades that carry nothing.
-    pub fn answer_ping(&mut self, from: NodeId, ping: &Ping, closed: Vec<u16>, io: &mut Io) {
+    /// `closed` lists the running cascades that carry nothing. It goes in the bulletin with the rest.
+    pub fn answer_ping(
+        &mut self,
+        from: NodeId,
+        ping: &Ping,
+        (closed, crowded, parts): (Vec<u16>, bool, u8),
+        io: &mut Io,
+    ) {
+        let (epoch, time_ms) =
+            (self.follower.running(self.round).epoch, self.follower.status(io.now).time_ms);
+        let gap_ms = self.follower.network().params.round_ms / BULLETINS_A_ROUND;
+        let is_due =
+            self.bulletin.as_ref().is_none_or(|last| last.body.time_ms.abs_diff(time_ms) >= gap_ms);
+        if is_due && self.settled {
+            let closed = Bulletin::bitmap(closed.iter().copied());
+            self.bulletin = Some(Signed::new(
+                Bulletin { time_ms, epoch, closed, crowded, parts },
+                &self.identity,
+            ));
+        }
         let pong = Pong {
-            closed: (self.follower.running(self.round).epoch, closed),
+            closed: (epoch, closed),
+            bulletin: self.bulletin.clone(),
             standing: self.standing(from),
             ..self.follower.pong(from, ping, io.now)
         };

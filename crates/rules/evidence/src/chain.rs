@@ -245,12 +245,11 @@ impl Chain {
     }
 
     /// The message that carries `sender`'s output to the next hop.
-    pub fn batch_from(&self, sender: Hop, packets: Bytes, probe: bool) -> Batch {
+    pub fn batch_from(&self, sender: Hop, packets: Bytes) -> Batch {
         let upto = sender.index() + 1;
         Batch {
             receipts: self.trail.receipts.iter().take(upto).cloned().collect(),
             lists: self.trail.lists.iter().take(upto).cloned().collect(),
-            probe,
             packets,
         }
     }

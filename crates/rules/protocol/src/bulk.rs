@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, BatchId, Digest, HOPS, Params, Receipt, Signed};
+use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Params, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
 const BATCH: u8 = 6;
@@ -16,6 +16,11 @@ const ANSWERS: u8 = 8;
 const SLICE: u8 = 9;
 const DELIVERY: u8 = 10;
 const TRAIL: u8 = 15;
+const PRIVATE: u8 = 16;
+const FORWARDED: u8 = 20;
+
+/// The bytes of an encoded [`Forwarded`] that come before the message inside it.
+const WRAPPING: usize = 2 + 82 + 2 + 4;
 
 /// A link carries a long message in pieces of this size.
 pub const PIECE: usize = 256 << 10;
@@ -24,12 +29,22 @@ pub const PIECE: usize = 256 << 10;
 /// Receipts never do, since the answers that follow them can't be checked alone.
 pub fn is_long(bytes: &[u8]) -> bool {
     bytes.len() > PIECE
-        && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
+        && matches!(unwrapped(bytes), [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
+}
+
+pub fn is_forwarded(bytes: &[u8]) -> bool {
+    matches!(bytes, [VERSION, FORWARDED, ..])
+}
+
+fn unwrapped(bytes: &[u8]) -> &[u8] {
+    if is_forwarded(bytes) { bytes.get(WRAPPING..).unwrap_or_default() } else { bytes }
 }
 
 /// The batch that the first bytes of an encoded batch or slice claim to belong to.
 pub fn batch_of(head: &[u8]) -> Option<BatchId> {
-    let ([VERSION, BATCH, _, _, _, _, receipt @ ..] | [VERSION, SLICE, receipt @ ..]) = head else {
+    let ([VERSION, BATCH, _, _, _, _, receipt @ ..] | [VERSION, SLICE, receipt @ ..]) =
+        unwrapped(head)
+    else {
         return None;
     };
     Some(Signed::<Receipt>::deserialize(&mut &*receipt).ok()?.body.batch)
@@ -52,7 +67,6 @@ struct Head {
     receipts: Vec<Signed<Receipt>>,
     #[borsh(deserialize_with = "crate::trail::lists")]
     lists: Vec<Vec<Digest>>,
-    probe: bool,
 }
 
 /// Encodes a batch, a slice or a set of answers whose tail is left empty, with `parts` in its place.
@@ -81,12 +95,20 @@ pub fn encode_over(mut spent: Bytes, head: &Message, parts: &[impl AsRef<[u8]>])
 pub fn decode(bytes: &Bytes) -> Result<Message, DecodeError> {
     let shared = match &bytes[..] {
         [VERSION, BATCH, rest @ ..] => {
-            split(bytes, rest).map(|(Head { receipts, lists, probe }, packets)| {
-                Message::Batch(Batch { receipts, lists, probe, packets })
+            split(bytes, rest).map(|(Head { receipts, lists }, packets)| {
+                Message::Batch(Batch { receipts, lists, packets })
             })
         }
         [VERSION, ANSWERS, rest @ ..] => {
             split(bytes, rest).map(|(back, answers)| Message::Answers(Answers { back, answers }))
+        }
+        [VERSION, FORWARDED, rest @ ..] => {
+            split(bytes, rest).map(|((batch, from, to), message)| {
+                Message::Forwarded(Box::new(Forwarded { batch, from, to, message }))
+            })
+        }
+        [VERSION, PRIVATE, rest @ ..] => {
+            split(bytes, rest).map(|((), tail)| Message::Private(tail))
         }
         _ => None,
     };
@@ -109,7 +131,7 @@ mod tests {
             let (lists, packets) = (vec![Vec::new(); count], Bytes::new());
             let back = WayBack { lists: lists.clone(), ..WayBack::default() };
             let answers = Message::Answers(Answers { back, answers: Bytes::new() });
-            let batch = Message::Batch(Batch { receipts: Vec::new(), lists, probe: true, packets });
+            let batch = Message::Batch(Batch { receipts: Vec::new(), lists, packets });
             assert_eq!(
                 [batch, answers].map(|one| decode(&codec::encode(&one)).is_ok()),
                 [taken; 2]
@@ -120,16 +142,15 @@ mod tests {
     #[test]
     fn it_reads_and_writes_what_the_codec_does_and_shares_the_tail() {
         let lists = vec![vec![Digest([7; 32])]];
-        let batch = |packets| {
-            Message::Batch(Batch {
-                receipts: Vec::new(),
-                lists: lists.clone(),
-                probe: true,
-                packets,
-            })
-        };
+        let batch =
+            |packets| Message::Batch(Batch { receipts: Vec::new(), lists: lists.clone(), packets });
         let answers = |answers| Message::Answers(Answers { back: WayBack::default(), answers });
-        for make in [&batch as &dyn Fn(Bytes) -> Message, &answers] {
+        let (from, to) = (crate::Hop::ENTRY, crate::Hop::EXIT);
+        let forwarded = |message| {
+            Message::Forwarded(Box::new(Forwarded { batch: BatchId::default(), from, to, message }))
+        };
+        assert_eq!(unwrapped(&codec::encode(&forwarded("abc".into()))), b"abc");
+        for make in [&batch as &dyn Fn(Bytes) -> Message, &answers, &forwarded, &Message::Private] {
             let (whole, bytes) =
                 (make("abcde".into()), encode(&make(Bytes::new()), &["ab", "cde"]));
             assert_eq!(bytes, codec::encode(&whole));

@@ -216,13 +216,23 @@ impl Roster {
             && self.seats.iter().zip(&held.seats).all(|(a, b)| a.body.serial >= b.body.serial)
     }
 
+    /// A round's first batch.
     pub fn batch(&self, cascade: u16, round: Round) -> BatchId {
-        BatchId { network: self.network, epoch: self.epoch, directory: self.digest, cascade, round }
+        BatchId {
+            network: self.network,
+            epoch: self.epoch,
+            directory: self.digest,
+            cascade,
+            round,
+            part: 0,
+        }
     }
 
     /// The cascade that carries a batch of this epoch.
     pub fn cascade(&self, batch: &BatchId) -> Result<&Cascade, Foreign> {
-        let ours = *batch == self.batch(batch.cascade, batch.round) && batch.round >= self.starts;
+        let ours = BatchId { part: 0, ..*batch } == self.batch(batch.cascade, batch.round)
+            && batch.round >= self.starts
+            && batch.part < BatchId::MAX_PARTS;
         let cascade = self.cascades.get(usize::from(batch.cascade));
         cascade.filter(|_| ours).ok_or(Foreign::Batch(self.epoch))
     }

@@ -97,7 +97,7 @@ impl fmt::Display for Hop {
     }
 }
 
-/// One cascade's batch for one round. With a hop, it is the context of a layer or a statement.
+/// One of a cascade's batches. With a hop, it is the context of a layer or a statement.
 #[derive(
     Clone,
     Copy,
@@ -108,8 +108,6 @@ impl fmt::Display for Hop {
     PartialOrd,
     Ord,
     Hash,
-    BorshSerialize,
-    BorshDeserialize,
     serde::Serialize,
     serde::Deserialize,
 )]
@@ -120,10 +118,43 @@ pub struct BatchId {
     pub directory: Digest,
     pub cascade: u16,
     pub round: Round,
+    /// A busy round has several batches, counted from 0.
+    #[serde(default)]
+    pub part: u8,
+}
+
+impl BatchId {
+    const CASCADE_BITS: u32 = 13;
+    pub const MAX_CASCADES: usize = 1 << Self::CASCADE_BITS;
+    pub const MAX_PARTS: u8 = crate::GROUPS;
+
+    /// The cascade and the part in one number, as they are encoded.
+    pub fn strand(&self) -> u16 {
+        self.cascade | u16::from(self.part) << Self::CASCADE_BITS
+    }
+}
+
+impl BorshSerialize for BatchId {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.network, self.epoch, self.directory, self.strand(), self.round).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for BatchId {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (network, epoch, directory, strand, round): (_, _, _, u16, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (cascade, part) =
+            (strand % Self::MAX_CASCADES as u16, (strand >> Self::CASCADE_BITS) as u8);
+        Ok(Self { network, epoch, directory, cascade, round, part })
+    }
 }
 
 impl fmt::Display for BatchId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.part > 0 {
+            write!(f, "part {} of ", self.part + 1)?;
+        }
         write!(f, "round {} of cascade {} in epoch {}", self.round, self.cascade, self.epoch)
     }
 }

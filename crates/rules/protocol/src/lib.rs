@@ -4,7 +4,9 @@
 pub mod bulk;
 mod claim;
 pub mod codec;
+mod detour;
 mod directory;
+mod door;
 mod genesis;
 mod ids;
 mod keys;
@@ -20,7 +22,9 @@ mod trail;
 pub mod wire;
 
 pub use claim::*;
+pub use detour::*;
 pub use directory::*;
+pub use door::*;
 pub use genesis::*;
 pub use ids::*;
 pub use keys::*;

@@ -1,6 +1,7 @@
 //! Every deadline that two roles share, and the inequalities that keep an honest node from being
 //! blamed. `docs/timers.md` is generated from this.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::bulk::PIECE;
@@ -28,10 +29,12 @@ impl Schedule {
     pub const COLLECT_ROUNDS: u64 = 3;
     /// A phone gives an entry this many rounds once a witness says that the batch is back.
     pub const LAST_CALL_ROUNDS: u64 = 2;
-    /// An entry plans for a journey of at most this many rounds when it tells a phone to come back.
+    /// A phone allows for a journey of at most this many rounds, whatever a placard says. An entry
+    /// takes no packets while a batch has been out for longer.
     pub const JOURNEY_ROUNDS: u64 = 3;
-    /// A phone collects by this many rounds from the start of its batch's, whatever it is told.
-    pub const RECALL_ROUNDS: u64 = 5;
+    /// The part of a round, in percent, in which slots fall. The rest leaves time for two more
+    /// doors, or to walk past closed cascades.
+    pub const SLOTS: Range<u32> = 15..75;
     /// A witness asks a relay for this many rounds before it reports silence.
     pub const ASKING_ROUNDS: u64 = 8;
     /// A witness takes a relay to answer at once about a batch of up to this many rounds ago.
@@ -68,6 +71,37 @@ impl Schedule {
     /// A relay holds a stalled batch, and a witness doesn't report a missing return.
     pub const fn last_held(round: Round) -> Round {
         Round(round.0.saturating_add(Self::HOLD_ROUNDS))
+    }
+
+    /// [`Self::SLOTS`], from the start of a round.
+    pub fn slots(&self) -> Range<Duration> {
+        self.round * Self::SLOTS.start / 100..self.round * Self::SLOTS.end / 100
+    }
+
+    /// When in a round the entry posts the next one's placard.
+    pub fn posting(&self) -> Duration {
+        self.round * 4 / 5
+    }
+
+    /// How long a door gathers packets for the entry.
+    pub fn gather(&self) -> Duration {
+        self.round / 128
+    }
+
+    /// How long a phone waits for a door's first response before it greets others as well.
+    pub fn greeting(&self) -> Duration {
+        self.round / 8
+    }
+
+    /// The least that it waits for the entry's token before it uploads at another door.
+    pub fn taking(&self) -> Duration {
+        self.round * 3 / 16
+    }
+
+    /// The earliest time after its round at which an entry says that a batch is stalling. It
+    /// outlasts a pause of half a round, and leaves its phones time to join another cascade's next.
+    pub fn doubt(&self) -> Duration {
+        self.round * 3 / 5
     }
 
     /// The gap between reminders, and between one replica and the next.
@@ -123,8 +157,8 @@ const _: () = {
         "an entry still has the answer when a phone makes its last call"
     );
     assert!(
-        1 + Schedule::JOURNEY_ROUNDS < Schedule::RECALL_ROUNDS,
-        "a phone waits as long as an entry may ask it to"
+        2 + 2 * Schedule::JOURNEY_ROUNDS < Schedule::DELIVERY_ROUNDS,
+        "a phone that waits as long as a placard may ask still has time to try elsewhere"
     );
 };
 

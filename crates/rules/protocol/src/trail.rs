@@ -39,8 +39,6 @@ pub struct Batch {
     /// Each receipt's input list. The receiver computes the last output list from the packets.
     #[borsh(deserialize_with = "lists")]
     pub lists: Vec<Vec<Digest>>,
-    /// An empty batch that tests a closed cascade. The next round's is not to be expected.
-    pub probe: bool,
     /// Packets of equal length, in the order of their digests.
     pub packets: Bytes,
 }

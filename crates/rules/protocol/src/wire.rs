@@ -7,9 +7,9 @@ use lanternwire_crypto::Digest;
 use lanternwire_crypto::merkle::Path;
 
 use crate::{
-    Acceptance, Answers, Batch, BatchId, Bundle, Certified, Change, Delivery, Descriptor, Drain,
-    Epoch, Evidence, Hop, MailboxId, Owed, Progress, Proof, Receipt, Return, Roster, Round, Signed,
-    Slice, Standing, Trail, Verdict,
+    Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Descriptor,
+    Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Progress, Proof, Receipt,
+    Return, Roster, Round, Signed, Slice, Standing, Summons, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -48,6 +48,8 @@ pub enum Message {
     Carried(BatchId, Hop, Owed),
     /// One witness to the others.
     Unaccounted(Signed<crate::Unaccounted>),
+    Forwarded(Box<Forwarded>),
+    Summons(Box<Summons>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,6 +76,8 @@ pub struct Pong {
     pub closed: (Epoch, Vec<u16>),
     /// The sender's standing, if it is a relay.
     pub standing: Standing,
+    /// For relays to pass on to phones.
+    pub bulletin: Option<Signed<Bulletin>>,
 }
 
 /// Anyone to a relay or a witness.
@@ -84,17 +88,19 @@ pub enum Request {
     /// The newest directory, or one epoch's.
     Directory(Option<Epoch>),
     Keys,
-    /// To an entry. Answered by `Accepted` and then `Answered`, or by `Taken` or `Declined`. If
-    /// the batch fails, `Verdict` comes in place of `Answered`.
+    /// To a door, on the connection that it has welcomed. Answered by `Taken`, `Accepted` and then
+    /// `Answered`, or turned away like `Hello`. If the batch fails, `Verdict` ends it instead.
     Submit {
         epoch: Epoch,
         round: Round,
+        part: u8,
         packet: Bytes,
     },
-    /// To an entry, after `Taken` or a broken connection. Answered like `Submit`.
+    /// To any door, for a packet that the entry already has. Answered like `Submit`.
     Collect {
         epoch: Epoch,
         round: Round,
+        part: u8,
         packet: Digest,
     },
     /// What became of a whole batch. It names no packet.
@@ -114,6 +120,12 @@ pub enum Request {
     Show(Box<Evidence>),
     /// To a relay: a batch's `Trail` without its lists, which is enough to show that a slice failed.
     Statements(BatchId),
+    /// To a door. An open `Placard` welcomes a `Submit`. Otherwise `Bulletins` may come, and then
+    /// a closed `Placard` or `Declined`.
+    Hello {
+        epoch: Epoch,
+        round: Round,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -121,10 +133,8 @@ pub enum Response {
     Status(Status),
     Directory(Box<Certified>),
     Keys(Bundle),
-    /// The entry has the packet but can't hold the connection. Collect after this long.
-    Taken {
-        wait_ms: u32,
-    },
+    /// The entry has the packet, and has not signed for it yet.
+    Taken(Token),
     Accepted(Box<Acceptance>),
     Answered(Box<Answered>),
     Verdict(Verdict),
@@ -133,6 +143,9 @@ pub enum Response {
     Done,
     /// With the server's status, so that the caller can put itself right.
     Declined(Decline, Status),
+    Placard(Box<Signed<Placard>>),
+    /// Of enough seats to include an honest one.
+    Bulletins(Vec<Signed<Bulletin>>),
 }
 
 /// A server's view of the present.
@@ -146,16 +159,16 @@ pub struct Status {
     pub keys: [u8; 8],
 }
 
-/// A packet's answer, placed in the entry's return.
+/// A packet's answer, placed in the entry's return. What differs between phones comes last.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answered {
     pub returned: Signed<Return>,
-    pub path: Path,
-    pub answer: Bytes,
-    /// So that a phone hears of a new epoch or new keys without asking.
-    pub status: Status,
     /// The exit's return, if it lists a mailbox as failed.
     pub outage: Option<Signed<Return>>,
+    /// So that a phone hears of a new epoch or new keys without asking.
+    pub status: Status,
+    pub path: Path,
+    pub answer: Bytes,
 }
 
 impl Answered {
@@ -176,7 +189,7 @@ pub enum Decline {
     /// That epoch doesn't run that round here.
     WrongEpoch,
     WrongRound,
-    /// The cascade takes no packets now, or this relay is not an entry.
+    /// The cascade takes no packets now, as far as this door knows.
     Closed,
     /// The batch, a queue or the caller's share is full.
     Busy,

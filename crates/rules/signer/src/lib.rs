@@ -38,7 +38,7 @@ use lanternwire_machine::{Bytes, Disk, Io};
 use lanternwire_protocol::packet::{Layer, answer_len};
 use lanternwire_protocol::{
     BootId, Descriptor, Digest, Drain, Endpoint, Epoch, Identity, MailboxId, NodeId, Notice,
-    Params, Receipt, Refusal, Return, Round, Signed, Statement,
+    Params, Placard, Receipt, Refusal, Return, Round, Signed, Statement,
 };
 use rand::Rng as _;
 
@@ -110,7 +110,7 @@ mod sealed {
 macro_rules! harmless {
     ($($name:ty),*) => { $(impl sealed::Sealed for $name {} impl Harmless for $name {})* };
 }
-harmless!(Notice, Refusal, Drain);
+harmless!(Notice, Refusal, Drain, Placard);
 
 impl<M> Signer<M> {
     /// `files` are the disk's.

@@ -6,7 +6,7 @@ use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixSecret, Rng};
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
-use lanternwire_protocol::{Digest, codec};
+use lanternwire_protocol::{Digest, Token, codec};
 use rand::SeedableRng;
 
 /// Packets for one layer of one batch, in any order. They can be peeled while more arrive.
@@ -94,8 +94,9 @@ impl Opened {
         self.digest
     }
 
-    pub fn has_peeled(&self) -> bool {
-        self.peeled.is_some()
+    /// `None` if it didn't peel.
+    pub fn token(&self) -> Option<Token> {
+        Some(self.peeled.as_ref()?.key.token())
     }
 }
 

@@ -36,7 +36,11 @@ adversary = [{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s =
 }
 
 fn message(passing: &Passing) -> Option<Message> {
-    codec::decode(passing.bytes).ok().filter(|_| passing.via == Via::Link)
+    Some(
+        lanternwire_adversary::relay::unwrapped(passing.bytes)
+            .filter(|_| passing.via == Via::Link)?
+            .0,
+    )
 }
 
 fn is_search(passing: &Passing, _: Node) -> bool {

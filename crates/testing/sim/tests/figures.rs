@@ -40,13 +40,13 @@ fn cascades_that_no_phone_happens_to_use_still_count_as_carrying() {
 }
 
 #[test]
-fn blocked_public_ports_carry_nothing_and_cost_uploads_until_they_open() {
+fn blocked_public_ports_carry_nothing_and_cost_no_upload_until_they_open() {
     let fault = r#"fault = [{ at_s = 0, for_s = 5, kind = "block_public_port", role = "relay", count = 20 }]"#;
     let report = four_cascades(15, "phones = 20, rate = 20", fault).finish();
     let wait = |at: usize| report.series[at].wait_rounds.p50;
     assert!(wait(0) > 4.0 && wait(14) < 2.0, "{:?}", report.series);
     assert!(report.carriage.carrying_cascades <= 4.0 * 10.0 / 15.0, "{:?}", report.carriage);
-    assert!(report.carriage.uploads_per_packet > 1.2, "{:?}", report.carriage);
+    assert!(report.carriage.uploads_per_packet <= 1.0, "{:?}", report.carriage);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::wire::{Message, Response};
+use lanternwire_protocol::wire::{Decline, Message, Response};
 use lanternwire_protocol::{Evidence, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
@@ -93,7 +93,8 @@ fn a_shut_door_refuses_phones_and_a_swallower_leaves_them_waiting() {
     for behaviour in ["shut_door", "swallow"] {
         assert_eq!(sent(all(behaviour), CALLERS, is_answer), [false, true]);
     }
-    let is_refusal = |one: &Passing| matches!(response(one), Some(Response::Declined(..)));
+    let is_refusal =
+        |one: &Passing| matches!(response(one), Some(Response::Declined(Decline::Closed, _)));
     assert_eq!(sent(all("shut_door"), [Role::Phones], is_refusal), [true]);
     assert_eq!(sent(all("swallow"), [Role::Phones], is_refusal), [false]);
 }
@@ -132,10 +133,10 @@ fn an_exit_that_fails_a_slice_gives_it_to_witnesses_and_one_that_refuses_it_to_n
 }
 
 #[test]
-fn a_mailbox_that_refuses_exits_answers_witnesses() {
+fn a_mailbox_that_refuses_exits_answers_their_mates() {
     let is_delivery = |one: &Passing| matches!(message(one), Some(Message::Delivery(..)));
     let replicas = ("mailbox", "refuse_exits", 3);
-    assert_eq!(sent(replicas, [Role::Relay, Role::Witness], is_delivery), [false, true]);
+    assert_eq!(sent(replicas, [Role::Relay], is_delivery), [true]);
 }
 
 #[test]

@@ -72,9 +72,9 @@ impl Afflictions {
         let result = call(&mut Io { now, disk: &mut disk, rng: io.rng, actions: &mut actions });
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
-            Action::Respond { .. } => self.is_open_to_public(io.now),
-            Action::Call { .. } => self.reaches(None, io.now),
-            Action::Admit(_) | Action::Reserve(_) | Action::HangUp(_) | Action::Withdraw(_) => true,
+            Action::Respond { .. } | Action::Invite { .. } => self.is_open_to_public(io.now),
+            Action::Call { .. } | Action::GoOn { .. } => self.reaches(None, io.now),
+            Action::Admit(_) | Action::Reserve(_) | Action::HangUp(_) => true,
         });
         io.actions.append(&mut actions);
         result

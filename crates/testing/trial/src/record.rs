@@ -70,6 +70,7 @@ plain! {
         pub epoch: Epoch,
         pub cascade: u16,
         pub round: Round,
+        pub part: u8,
     }
 
     /// One piece of evidence that can cut a link or suspend a relay.
@@ -294,7 +295,7 @@ impl Cheat {
 
 impl From<&BatchId> for BatchKey {
     fn from(batch: &BatchId) -> Self {
-        Self { epoch: batch.epoch, cascade: batch.cascade, round: batch.round }
+        Self { epoch: batch.epoch, cascade: batch.cascade, round: batch.round, part: batch.part }
     }
 }
 

@@ -127,11 +127,8 @@ impl World {
             Action::Call { call, to, bytes } => self.call(node, call, &to, bytes),
             Action::Respond { request, bytes, last } => self.respond(node, request, bytes, last),
             Action::Reserve(_) => {}
-            Action::Withdraw(call) => {
-                if let Some(&request) = self.traffic.calls.get(&(node, call)) {
-                    self.order(node, Duration::ZERO, Order::Withdraw(request));
-                }
-            }
+            Action::Invite { request, bytes } => self.respond(node, request, bytes, false),
+            Action::GoOn { call, bytes, .. } => self.go_on(node, call, bytes),
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
                     self.traffic.requests.remove(&request);
@@ -172,17 +169,41 @@ impl World {
         let Some(server) = server.filter(|server| self.is_up(*server)) else {
             return self.end_call(request);
         };
-        let Some(extra) = self.ask_watcher(caller, server, Via::Request(request), &bytes) else {
+        self.request(
+            Request { id: request, call, caller, origin: caller.origin(), server, bytes },
+            Order::Call,
+        );
+    }
+
+    fn go_on(&mut self, caller: Node, call: CallId, bytes: Bytes) {
+        let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
+        if let Some(server) = self.traffic.requests.get(&id).and_then(|call| call.server) {
+            self.request(
+                Request { id, call, caller, origin: caller.origin(), server, bytes },
+                Order::GoOn,
+            );
+        }
+    }
+
+    fn request(&mut self, mut request: Request, order: fn(Request) -> Order) {
+        let Request { id, caller, server, .. } = request;
+        let Some(extra) = self.ask_watcher(caller, server, Via::Request(id), &request.bytes) else {
             return;
         };
-        let origin =
-            if self.server(caller).is_crowd { Origin(!request.0) } else { caller.origin() };
-        if self.wires.is_some() {
-            let request = Request { id: request, call, caller, origin, server, bytes };
-            return self.order(caller, extra, Order::Call(request));
+        if self.server(caller).is_crowd {
+            request.origin = Origin(!id.0);
         }
-        let input = Input::Request { request, origin, crowded: false, bytes };
-        self.post(caller, server, extra, None, input);
+        if self.wires.is_some() {
+            return self.order(caller, extra, order(request));
+        }
+        let Request { origin, bytes, .. } = request;
+        self.post(
+            caller,
+            server,
+            extra,
+            None,
+            Input::Request { request: id, origin, crowded: false, bytes },
+        );
     }
 
     fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {

@@ -88,7 +88,7 @@ fn port() -> Address {
 
 fn batch(len: usize) -> Bytes {
     let (receipts, lists, packets) = (Vec::new(), Vec::new(), vec![0; len].into());
-    codec::encode(&Message::Batch(Batch { receipts, lists, probe: false, packets }))
+    codec::encode(&Message::Batch(Batch { receipts, lists, packets }))
 }
 
 fn is_batch(input: &Input) -> bool {
@@ -131,16 +131,12 @@ fn the_public_ports_connections_take_the_line_from_its_links() {
 }
 
 #[test]
-fn a_call_takes_two_round_trips_and_can_be_withdrawn_only_in_the_first() {
+fn a_call_takes_two_round_trips() {
     let mut net = Net::new(None, 0);
-    net.call(3, 0);
-    for call in [0, 1] {
-        net.world.run_for(SECOND * 6 / 100);
-        net.world.with(net.crowd, |_, io| io.withdraw(CallId(call)));
-    }
+    net.call(2, 0);
     net.world.run_for(SECOND);
     assert_eq!(net.times(net.relay, |_| true), [150, 150]);
-    assert_eq!(net.times(net.crowd, is_ending), [70, 210, 210]);
+    assert_eq!(net.times(net.crowd, is_ending), [210, 210]);
 }
 
 #[test]

@@ -47,6 +47,16 @@ pub enum Requests {
     Shared(std::collections::BTreeMap<RequestId, (u32, Awake)>),
 }
 
+/// What follows a response.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Then {
+    /// Another response.
+    Hold,
+    /// The caller's next request.
+    Listen,
+    Close,
+}
+
 /// The connection is of no more use.
 pub struct Over;
 
@@ -142,15 +152,20 @@ impl Client {
         Ok(())
     }
 
-    /// The tag for a response to this request, if it is still open. `last` closes it.
-    pub fn tag_for(&mut self, request: RequestId, last: bool) -> Option<u32> {
+    /// The tag for a response to this request, if it is still open.
+    pub fn tag_for(&mut self, request: RequestId, then: Then) -> Option<u32> {
+        let last = if then == Then::Close { LAST } else { 0 };
         match &mut self.requests {
             Requests::Only(open @ Some(_)) if open.is_some_and(|(id, _)| id == request) => {
-                open.take_if(|_| last);
-                Some(if last { ONLY | LAST } else { ONLY })
+                match then {
+                    Then::Hold => {}
+                    Then::Close => *open = None,
+                    Then::Listen => self.requests = Requests::None,
+                }
+                Some(ONLY | last)
             }
-            Requests::Shared(open) if last => Some(open.remove(&request)?.0 | LAST),
-            Requests::Shared(open) => Some(open.get(&request)?.0),
+            Requests::Shared(open) if then == Then::Hold => Some(open.get(&request)?.0),
+            Requests::Shared(open) => Some(open.remove(&request)?.0 | last),
             _ => None,
         }
     }

@@ -23,6 +23,7 @@ use mio::event::Event;
 use mio::net::TcpListener;
 use slab::Slab;
 
+pub use self::client::Then;
 use self::client::{Client, Over, SLOT_BITS};
 use self::closer::Closer;
 use crate::Error;
@@ -119,11 +120,11 @@ impl Public {
         }
     }
 
-    pub fn respond(&mut self, request: RequestId, bytes: Bytes, last: bool, net: &Net) {
+    pub fn respond(&mut self, request: RequestId, bytes: Bytes, then: Then, net: &Net) {
         let slot = (request.0 % (1 << SLOT_BITS)) as usize;
         let Some(client) = self.clients.get_mut(slot) else { return };
         self.load -= client.load();
-        if let Some(tag) = client.tag_for(request, last) {
+        if let Some(tag) = client.tag_for(request, then) {
             if client.outbox.is_empty() {
                 client.active = net.now.awake;
             }

@@ -97,18 +97,19 @@ fn a_call_ends_when_its_server_stops_and_says_nothing_after_a_hang_up() {
 }
 
 #[test]
-fn a_call_can_be_withdrawn_only_until_its_request_has_left() {
+fn a_caller_that_is_invited_makes_a_second_request_on_the_same_connection() {
     let (server, caller) = (Probe::start(entry()), Probe::start(options()));
-    let to = address(server.node.listening.public);
-    let call = |n| Action::Call { call: CallId(n), to: to.clone(), bytes: "hold".into() };
-    let both = [call(1), Action::Withdraw(CallId(1)), call(2)];
-    caller.node.with(|_, io| io.actions.extend(both)).unwrap();
+    let (call, to) = (CallId(1), address(server.node.listening.public));
+    caller.act(Action::Call { call, to, bytes: "hold".into() });
     let Input::Request { request, .. } = server.next() else { panic!("a request was sent") };
-    caller.act(Action::Withdraw(CallId(2)));
-    server.act(Action::Respond { request, bytes: "late".into(), last: true });
-    assert!(matches!(caller.next(), Input::Ended { call: CallId(1) }));
-    assert!(matches!(caller.next(), Input::Reply { call: CallId(2), .. }));
-    assert_eq!(server.node.traffic().unwrap().requests, 1);
+    server.act(Action::Invite { request, bytes: "welcome".into() });
+    assert!(matches!(caller.next(), Input::Reply { bytes, .. } if bytes == "welcome"));
+    let server_id = lanternwire_machine::NodeId::default();
+    caller.act(Action::GoOn { call, server: server_id, bytes: "hold".into() });
+    let Input::Request { request, .. } = server.next() else { panic!("it went on") };
+    server.act(Action::Respond { request, bytes: "done".into(), last: true });
+    assert!(matches!(caller.next(), Input::Reply { bytes, .. } if bytes == "done"));
+    assert!(matches!(caller.next(), Input::Ended { .. }));
 }
 
 #[test]

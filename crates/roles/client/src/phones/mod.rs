@@ -139,7 +139,7 @@ impl Phones {
             view,
             calendar: Calendar::new(cohorts),
             flights: Flights::default(),
-            tries: Tries::new(0),
+            tries: Tries::default(),
             inquiries: Inquiries::new(INQUIRY_CALLS),
             searches: Searches::new(SEARCH_CALLS),
             exits: ExitChecks::new(EXIT_CALLS),

@@ -37,7 +37,7 @@ impl Phones {
                 let message = MessageId { phone: slot.phone, thread, number };
                 self.events.push(Event::Carries(slot, message));
             }
-            self.flights.begin(slot, self.calendar.cohort(slot.phone).lane, due, cargo);
+            self.flights.begin(slot, self.calendar.cohort(slot.phone), due, cargo);
         }
     }
 
@@ -49,25 +49,27 @@ impl Phones {
         }
         while let Some(report) = self.tries.reports.pop_front() {
             match report {
+                Report::Welcomed(id, key, batch, roster) => {
+                    self.flights.welcomed(id, key, batch, roster)
+                }
                 Report::Accepted(id, sent, acceptance) => {
                     self.totals.accepted += 1;
-                    let most = self.view.params().max_batch;
-                    let packets = acceptance.receipt.body.input.count.min(most);
-                    self.flights.accepted(id, (sent.batch.round, packets), &clock);
                     self.events.push(Event::Accepted { id, sent, acceptance });
                     let phone = id.slot.phone;
-                    if let Some(mail) = self.post.mail.get_mut(&phone)
-                        && let Some(flight) = self.flights.get(id.slot)
-                    {
+                    let rode = |flight: &&mut Flight| flight.cargo.rode_try(id.number);
+                    let Some(flight) = self.flights.get(id.slot).filter(rode) else { continue };
+                    flight.cargo_accepted = true;
+                    if let Some(mail) = self.post.mail.get_mut(&phone) {
                         mail.accepted(flight.cargo.purpose, context!(self, phone, io.rng));
                     }
                 }
                 Report::Promised(id, until) => self.flights.postpone(id, until),
-                Report::Setback(id, why) => self.flights.setback(id, why, &clock, io),
-                Report::Over(id, sent, roster, outcome) => {
+                Report::Setback(id, why, news) => self.flights.setback(id, why, news, &clock, io),
+                Report::Over(id, accepted) => {
                     self.totals.tries += 1;
                     self.unsaved = true;
-                    if let Some(ending) = self.conclude(id, (sent.clone(), roster), outcome, io) {
+                    if let Some((sent, roster, outcome)) = accepted {
+                        let ending = self.conclude(id, (sent.clone(), roster), outcome, io);
                         self.events.push(Event::Ended { id, sent, ending, at: self.round });
                     }
                     if let Some(flight) = self.flights.try_over(id.slot) {
@@ -78,18 +80,17 @@ impl Phones {
         }
     }
 
-    /// Acts on how a try ended. `None` if it was never accepted.
+    /// Acts on how an accepted try ended.
     fn conclude(
         &mut self,
         id: TryId,
         packet: (Arc<Sent>, Roster),
         outcome: Outcome,
         io: &mut Io,
-    ) -> Option<Ending> {
+    ) -> Ending {
         let phone = id.slot.phone;
         let (answer, failed) = match outcome {
-            Outcome::NotAccepted => return None,
-            Outcome::Verdict(None, _) => return Some(Ending::Unexplained),
+            Outcome::Verdict(None, _) => return Ending::Unexplained,
             Outcome::Verdict(Some(verdict), size) => {
                 match &*verdict {
                     Verdict::Returned(_) => {
@@ -106,7 +107,7 @@ impl Phones {
                     }
                     _ => {}
                 }
-                return Some(Ending::Batch(verdict));
+                return Ending::Batch(verdict);
             }
             Outcome::Answer { answer, failed, size } => {
                 let (sent, roster) = &packet;
@@ -134,20 +135,20 @@ impl Phones {
                 if flight.cargo.rode_try(id.number) && !stale {
                     self.post.settle(flight, Some(&plain), context!(self, phone, io.rng));
                 }
-                Some(Ending::Answered)
+                Ending::Answered
             }
             Err(damage) if slice_failed && damage.layer == HOPS => {
                 self.exits.add(phone, packet.0);
-                Some(Ending::SliceFailed)
+                Ending::SliceFailed
             }
             // A witness that spoilt its own answers could otherwise keep a phone complaining for ever.
             Err(damage) if damage.layer == HOPS && flight.cargo.purpose == Purpose::Complaint => {
-                Some(Ending::Damaged(damage))
+                Ending::Damaged(damage)
             }
             Err(damage) => {
                 let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
                 self.post.complain(phone, packet, answer, hop, io.rng);
-                Some(Ending::Damaged(damage))
+                Ending::Damaged(damage)
             }
         }
     }

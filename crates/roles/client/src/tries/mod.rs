@@ -1,58 +1,64 @@
-//! One try's exchange with its entry: the packet, the acceptance and the answer.
+//! One try's exchange with one cascade, through its doors. See `docs/spec/doors.md`.
 //!
-//! Nothing an entry says is believed without its signature and a Merkle path, and each signature
-//! is checked once however many packets it covers. Every accepted try ends in a report.
+//! A door is believed in nothing. What makes a phone leave a cascade at once is signed by the entry or
+//! by witnesses, and each signature is checked once however many packets it covers. Every try ends
+//! in a report.
 
+mod answers;
+mod doors;
 mod waiting;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use lanternwire_machine::{Address, Bytes, CallId, Io, Steady};
-use lanternwire_protocol::packet::{Sent, answer_digest};
-use lanternwire_protocol::wire::{Answered, Decline, Request, Response, Status};
+use lanternwire_machine::{Bytes, CallId, Duration, Io, Steady};
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, ByRelay, Digest, Hop, MailboxId, Receipt, Return, Roster, Round, Signed,
-    Verdict, codec,
+    Acceptance, BatchId, ByRelay, HOPS, Hop, MailboxId, Offer, Placard, Return, Roster, Round,
+    Schedule, Signed, Verdict, codec,
 };
+use rand::seq::SliceRandom as _;
 
-use self::waiting::soon;
+use self::answers::Receipted;
 use crate::TryId;
+use crate::bulletins::Consensus;
 use crate::clock::Clock;
-use crate::flight::PER_THOUSAND;
 use crate::inquiry::Inquiries;
 use crate::timers::Timers;
 use crate::view::View;
 
-/// Rounds from the start of a try's own until the phone stops waiting on the entry alone.
-const ENTRY_ROUNDS: u64 = 4;
-
-/// Rounds for which checked signatures are remembered.
-const CHECKED_ROUNDS: u64 = 2 * ENTRY_ROUNDS;
+/// The low bits of a call's id count the connections of its try.
+const CALL_BITS: u32 = 6;
 
 pub enum Report {
+    /// A door has shown the entry's terms, so the packet can be built for this batch.
+    Welcomed(TryId, Key, BatchId, Roster),
     Accepted(TryId, Arc<Sent>, Box<Acceptance>),
-    /// The phone is to collect, so the packet shouldn't be tried again before this.
+    /// The packet shouldn't be tried again before this, unless there is a setback.
     Promised(TryId, Steady),
     /// The packet should be tried again. The try itself may still be open.
-    Setback(TryId, Setback),
-    Over(TryId, Arc<Sent>, Roster, Outcome),
+    Setback(TryId, Setback, Option<Consensus>),
+    Over(TryId, Option<(Arc<Sent>, Roster, Outcome)>),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Setback {
-    Elsewhere,
-    /// The entry had no room.
+    /// Witnesses list the cascade as closed, so the whole cohort is leaving it.
+    Public,
+    /// It may be that only this phone was failed, or was told so.
+    Private,
+    /// Doors had no room.
     Busy,
-    /// No connection was made in the try's round, perhaps because the entry's port was full.
-    Unreached,
-    /// The round had closed.
+    /// A door had no room, and witnesses say that few have.
+    Crowded,
+    /// The round closed first.
     Missed,
+    /// A door spoke of a newer epoch.
     NewEpoch,
 }
 
 pub enum Outcome {
-    NotAccepted,
     Answer {
         answer: Bytes,
         failed: Vec<MailboxId>,
@@ -63,122 +69,155 @@ pub enum Outcome {
     Verdict(Option<Arc<Verdict>>, u32),
 }
 
+/// Names an open try.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(u64);
+
+#[derive(Default)]
 pub struct Tries {
-    next_call: u64,
-    /// A try keeps one call id for all its connections. Never iterated.
-    open: HashMap<CallId, Try>,
-    timers: Timers<(CallId, Timer)>,
+    next_key: u64,
+    /// Never iterated.
+    open: HashMap<Key, Try>,
+    timers: Timers<(Key, Timer)>,
     /// Tries whose answer is overdue, until their batch's verdict comes.
-    overdue: BTreeMap<BatchId, Vec<CallId>>,
+    overdue: BTreeMap<BatchId, Vec<Key>>,
     checked: BTreeMap<(Round, BatchId), Checked>,
     pub reports: VecDeque<Report>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
+    /// Whatever the try's stage is waiting for.
+    Stage,
     Closed,
-    Collect,
     Overdue,
     LastCall,
 }
 
 struct Try {
     id: TryId,
-    sent: Arc<Sent>,
+    key: Key,
     roster: Roster,
+    /// Its part is known once a door has shown the terms.
+    batch: BatchId,
+    group: u8,
+    /// In the random order in which they are asked.
+    doors: [Door; HOPS],
+    connections: u64,
+    stage: Stage,
+    /// When the stage's timer is due. Any other that was set is stale.
+    due: Steady,
+    offer: Option<Offer>,
+    sent: Option<Arc<Sent>>,
     /// The entry's receipt and the packet's place in its input.
     accepted: Option<(Arc<Receipted>, u32)>,
-    next: Next,
-    collects: u8,
-    /// It has no connection, and plans none.
-    parted: bool,
-    /// When to turn to the witnesses. `None` once the phone has.
-    overdue_at: Option<Steady>,
-    /// A witness's word that the batch came back, which is a complaint unless the answer comes.
-    returned: Option<Arc<Verdict>>,
+    news: Option<Consensus>,
 }
 
-/// What the phone does when the try's connection ends without an answer.
+enum Stage {
+    /// The entry has yet to show that it has the packet.
+    Knocking(doors::Knocking),
+    Waiting(waiting::Waiting),
+}
+
 #[derive(Clone, Copy)]
-enum Next {
-    GiveUp,
-    /// The entry has signed for the packet, so the connection must have broken.
-    Reconnect,
-    /// The entry has said when to come back.
-    Collect(Steady),
-    /// A visit for an accepted packet has brought nothing. It tries both again and elsewhere.
-    Persist,
+struct Door {
+    hop: Hop,
+    line: Line,
 }
 
-struct Receipted {
-    receipt: Signed<Receipt>,
-    digest: Digest,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Line {
+    Fresh,
+    /// With when the hello left.
+    Greeting(CallId, Steady),
+    /// It waits for the packet to be built. With how long its welcome took.
+    Welcomed(CallId, Duration),
+    /// It has the packet, or has been asked for the answer.
+    Open(CallId),
+    Spent,
 }
 
 #[derive(Default)]
 struct Checked {
+    placards: Vec<Signed<Placard>>,
     receipt: Option<Arc<Receipted>>,
     returned: Option<Signed<Return>>,
 }
 
+impl Line {
+    fn call(self) -> Option<CallId> {
+        match self {
+            Self::Greeting(call, _) | Self::Welcomed(call, _) | Self::Open(call) => Some(call),
+            Self::Fresh | Self::Spent => None,
+        }
+    }
+}
+
 impl Try {
-    fn entry(&self) -> Address {
-        self.roster.cascades[usize::from(self.sent.batch.cascade)][0].endpoint.public()
+    fn relay(&self, door: usize) -> &lanternwire_protocol::RelayEntry {
+        &self.roster.cascades[usize::from(self.batch.cascade)][self.doors[door].hop.index()]
     }
 
-    fn is_unheard(&self) -> bool {
-        self.accepted.is_none() && self.collects == 0
+    fn call(&mut self, door: usize, request: &Request, io: &mut Io) -> CallId {
+        self.connections = (self.connections + 1) % (1 << CALL_BITS);
+        let call = CallId(self.key.0 << CALL_BITS | self.connections);
+        io.call(call, self.relay(door).endpoint.public(), codec::encode(request));
+        call
     }
 
-    fn put_off(&mut self, until: Steady) {
-        self.overdue_at = self.overdue_at.map(|at| at.max(until));
+    fn hang_up(&mut self, door: usize, line: Line, io: &mut Io) {
+        std::mem::replace(&mut self.doors[door].line, line)
+            .call()
+            .into_iter()
+            .for_each(|call| io.hang_up(call));
     }
 
     fn is_by_entry<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
-        statement.body.place() == (&self.sent.batch, Hop::ENTRY)
-            && self.roster.check(statement).is_ok()
+        statement.body.place() == (&self.batch, Hop::ENTRY) && self.roster.check(statement).is_ok()
+    }
+
+    fn is_listed(&self) -> bool {
+        self.news.as_ref().is_some_and(|news| news.is_closed(self.batch.epoch, self.batch.cascade))
     }
 }
 
 impl Tries {
-    /// Numbers its calls from `first_call` up.
-    pub fn new(first_call: u64) -> Self {
-        let (open, timers, overdue, checked, reports) = Default::default();
-        Self { next_call: first_call, open, timers, overdue, checked, reports }
-    }
-
     pub fn wake(&self) -> Option<Steady> {
         self.timers.wake()
     }
 
-    pub fn submit(
+    /// Greets a door of the cascade that `batch` names.
+    pub fn begin(
         &mut self,
         id: TryId,
-        mut sent: Sent,
+        (batch, group): (BatchId, u8),
         roster: &Roster,
         clock: &Clock,
         io: &mut Io,
     ) {
-        let BatchId { epoch, round, .. } = sent.batch;
-        let request = Request::Submit { epoch, round, packet: sent.take_packet().into() };
-        let overdue_at = clock.at(round + ENTRY_ROUNDS, 0);
+        let mut hops: Vec<Hop> = Hop::all().collect();
+        hops.shuffle(io.rng);
+        self.next_key += 1;
+        let key = Key(self.next_key);
         let one = Try {
             id,
-            sent: Arc::new(sent),
+            key,
             roster: roster.clone(),
+            batch,
+            group,
+            doors: std::array::from_fn(|at| Door { hop: hops[at], line: Line::Fresh }),
+            connections: 0,
+            stage: Stage::Knocking(doors::Knocking::default()),
+            due: Steady::default(),
+            offer: None,
+            sent: None,
             accepted: None,
-            next: Next::GiveUp,
-            collects: 0,
-            parted: false,
-            overdue_at: Some(overdue_at),
-            returned: None,
+            news: None,
         };
-        let call = CallId(self.next_call);
-        self.next_call += 1;
-        io.call(call, one.entry(), codec::encode(&request));
-        self.timers.set(clock.at(round + 1, 0), (call, Timer::Closed));
-        self.timers.set(overdue_at, (call, Timer::Overdue));
-        self.open.insert(call, one);
+        self.open.insert(key, one);
+        self.timers.set(clock.at(batch.round + 1, 0), (key, Timer::Closed));
+        self.knock(key, 1, clock, io);
     }
 
     /// Takes one response to a call, or `None` when the call has ended.
@@ -190,147 +229,93 @@ impl Tries {
         inquiries: &mut Inquiries,
         io: &mut Io,
     ) {
-        let (Some(one), Some(clock)) = (self.open.get_mut(&call), view.clock) else { return };
+        let key = Key(call.0 >> CALL_BITS);
+        let (Some(one), Some(clock)) = (self.open.get_mut(&key), view.clock) else { return };
+        let Some(door) = one.doors.iter().position(|door| door.line.call() == Some(call)) else {
+            return;
+        };
+        let address = |one: &Try| Some(one.relay(door).endpoint.public());
         match response {
-            None => self.ended(call, &clock, io),
-            Some(Response::Taken { wait_ms }) => self.taken(call, wait_ms, &clock, io),
-            Some(Response::Accepted(acceptance)) => self.accept(call, acceptance, &clock, io),
-            Some(Response::Answered(answered)) => {
-                view.hear(&answered.status, || Some(one.entry()), io);
-                self.answer(call, *answered, io);
+            Some(Response::Bulletins(shown)) => {
+                one.news = view.fresh_bulletins(shown, io.now.steady).or(one.news.take());
             }
-            Some(Response::Verdict(verdict)) => {
-                let batch = one.sent.batch;
-                match inquiries.offer_of_entry(batch, verdict, &one.roster, view, io) {
-                    Some(verdict) => self.judged(call, Some(verdict), io),
-                    None => one.next = Next::GiveUp,
+            Some(Response::Placard(placard)) => self.placard(key, door, *placard, &clock, io),
+            Some(Response::Taken(token))
+                if one.sent.as_ref().is_some_and(|sent| sent.token() == token) =>
+            {
+                self.taken(key, &clock, io)
+            }
+            Some(Response::Accepted(acceptance)) => self.accept(key, door, acceptance, &clock, io),
+            Some(Response::Answered(answered)) => {
+                view.hear(&answered.status, || address(one), io);
+                self.answer(key, *answered, io);
+            }
+            Some(Response::Verdict(verdict)) if one.sent.is_some() => {
+                if let Some(verdict) =
+                    inquiries.offer_of_entry(one.batch, verdict, &one.roster, view, io)
+                {
+                    self.witnessed(key, Some(verdict), &clock, io);
                 }
             }
             Some(Response::Declined(decline, status)) => {
-                view.hear(&status, || Some(one.entry()), io);
-                self.declined(call, decline, &status, view, io);
+                view.hear(&status, || address(one), io);
+                self.declined(key, door, (decline, status), view, io);
             }
-            Some(_) => {}
+            _ => self.failed(key, door, &clock, io),
         }
     }
 
-    fn accept(&mut self, call: CallId, acceptance: Box<Acceptance>, clock: &Clock, io: &mut Io) {
-        let Some(one) = self.open.get_mut(&call) else { return };
-        let Acceptance { receipt, path } = &*acceptance;
-        if one.accepted.is_some() || !path.proves(&receipt.body.input, &[one.sent.digest(0)]) {
-            return;
-        }
-        let batch = one.sent.batch;
-        let checked = &mut self.checked.entry((batch.round, batch)).or_default().receipt;
-        if checked.as_ref().is_none_or(|checked| checked.receipt != *receipt) {
-            if !one.is_by_entry(receipt) {
-                return;
-            }
-            let digest = receipt.digest();
-            *checked = Some(Arc::new(Receipted { receipt: receipt.clone(), digest }));
-        }
-        one.accepted = checked.clone().map(|receipted| (receipted, path.first));
-        one.next = Next::Reconnect;
-        let packets = receipt.body.input.count.min(one.roster.params.max_batch);
-        let extra = PER_THOUSAND * (packets / 1000) + soon(one.roster.params.round(), io);
-        one.put_off(clock.at(batch.round + ENTRY_ROUNDS, 0) + extra);
-        self.reports.push_back(Report::Accepted(one.id, one.sent.clone(), acceptance));
-    }
-
-    fn answer(&mut self, call: CallId, answered: Answered, io: &mut Io) {
-        let Some(one) = self.open.get_mut(&call) else { return };
-        let failed = answered.failed(&one.roster).to_vec();
-        let Answered { returned, path, answer, .. } = answered;
-        one.next = Next::GiveUp;
-        let Some((receipted, place)) = &one.accepted else { return };
-        let placed = returned.body.receipt == receipted.digest
-            && path.first == *place
-            && path.proves(&returned.body.answers_out, &[answer_digest(&answer)]);
-        let batch = one.sent.batch;
-        let checked = &mut self.checked.entry((batch.round, batch)).or_default().returned;
-        if placed && (checked.as_ref() == Some(&returned) || one.is_by_entry(&returned)) {
-            let size = receipted.receipt.body.input.count;
-            *checked = Some(returned);
-            self.finish(call, Outcome::Answer { answer, failed, size }, io);
+    /// A door has hung up, or said something that no honest one would.
+    fn failed(&mut self, key: Key, door: usize, clock: &Clock, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&key) else { return };
+        one.hang_up(door, Line::Spent, io);
+        match one.stage {
+            Stage::Knocking(_) => self.knock_again(key, clock, io),
+            Stage::Waiting(_) => self.parted(key, io),
         }
     }
 
-    fn declined(
-        &mut self,
-        call: CallId,
-        decline: Decline,
-        status: &Status,
-        view: &mut View,
-        io: &mut Io,
-    ) {
-        let Some(one) = self.open.get_mut(&call) else { return };
-        if one.collects > 0 || one.accepted.is_some() {
-            one.next = Next::GiveUp;
-            return;
-        }
-        let batch = one.sent.batch;
-        let setback = match decline {
-            Decline::WrongRound => {
-                view.doubt();
-                let missed = status.time_ms / one.roster.params.round_ms > batch.round.0;
-                if missed { Setback::Missed } else { Setback::Elsewhere }
-            }
-            Decline::WrongEpoch if status.epoch > batch.epoch => Setback::NewEpoch,
-            Decline::Busy => Setback::Busy,
-            _ => Setback::Elsewhere,
-        };
-        self.reports.push_back(Report::Setback(one.id, setback));
-        self.finish(call, Outcome::NotAccepted, io);
-    }
-
-    fn judged(&mut self, call: CallId, verdict: Option<Arc<Verdict>>, io: &mut Io) {
-        let Some(one) = self.open.get(&call) else { return };
-        self.reports.push_back(Report::Setback(one.id, Setback::Elsewhere));
-        let size = one.accepted.as_ref().map(|(entry, _)| entry.receipt.body.input.count);
-        let outcome = size.map_or(Outcome::NotAccepted, |size| Outcome::Verdict(verdict, size));
-        self.finish(call, outcome, io);
-    }
-
-    /// Ends every try that waits for this batch's verdict.
-    pub fn verdict(
-        &mut self,
-        batch: &BatchId,
-        verdict: Option<Arc<Verdict>>,
-        clock: &Clock,
-        io: &mut Io,
-    ) {
-        for call in self.overdue.remove(batch).unwrap_or_default() {
-            self.witnessed(call, verdict.clone(), clock, io);
+    fn set_timer(&mut self, key: Key, at: Steady) {
+        if let Some(one) = self.open.get_mut(&key) {
+            one.due = at;
+            self.timers.set(at, (key, Timer::Stage));
         }
     }
 
-    fn finish(&mut self, call: CallId, outcome: Outcome, io: &mut Io) {
-        if let Some(one) = self.open.remove(&call) {
-            io.hang_up(call);
-            self.reports.push_back(Report::Over(one.id, one.sent, one.roster, outcome));
+    fn setback(&mut self, key: Key, why: Setback) {
+        if let Some(one) = self.open.get_mut(&key) {
+            self.reports.push_back(Report::Setback(one.id, why, one.news.take()));
+        }
+    }
+
+    /// `outcome` is dropped unless the entry signed for the packet.
+    pub fn finish(&mut self, key: Key, outcome: Option<Outcome>, io: &mut Io) {
+        if let Some(one) = self.open.remove(&key) {
+            one.doors.iter().filter_map(|door| door.line.call()).for_each(|call| io.hang_up(call));
+            let accepted = one.sent.zip(outcome).filter(|_| one.accepted.is_some());
+            let ending = accepted.map(|(sent, outcome)| (sent, one.roster, outcome));
+            self.reports.push_back(Report::Over(one.id, ending));
         }
     }
 
     pub fn poll(&mut self, view: &View, clock: &Clock, inquiries: &mut Inquiries, io: &mut Io) {
-        while let Some((call, timer)) = self.timers.pop(io.now.steady) {
-            match timer {
-                // A full port drops attempts to connect, and the system repeats them. Those that
-                // could only be refused would crowd out the ones that are in time.
-                Timer::Closed if self.open.get(&call).is_some_and(Try::is_unheard) => {
-                    io.withdraw(call);
+        let now = io.now.steady;
+        while let Some((key, timer)) = self.timers.pop(now) {
+            let Some(one) = self.open.get(&key) else { continue };
+            match (timer, &one.stage) {
+                (Timer::Stage, _) if one.due > now => {}
+                (Timer::Stage, Stage::Knocking(_)) => self.knock_late(key, clock, io),
+                (Timer::Stage, Stage::Waiting(_)) => self.visit(key, clock, io),
+                (Timer::Closed, Stage::Knocking(_)) => {
+                    self.give_up(key, Setback::Missed, clock, io)
                 }
-                Timer::Closed => {}
-                Timer::Collect => self.collect(call, io),
-                Timer::LastCall => {
-                    let verdict = self.open.get_mut(&call).and_then(|one| one.returned.take());
-                    self.judged(call, verdict, io);
-                }
-                Timer::Overdue => self.inquire(call, (view, clock), inquiries, io),
+                (Timer::Closed, Stage::Waiting(_)) => {}
+                (Timer::Overdue, _) => self.inquire(key, (view, clock), inquiries, io),
+                (Timer::LastCall, _) => self.last_call(key, io),
             }
         }
-        let round = clock.round(io.now.steady);
         while let Some(oldest) = self.checked.first_entry()
-            && oldest.key().0 + CHECKED_ROUNDS < round
+            && oldest.key().0 + Schedule::DELIVERY_ROUNDS < clock.round(now)
         {
             oldest.remove();
         }

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_adversary::relay::{Behaviour, Plan};
 use lanternwire_client::{Event, Order, PhoneId};
 use lanternwire_founding::Spec;
-use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{Directory, Params, Round};
+use lanternwire_protocol::{Directory, GROUPS, Params, Round};
 
 use crate::rig::{Rig, params};
 
@@ -20,30 +19,32 @@ fn lanes_spread_evenly_and_never_start_on_one_cascade_twice_running() {
         let directory = Directory { cascades, params: Params::default(), ..(*small).clone() };
         for round in (0..200).map(Round) {
             let [now, next] = [round, round + 12].map(|round| Order::new(&directory, round));
-            for step in 0..count {
+            for (step, group) in (0..count).zip((0..GROUPS).cycle()) {
                 let mut load = vec![0; count];
-                (0..60).for_each(|lane| load[usize::from(now.cascade(lane, step))] += 1);
+                (0..60).for_each(|lane| load[usize::from(now.cascade(lane, group, step))] += 1);
                 assert!(load.iter().all(|lanes| [60 / count, 60 / count + 1].contains(lanes)));
             }
-            let tried: Vec<_> = (0..count).map(|step| now.cascade(5, step)).collect();
-            assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), count);
-            assert!(!tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(5, 0)));
+            for group in 0..GROUPS {
+                let tried: Vec<_> = (0..count).map(|step| now.cascade(5, group, step)).collect();
+                assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), count);
+                assert!(!tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(5, 0, 0)));
+            }
         }
     }
 }
 
 #[test]
 fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
-    let mut rig = Rig::new(Params { lanes: 3, slot_rounds: 2, ..params() }, 30);
+    let params = Params { lanes: 3, slot_rounds: 2, witness_loops: 1, ..params() };
+    let mut rig = Rig::new(params, 30);
     let phones = rig.phones(120);
     let roster = rig.roster(phones);
-    let entry = |cascade: usize| roster.cascades[cascade][0].id;
-    let (closed, dead) = ([entry(0), entry(1), entry(2)], entry(3));
-    rig.world.kill(rig.node(dead));
-    rig.lie(move |node, request| {
-        let refuses = closed.contains(&node) && matches!(request, Request::Submit { .. });
-        refuses.then(|| Response::Declined(Decline::Closed, Status::default()))
-    });
+    // Three cascades are closed by their entries, and one has none. No repair can be agreed.
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    for (cascade, hop) in [(0, 1), (1, 2), (2, 4), (3, 0)] {
+        rig.world.kill(rig.node(roster.cascades[cascade][hop].id));
+    }
+    rig.run(5);
     rig.run(5);
     rig.world.with(phones, |one, _| one.events.clear());
     rig.run(40);

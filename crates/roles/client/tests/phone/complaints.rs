@@ -141,8 +141,23 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             for (one, other) in shown_a.iter().zip(&shown_b) {
                 assert!(one.2 == other.2 && one.0.abs_diff(other.0) <= 4, "{one:?} and {other:?}");
             }
-            let in_round = |calls: &[_], round| -> Vec<(u128, Node, usize)> {
-                calls.iter().copied().filter(|call: &(u128, _, _)| call.0 == round).collect()
+            // A door is drawn at random, so a call counts as one to the door's cascade.
+            let rosters = rig.phone(phones[0]).all(|event| {
+                if let Event::Directory(one) = event { Some(one.clone()) } else { None }
+            });
+            let in_round = |calls: &[(u128, Node, usize)], round| -> Vec<(Option<usize>, usize)> {
+                let roster = rosters.iter().rfind(|one| u128::from(one.starts.0) <= round).unwrap();
+                let cascade = |to| {
+                    roster
+                        .cascades
+                        .iter()
+                        .position(|all| all.iter().any(|one| rig.node(one.id) == to))
+                };
+                calls
+                    .iter()
+                    .filter(|call| call.0 == round)
+                    .map(|call| (cascade(call.1), call.2))
+                    .collect()
             };
             (18..58).filter(|round| in_round(&a, *round) != in_round(&b, *round)).count()
         };
@@ -157,17 +172,18 @@ fn a_complaint_never_rides_a_retry() {
     let mut rig = harmed_once(0, Behaviour::AckThenDrop);
     let phone = rig.phones(1);
     rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
-    let mut last = Round(0);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|slot, _| slot.round.0 % 2 == 0));
     rig.lie(move |_, request| match request {
-        Request::Submit { round, .. } if std::mem::replace(&mut last, *round) != *round => {
+        Request::Hello { round, .. } if round.0 % 2 == 0 => {
             Some(Response::Declined(Decline::Closed, Status::default()))
         }
         _ => None,
     });
     let before = rig.phone(phone).waits().len();
-    rig.run(15);
+    rig.run(30);
     assert!(rig.phone(phone).waits().len() >= before + 14, "every retry got through");
     assert_eq!(provers(&rig), 0);
     rig.lie(|_, _| None);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
     rig.until(15, "the complaint is heard", |rig| provers(rig) == rig.witnesses.len());
 }

@@ -2,9 +2,8 @@
 
 mod cohorts;
 mod complaints;
-mod connections;
 mod cost;
-mod crowds;
+mod doors;
 mod messages;
 mod rig;
 mod steering;

@@ -1,7 +1,7 @@
 //! A network whose phones and desk are in the test's hands, and whose servers can be made to lie
 //! to the public.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
@@ -34,12 +34,11 @@ pub struct Rig {
     pub params: Params,
     pub relays: Vec<NodeId>,
     pub witnesses: Vec<NodeId>,
+    pub authorities: Vec<Node>,
     pub replicas: Vec<Node>,
     pub desks: Vec<Handle<Desk>>,
     /// Each tip that a desk has shown as new, across its restarts.
     pub shown: Rc<RefCell<Vec<Shown>>>,
-    /// Whether servers are told that their connections are running out.
-    pub crowded: Rc<Cell<bool>>,
     lie: Lie,
 }
 
@@ -52,7 +51,7 @@ pub struct Phone {
 
 pub struct Desk(pub Inbox, Rc<RefCell<Vec<Shown>>>);
 
-struct Server(Box<dyn Machine>, NodeId, Lie, Rc<Cell<bool>>);
+struct Server(Box<dyn Machine>, NodeId, Lie);
 
 /// Short rounds, and no loops but the phones', so that any packet harmed is a phone's.
 pub fn params() -> Params {
@@ -81,10 +80,10 @@ impl Rig {
             coalition: coalition.clone(),
             relays: Vec::new(),
             witnesses: Vec::new(),
+            authorities: Vec::new(),
             replicas: Vec::new(),
             desks: Vec::new(),
             shown: Rc::default(),
-            crowded: Rc::default(),
             lie: Rc::new(RefCell::new(Box::new(|_, _| None))),
         };
         for (n, identity) in coalition.relays.iter().enumerate() {
@@ -104,10 +103,10 @@ impl Rig {
         open: impl Fn(Network, Identity, &mut Io) -> Box<dyn Machine> + 'static,
     ) -> Node {
         let (network, identity) = (self.coalition.network.clone(), identity.clone());
-        let (id, lie, crowded) = (identity.id(), self.lie.clone(), self.crowded.clone());
+        let (id, lie) = (identity.id(), self.lie.clone());
         let open = move |io: &mut Io| {
             let machine = open(network.clone(), identity.clone(), io);
-            Ok::<_, String>(Server(machine, id, lie.clone(), crowded.clone()))
+            Ok::<_, String>(Server(machine, id, lie.clone()))
         };
         self.world.add(Place { id: Some(id), public }, open).0
     }
@@ -132,11 +131,12 @@ impl Rig {
         });
         self.witnesses.push(keys.witness.id());
         let beacon = keys.beacon.clone();
-        self.add_server(&keys.authority, None, move |network, identity, io| {
+        let authority = self.add_server(&keys.authority, None, move |network, identity, io| {
             let config =
                 lanternwire_directory::Config { network, identity, beacon: beacon.clone() };
             Box::new(Authority::open(config, io).unwrap())
         });
+        self.authorities.push(authority);
     }
 
     fn add_newsroom(&mut self, keys: &NewsroomKeys) {
@@ -301,10 +301,7 @@ impl Machine for Desk {
 }
 
 impl Machine for Server {
-    fn handle(&mut self, mut input: Input, io: &mut Io) {
-        if let Input::Request { crowded, .. } = &mut input {
-            *crowded = self.3.get();
-        }
+    fn handle(&mut self, input: Input, io: &mut Io) {
         if let Input::Request { request, bytes, .. } = &input
             && let Ok(asked) = codec::decode(bytes)
             && let Some(lie) = self.2.borrow_mut()(self.1, &asked)

@@ -139,7 +139,7 @@ fn a_phone_that_slept_through_a_repair_loses_one_try() {
     let (stale, epoch) = (Rc::new(Cell::new(0)), old.epoch);
     let count = stale.clone();
     rig.lie(move |_, request| {
-        let is_stale = matches!(request, Request::Submit { epoch: used, .. } if *used == epoch);
+        let is_stale = matches!(request, Request::Hello { epoch: used, .. } if *used == epoch);
         count.set(count.get() + u32::from(is_stale));
         None
     });

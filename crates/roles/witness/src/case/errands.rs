@@ -120,6 +120,7 @@ impl Case {
         for debt @ (hop, owed) in debts {
             let (relay, demand, bytes) =
                 (self.relay(hop), self.demand(owed), self.bytes_owed(owed, outlook));
+            let own = self.own_receipt(hop);
             let (to, turn) = (self.receiver(debt), self.turn(outlook, freight, bytes));
             let errand = self.errands.entry(debt).or_default();
             errand.age += 1;
@@ -136,6 +137,8 @@ impl Case {
             *held &= in_time || !(outlook.behind || freight.is_arriving(relay, io.now.awake));
             if *ticks == 0 || !stay {
                 if *ticks % REPLY == 0 {
+                    // A relay that has lost its disk refuses only a batch that it is shown it took.
+                    own.into_iter().for_each(|own| io.send(relay, own));
                     io.send(relay, demand);
                 }
                 *ticks += 1;

@@ -244,6 +244,7 @@ impl Case {
             && !self.dossier.excuses(hop)
             && self.age % REPLY == REPLY - 1
         {
+            self.own_receipt(hop).into_iter().for_each(|own| io.send(self.relay(hop), own));
             io.send(self.relay(hop), self.demand(Owed::Return));
         }
         // The second hop can't miss a batch that it doesn't know of.
@@ -268,6 +269,11 @@ impl Case {
             let shown = Message::Evidence(Evidence::Receipt(Box::new(receipt.clone())));
             outlook.follower.tell_witnesses(&shown, io);
         }
+    }
+
+    fn own_receipt(&self, hop: Hop) -> Option<Bytes> {
+        let receipt = Box::new(self.dossier.receipt(hop)?.clone());
+        Some(codec::encode(&Message::Evidence(Evidence::Receipt(receipt))))
     }
 
     fn demand(&self, owed: Owed) -> Bytes {

@@ -107,7 +107,8 @@ mod tests {
     #[test]
     fn repairs_do_not_shorten_the_time_in_which_a_batch_is_answered_for() {
         let (network, directory) = Default::default();
-        let batch = BatchId { network, epoch: Epoch(1), directory, cascade: 0, round: Round(0) };
+        let batch =
+            BatchId { network, epoch: Epoch(1), directory, cascade: 0, round: Round(0), part: 0 };
         let at = |round, newest| is_remembered(batch, (Round(round), Epoch(newest)), 900);
         assert!(at(1800, 15) && at(7200, 9));
         assert!(!at(7200, 10) && !at(1800, 106));

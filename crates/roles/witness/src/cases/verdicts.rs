@@ -84,7 +84,7 @@ pub fn entry_receipt(verdict: &Verdict) -> Option<&Signed<Receipt>> {
 }
 
 fn key(batch: &BatchId) -> Key {
-    (*batch.directory.0.first_chunk().expect("a digest is longer"), batch.cascade, batch.round)
+    (*batch.directory.0.first_chunk().expect("a digest is longer"), batch.strand(), batch.round)
 }
 
 impl Shelf {

@@ -11,7 +11,7 @@ fn hop(index: usize) -> Hop {
 
 /// The batch that the third hop is sent.
 fn batch(worked: &Worked) -> Batch {
-    worked.chain.batch_from(hop(1), worked.packets[2].concat().into(), false)
+    worked.chain.batch_from(hop(1), worked.packets[2].concat().into())
 }
 
 #[test]

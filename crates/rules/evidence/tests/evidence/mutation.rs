@@ -103,11 +103,11 @@ proptest! {
     #[test]
     fn a_damaged_batch_is_refused(damages in damages()) {
         let worked = &WORKED[0];
-        let whole = worked.chain.batch_from(Hop::new(3).unwrap(), worked.packets[4].concat().into(), false);
+        let whole = worked.chain.batch_from(Hop::new(3).unwrap(), worked.packets[4].concat().into());
         if let Some(Message::Batch(batch)) = damaged(&Message::Batch(whole.clone()), &damages)
             && Chain::take_batch(&worked.roster, &batch).is_ok()
         {
-            prop_assert_eq!(Batch { probe: false, ..batch }, whole);
+            prop_assert_eq!(batch, whole);
         }
     }
 

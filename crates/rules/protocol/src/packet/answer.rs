@@ -5,6 +5,8 @@ use lanternwire_crypto::Secret;
 use lanternwire_crypto::aead::{TAG_LEN, deterministic};
 use lanternwire_crypto::hpke::Context;
 
+use crate::{Digest, Token};
+
 /// Seals the answer to one layer of one packet.
 ///
 /// An exit can show a packet to several replicas, whose answers may differ. The cipher then
@@ -15,6 +17,12 @@ pub struct AnswerKey(Secret);
 impl AnswerKey {
     pub(super) fn of(layer: &Context) -> Self {
         Self(layer.export(b"answer"))
+    }
+
+    /// What the layer's holder shows to prove that it has opened it.
+    pub fn token(&self) -> Token {
+        let digest = Digest::of("lanternwire/1/taken", &[&self.0.0]);
+        Token(*digest.0.first_chunk().expect("a digest is longer"))
     }
 
     pub fn seal(&self, answer: &[u8]) -> Vec<u8> {

@@ -33,6 +33,7 @@ impl Fixture {
         });
         let mailbox = HybridSecret::from_seed(MAILBOX_SEED);
         let batch = BatchId {
+            part: 0,
             network: Digest(rng.random()),
             epoch: Epoch(3),
             directory: Digest(rng.random()),

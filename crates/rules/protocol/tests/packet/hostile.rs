@@ -61,6 +61,7 @@ fn a_packet_opens_in_one_context_only() {
         BatchId { directory: Digest::default(), ..batch },
         BatchId { cascade: batch.cascade + 1, ..batch },
         BatchId { round: batch.round + 1, ..batch },
+        BatchId { part: 1, ..batch },
     ];
     let others = [Layer { hop: Hop::new(1).unwrap(), ..layer }, Layer { mailboxes: 1, ..layer }];
     for layer in batches.map(|batch| Layer { batch, ..layer }).iter().chain(&others) {

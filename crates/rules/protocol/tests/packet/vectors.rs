@@ -55,6 +55,7 @@ fn journey(net: &Fixture, sent: &Sent) -> Value {
         "room_in": net.params.room_in,
         "payload": hex::encode(PAYLOAD),
         "answer": hex::encode(ANSWER),
+        "token": hex::encode(sent.token().0),
         "mlkem_randomness": hex::encode(coins[HOPS + 1]),
         "links": (0..=HOPS).map(link).collect::<Value>(),
     })

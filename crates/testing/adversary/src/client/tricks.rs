@@ -109,7 +109,12 @@ impl Mob {
         io.rng.fill(&mut noise[..]);
         let submit = |packet: &[u8]| {
             let epoch = self.running(round).epoch;
-            codec::encode(&Request::Submit { epoch, round, packet: packet.to_vec().into() })
+            codec::encode(&Request::Submit {
+                epoch,
+                round,
+                part: 0,
+                packet: packet.to_vec().into(),
+            })
         };
         let (cut, hop, key) =
             (io.rng.random_range(0..noise.len()), io.rng.random_range(1..HOPS), io.rng.random());
@@ -196,9 +201,10 @@ impl Mob {
     fn submit(&mut self, sent: Sent, round: Round, io: &mut Io) -> Option<()> {
         let batch = sent.batch;
         let roster = self.rosters.iter().find(|roster| roster.epoch == batch.epoch)?;
-        let entry = roster.relay(&batch, Hop::ENTRY).ok()?.endpoint.public();
-        let submit = Request::Submit { epoch: batch.epoch, round, packet: sent.packet(0).into() };
-        self.call(entry, codec::encode(&submit), Some(sent), io);
+        let door = roster.cascade(&batch).ok()?[io.rng.random_range(0..HOPS)].endpoint.public();
+        let submit =
+            Request::Submit { epoch: batch.epoch, round, part: 0, packet: sent.packet(0).into() };
+        self.call(door, codec::encode(&submit), Some(sent), io);
         Some(())
     }
 }

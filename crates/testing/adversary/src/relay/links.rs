@@ -5,9 +5,11 @@ use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId};
 use lanternwire_protocol::packet::packet_digest;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Cascade, Evidence, Hop, Notice, Owed, Progress, Receipt, Signed, Stall, Verdict, codec,
+    BatchId, Cascade, Evidence, Forwarded, Hop, Notice, Owed, Progress, Receipt, Says, Signed,
+    Stall, Verdict, bulk, codec,
 };
-use lanternwire_relay::{Signal, subject};
+use lanternwire_relay::signal::{Body, Responses, Signal};
+use lanternwire_relay::subject;
 use rand::Rng as _;
 
 use super::Behaviour::*;
@@ -23,17 +25,55 @@ struct Outgoing {
     batch: BatchId,
     hop: Hop,
     relays: Cascade,
+    /// The detour that it takes.
+    wrapping: Option<Forwarded>,
+}
+
+impl Outgoing {
+    /// Sends another message the same way.
+    fn replace(&self, message: &Message, io: &mut Io) {
+        let message = codec::encode(message);
+        let wrap = |outer| {
+            codec::encode(&Message::Forwarded(Box::new(Forwarded {
+                message: message.clone(),
+                ..outer
+            })))
+        };
+        io.send(self.to, self.wrapping.clone().map_or(message.clone(), wrap));
+    }
+}
+
+/// A message as its two ends see it, and the detour that it takes between them.
+pub fn unwrapped(bytes: &Bytes) -> Option<(Message, Option<Forwarded>)> {
+    match bulk::decode(bytes).ok()? {
+        Message::Forwarded(outer) => Some((bulk::decode(&outer.message).ok()?, Some(*outer))),
+        message => Some((message, None)),
+    }
+}
+
+pub(super) fn signal(message: &Message) -> Option<Body> {
+    let Message::Private(bytes) = message else { return None };
+    Some(codec::decode::<Signal>(bytes).ok()?.body)
+}
+
+/// Whether these are the first bytes of a verdict for phones.
+fn is_verdict(response: &[u8]) -> bool {
+    matches!(codec::decode(response), Ok(Response::Verdict(_)))
 }
 
 impl HostileRelay {
     /// Whether the honest relay gets to see an input.
     pub(super) fn hears(&mut self, input: &Input, io: &mut Io) -> bool {
         match input {
-            Input::Peer { from, bytes } => {
-                codec::decode(bytes).is_ok_and(|message| self.hears_peer(*from, &message, io))
-            }
+            Input::Peer { from, bytes } => unwrapped(bytes).is_some_and(|(message, wrapping)| {
+                let is_own = |hop| {
+                    subject(&message).and_then(|one| self.place(&one)).is_some_and(|at| at.0 == hop)
+                };
+                wrapping.is_some_and(|outer| !is_own(outer.to))
+                    || self.hears_peer(*from, &message, io)
+            }),
             Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
-                Ok(Request::Submit { epoch, round, packet }) => {
+                Ok(Request::Submit { epoch, round, packet, .. }) => {
                     let cheat = self.relay.mixer_mut();
                     if cheat.plan.behaviour == TargetSource
                         && !cheat.plan.witnesses.contains(origin)
@@ -43,7 +83,8 @@ impl HostileRelay {
                     }
                     let roster = self.relay.follower().roster(epoch);
                     let batch = roster.and_then(|one| {
-                        Some(one.batch(one.place_of(self.identity.id())?.0, round))
+                        let (cascade, hop) = one.place_of(self.identity.id())?;
+                        (hop == Hop::ENTRY).then(|| one.batch(cascade, round))
                     });
                     !(self.does(DropNoAck) && batch.is_some_and(|batch| self.pick(&batch, 0)))
                 }
@@ -73,8 +114,8 @@ impl HostileRelay {
             Message::Produce(..) | Message::WantTrail(_) | Message::WantStatements(_) => {
                 !self.is_mute(&batch)
             }
-            Message::Private(bytes) if self.does(Shirk) => {
-                !(matches!(codec::decode(bytes), Ok(Signal::Knock(_))) && self.pick(&batch, 0))
+            Message::Private(_) if self.does(DropNoAck) => {
+                !(matches!(signal(message), Some(Body::Requests(_))) && self.pick(&batch, 0))
             }
             Message::Progress(one) if self.does(Equivocate) => {
                 let holder =
@@ -114,12 +155,22 @@ impl HostileRelay {
     pub(super) fn filter(&mut self, action: Action, io: &mut Io) {
         let passes = match &action {
             Action::Send { to, bytes } => {
-                let message = codec::decode(bytes).expect("the honest relay sends what decodes");
+                let Some((message, wrapping)) = unwrapped(bytes) else {
+                    return io.actions.push(action);
+                };
                 let place = subject(&message).and_then(|batch| Some((batch, self.place(&batch)?)));
                 !matches!(&message, Message::Evidence(evidence) if self.shields(evidence))
                     && place.is_none_or(|(batch, (hop, relays))| {
-                        let out = Outgoing { to: *to, bytes: bytes.clone(), batch, hop, relays };
-                        self.lets_out(message, &out, io)
+                        let is_a_mates = wrapping.as_ref().is_some_and(|outer| outer.from != hop);
+                        let out = Outgoing {
+                            to: *to,
+                            bytes: bytes.clone(),
+                            batch,
+                            hop,
+                            relays,
+                            wrapping,
+                        };
+                        is_a_mates || self.lets_out(message, &out, io)
                     })
             }
             Action::Respond { bytes, .. } if self.does(Withhold) => match codec::decode(bytes) {
@@ -152,11 +203,18 @@ impl HostileRelay {
         match (self.relay.mixer().plan.behaviour, message) {
             (Withhold, Message::Progress(one)) if acknowledges(&one) => true,
             (Withhold, _) if taken.is_some() => !self.pick(&batch, taken.unwrap_or(0)),
-            (Withhold, Message::Private(bytes))
-                if matches!(codec::decode(&bytes), Ok(Signal::Rest(_))) =>
-            {
-                !self.picked.iter().any(|picked| picked.epoch == batch.epoch)
+            (Withhold, message @ Message::Private(_)) => {
+                let has_kept = self.picked.iter().any(|picked| picked.epoch == batch.epoch);
+                match signal(&message) {
+                    Some(Body::Placard(one)) => !(has_kept && one.body.says == Says::Closed),
+                    Some(Body::Responses(one)) => !(has_kept && is_verdict(&one.head)),
+                    _ => true,
+                }
             }
+            (Shirk, message) => {
+                !(matches!(signal(&message), Some(Body::Ready(_))) && self.pick(&batch, 0))
+            }
+            (PrivateNotice, message) => self.excuse_at_door(message, out, io),
             (Withhold | DropNoAck, _) => !self.picked.contains(&batch),
             (LateForward, _) if taken.is_some() => self.forward_late(out, io),
             (Replay, _) if taken.is_some() => {
@@ -224,7 +282,7 @@ impl HostileRelay {
         let upstream = Hop::all().rev().filter(|hop| *hop < out.hop).find_map(honest);
         if between && self.pick(&out.batch, 0) {
             let progress = Progress { receipts: vec![(other, list)] };
-            io.send(out.to, codec::encode(&Message::Progress(progress)));
+            out.replace(&Message::Progress(progress), io);
             return false;
         }
         match upstream {
@@ -260,7 +318,7 @@ impl HostileRelay {
         }
         let hides = self.pick(&out.batch, 0);
         if hides {
-            io.send(out.to, codec::encode(&message));
+            out.replace(&message, io);
         }
         !hides
     }
@@ -276,7 +334,7 @@ impl HostileRelay {
         };
         let Some(second) = second.filter(|_| self.pick(&out.batch, 0)) else { return true };
         io.send(out.to, out.bytes.clone());
-        io.send(out.to, codec::encode(&second));
+        out.replace(&second, io);
         false
     }
 
@@ -289,6 +347,25 @@ impl HostileRelay {
             let stall = Box::new(Stall::Notice(Signed::new(notice, &self.identity)));
             Response::Verdict(Verdict::Stalled { receipts: Vec::new(), stall })
         })
+    }
+
+    /// The same, for the phones at another door.
+    fn excuse_at_door(&self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
+        let Some(Body::Responses(responses)) = signal(&message) else { return true };
+        let mut tails = &responses.tails[..];
+        for (ticket, len) in responses.tickets {
+            let whole =
+                [&responses.head, tails.split_off(..len.into()).unwrap_or_default()].concat();
+            let head = self.excuse(&whole).map_or(whole.into(), |verdict| codec::encode(&verdict));
+            let one = Responses {
+                head,
+                last: responses.last,
+                tickets: vec![(ticket, 0)],
+                tails: Bytes::new(),
+            };
+            io.send(out.to, Signal { batch: out.batch, body: Body::Responses(one) }.encode());
+        }
+        false
     }
 
     fn file(&mut self, batch: BatchId, missing: Owed, io: &mut Io) {

@@ -15,6 +15,7 @@ use std::ops::Range;
 use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady};
 use lanternwire_protocol::{BatchId, Identity, Receipt, Round, Signed};
 use lanternwire_relay::{Config, Error, Relay};
+pub use links::unwrapped;
 use mixer::Cheat;
 pub use mixer::Score;
 pub use plan::{Behaviour, Plan};
@@ -60,6 +61,10 @@ impl HostileRelay {
     /// Changes its orders, for a caller that waits to see where it is placed.
     pub fn set_plan(&mut self, plan: Plan) {
         self.relay.mixer_mut().plan = plan;
+    }
+
+    pub fn set_part_packets(&mut self, packets: usize) {
+        self.relay.set_part_packets(packets);
     }
 
     pub fn drain(&mut self) {

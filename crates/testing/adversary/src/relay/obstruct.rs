@@ -4,11 +4,14 @@ use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Drain, Evidence, HOPS, Hop, Reason, Refusal, Roster, Schedule, Signed, Slice, codec,
+    BatchId, Drain, Evidence, HOPS, Hop, Reason, Refusal, Roster, Says, Schedule, Signed, Slice,
+    codec,
 };
-use lanternwire_relay::{Signal, subject};
+use lanternwire_relay::signal::Body;
+use lanternwire_relay::subject;
 
 use super::Behaviour::*;
+use super::links::signal;
 use super::{Behaviour, HostileRelay};
 
 /// How far ahead its false time is.
@@ -43,7 +46,7 @@ impl HostileRelay {
             Input::Request { request, bytes, .. } => self.bars_phone(*request, bytes, io),
             Input::Peer { from, bytes } => {
                 let Ok(message) = codec::decode(bytes) else { return false };
-                self.shuns(*from, &message) || self.stays_shut(&message)
+                self.shuns(*from, &message)
             }
             _ => false,
         }
@@ -58,7 +61,7 @@ impl HostileRelay {
                 *bytes = codec::encode(&self.tell_phone(*request, codec::decode(bytes).ok()?, io));
             }
             Action::Send { to, bytes } => match codec::decode(bytes).ok()? {
-                message if self.shuns(*to, &message) => return None,
+                message if self.shuns(*to, &message) || self.keeps_back(&message) => return None,
                 Message::Slice(slice) => *bytes = self.send_slice(*to, &slice, bytes)?,
                 _ => {}
             },
@@ -98,13 +101,21 @@ impl HostileRelay {
         own
     }
 
-    /// A drained cascade would open again after a knock.
-    fn stays_shut(&self, message: &Message) -> bool {
-        let Message::Private(bytes) = message else { return false };
-        let Ok(Signal::Knock(batch) | Signal::Ready(batch)) = codec::decode(bytes) else {
-            return false;
-        };
-        self.tactic_for(&batch) == Some(DrainAndStay) && self.relay.mixer().picks_batch(&batch)
+    /// What would open a drained cascade again, and the answers that an entry keeps from every door.
+    fn keeps_back(&mut self, message: &Message) -> bool {
+        let Some((batch, body)) = subject(message).zip(signal(message)) else { return false };
+        match (self.tactic_for(&batch), body) {
+            (Some(DrainAndStay), Body::Ready(_)) => self.relay.mixer().picks_batch(&batch),
+            (Some(DrainAndStay), Body::Placard(one)) => {
+                one.body.says != Says::Closed && self.relay.mixer().picks_batch(&batch)
+            }
+            (Some(KeepAnswers), Body::Responses(all)) => {
+                let len = all.tickets.first().map_or(0, |(_, len)| usize::from(*len));
+                let first = codec::decode(&[&all.head, &all.tails[..len]].concat());
+                matches!(first, Ok(Response::Answered(_))) && self.pick(&batch, all.tickets.len())
+            }
+            _ => false,
+        }
     }
 
     /// Whether it refuses to deal with another relay, in either direction.
@@ -135,10 +146,12 @@ impl HostileRelay {
     fn bars_phone(&mut self, request: RequestId, bytes: &Bytes, io: &mut Io) -> bool {
         let follower = self.relay.follower();
         let tactic = self.tactic(follower.running(follower.round(io.now)));
-        let bars = matches!(tactic, ShutDoor | Swallow)
-            && matches!(codec::decode(bytes), Ok(Request::Submit { .. }))
-            && self.pick_request(request, 0, io);
-        if bars && tactic == ShutDoor {
+        let bars = matches!(
+            (tactic, codec::decode(bytes)),
+            (ShutDoor | DrainAndStay, Ok(Request::Hello { .. } | Request::Submit { .. }))
+                | (Swallow, Ok(Request::Submit { .. }))
+        ) && self.pick_request(request, 0, io);
+        if bars && tactic != Swallow {
             io.finish(request, self.relay.follower().decline(Decline::Closed, io.now));
         }
         bars

@@ -84,7 +84,7 @@ behaviours! {
     /// Passes each later receipt on at the last moment and keeps the answers, to set the timers
     /// of the honest hops before it against each other.
     Dribble = "dribble",
-    /// Ignores knocks, to keep its cascade shut without being named.
+    /// Never says that it is ready, to keep its cascade shut without being named.
     Shirk = "shirk",
     /// Drains after each draw, and keeps offering itself.
     DrainAndStay = "drain_and_stay",

@@ -13,7 +13,7 @@ use rand::Rng as _;
 
 use crate::rig::{ROUND, Rig, at_each, params};
 
-/// One cascade, which therefore reopens after any cut.
+/// One cascade.
 fn alone(seed: u64) -> Rig {
     Rig::with(seed, Params { epoch_rounds: 2000, ..params() }, 5, 4)
 }
@@ -174,15 +174,14 @@ fn a_dead_relay_loses_its_own_links_and_phones_wait_under_four_rounds() {
 }
 
 #[test]
-fn one_cut_among_many_cascades_is_final_for_the_epoch() {
+fn a_cascade_that_a_long_pause_closed_opens_again_by_itself() {
     let mut rig = Rig::with(1, params(), 20, 12);
     rig.world.pause(rig.at(2), ROUND * 4);
-    rig.run(20);
+    rig.run(3);
     assert_eq!(rig.status(0)["cascades"][0]["state"], "closed");
-    rig.world.kill(rig.at(0));
-    rig.world.start(rig.at(0)).unwrap();
-    rig.run(4);
-    assert_eq!(rig.status(0)["cascades"][0]["state"], "closed");
+    rig.run(5);
+    assert_eq!(rig.status(0)["cascades"][0]["state"], "open");
+    rig.assert_blame_stops_at(&[2]);
 }
 
 #[test]

@@ -165,9 +165,13 @@ fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_lin
     let (proved_in, document) = (rig.round(), rig.next_document());
     assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(0))));
     assert_eq!(document.record.expelled().collect::<Vec<_>>(), [rig.id(0)]);
-    // It ignores the proof, so the next hop refuses one more batch. Nothing else fails.
+    // It ignores the proof, so the next hop refuses one more batch, and after that only probes.
     let refused: Vec<_> = rig.tap().refusals.keys().map(|(batch, _)| batch.round).collect();
-    assert!(matches!(refused[..], [round] if round >= proved_in), "{refused:?}");
+    let tap = rig.tap();
+    let loaded: Vec<_> =
+        refused.iter().filter(|round| tap.loaded.contains(&rig.roster.batch(0, **round))).collect();
+    assert!(matches!(loaded[..], [round] if *round >= proved_in), "{loaded:?} of {refused:?}");
+    drop(tap);
     assert_eq!((rig.score(0).harmed, rig.tap().notices.len()), (1, 1));
     rig.assert_blame_stops_at(&[0]);
 }

@@ -13,7 +13,9 @@ use lanternwire_inbox::Inbox;
 use lanternwire_machine::{Duration, Io, Rng};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Address, Endpoint, HOPS, Network, NodeId, Params, Roster, Round};
+use lanternwire_protocol::{
+    Address, Endpoint, HOPS, Identity, Network, NodeId, Params, Roster, Round,
+};
 use lanternwire_witness::Witness;
 use lanternwire_world::{Fate, Handle, Node, Passing, Place, World};
 use rand::SeedableRng;
@@ -28,6 +30,7 @@ pub struct Rig {
     /// The first epoch's directory. Positions are those of its cascade 0.
     pub roster: Roster,
     pub relays: BTreeMap<NodeId, Handle<HostileRelay>>,
+    pub identities: BTreeMap<NodeId, Identity>,
     pub witnesses: Vec<Handle<Witness>>,
     pub authorities: Vec<Node>,
     pub mailboxes: Vec<Node>,
@@ -82,6 +85,12 @@ impl Rig {
             phones: world.add(Place::default(), move |io| Phones::open(config.clone(), io)),
             roster: Roster::founding(&network),
             relays: BTreeMap::new(),
+            identities: coalition
+                .relays
+                .iter()
+                .chain(coalition.authorities.iter().map(|keys| &keys.witness))
+                .map(|one| (one.id(), one.clone()))
+                .collect(),
             witnesses: Vec::new(),
             authorities: Vec::new(),
             mailboxes: Vec::new(),
@@ -172,6 +181,14 @@ impl Rig {
 
     pub fn meddle(&mut self, meddler: impl FnMut(&Passing, &Message) -> Fate + 'static) {
         self.tap.borrow_mut().meddler = Some(Box::new(meddler));
+    }
+
+    /// Loses every message that `lost` picks, on links and on public ports.
+    pub fn block(&mut self, lost: impl Fn(&Passing) -> bool + 'static) {
+        let tap = self.tap.clone();
+        self.world.watch(
+            move |passing| if lost(passing) { Fate::Lose } else { tap.borrow_mut().see(passing) },
+        );
     }
 
     /// The newest document that a running witness holds.

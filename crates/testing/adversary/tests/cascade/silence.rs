@@ -8,9 +8,10 @@ use lanternwire_adversary::relay::Plan;
 use lanternwire_machine::{Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Reason, Signed, codec,
+    Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Placard, Reason, Says, Signed,
+    codec,
 };
-use lanternwire_relay::Signal;
+use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -60,12 +61,16 @@ fn an_entry_that_keeps_a_batch_loses_its_link_though_it_says_to_expect_none() {
     let (starts, [entry, second, ..]) = (next.directory().starts, &next.directory().cascades[0]);
     let plan = Plan { rounds: starts..starts + 1, ..Plan::new(Withhold) };
     rig.world.with(rig.relays[&entry.id], |relay, _| relay.set_plan(plan));
-    let rest = Signal::Rest(next.verify(&rig.network).unwrap().batch(0, starts));
-    let rest = codec::encode(&Message::Private(codec::encode(&rest)));
+    let batch = next.verify(&rig.network).unwrap().batch(0, starts);
+    let placard = Placard { batch, says: Says::Closed };
+    let placard = Signed::new(placard, &rig.identities[&entry.id]);
+    let rest = Signal { batch, body: Body::Placard(Box::new(placard)) }.encode();
     while rig.round() < starts + 12 {
         rig.run_for(ROUND / 4);
-        let input = Input::Peer { from: entry.id, bytes: rest.clone() };
-        rig.world.with(rig.relays[&second.id], |relay, io| relay.handle(input, io));
+        if rig.round() > starts {
+            let input = Input::Peer { from: entry.id, bytes: rest.clone() };
+            rig.world.with(rig.relays[&second.id], |relay, io| relay.handle(input, io));
+        }
     }
     let record = &rig.next_document().record;
     assert_eq!(record.suspended().collect::<Vec<_>>(), [entry.id]);
@@ -155,7 +160,7 @@ fn dribbled_receipts_dont_set_honest_hops_against_each_other() {
 }
 
 #[test]
-fn ignoring_knocks_cant_keep_a_cascade_shut() {
+fn never_being_ready_cant_keep_a_cascade_shut() {
     let mut rig = Rig::with(1, Params { epoch_rounds: 20, ..params() }, 5, 4);
     let plan = Plan { rounds: rig.round()..rig.round() + 100, ..Plan::new(Shirk) };
     for relay in rig.relays.values().copied().collect::<Vec<_>>() {
@@ -259,7 +264,7 @@ fn the_exit_turns_to_another_replica_and_stops_waiting_for_a_dead_newsroom() {
 #[test]
 fn a_burst_of_held_batches_doesnt_set_honest_hops_on_a_slow_link_against_each_other() {
     let mut rig = Rig::with(1, params(), 5, 4);
-    let (entry, slow) = (rig.at(0).into(), rig.at(2).into());
+    let (entry, slow) = (rig.at(0).into(), (rig.at(2).into(), rig.at(3).into()));
     let (release, mut free) = (rig.world.elapsed() + ROUND * 4, Duration::ZERO);
     // The entry isn't paused, so it goes on closing batches; none leaves until the release.
     rig.meddle(move |passing, message| match message {
@@ -268,7 +273,7 @@ fn a_burst_of_held_batches_doesnt_set_honest_hops_on_a_slow_link_against_each_ot
         }
         Message::Progress(_) | Message::Evidence(_) if passing.to == entry => Fate::Lose,
         Message::Evidence(_) | Message::Produce(..) if passing.from == entry => Fate::Lose,
-        Message::Batch(_) if passing.from == slow => {
+        Message::Batch(_) if (passing.from, passing.to) == slow => {
             free = free.max(passing.at) + ROUND * 3 / 5;
             Fate::Delay(free - passing.at)
         }
@@ -297,12 +302,14 @@ fn a_flood_of_forgeries_from_one_neighbour_is_cut_short() {
 #[test]
 fn an_entry_cant_skip_one_batch_by_sending_the_next() {
     let mut rig = Rig::new(1);
+    // Phones would pass on the notice that its honest half files.
+    rig.world.with(rig.phones, |phones, _| phones.set_awake(|_, _| false));
     // This round's batch may have left already.
     let (entry, skipped) = (rig.at(0).into(), rig.roster.batch(0, rig.round() + 1));
     rig.meddle(move |passing, message| {
         let about = lanternwire_relay::subject(message) == Some(skipped);
-        let rests = matches!(message, Message::Private(_));
-        if passing.from == entry && (about || rests) { Fate::Lose } else { Fate::Pass }
+        let is_placard = matches!(message, Message::Private(_));
+        if passing.from == entry && about && !is_placard { Fate::Lose } else { Fate::Pass }
     });
     rig.run(5);
     let second = Hop::new(1).unwrap();

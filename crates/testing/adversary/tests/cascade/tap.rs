@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_evidence::accused;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{
-    BatchId, Digest, Evidence, Hop, NodeId, Owed, Reason, Receipt, Signed, codec,
-};
+use lanternwire_protocol::{BatchId, Digest, Evidence, Hop, NodeId, Owed, Reason, Receipt, Signed};
 use lanternwire_world::{Fate, Passing, Via};
 
 type Meddler = Box<dyn FnMut(&Passing, &Message) -> Fate>;
@@ -22,19 +20,24 @@ pub struct Tap {
     pub proofs: BTreeMap<NodeId, Duration>,
     pub forwarded: BTreeMap<(BatchId, usize), Duration>,
     pub refusals: BTreeMap<(BatchId, Hop), Reason>,
+    /// The batches that held packets when they left the entry.
+    pub loaded: BTreeSet<BatchId>,
     pub doubled: BTreeSet<NodeId>,
     pub meddler: Option<Meddler>,
 }
 
 impl Tap {
     pub fn see(&mut self, passing: &Passing) -> Fate {
-        let (Via::Link, Ok(message)) = (passing.via, codec::decode(passing.bytes)) else {
+        let (Via::Link, Some((message, _))) =
+            (passing.via, lanternwire_adversary::relay::unwrapped(passing.bytes))
+        else {
             return Fate::Pass;
         };
         match &message {
             Message::Batch(batch) => {
                 batch.receipts.iter().for_each(|one| self.receipt(one));
                 let key = (batch.receipts[0].body.batch, batch.receipts.len() - 1);
+                self.loaded.extend((batch.receipts[0].body.input.count > 0).then_some(key.0));
                 self.forwarded.entry(key).or_insert(passing.at);
             }
             Message::Progress(all) => all.receipts.iter().for_each(|one| self.receipt(&one.0)),

@@ -106,14 +106,15 @@ struct Submitted {
     round: Round,
     digest: Digest,
     glimpse: Glimpse,
-    /// How many packets reached the entry earlier in the round.
+    /// How many packets reached any door earlier in the round.
     arrival: usize,
 }
 
 #[derive(Default)]
 struct Wiretap {
     phones: BTreeMap<Node, Vec<Sighting>>,
-    arrivals: BTreeMap<Round, usize>,
+    /// A packet that is uploaded at a second door keeps its place.
+    arrivals: BTreeMap<Round, BTreeMap<Digest, usize>>,
 }
 
 impl Wiretap {
@@ -126,8 +127,10 @@ impl Wiretap {
         };
         let packet = match outgoing.then(|| codec::decode(bytes)) {
             Some(Ok(Request::Submit { round, packet, .. })) => {
-                let arrival = *self.arrivals.entry(round).and_modify(|n| *n += 1).or_default();
                 let (digest, glimpse) = (packet_digest(0, &packet), Glimpse::of(&packet));
+                let places = self.arrivals.entry(round).or_default();
+                let earlier = places.len();
+                let arrival = *places.entry(digest).or_insert(earlier);
                 Some(Submitted { round, digest, glimpse, arrival })
             }
             _ => None,
@@ -168,7 +171,8 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
             let wrote = sent.iter().any(|one| one.is_tip && one.round >= first);
             assert_eq!(wrote, is_source, "each source's tip leaves within its window");
             let sightings = seen.phones.remove(&phone.into()).unwrap_or_default();
-            let packets: Vec<_> = sightings.iter().filter_map(|one| one.packet).collect();
+            let mut packets: Vec<_> = sightings.iter().filter_map(|one| one.packet).collect();
+            packets.dedup_by_key(|one| one.digest);
             let followed = std::array::from_fn(|honest| follow(&packets, &hops, honest, newsroom));
             samples.push(Sample {
                 is_source,
@@ -206,7 +210,8 @@ fn dropper(damage: Damage, first: Round, newsroom: MailboxId) -> Box<impl FnMut(
 
 /// Totals, and the time, server, size and bit count of each of the first messages either way.
 fn measures(sightings: &[Sighting], began: Duration, params: &Params) -> Vec<f64> {
-    const EACH_WAY: usize = 12;
+    // Twelve slots' hellos and uploads, and the four responses of each of six.
+    const EACH_WAY: usize = 24;
     let mut measures = Vec::new();
     for outgoing in [true, false] {
         let those: Vec<_> = sightings.iter().filter(|one| one.outgoing == outgoing).collect();

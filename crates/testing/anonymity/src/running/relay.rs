@@ -53,6 +53,7 @@ impl Mixer for Spy {
         if let Some(meddle) = &mut shared.meddle {
             meddle(&mut load);
         }
+        assert_eq!(load.batch.part, 0, "no experiment fills more than one batch a round");
         let (round, hop, inputs) = (load.batch.round, load.hop.index(), load.inputs.to_vec());
         let pairs = inputs.iter().zip(&load.peeled).filter_map(|(input, peeled)| {
             Some((*input, packet_digest(hop + 1, &peeled.as_ref()?.packet)))

@@ -172,8 +172,11 @@ impl Model {
 
     fn way(self, directory: &Directory, order: &Order, lane: u32, rng: &mut Rng) -> Way {
         let count = directory.cascades.len();
-        let first =
-            if self.cohorts { order.cascade(lane, 0) } else { rng.random_range(0..count as u16) };
+        let first = if self.cohorts {
+            order.cascade(lane, 0, 0)
+        } else {
+            rng.random_range(0..count as u16)
+        };
         let (mut cascade, mut late) = (first, false);
         for step in 1..count {
             if !self.refusing || !is_hostile(&directory.cascades[usize::from(cascade)][0]) {
@@ -183,7 +186,7 @@ impl Model {
             if rng.random() {
                 break;
             }
-            cascade = order.cascade(lane, step);
+            cascade = order.cascade(lane, 0, step);
         }
         (first, cascade, late)
     }

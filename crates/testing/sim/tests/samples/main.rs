@@ -1,5 +1,6 @@
 //! Stored messages and folders, which every later version must open.
 
+mod doors;
 mod folders;
 mod wire;
 mod write;

@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::wire::{Message, Request, Response};
-use lanternwire_protocol::{Certified, SignedGenesis, codec};
+use lanternwire_protocol::{BatchId, Certified, SignedGenesis, codec};
+use lanternwire_relay::signal::Signal;
 use serde_json::Value;
 
 use crate::VECTORS;
 
-const KINDS: [&str; 5] = ["message", "request", "response", "authority", "mailbox"];
+const KINDS: [&str; 6] = ["message", "request", "response", "authority", "mailbox", "signal"];
 
 /// A sample's name, such as "message Evidence Notice", if it decodes and encodes back unchanged.
 pub fn name(kind: &str, bytes: &[u8]) -> Option<String> {
@@ -22,6 +23,7 @@ pub fn name(kind: &str, bytes: &[u8]) -> Option<String> {
         "request" => shown::<Request>(bytes),
         "response" => shown::<Response>(bytes),
         "authority" => shown::<lanternwire_directory::talk::Talk>(bytes),
+        "signal" => shown::<Signal>(bytes).and_then(|all| Some(all.split_once("body: ")?.1.into())),
         _ => lanternwire_mailbox::talk::Talk::decode(bytes)
             .filter(|talk| bytes.starts_with(&codec::bare(talk)))
             .map(|talk| format!("{talk:?}")),
@@ -31,11 +33,11 @@ pub fn name(kind: &str, bytes: &[u8]) -> Option<String> {
     Some(format!("{kind} {}", words.join(" ")))
 }
 
-fn stored() -> Value {
+pub fn stored() -> Value {
     serde_json::from_slice(&std::fs::read(format!("{VECTORS}/wire.json")).unwrap()).unwrap()
 }
 
-fn unhex(text: &Value) -> Vec<u8> {
+pub fn unhex(text: &Value) -> Vec<u8> {
     hex::decode(text.as_str().unwrap()).unwrap()
 }
 
@@ -66,7 +68,11 @@ fn every_variant_has_a_sample() {
     let names: Vec<_> = stored["samples"].as_object().unwrap().keys().collect();
     let mut missing = Vec::new();
     for (kind, variant) in KINDS.into_iter().flat_map(|kind| (0..32).map(move |one| (kind, one))) {
-        let head = if kind == "mailbox" { vec![variant] } else { vec![codec::VERSION, variant] };
+        let head = match kind {
+            "mailbox" => vec![variant],
+            "signal" => codec::encode(&(BatchId::default(), variant)).to_vec(),
+            _ => vec![codec::VERSION, variant],
+        };
         let blank = (0..2000).find_map(|len| name(kind, &[head.clone(), vec![0; len]].concat()));
         let variant = |name: &str| name.split(' ').take(2).collect::<Vec<_>>().join(" ");
         missing

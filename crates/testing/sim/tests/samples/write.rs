@@ -10,6 +10,7 @@ use lanternwire_machine::{Bytes, Disk, Duration};
 use lanternwire_node::{Home, Settings, files};
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::*;
+use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
 use lanternwire_world::{Fate, Via};
@@ -41,6 +42,9 @@ impl Samples {
             (Via::Response(_), _) => return self.add("response", bytes.clone()),
             (_, Ok(Message::Private(private))) if codec::decode::<Talk>(&private).is_ok() => {
                 self.add("authority", private);
+            }
+            (_, Ok(Message::Private(private))) if codec::decode::<Signal>(&private).is_ok() => {
+                self.add("signal", private);
             }
             (_, Ok(Message::Private(private))) => {
                 let Some(mut talk) = lanternwire_mailbox::talk::Talk::decode(&private) else {
@@ -77,10 +81,29 @@ impl Samples {
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
             Message::Carried(batch, hop, Owed::Return),
             Message::WantStatements(batch),
+            Message::Forwarded(Box::new(Forwarded {
+                batch,
+                from: hop,
+                to: hop.previous().unwrap(),
+                message: codec::encode(&Message::Produce(batch, Owed::Batch)),
+            })),
+            Message::Summons(Box::new(Summons {
+                batch,
+                level: 1,
+                votes: vec![Signed::new(
+                    Escalation { directory: batch.directory, cascade: batch.cascade, level: 1 },
+                    relay,
+                )],
+            })),
             Message::Unaccounted(Signed::new(Unaccounted { batch }, relay)),
         ];
         let requests = [
-            Request::Collect { epoch: batch.epoch, round: batch.round, packet: batch.directory },
+            Request::Collect {
+                epoch: batch.epoch,
+                round: batch.round,
+                part: 1,
+                packet: batch.directory,
+            },
             Request::Verdict(batch),
             Request::Trail(batch),
             Request::Statements(batch),
@@ -92,8 +115,17 @@ impl Samples {
         let stall = Stall::Notice(Signed::new(Notice { batch, hop, missing: Owed::Return }, relay));
         let stalled = Verdict::Stalled { receipts: trail.receipts.clone(), stall: Box::new(stall) };
         let responses = [
-            Response::Taken { wait_ms: 2500 },
             Response::Done,
+            Response::Bulletins(vec![Signed::new(
+                Bulletin {
+                    time_ms: 4000,
+                    epoch: batch.epoch,
+                    closed: Bulletin::bitmap([1, 9]),
+                    crowded: false,
+                    parts: 3,
+                },
+                relay,
+            )]),
             Response::Verdict(stalled),
             Response::Trail(trail),
         ];
@@ -105,6 +137,7 @@ impl Samples {
             Talk::WantBasis(batch.directory),
             Talk::Basis(basis),
         ];
+        self.add("signal", codec::encode(&Signal { batch, body: Body::Waiting }));
         messages.iter().for_each(|one| self.add("message", codec::encode(one)));
         requests.iter().for_each(|one| self.add("request", codec::encode(one)));
         responses.iter().for_each(|one| self.add("response", codec::encode(one)));

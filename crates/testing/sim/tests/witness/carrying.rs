@@ -103,9 +103,9 @@ fn answers_are_carried_only_if_they_are_the_ones_that_were_signed_for() {
 }
 
 #[test]
-fn a_slice_that_the_exit_cannot_deliver_is_carried_to_its_mailbox() {
+fn a_slice_that_no_relay_can_deliver_is_carried_to_its_mailbox() {
     let mut net = Net::start("");
-    net.sever(vec![net.relay(4)], net.all(Role::Mailbox));
+    net.sever(net.relays(), net.all(Role::Mailbox));
     let (witnesses, stored) = (net.all(Role::Witness), Rc::new(Cell::new(0)));
     let (counter, mailboxes) = (stored.clone(), net.all(Role::Mailbox));
     net.lose(move |from, to, message| {
@@ -122,12 +122,14 @@ fn a_slice_that_the_exit_cannot_deliver_is_carried_to_its_mailbox() {
 }
 
 #[test]
-fn mailboxes_that_answer_only_the_exit_and_too_late_cannot_frame_it() {
+fn mailboxes_that_answer_only_relays_and_too_late_cannot_frame_the_exit() {
     let mut net = Net::start("");
-    let (mailboxes, exit, witnesses) =
-        (net.all(Role::Mailbox), net.relay(4), net.all(Role::Witness));
+    let (mailboxes, relays, witnesses) =
+        (net.all(Role::Mailbox), net.relays(), net.all(Role::Witness));
     net.sim.watch(move |passing| match codec::decode(passing.bytes) {
-        Ok(Message::Delivery(..)) if mailboxes.contains(&passing.from) && passing.to == exit => {
+        Ok(Message::Delivery(..))
+            if mailboxes.contains(&passing.from) && relays.contains(&passing.to) =>
+        {
             Fate::Delay(3 * ROUND / 2)
         }
         Ok(Message::Delivery(..)) if witnesses.contains(&passing.to) => Fate::Lose,

@@ -53,8 +53,8 @@ impl Net {
         let rules = Rc::<RefCell<Vec<Rule>>>::default();
         let shared = rules.clone();
         sim.watch(move |passing| {
-            let Some(Ok(message)) =
-                (passing.via == Via::Link).then(|| codec::decode(passing.bytes))
+            let Some((message, _)) = lanternwire_adversary::relay::unwrapped(passing.bytes)
+                .filter(|_| passing.via == Via::Link)
             else {
                 return Fate::Pass;
             };

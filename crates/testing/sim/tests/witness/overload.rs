@@ -111,9 +111,15 @@ fn a_witness_asks_a_relay_for_one_full_batch_at_a_time() {
     let mut net = Net::start(FULL_BATCHES);
     let (holder, witnesses) = (net.relay(1), net.all(Role::Witness));
     let asked = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<_>>::new()));
-    let note = asked.clone();
+    let (note, mut probes) = (asked.clone(), BTreeSet::new());
     net.lose(move |from, to, message| {
+        if let Message::Batch(batch) = message
+            && batch.receipts[0].body.input.count == 0
+        {
+            probes.insert(batch.receipts[0].body.batch);
+        }
         if let Message::Produce(batch, Owed::Batch) = message
+            && !probes.contains(batch)
             && to == holder
             && witnesses.contains(&from)
         {
@@ -154,7 +160,8 @@ fn full_batches_still_cross_a_broken_link() {
     let mut net = Net::start(FULL_BATCHES);
     net.sever(vec![net.relay(1)], vec![net.relay(2)]);
     net.run_to_next_epoch();
-    assert!(net.total("carried") >= 3);
+    let forwarded = |hop| net.sim.world.status(net.relay(hop))["forwarded"].as_u64().unwrap();
+    assert!([0, 3, 4].map(forwarded).iter().sum::<u64>() >= 3 * 20);
     assert_eq!((net.total("silences"), net.sanctioned().len()), (0, 0));
 }
 

@@ -111,7 +111,7 @@ impl Run<'_> {
         let round = cheat.first?;
         let directory = &self.running(round)?.certified.directory;
         let (cascade, hop) = directory.place_of(self.cast.id(node)?)?;
-        Some((BatchKey { epoch: directory.epoch, cascade, round }, hop.index()))
+        Some((BatchKey { epoch: directory.epoch, cascade, round, part: 0 }, hop.index()))
     }
 
     pub(super) fn caught(

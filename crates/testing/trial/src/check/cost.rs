@@ -106,7 +106,7 @@ impl Run<'_> {
                 continue;
             }
             for (cascade, relays) in (0..).zip(&directory.cascades) {
-                let at = |round| BatchKey { epoch: *epoch, cascade, round };
+                let at = |round| BatchKey { epoch: *epoch, cascade, round, part: 0 };
                 let batches = self.record.batches.range(at(directory.starts)..at(ends));
                 let packets: u64 = batches.map(|(_, tries)| tries.accepted).sum();
                 for (hop, relay) in relays.iter().enumerate() {

@@ -120,17 +120,13 @@ impl Run<'_> {
     }
 
     /// Whether a relay may have signed a refusal for a batch that it had no record of, when a
-    /// witness asked for it before round `last`. It does so after losing its disk. It also does so
-    /// after a drain, for a batch that no phone had a packet in.
+    /// witness asked for it before round `last`. It does so after losing its disk.
     pub(super) fn forgot(&self, node: Node, batch: &BatchKey, last: Round) -> bool {
         let asked = self.span(batch.round..last.min(batch.round + Schedule::RECENT_ROUNDS) + 1);
         let losses = self.cast.plan.faults_of(node).filter(|fault| fault.kind.loses_disk());
-        let losses = losses.map(|fault| self.zero_ms + fault.start.as_millis() as u64);
-        let drains = self.record.outages.iter().filter(|((drained, kind, _), _)| {
-            (*drained, *kind) == (node, FaultKind::Drain)
-                && !self.record.batches.contains_key(batch)
-        });
-        losses.chain(drains.map(|(_, back)| *back)).any(|at| asked.contains(&at))
+        losses
+            .map(|fault| self.zero_ms + fault.start.as_millis() as u64)
+            .any(|at| asked.contains(&at))
     }
 
     /// Whether enough authorities outlive the run to agree on another document.

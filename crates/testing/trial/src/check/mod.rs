@@ -210,7 +210,7 @@ fn share(part: u64, whole: u64) -> f64 {
 
 impl std::fmt::Display for BatchKey {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { epoch, cascade, round } = *self;
-        BatchId { epoch, cascade, round, ..BatchId::default() }.fmt(f)
+        let Self { epoch, cascade, round, part } = *self;
+        BatchId { epoch, cascade, round, part, ..BatchId::default() }.fmt(f)
     }
 }

@@ -137,13 +137,12 @@ impl Sources {
         written.is_ok()
     }
 
-    /// Lets the phones act, and counts the packets that they send. One counts from its call,
-    /// whether or not the connection is ever made.
+    /// Lets the phones act, and counts the packets that they send.
     fn drive<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
         let (before, whole) = (io.actions.len(), packet_len(&self.stage.cast.plan.params, 0));
         let done = act(&mut self.phones, io);
         let is_upload =
-            |one: &&_| matches!(one, Action::Call { bytes, .. } if bytes.len() >= whole);
+            |one: &&_| matches!(one, Action::GoOn { bytes, .. } if bytes.len() >= whole);
         let uploads = io.actions[before..].iter().filter(is_upload).count() as u64;
         if uploads > 0 {
             self.stage.recorder.with(|record| record.uploads += uploads);

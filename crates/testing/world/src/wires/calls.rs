@@ -33,6 +33,8 @@ pub struct Connection {
     /// `None` until the request has arrived.
     back: Option<FlowId>,
     is_hung_up: bool,
+    /// Whether it has had one request only. A server that is reading for a second sees it close.
+    is_greeting: bool,
 }
 
 /// The requests that a server has not finished. It doesn't notice that a caller has gone.
@@ -55,9 +57,25 @@ impl Wires {
     pub(super) fn call(&mut self, request: Request) {
         let Request { id, call, caller, server, .. } = request;
         let out = self.open(caller, server, Some(id), State::New);
-        let connection = Connection { call, caller, server, out, back: None, is_hung_up: false };
+        let connection = Connection {
+            call,
+            caller,
+            server,
+            out,
+            back: None,
+            is_hung_up: false,
+            is_greeting: true,
+        };
         self.connections.insert(id, connection);
         self.push(out, request.bytes.len(), Cargo::Request(request));
+    }
+
+    pub(super) fn go_on(&mut self, request: Request) {
+        if let Some(connection) = self.connections.get_mut(&request.id) {
+            connection.is_greeting = false;
+            let out = connection.out;
+            self.push(out, request.bytes.len(), Cargo::Request(request));
+        }
     }
 
     pub(super) fn take_request(&mut self, request: Request) {
@@ -65,7 +83,7 @@ impl Wires {
         let (now, limit) = (Awake(self.now), self.bounds.public(DESCRIPTORS));
         if self.connections.get(&id).is_none_or(|one| one.is_hung_up) {
             self.close(id);
-        } else {
+        } else if self.connections[&id].back.is_none() {
             let back = self.open(server, caller, Some(id), State::Open);
             self.connections.entry(id).and_modify(|one| one.back = Some(back));
         }
@@ -116,13 +134,11 @@ impl Wires {
             Some(one) if one.back.is_none() && self.flows[&one.out].stream.is_open() => {
                 one.is_hung_up = true;
             }
+            Some(&mut Connection { server, is_greeting: true, .. }) => {
+                self.end(server).port.0.remove(&id);
+                self.close(id);
+            }
             _ => drop(self.close(id)),
-        }
-    }
-
-    pub(super) fn withdraw(&mut self, id: RequestId) {
-        if self.connections.get(&id).is_some_and(|one| !self.flows[&one.out].stream.is_open()) {
-            self.break_off(id);
         }
     }
 

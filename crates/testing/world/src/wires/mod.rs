@@ -81,7 +81,7 @@ pub enum Order {
     Call(Request),
     Respond { server: Node, request: RequestId, bytes: Bytes, last: bool },
     HangUp(RequestId),
-    Withdraw(RequestId),
+    GoOn(Request),
 }
 
 /// An input that has come for a node.
@@ -162,7 +162,9 @@ impl Wires {
         self.events.retain(|_, event| match event {
             Event::Order(order) => match &**order {
                 Order::Send { from, to, .. } => from.0 != node && to.0 != node,
-                Order::Call(request) => request.caller != node && request.server != node,
+                Order::Call(request) | Order::GoOn(request) => {
+                    request.caller != node && request.server != node
+                }
                 _ => true,
             },
             _ => true,
@@ -188,7 +190,7 @@ impl Wires {
                     self.respond(server, request, bytes, last);
                 }
                 Order::HangUp(request) => self.hang_up(request),
-                Order::Withdraw(request) => self.withdraw(request),
+                Order::GoOn(request) => self.go_on(request),
             },
             Event::Pace(id) => {
                 self.flows.entry(id).and_modify(|flow| flow.is_paced = false);

@@ -109,6 +109,11 @@ impl Sent {
         (onion.packet, secrets)
     }
 
+    /// What the first hop shows once it has the packet.
+    pub fn token(&self) -> crate::Token {
+        self.answer_keys[self.first].token()
+    }
+
     /// The mailbox's answer, from the one that came back on the first link.
     pub fn open(&self, answer: &[u8]) -> Result<Vec<u8>, Damage> {
         self.unseal(answer, HOPS + 1)

@@ -15,18 +15,18 @@ const MEMORY_BYTES: usize = 8 << 20;
 
 /// An encoded batch or slice.
 #[derive(Clone)]
-pub enum Cargo {
+pub enum Goods {
     Memory(Bytes),
     /// Its offset and length in the batch's file.
     Stowed(u64, usize),
 }
 
-impl Cargo {
+impl Goods {
     pub fn fetch(&self, batch: &BatchId, cx: &mut Cx) -> Option<Bytes> {
         match self {
             Self::Memory(bytes) => Some(bytes.clone()),
             Self::Stowed(offset, len) => {
-                cx.node.cargo.load_part(batch, *offset, *len, cx.io.disk).map(Bytes::from)
+                cx.node.stowed.load_part(batch, *offset, *len, cx.io.disk).map(Bytes::from)
             }
         }
     }
@@ -40,23 +40,23 @@ impl Cargo {
 }
 
 impl HeldBatch {
-    fn cargo(&self) -> impl Iterator<Item = &[u8]> {
-        self.onward.iter().chain(self.parcels.iter().map(|one| &one.message)).map(Cargo::in_memory)
+    fn goods(&self) -> impl Iterator<Item = &[u8]> {
+        self.onward.iter().chain(self.parcels.iter().map(|one| &one.message)).map(Goods::in_memory)
     }
 
-    pub fn cargo_len(&self) -> usize {
-        self.cargo().map(<[u8]>::len).sum()
+    pub fn goods_len(&self) -> usize {
+        self.goods().map(<[u8]>::len).sum()
     }
 
     fn stow(&mut self, cx: &mut Cx) -> Option<()> {
-        let saved = cx.node.cargo.save(self.chain.batch(), self.cargo(), cx.io.disk);
+        let saved = cx.node.stowed.save(self.chain.batch(), self.goods(), cx.io.disk);
         cx.node.stored(saved)?;
         let mut offset = 0;
-        for cargo in
+        for goods in
             self.onward.iter_mut().chain(self.parcels.iter_mut().map(|one| &mut one.message))
         {
-            let len = cargo.in_memory().len();
-            *cargo = Cargo::Stowed(offset, len);
+            let len = goods.in_memory().len();
+            *goods = Goods::Stowed(offset, len);
             offset += len as u64;
         }
         Some(())
@@ -65,8 +65,8 @@ impl HeldBatch {
 
 impl Placement {
     /// Writes at most one file a call, since each is synced.
-    pub fn mind_cargo(&mut self, cx: &mut Cx) {
-        let idle = |held: &HeldBatch| if held.is_waiting() { 0 } else { held.cargo_len() };
+    pub fn mind_stowage(&mut self, cx: &mut Cx) {
+        let idle = |held: &HeldBatch| if held.is_waiting() { 0 } else { held.goods_len() };
         if !cx.node.disk_failed && self.batches.values().map(idle).sum::<usize>() > MEMORY_BYTES {
             self.batches.values_mut().max_by_key(|one| idle(one)).and_then(|one| one.stow(cx));
         }

@@ -1,0 +1,75 @@
+"""What a phone is shown at a door, by the entry and by witnesses (docs/spec/doors.md)."""
+
+from dataclasses import dataclass
+
+from .codec import U8, U16, U32, U64
+from .packet import GROUPS, BatchId
+
+JOURNEY_ROUNDS, BULLETIN_ROUNDS = 3, 2
+
+
+@dataclass(frozen=True)
+class Offer:
+    parts: U8
+    share: U32
+    journey: U16
+
+    def part(self, group: int) -> int:
+        return group * min(max(self.parts, 1), GROUPS) // GROUPS
+
+    @property
+    def answered_by(self) -> float:
+        """When the answer should have come, in rounds from the start of the packet's own."""
+        return (125 + min(self.journey, 100 * JOURNEY_ROUNDS) * 3 // 2) / 100
+
+
+@dataclass(frozen=True)
+class Closed:
+    pass
+
+
+@dataclass(frozen=True)
+class Stalling:
+    pass
+
+
+@dataclass(frozen=True)
+class Placard:
+    batch: BatchId
+    says: Offer | Closed | Stalling
+
+    @property
+    def hop(self) -> int:
+        return 0
+
+
+@dataclass(frozen=True)
+class Bulletin:
+    time_ms: U64
+    epoch: U64
+    closed: bytes
+    crowded: bool
+    parts: U8
+
+
+@dataclass(frozen=True)
+class Bulletins:
+    """Those of enough seats to include an honest one. Only what they all say is believed."""
+
+    all: list[Bulletin]
+    last_round: int
+
+    def lists(self, epoch: int, cascade: int) -> bool:
+        return all(
+            one.epoch == epoch and int.from_bytes(one.closed, "little") >> cascade & 1
+            for one in self.all
+        )
+
+    @property
+    def crowded(self) -> bool:
+        return all(one.crowded for one in self.all)
+
+    @property
+    def parts(self) -> int | None:
+        told = {one.parts for one in self.all}
+        return min(max(told.pop(), 1), GROUPS) if len(told) == 1 else None

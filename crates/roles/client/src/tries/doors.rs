@@ -1,0 +1,235 @@
+//! Getting a packet to the entry: a hello, the entry's terms, the upload, and the entry's token.
+//!
+//! A door that fails costs only its turn. The next gets the same bytes, so the phone stays in its
+//! cohort's batch.
+
+use lanternwire_machine::{Bytes, Io};
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::wire::{Decline, Request, Status};
+use lanternwire_protocol::{BatchId, HOPS, Placard, Says, Signed, codec};
+
+use super::{Key, Line, Report, Setback, Stage, Tries, Try};
+use crate::clock::Clock;
+use crate::view::View;
+
+/// The doors that one try uploads to.
+const UPLOADS: u8 = 3;
+/// The doors that are asked at once after the first has failed.
+const AT_ONCE: usize = 2;
+/// A phone leaves a cascade once this many of its doors are full.
+const FULL_DOORS: u8 = 2;
+/// It leaves one that witnesses list as closed once this many have failed it. A bulletin alone may
+/// be out of date, and a door could then split the phone from its cohort.
+const CLOSED_DOORS: usize = 3;
+/// The placards of one batch that are remembered as checked.
+const PLACARDS: usize = 4;
+
+#[derive(Default)]
+pub struct Knocking {
+    /// The encoded request, once the packet is built.
+    upload: Option<Bytes>,
+    uploads: u8,
+    full: u8,
+    late: u8,
+}
+
+impl Try {
+    fn count(&self, counts: impl Fn(Line) -> bool) -> usize {
+        self.doors.iter().filter(|door| counts(door.line)).count()
+    }
+}
+
+impl Tries {
+    /// Greets up to `count` more doors.
+    pub(super) fn knock(&mut self, key: Key, count: usize, clock: &Clock, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&key) else { return };
+        let (BatchId { epoch, round, .. }, now) = (one.batch, io.now.steady);
+        let fresh = (0..HOPS).filter(|door| one.doors[*door].line == Line::Fresh).take(count);
+        let fresh: Vec<usize> = fresh.collect();
+        for door in fresh.iter().copied() {
+            one.doors[door].line =
+                Line::Greeting(one.call(door, &Request::Hello { epoch, round }, io), now);
+        }
+        let patience = one.roster.params.schedule().greeting();
+        if !fresh.is_empty() {
+            self.set_timer(key, now + patience);
+        } else if one.count(|line| matches!(line, Line::Greeting(..))) == 0 {
+            self.give_up(key, Setback::Private, clock, io);
+        }
+    }
+
+    /// A door has failed.
+    pub(super) fn knock_again(&mut self, key: Key, clock: &Clock, io: &mut Io) {
+        let Some(one @ Try { stage: Stage::Knocking(knocking), .. }) = self.open.get(&key) else {
+            return;
+        };
+        let greeting = one.count(|line| matches!(line, Line::Greeting(..)));
+        if one.is_listed() && one.count(|line| line == Line::Spent) >= CLOSED_DOORS {
+            self.give_up(key, Setback::Public, clock, io);
+        } else if one.count(|line| matches!(line, Line::Welcomed(..))) > 0 {
+            // Another door is about to get the packet.
+        } else if knocking.uploads >= UPLOADS {
+            self.give_up(key, Setback::Private, clock, io);
+        } else if greeting == 0 {
+            let alone = knocking.uploads > 0 || knocking.full > 0;
+            self.knock(key, if alone { 1 } else { AT_ONCE }, clock, io);
+        }
+    }
+
+    /// The doors that were asked last are slow. A phone whose own link is slow waits for them.
+    pub(super) fn knock_late(&mut self, key: Key, clock: &Clock, io: &mut Io) {
+        let Some(one @ Try { stage: Stage::Knocking(knocking), .. }) = self.open.get(&key) else {
+            return;
+        };
+        let [fresh, spent] = [Line::Fresh, Line::Spent].map(|kind| one.count(|line| line == kind));
+        if one.count(|line| matches!(line, Line::Welcomed(..))) > 0 {
+            // Its own work is what is slow.
+        } else if knocking.uploads >= UPLOADS
+            || fresh == 0 && spent + usize::from(knocking.uploads) >= AT_ONCE
+        {
+            self.give_up(key, Setback::Private, clock, io);
+        } else {
+            self.knock(key, if knocking.uploads > 0 { 1 } else { AT_ONCE }, clock, io);
+        }
+    }
+
+    pub(super) fn declined(
+        &mut self,
+        key: Key,
+        door: usize,
+        (why, status): (Decline, Status),
+        view: &mut View,
+        io: &mut Io,
+    ) {
+        let (Some(one), Some(clock)) = (self.open.get_mut(&key), view.clock) else { return };
+        if let Stage::Knocking(knocking) = &mut one.stage {
+            let is_past = status.time_ms + one.roster.params.round_ms / 8
+                >= (one.batch.round.0 + 1) * one.roster.params.round_ms;
+            knocking.full += u8::from(why == Decline::Busy);
+            knocking.late += u8::from(why == Decline::WrongRound && is_past);
+            let setback = match why {
+                Decline::Busy if one.news.as_ref().is_some_and(|news| news.is_crowded()) => {
+                    Some(Setback::Crowded)
+                }
+                Decline::Busy if knocking.full >= FULL_DOORS => Some(Setback::Busy),
+                Decline::WrongEpoch if status.epoch > one.batch.epoch => Some(Setback::NewEpoch),
+                _ => None,
+            };
+            if why == Decline::WrongRound
+                && one.count(|line| line == Line::Spent) + 1 >= CLOSED_DOORS
+            {
+                view.doubt();
+            }
+            if let Some(setback) = setback {
+                one.hang_up(door, Line::Spent, io);
+                return self.give_up(key, setback, &clock, io);
+            }
+        }
+        self.failed(key, door, &clock, io);
+    }
+
+    /// Stops knocking. A packet that a door still holds may be accepted all the same.
+    pub(super) fn give_up(&mut self, key: Key, why: Setback, clock: &Clock, io: &mut Io) {
+        let Some(one @ Try { stage: Stage::Knocking(knocking), .. }) = self.open.get(&key) else {
+            return;
+        };
+        let is_held = one.count(|line| matches!(line, Line::Open(_))) > 0;
+        match why {
+            // It left in time, so whether it was in time is for the entry to say.
+            Setback::Missed if is_held => {}
+            Setback::Private if usize::from(knocking.late) >= CLOSED_DOORS => {
+                self.setback(key, Setback::Missed)
+            }
+            _ => self.setback(key, why),
+        }
+        if is_held {
+            self.wait(key, why == Setback::Missed, clock, io)
+        } else {
+            self.finish(key, None, io)
+        }
+    }
+
+    pub(super) fn placard(
+        &mut self,
+        key: Key,
+        door: usize,
+        placard: Signed<Placard>,
+        clock: &Clock,
+        io: &mut Io,
+    ) {
+        let Some(one) = self.open.get_mut(&key) else { return };
+        let (Placard { batch, says }, whole) = (placard.body, BatchId { part: 0, ..one.batch });
+        let checked = &mut self.checked.entry((whole.round, whole)).or_default().placards;
+        let is_known = checked.contains(&placard);
+        if (BatchId { part: 0, ..batch }) != whole
+            || !is_known && one.roster.check(&placard).is_err()
+        {
+            return self.failed(key, door, clock, io);
+        }
+        if !is_known && checked.len() < PLACARDS {
+            checked.push(placard);
+        }
+        match (says, one.doors[door].line) {
+            (Says::Open(offer), Line::Greeting(call, since)) => {
+                let greeting =
+                    |one: &Try, at: usize| matches!(one.doors[at].line, Line::Greeting(..));
+                one.doors[door].line = Line::Welcomed(call, io.now.steady - since);
+                for other in (0..HOPS).filter(|at| greeting(one, *at)).collect::<Vec<_>>() {
+                    one.hang_up(other, Line::Fresh, io);
+                }
+                if one.offer.is_some() {
+                    return self.upload(key, io);
+                }
+                (one.offer, one.batch.part) = (Some(offer), offer.part(one.group));
+                self.reports.push_back(Report::Welcomed(
+                    one.id,
+                    key,
+                    one.batch,
+                    one.roster.clone(),
+                ));
+            }
+            (Says::Closed, _) if batch.part <= one.batch.part && one.accepted.is_none() => {
+                let why = if one.is_listed() { Setback::Public } else { Setback::Private };
+                self.setback(key, why);
+                self.finish(key, None, io);
+            }
+            (Says::Stalling, Line::Open(_)) if batch == one.batch => self.stalling(key),
+            _ => self.failed(key, door, clock, io),
+        }
+    }
+
+    /// Takes the packet that was built for a try's batch.
+    pub fn submit(&mut self, key: Key, mut sent: Sent, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&key) else { return };
+        let Stage::Knocking(knocking) = &mut one.stage else { return };
+        let BatchId { epoch, round, part, .. } = sent.batch;
+        let request = Request::Submit { epoch, round, part, packet: sent.take_packet().into() };
+        (knocking.upload, one.sent) = (Some(codec::encode(&request)), Some(sent.into()));
+        self.upload(key, io);
+    }
+
+    fn upload(&mut self, key: Key, io: &mut Io) {
+        let Some(one) = self.open.get_mut(&key) else { return };
+        let welcomed = |(at, door): (usize, &super::Door)| match door.line {
+            Line::Welcomed(call, took) => Some((at, call, took)),
+            _ => None,
+        };
+        let Some((door, call, took)) = one.doors.iter().enumerate().find_map(welcomed) else {
+            return;
+        };
+        let server = one.relay(door).id;
+        let Stage::Knocking(Knocking { upload: Some(upload), uploads, .. }) = &mut one.stage else {
+            return;
+        };
+        io.go_on(call, server, upload.clone());
+        (*uploads, one.doors[door].line) = (*uploads + 1, Line::Open(call));
+        let patience = one.roster.params.schedule().taking().max(took * 3);
+        self.set_timer(key, io.now.steady + patience);
+    }
+
+    pub(super) fn taken(&mut self, key: Key, clock: &Clock, io: &mut Io) {
+        if matches!(self.open.get(&key), Some(Try { stage: Stage::Knocking(_), .. })) {
+            self.wait(key, true, clock, io);
+        }
+    }
+}

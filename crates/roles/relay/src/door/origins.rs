@@ -1,0 +1,81 @@
+//! How a door's share of a round is divided among callers' addresses.
+//!
+//! While there is room for everyone, nobody is limited, since thousands of phones may share one
+//! address. After a round in which more was asked, each address gets the same limit, which is the
+//! highest that would have fitted. So a flood from a few addresses crowds out only itself.
+
+use std::collections::HashMap;
+
+use lanternwire_machine::Origin;
+
+/// Addresses counted in one round. Any more are counted together.
+const MOST: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Origins {
+    /// Never iterated where the order could matter.
+    counts: HashMap<Origin, Count>,
+    limit: Option<u32>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Count {
+    hellos: u32,
+    requests: u32,
+}
+
+impl Origins {
+    /// Counts a hello, and says whether its address may still send a packet.
+    pub fn greet(&mut self, origin: Origin) -> bool {
+        let (limit, count) = (self.limit, self.count(origin));
+        count.hellos = count.hellos.saturating_add(1);
+        limit.is_none_or(|limit| count.requests < limit)
+    }
+
+    /// Counts a request for the entry, and says whether its address may make it.
+    pub fn admit(&mut self, origin: Origin) -> bool {
+        let (limit, count) = (self.limit, self.count(origin));
+        count.requests = count.requests.saturating_add(1);
+        limit.is_none_or(|limit| count.requests <= limit)
+    }
+
+    fn count(&mut self, origin: Origin) -> &mut Count {
+        let has_room = self.counts.len() < MOST || self.counts.contains_key(&origin);
+        self.counts.entry(if has_room { origin } else { Origin(0) }).or_default()
+    }
+
+    /// Sets the next round's limit.
+    pub fn renew(&mut self, share: u32) {
+        let wants = self.counts.drain().map(|(_, count)| count.hellos.max(count.requests));
+        let mut wants: Vec<u32> = wants.collect();
+        wants.sort_unstable();
+        let mut left = share;
+        self.limit = wants.iter().enumerate().find_map(|(at, want)| {
+            let level = left.div_ceil((wants.len() - at) as u32).max(1);
+            left = left.saturating_sub(*want);
+            (*want > level).then_some(level)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn limit_after(share: u32, wants: &[u32]) -> Option<u32> {
+        let mut origins = Origins::default();
+        for (origin, want) in (1..).zip(wants) {
+            (0..*want).for_each(|_| _ = origins.greet(Origin(origin)));
+        }
+        origins.renew(share);
+        origins.limit
+    }
+
+    #[test]
+    fn one_address_may_fill_a_door_until_others_want_the_room() {
+        assert_eq!(limit_after(100, &[100]), None);
+        assert_eq!(limit_after(100, &[1, 1, 98]), None);
+        assert_eq!(limit_after(100, &[1, 9, 500, 800]), Some(45));
+        assert_eq!(limit_after(2, &[1, 1, 1, 1]), None);
+    }
+}

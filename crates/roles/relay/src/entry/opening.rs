@@ -1,0 +1,101 @@
+//! When an entry opens its cascade, and when it tests a closed one.
+//!
+//! A new cascade opens once the other four have said that they are ready, which blames nobody.
+//! If one doesn't, or a batch has failed, the entry sends empty probes. Each ends in a return,
+//! which opens the cascade, or in a notice, which moves the link that it names to a mate.
+
+use lanternwire_protocol::{Drain, HOPS, Hop, Round, Signed};
+
+/// A relay that hears late of an epoch has this many rounds before a probe can name it.
+const GRACE_ROUNDS: u64 = 4;
+/// The rounds from one probe to the next while they keep failing. The last goes on.
+const PROBE_GAPS: [u64; 6] = [1, 1, 1, 2, 4, 8];
+/// A hop that is ready again after this many rounds gets a probe at once.
+const ABSENT_ROUNDS: u64 = 3;
+
+pub struct Opening {
+    /// The newest round that each hop has said it is ready for.
+    ready: [Option<Round>; HOPS],
+    /// Each hop's last drain, and the round from which it has since been ready.
+    drains: [Option<(Signed<Drain>, Option<Round>)>; HOPS],
+    next_probe: Round,
+    probes: usize,
+}
+
+impl Opening {
+    pub fn new(first: Round) -> Self {
+        let (ready, drains) = Default::default();
+        Self { ready, drains, next_probe: first + (GRACE_ROUNDS - 1), probes: 0 }
+    }
+
+    pub fn ready(&mut self, hop: Hop, round: Round) {
+        let last = &mut self.ready[hop.index()];
+        if last.is_some_and(|last| last + ABSENT_ROUNDS <= round) {
+            self.next_probe = self.next_probe.min(round);
+        }
+        *last = Some(round).max(*last);
+        if let Some((drain, resumed)) = &mut self.drains[hop.index()]
+            && round > drain.body.batch.round
+        {
+            resumed.get_or_insert(round);
+        }
+    }
+
+    pub fn are_all_ready(&self) -> bool {
+        self.ready.iter().all(Option::is_some)
+    }
+
+    /// The cheap check: a drain that has been seen, or outlived, closes nothing.
+    pub fn wants(&self, Drain { batch, hop }: &Drain, now: Round) -> bool {
+        let held = self.drains[hop.index()].as_ref().map(|(drain, _)| drain.body.batch.round);
+        Some(batch.round) > held
+            && (batch.round >= now || self.ready[hop.index()] <= Some(batch.round))
+    }
+
+    pub fn drain(&mut self, drain: Signed<Drain>) {
+        let (at, round) = (drain.body.hop.index(), drain.body.batch.round);
+        // A drain that follows another with no word between leaves no round open.
+        let is_running = self.drains[at].as_ref().is_some_and(|(_, resumed)| resumed.is_none());
+        if !is_running {
+            self.drains[at] = Some((drain, self.ready[at].filter(|ready| *ready > round)));
+        }
+    }
+
+    /// The drain that covers a round, if any does.
+    pub fn drained(&self, round: Round) -> Option<&Signed<Drain>> {
+        let covers = |(drain, resumed): &&(Signed<Drain>, Option<Round>)| {
+            drain.body.batch.round <= round && resumed.is_none_or(|resumed| round < resumed)
+        };
+        self.drains.iter().flatten().find(covers).map(|(drain, _)| drain)
+    }
+
+    /// Whether this round has a probe. The grace is over once a batch has `failed`.
+    pub fn probe(&mut self, round: Round, failed: bool) -> bool {
+        let is_due = round >= self.next_probe || failed && self.probes == 0;
+        if is_due {
+            self.next_probe = round + PROBE_GAPS[self.probes.min(PROBE_GAPS.len() - 1)];
+            self.probes += 1;
+        }
+        is_due
+    }
+
+    /// A batch has come back.
+    pub fn carried(&mut self, round: Round) {
+        (self.probes, self.next_probe) = (0, round);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_thin_out_until_a_missing_hop_is_heard_again() {
+        let mut opening = Opening::new(Round(0));
+        opening.ready(Hop::EXIT, Round(0));
+        let probed: Vec<_> = (0..28).filter(|round| opening.probe(Round(*round), true)).collect();
+        assert_eq!(probed, [0, 1, 2, 3, 5, 9, 17, 25]);
+        opening.ready(Hop::EXIT, Round(28));
+        assert!(opening.probe(Round(28), true));
+    }
+}

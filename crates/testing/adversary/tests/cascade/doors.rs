@@ -1,0 +1,301 @@
+//! A relay's public port: it refuses before the upload, shares a full round fairly, and divides a
+//! busy one into several batches.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use lanternwire_crypto::HybridSecret;
+use lanternwire_evidence::{check_acceptance, check_answered};
+use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, Origin, RequestId};
+use lanternwire_protocol::packet::{Route, Sent, build};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::{BatchId, Epoch, MailboxId, Params, Round, Says, codec};
+use lanternwire_world::{Fate, Handle, Place};
+
+use crate::rig::{ROUND, Rig, params};
+
+/// A caller that keeps what it is told.
+#[derive(Default)]
+struct Caller(BTreeMap<CallId, Vec<Response>>);
+
+impl Machine for Caller {
+    fn handle(&mut self, input: Input, _: &mut Io) {
+        if let Input::Reply { call, bytes } = input {
+            self.0.entry(call).or_default().push(codec::decode(&bytes).unwrap());
+        }
+    }
+
+    fn poll(&mut self, _: &mut Io) -> Duration {
+        ROUND
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
+
+/// One cascade with no other traffic, a quarter of the way into a round.
+struct Counter {
+    rig: Rig,
+    /// Each has an address of its own.
+    callers: Vec<Handle<Caller>>,
+    calls: u64,
+    responses: BTreeMap<RequestId, Vec<Response>>,
+}
+
+impl Counter {
+    fn new(max_batch: u32) -> Self {
+        let mut rig = Rig::with(1, Params { max_batch, witness_loops: 0, ..params() }, 5, 1);
+        rig.world.with(rig.phones, |phones, _| phones.set_awake(|_, _| false));
+        let caller = |_| rig.world.add(Place::default(), |_| Ok::<_, String>(Caller::default()));
+        let callers = (0..16).map(caller).collect();
+        rig.run_into_round(ROUND / 4);
+        Self { rig, callers, calls: 0, responses: BTreeMap::new() }
+    }
+
+    fn packet(&mut self, round: Round) -> Sent {
+        let (roster, key) = (&self.rig.roster, HybridSecret::from_seed([1; 32]).public());
+        let (batch, relays, mailboxes) =
+            (roster.batch(0, round), &roster.cascades[0], roster.mailbox_count());
+        let route = Route { batch, first: 0, relays, mailboxes, mailbox: MailboxId(0), key: &key };
+        build(&roster.params, &route, &[], self.rig.world.rng())
+    }
+
+    fn send(&mut self, caller: usize, door: usize, request: &Request) -> (usize, CallId) {
+        self.calls += 1;
+        let (call, to) = (CallId(self.calls), self.rig.roster.cascades[0][door].endpoint.public());
+        self.rig
+            .world
+            .with(self.callers[caller], |_, io| io.call(call, to, codec::encode(request)));
+        (caller, call)
+    }
+
+    fn submit(
+        &mut self,
+        caller: usize,
+        door: usize,
+        round: Round,
+        packet: Bytes,
+    ) -> (usize, CallId) {
+        self.send(
+            caller,
+            door,
+            &Request::Submit { epoch: self.rig.roster.epoch, round, part: 0, packet },
+        )
+    }
+
+    /// What a call has been told, less any bulletins.
+    fn told(&self, (caller, call): (usize, CallId)) -> Vec<Response> {
+        let all =
+            self.rig.world.get(self.callers[caller]).unwrap().0.get(&call).into_iter().flatten();
+        all.filter(|one| !matches!(one, Response::Bulletins(_))).cloned().collect()
+    }
+
+    fn is_accepted(&self, call: (usize, CallId)) -> bool {
+        self.told(call).iter().any(|one| matches!(one, Response::Accepted(_)))
+    }
+
+    fn why(&self, call: (usize, CallId)) -> Option<Decline> {
+        if let [Response::Declined(why, _)] = self.told(call)[..] { Some(why) } else { None }
+    }
+
+    /// Puts a request to the entry with no poll after it.
+    fn ask(&mut self, origin: u64, crowded: bool, request: &Request) -> RequestId {
+        let id = RequestId(u64::MAX - self.responses.len() as u64);
+        let (origin, bytes) = (Origin(origin), codec::encode(request));
+        self.responses.insert(id, Vec::new());
+        self.call(|relay, io| {
+            relay.handle(Input::Request { request: id, origin, crowded, bytes }, io)
+        });
+        id
+    }
+
+    fn call(&mut self, work: impl FnOnce(&mut dyn Machine, &mut Io)) {
+        self.rig.world.with(self.rig.at(0), |relay, io| {
+            work(relay, io);
+            for action in io.actions.iter() {
+                if let Action::Respond { request, bytes, .. } = action {
+                    self.responses.entry(*request).or_default().push(codec::decode(bytes).unwrap());
+                }
+            }
+        });
+    }
+
+    fn declined(&self, id: RequestId) -> Option<Decline> {
+        match self.responses[&id][..] {
+            [.., Response::Declined(why, _)] => Some(why),
+            _ => None,
+        }
+    }
+}
+
+#[test]
+fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
+    for door in [0, 2, 4] {
+        let mut counter = Counter::new(1000);
+        let (now, epoch) = (counter.rig.round(), counter.rig.roster.epoch);
+        let [good, early] =
+            [now, now + 1].map(|round| Bytes::from(counter.packet(round).take_packet()));
+        let cases = [
+            (epoch, now - 1, 0, good.clone(), Decline::WrongRound),
+            (epoch, now + 2, 0, good.clone(), Decline::WrongRound),
+            (Epoch(9), now, 0, good.clone(), Decline::WrongEpoch),
+            (epoch, now, 0, good.slice(1..), Decline::Invalid),
+            (epoch, now, 1, good.clone(), Decline::Invalid),
+            (epoch, now, 0, early.clone(), Decline::Invalid),
+        ];
+        let asked = cases.map(|(epoch, round, part, packet, why)| {
+            (counter.send(0, door, &Request::Submit { epoch, round, part, packet }), why)
+        });
+        let good = counter.submit(0, door, now, good);
+        counter.rig.run_for(ROUND * 5 / 8);
+        let early = counter.submit(0, door, now + 1, early);
+        counter.rig.run_for(ROUND / 2);
+        asked.into_iter().for_each(|(call, why)| assert_eq!(counter.why(call), Some(why)));
+        assert!(counter.is_accepted(good) && !counter.is_accepted(early));
+        counter.rig.run(1);
+        assert!(counter.is_accepted(early));
+    }
+}
+
+#[test]
+fn a_hello_is_turned_away_with_the_entrys_signature_when_closed_and_as_busy_when_crowded() {
+    let mut counter = Counter::new(1000);
+    let hello = |counter: &Counter| Request::Hello {
+        epoch: counter.rig.roster.epoch,
+        round: counter.rig.round(),
+    };
+    let says = |counter: &mut Counter| {
+        let call = counter.send(0, 1, &hello(counter));
+        counter.rig.run_for(ROUND / 16);
+        let [Response::Placard(placard)] = &counter.told(call)[..] else {
+            panic!("{:?}", counter.told(call))
+        };
+        counter.rig.roster.check(placard).unwrap().says
+    };
+    assert!(matches!(says(&mut counter), Says::Open(_)));
+    let crowded = counter.ask(0, true, &hello(&counter));
+    assert_eq!(counter.declined(crowded), Some(Decline::Busy));
+    counter.rig.world.kill(counter.rig.at(3));
+    counter.rig.run(2);
+    assert_eq!(says(&mut counter), Says::Closed);
+}
+
+#[test]
+fn a_flood_from_one_address_crowds_out_only_itself_after_its_first_round() {
+    let mut counter = Counter::new(300);
+    let mut round_of_flood = || {
+        let round = counter.rig.round();
+        let mut send = |caller| {
+            let packet = counter.packet(round).take_packet().into();
+            let call = counter.submit(caller, 2, round, packet);
+            counter.rig.run_for(ROUND / 1000);
+            call
+        };
+        let flood: Vec<_> = (0..200).map(|_| send(0)).collect();
+        let phones: Vec<_> = (1..=15).map(&mut send).collect();
+        counter.rig.run_into_round(ROUND / 4);
+        [flood, phones].map(|calls| calls.iter().filter(|call| counter.is_accepted(**call)).count())
+    };
+    let [[first, _], [flood, phones]] = [round_of_flood(), round_of_flood()];
+    assert!(first <= 300 / 4 && flood <= first, "{first} {flood}");
+    assert_eq!(phones, 15);
+}
+
+#[test]
+fn a_packet_sent_through_two_doors_is_taken_once_and_answered_at_any() {
+    let mut counter = Counter::new(1000);
+    let (epoch, round) = (counter.rig.roster.epoch, counter.rig.round());
+    let (sent, other) = (counter.packet(round), counter.packet(round));
+    let mut calls =
+        [1, 4].map(|door| counter.submit(0, door, round, sent.packet(0).into())).to_vec();
+    counter.rig.run(3);
+    let collect = |sent: &Sent| Request::Collect { epoch, round, part: 0, packet: sent.digest(0) };
+    calls.push(counter.send(0, 2, &collect(&sent)));
+    let stranger = counter.send(0, 2, &collect(&other));
+    counter.rig.run(3);
+    assert_eq!(counter.told(calls[0])[0], Response::Taken(sent.token()));
+    for call in calls {
+        let [.., Response::Accepted(acceptance), Response::Answered(one)] = &counter.told(call)[..]
+        else {
+            panic!("{:?}", counter.told(call));
+        };
+        let roster = &counter.rig.roster;
+        assert_eq!(acceptance.receipt.body.input.count, 1);
+        check_acceptance(roster, sent.digest(0), acceptance).unwrap();
+        check_answered(roster, acceptance, (&one.returned, &one.path, &one.answer)).unwrap();
+        assert!(check_acceptance(roster, other.digest(0), acceptance).is_err());
+    }
+    let late = counter.send(0, 2, &collect(&sent));
+    counter.rig.run(1);
+    assert_eq!([stranger, late].map(|call| counter.why(call)), [Some(Decline::Unknown); 2]);
+}
+
+#[test]
+fn a_busy_round_is_divided_into_batches_that_each_hold_the_least_or_more() {
+    for (least, parts) in [(400, 1), (130, 2), (80, 3), (30, 6)] {
+        let mut rig = Rig::with(1, Params { slot_rounds: 1, ..params() }, 5, 300);
+        rig.world.with(rig.at(0), |relay, _| relay.set_part_packets(least));
+        rig.run(3);
+        let batches = Rc::new(RefCell::new(BTreeSet::<(BatchId, u32)>::new()));
+        let seen = batches.clone();
+        rig.meddle(move |_, message| {
+            if let Message::Slice(slice) = message {
+                seen.borrow_mut()
+                    .insert((slice.receipt.body.batch, slice.receipt.body.input.count));
+            }
+            Fate::Pass
+        });
+        rig.run_for(ROUND * 4);
+        assert_eq!(batches.borrow().len(), 4 * parts);
+        assert!(batches.borrow().iter().all(|(_, count)| *count as usize >= least.min(300)));
+        rig.assert_spotless();
+    }
+}
+
+#[test]
+fn a_relay_whose_public_port_is_blocked_stops_nothing_and_says_so() {
+    let mut rig = Rig::with(1, Params { witness_loops: 2, ..params() }, 5, 20);
+    let entry = rig.at(0).into();
+    rig.block(move |passing| passing.to == entry && passing.via != lanternwire_world::Via::Link);
+    rig.run(14);
+    rig.assert_spotless();
+    assert!(rig.tally.longest_wait < ROUND * 3 / 2, "{:?}", rig.tally);
+    assert!(rig.status(0)["advice"].as_str().unwrap().contains("public port"));
+    assert_eq!(rig.status(1)["advice"], "Nothing to do.");
+}
+
+#[test]
+fn a_flood_of_questions_is_bounded_and_leaves_room_for_others() {
+    let mut counter = Counter::new(100);
+    let trail = Request::Trail(counter.rig.roster.batch(0, counter.rig.round() - 1));
+    let flood: Vec<_> = (0..1000).map(|_| counter.ask(0, false, &trail)).collect();
+    let other = counter.ask(1, false, &trail);
+    assert_eq!(
+        flood.iter().filter(|id| counter.declined(**id) == Some(Decline::Busy)).count(),
+        744
+    );
+    counter.call(|relay, io| _ = relay.poll(io));
+    assert!(matches!(counter.responses[&other][..], [Response::Trail(_)]));
+}
+
+#[test]
+fn statements_are_the_trail_without_its_lists_from_memory_and_from_disk() {
+    let mut counter = Counter::new(100);
+    let batch = counter.rig.roster.batch(0, counter.rig.round() - 1);
+    for _ in 0..2 {
+        let asked = [Request::Trail(batch), Request::Statements(batch)]
+            .map(|one| counter.ask(1, false, &one));
+        counter.call(|relay, io| _ = relay.poll(io));
+        let [[Response::Trail(whole)], [Response::Trail(bare)]] =
+            asked.map(|id| &counter.responses[&id][..])
+        else {
+            panic!("{:?}", counter.responses);
+        };
+        let mut whole = whole.clone();
+        assert_eq!((whole.lists.drain(..).len(), whole.back.lists.drain(..).len()), (6, 6));
+        assert_eq!(whole, *bare);
+        counter.rig.run(10);
+    }
+}
