@@ -1,5 +1,5 @@
 //! Every deadline that two roles share, and the inequalities that keep an honest node from being
-//! blamed. `docs/timers.md` is generated from this.
+//! blamed. The table in `docs/timers.md` is generated from this, by `tests/timers.rs`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -166,11 +166,44 @@ const _: () = {
 mod tests {
     use super::*;
 
+    fn schedules() -> impl Iterator<Item = (Duration, Schedule)> {
+        let rounds = [100, 300, 4000, 600_000].map(Duration::from_millis);
+        rounds.into_iter().map(|round| (round, Schedule::new(round)))
+    }
+
+    #[test]
+    fn the_latest_slot_leaves_time_for_another_door() {
+        for (round, schedule) in schedules() {
+            let wasted = schedule.greeting().max(schedule.taking());
+            assert!(schedule.slots().end + wasted + 2 * schedule.gather() < round);
+            assert!(schedule.posting() + schedule.greeting() < round);
+        }
+    }
+
+    #[test]
+    fn a_stall_is_told_after_any_pause_and_in_time_for_another_cascade() {
+        for (round, schedule) in schedules() {
+            assert!(round / 2 < schedule.doubt() && schedule.doubt() < schedule.patience(0));
+            assert!(schedule.doubt() <= schedule.slots().end);
+        }
+    }
+
+    #[test]
+    fn lateness_is_not_passed_on_and_each_hop_files_before_a_witness_gives_up() {
+        let first = Round(0);
+        for ((round, schedule), hop) in
+            schedules().flat_map(|one| Hop::all().map(move |hop| (one, hop)))
+        {
+            let link = hop.index();
+            assert!(Schedule::last_round(first, link) < Schedule::last_round(first, link + 1));
+            let overtime = Schedule::last_notice(first, hop).0 - Schedule::last_wait(first).0;
+            assert!(schedule.patience(HOPS - 1 - link) + round <= round * overtime as u32);
+        }
+    }
+
     #[test]
     fn the_nearest_hop_files_first_and_half_a_round_s_pause_cuts_nothing() {
-        for ms in [100, 300, 4000, 600_000] {
-            let round = Duration::from_millis(ms);
-            let schedule = Schedule::new(round);
+        for (round, schedule) in schedules() {
             assert!(schedule.patience(0) >= round / 2 + 2 * schedule.nudge());
             for transit in [0, 1 << 20, usize::MAX].map(|bytes| schedule.transit(bytes)) {
                 let wait = |far| schedule.patience(far) + schedule.unseen(transit, far);

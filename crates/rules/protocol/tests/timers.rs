@@ -1,0 +1,67 @@
+//! The table of shared deadlines in `docs/timers.md` is what [`Schedule`] says. After a change,
+//! `UPDATE_VECTORS=1` writes it anew.
+
+use std::time::Duration;
+
+use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::{HOPS, Hop, Params, Round, Schedule};
+
+const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/timers.md");
+const HEAD: &str = "| Who | Deadline | Rounds | What happens |\n| --- | --- | --- | --- |\n";
+const R: Round = Round(0);
+
+fn list(each: impl Iterator<Item = impl ToString>) -> String {
+    each.map(|one| one.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+#[rustfmt::skip]
+fn table() -> String {
+    let params = Params::default();
+    let schedule = params.schedule();
+    let rounds = |time: Duration| (time.div_duration_f64(params.round()) * 1000.0).round() / 1000.0;
+    let transit = |packets| rounds(schedule.transit(packets * packet_len(&params, 0)));
+    let (slots, one_round) = (schedule.slots(), params.round());
+    let rows = [
+        ("entry", "A round's placard", format!("{} into the round before", rounds(schedule.posting())), "Doors welcome phones"),
+        ("phone", "Its slot", format!("{} to {} into `r`", rounds(slots.start), rounds(slots.end)), "Greets a door"),
+        ("phone", "A door's first response", rounds(schedule.greeting()).to_string(), "Greets others as well"),
+        ("phone", "The entry's token", format!("at least {}", rounds(schedule.taking())), "Uploads at another door"),
+        ("door", "Gathering requests", rounds(schedule.gather()).to_string(), "Sends them to the entry"),
+        ("entry", "A batch that has stopped", format!("from {} after `r` ends", rounds(schedule.doubt())), "Tells its phones that it is stalling"),
+        ("entry", "A batch that is still out", Schedule::JOURNEY_ROUNDS.to_string(), "Offers no room. A phone allows for no longer a journey"),
+        ("hops 2 to 5", "The latest batch", format!("the end of `r` + {}", list((1..HOPS).map(|link| Schedule::last_round(R, link)))), "Signs a refusal"),
+        ("hop", "`T`", format!("{} for 2,700 packets, {} for 10,000, and at most {}", transit(2700), transit(10_000), Schedule::TRANSIT_ROUNDS), "The most that moving bytes put off a wait"),
+        ("hop", "Between reminders", rounds(schedule.nudge()).to_string(), "Asks for what it is owed. The exit tries another replica, or a mate"),
+        ("hop", "The next hop's receipt", format!("{} awake", rounds(schedule.patience(0))), "Files a notice"),
+        ("hop 2", "A batch that a placard promised", format!("{} awake, from the end of `r`", rounds(schedule.patience(1))), "Files a notice against the entry"),
+        ("hop", "The answers, with receipts from 1 to 4 hops further", format!("{} awake, and `T` times {}", list((1..HOPS).map(|far| rounds(schedule.patience(far)))), list((1..HOPS).map(|far| rounds(schedule.unseen(one_round, far))))), "Files a notice"),
+        ("exit", "A mailbox", format!("{} awake, and {} more for a slice of 6 MB", rounds(schedule.patience(0)), rounds(schedule.slice_work(6_000_000))), "Files a notice for the slice, and returns the rest"),
+        ("hop", "Any wait", format!("the end of `r` + {}", Schedule::last_wait(R)), "No news puts off its notice any more"),
+        ("anyone", "Delivery", format!("`r` + {}", Schedule::DELIVERY_ROUNDS), "The packet has arrived, or gets a verdict. A phone makes no more tries"),
+        ("entry", "Answers held for phones", format!("{} after the return", Schedule::COLLECT_ROUNDS), "Only the verdict can be shown"),
+        ("phone", "An answer that a witness says is back", Schedule::LAST_CALL_ROUNDS.to_string(), "Complains"),
+        ("witness", "The notices of hops 1 to 5", format!("the end of `r` + {}", list(Hop::all().map(|hop| Schedule::last_notice(R, hop)))), "May report a hop that has filed none"),
+        ("relay", "A stalled batch or a failed slice", format!("the end of `r` + {}", Schedule::last_held(R)), "Lets it go. A witness may report a missing return"),
+        ("witness", "Asking a relay", format!("{} awake", Schedule::ASKING_ROUNDS), "[Reports silence](isolation.md#silence)"),
+        ("mailbox", "A slice", format!("`r` ± {}", Schedule::SLICE_ROUNDS), "Ignores it"),
+        ("witness", "Counting on an answer at once", format!("`r` + {}", Schedule::PROMPT_ROUNDS), "Allows for the relay's queue"),
+        ("relay", "Answering at once", format!("`r` + {}", Schedule::RECENT_ROUNDS), "Questions wait their turn"),
+        ("relay", "A drain takes effect", Schedule::DRAIN_ROUNDS.to_string(), "The entry closes its rounds"),
+    ];
+    rows.map(|(who, what, when, then)| format!("| {who} | {what} | {when} | {then} |\n")).concat()
+}
+
+#[test]
+fn the_page_of_timers_shows_the_schedule() {
+    let page = std::fs::read_to_string(PAGE).unwrap();
+    let (before, rest) = page.split_once(HEAD).unwrap();
+    let (_, after) = rest.split_once("\n\n").unwrap();
+    let made = format!("{before}{HEAD}{}\n{after}", table());
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        return std::fs::write(PAGE, made).unwrap();
+    }
+    assert!(
+        page == made,
+        "docs/timers.md is stale: run `UPDATE_VECTORS=1 cargo test -p lanternwire-protocol --test timers`"
+    );
+}
