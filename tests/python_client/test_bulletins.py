@@ -14,8 +14,8 @@ from lanternwire_client.signed import Signed
 ROUND, EPOCH = 10, 3
 
 
-def bulletin(key, round=ROUND, closed=b"\x02\x02", crowded=True):
-    body = Bulletin(1000 * round, EPOCH, closed, crowded)
+def bulletin(key, round=ROUND, closed=b"\x02\x02", crowded=True, parts=3):
+    body = Bulletin(1000 * round, EPOCH, closed, crowded, parts)
     unsigned = Signed(key.public_key().public_bytes_raw(), body, b"")
     return replace(unsigned, signature=key.sign(unsigned.digest))
 
@@ -34,10 +34,10 @@ def believed(*shown):
 def test_only_what_they_all_say_is_believed():
     both = believed(bulletin(SEATS[0]), bulletin(SEATS[1], ROUND - 2))
     assert [cascade for cascade in range(99) if both.lists(EPOCH, cascade)] == [1, 9]
-    assert both.crowded and not both.lists(EPOCH + 1, 1)
-    split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03", crowded=False))
+    assert both.crowded and both.parts == 3 and not both.lists(EPOCH + 1, 1)
+    split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03", crowded=False, parts=1))
     assert [cascade for cascade in range(99) if split.lists(EPOCH, cascade)] == [1]
-    assert not split.crowded
+    assert not split.crowded and split.parts is None
 
 
 @pytest.mark.parametrize(

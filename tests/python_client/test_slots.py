@@ -13,7 +13,7 @@ from lanternwire_client.documents import read_genesis
 from lanternwire_client.messages import Nothing, Payload, cover, read_answer
 from lanternwire_client.network import Network
 from lanternwire_client.packet import packet_digest
-from lanternwire_client.placards import Closed, Offer, Placard
+from lanternwire_client.placards import Bulletin, Bulletins, Closed, Offer, Placard
 from lanternwire_client.signed import Signed
 from lanternwire_client.slots import Flight, Slots, cascade_order
 from lanternwire_client.statements import Acceptance
@@ -109,17 +109,30 @@ def test_a_phone_that_every_door_fails_moves_on_with_cover(demo, monkeypatch, do
     assert carried.answer is None and tries[-1].cargo.is_stand_in
 
 
-def test_cover_goes_on_when_only_the_entry_says_that_it_is_closed(demo, monkeypatch):
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_the_payload_goes_on_from_a_closed_cascade_only_if_witnesses_list_it(
+    demo, monkeypatch, is_listed
+):
     async def close(response, _):
+        batch = response.body.batch
+        listing = (is_listed << batch.cascade).to_bytes(8, "little")
+        shown.append(Bulletins([Bulletin(0, batch.epoch, listing, False, 1)], batch.round))
         closed = Placard(response.body.batch, Closed())
         signed.append(closed)
         return replace(response, body=closed)
 
+    def read(one, *arguments):
+        one.bulletins = shown.pop() if shown else one.bulletins
+        return read_placard(one, *arguments)
+
+    shown, read_placard = list[Bulletins](), doors.Try._read
+    monkeypatch.setattr(doors.Try, "_read", read)
     signed, authentic = list[Placard](), vars(Signed)["authentic"].fget
     monkeypatch.setattr(Signed, "authentic", property(lambda s: s.body in signed or authentic(s)))
     carried, tries = fly(demo, monkeypatch, close)
-    assert tries[0].setback == doors.Setback.PRIVATE and not tries[0].sent
-    assert carried.answer is None and tries[-1].cargo.is_stand_in
+    assert not tries[0].sent and tries[1].batch.cascade != tries[0].batch.cascade
+    assert tries[1].cargo.is_stand_in != is_listed
+    assert carried.answer is None or is_listed
 
 
 def test_a_phone_stops_connecting_when_its_round_ends_and_tries_again_later(demo, monkeypatch):

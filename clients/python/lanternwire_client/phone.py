@@ -26,6 +26,8 @@ from .network import Network, random
 from .slots import Slots
 from .verdicts import ReceiptExhibit
 
+FREE_MISSES = 4
+
 
 @dataclass
 class Thread:
@@ -68,12 +70,15 @@ class Phone:
         tip = Tip(thread.key, thread.nonce, round // era_length, thread.tips, seen, text)
         fragments = seal_tip(tip, card.body.reading_key, newsroom, network.params.room_in)
         opens, thread.tips = thread.tips == 0, thread.tips + 1
-        failures = 0
+        failures = unanswered = 0
         while fragments:
             require(network.now() < (tip.era + 4) * era_length, "the tip expired on its way")
-            if await self._exchange(lambda: fragments[0], opens) == Stored():
+            answer = await self._exchange(lambda: fragments[0], opens)
+            if answer == Stored():
                 del fragments[0]
-                failures = 0
+                failures = unanswered = 0
+            elif answer is None and unanswered < FREE_MISSES:
+                unanswered += 1
             else:
                 await self._delay(failures)
                 failures += 1

@@ -1,7 +1,7 @@
 """Carries one payload in each of a phone's slots (docs/spec/phones.md).
 
 Any checked answer ends a slot, whether or not it opens, so that damage to one packet changes
-nothing that an observer can see. The payload rides a retry only while the whole cohort retries.
+nothing that an observer can see. The payload leaves at most once, and only with its cohort.
 """
 
 import asyncio
