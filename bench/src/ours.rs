@@ -2,7 +2,7 @@
 //! senders are timed.
 
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_crypto::{HybridSecret, MixSecret, Offer, Rng, Secret};
+use lanternwire_crypto::{Ephemeral, HybridSecret, MixSecret, Rng, Secret};
 use lanternwire_protocol::packet::*;
 use lanternwire_protocol::*;
 use rand::Rng as _;
@@ -114,11 +114,11 @@ fn exchanges(watch: &mut Stopwatch, rng: &mut Rng) {
     let secret = MixSecret::generate(rng);
     let ephemerals: Vec<Secret> = (0..BATCH).map(|_| Secret(rng.random())).collect();
     let pairs: Vec<_> = ephemerals.iter().map(|ephemeral| (ephemeral, secret.public())).collect();
-    let offers = watch.time("X25519 offer, batched", BATCH, |_| Offer::all(&pairs));
+    let offers = watch.time("X25519 offer, batched", BATCH, |_| Ephemeral::all(&pairs));
     watch.time("X25519 offer, library", SINGLES, |_| {
         pairs[..SINGLES]
             .iter()
-            .map(|(ephemeral, key)| Offer::new(ephemeral, key))
+            .map(|(ephemeral, key)| Ephemeral::new(ephemeral, key))
             .collect::<Vec<_>>()
     });
     let peers: Vec<_> = offers.iter().map(|offer| offer.public).collect();

@@ -146,7 +146,7 @@ def cut(sealed: bytes, room_in: int) -> list[Fragment]:
 
 
 @dataclass(frozen=True)
-class Slot:
+class Niche:
     """Where a desk leaves one letter."""
 
     era: U64
@@ -178,28 +178,28 @@ class Letter:
 class Collector:
     """Makes one thread's polls, and joins their answers into letters."""
 
-    def __init__(self, key: bytes, keep_rounds: int, wanted: list[Slot]) -> None:
+    def __init__(self, key: bytes, keep_rounds: int, wanted: list[Niche]) -> None:
         self.key, self.keep_rounds = key, keep_rounds
-        self.wanted = {slot.era: slot for slot in wanted}
+        self.wanted = {niche.era: niche for niche in wanted}
         self._name = b""
         self._chunks: dict[int, bytes] = {}
 
-    def _slot(self, era: int) -> Slot:
-        return self.wanted.get(era, Slot(era, 0))
+    def _niche(self, era: int) -> Niche:
+        return self.wanted.get(era, Niche(era, 0))
 
     def poll(self, round: int) -> Poll:
         present = round // era_rounds(self.keep_rounds)
         tags = [os.urandom(16) for _ in range(ERAS)]
         for era in range(max(present - ERAS + 1, 0), present + 1):
-            tags[era % ERAS] = self._slot(era).tag(self.key, round, self.keep_rounds)
+            tags[era % ERAS] = self._niche(era).tag(self.key, round, self.keep_rounds)
         missing = next(index for index in itertools.count() if index not in self._chunks)
         return Poll(b"".join(tags), _era_of(self._name) % ERAS, missing)
 
     def take(self, parcel: Parcel) -> Letter | bool:
         """The letter if this piece completes one, and otherwise whether the piece was of use."""
-        slot, piece = self._slot(_era_of(parcel.name)), parcel.piece
+        niche, piece = self._niche(_era_of(parcel.name)), parcel.piece
         check, chunk = piece.data[:8], piece.data[8:]
-        checked = encode(slot), parcel.name, encode(Piece(piece.index, piece.count, chunk))
+        checked = encode(niche), parcel.name, encode(Piece(piece.index, piece.count, chunk))
         if check != digest("piece-check", self.key, *checked)[:8]:
             return False
         # Changing parcels is no progress: a mailbox could otherwise alternate between two for ever.
@@ -211,10 +211,10 @@ class Collector:
             return progress
         sealed = b"".join(chunk for _, chunk in sorted(self._chunks.items()))
         self._name, self._chunks = b"", {}
-        self.wanted[slot.era] = Slot(slot.era, slot.number + 1)
+        self.wanted[niche.era] = Niche(niche.era, niche.number + 1)
         cipher = AESGCM(digest("letter-key", self.key))
         try:
-            plain = cipher.decrypt(parcel.name[4:], sealed, encode(slot))
+            plain = cipher.decrypt(parcel.name[4:], sealed, encode(niche))
             letter: Letter = decode_padded(plain, Letter)
         except (InvalidTag, Invalid):
             return False

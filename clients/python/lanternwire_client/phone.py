@@ -13,7 +13,7 @@ from .messages import (
     Parcel,
     Payload,
     Reply,
-    Slot,
+    Niche,
     Stored,
     Tip,
     cover,
@@ -39,7 +39,7 @@ class Thread:
     phase: U32 = field(default_factory=lambda: random.getrandbits(32))
     nonce: U64 = 0
     tips: U32 = 0
-    wanted: list[Slot] = field(default_factory=list)
+    wanted: list[Niche] = field(default_factory=list)
     replies: list[Reply] = field(default_factory=list)
 
 

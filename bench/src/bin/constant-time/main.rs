@@ -11,7 +11,7 @@ mod timing;
 use std::hint::black_box;
 use std::process::ExitCode;
 
-use lanternwire_crypto::{MixKey, MixSecret, Offer, Rng, Secret};
+use lanternwire_crypto::{Ephemeral, MixKey, MixSecret, Rng, Secret};
 use rand::{Rng as _, SeedableRng};
 
 /// Makes, from a secret, a call whose time must not depend on it.
@@ -53,7 +53,7 @@ fn offer(secret: [u8; 32], recipients: &[MixKey]) -> Box<dyn Fn()> {
     let (secret, recipients) = (Secret(secret), recipients.to_vec());
     Box::new(move || {
         let pairs: Vec<_> = recipients.iter().map(|recipient| (&secret, *recipient)).collect();
-        black_box(Offer::all(&pairs));
+        black_box(Ephemeral::all(&pairs));
     })
 }
 

@@ -44,7 +44,7 @@ pub struct Desk {
     pub(crate) vault: Vault,
     pub(crate) settings: Settings,
     pub(crate) store: Store,
-    pub(crate) owed: Owed,
+    pub(crate) owed: Unsent,
     pub(crate) unsaved: Unsaved,
     /// The replies that are not yet stored, each with its thread.
     pub(crate) queued: HashMap<MessageId, ThreadId>,
@@ -75,7 +75,7 @@ pub(crate) struct Settings {
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Owed {
+pub(crate) struct Unsent {
     pub(crate) read: Vec<(ThreadKey, MessageId)>,
     pub(crate) deleted: BTreeSet<MessageId>,
 }
@@ -109,7 +109,7 @@ impl Desk {
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
         vault.save(SETTINGS, &settings, io)?;
-        vault.save(OWED, &Owed::default(), io)?;
+        vault.save(OWED, &Unsent::default(), io)?;
         Ok(Keyholes::seal(&settings.staff, &vault.0, io.rng).save(io.disk)?)
     }
 
@@ -145,7 +145,7 @@ impl Desk {
         let store = Store::open(&vault, io.disk, Inbox::forget)?;
         // Without it, a source may miss a receipt. That is no reason to keep anyone out.
         let (owed, lost) = match vault.load(OWED, io.disk) {
-            Err(Error::Damaged(_)) => (Owed::default(), true),
+            Err(Error::Damaged(_)) => (Unsent::default(), true),
             owed => (owed?, false),
         };
         let mut desk = Self {
@@ -390,7 +390,7 @@ impl Desk {
     /// The mailbox has all that it was owed, and the keys that the inbox reports are published.
     fn note_idle(&mut self) {
         if !self.owed.read.is_empty() || !self.owed.deleted.is_empty() {
-            (self.owed, self.unsaved.owed) = (Owed::default(), true);
+            (self.owed, self.unsaved.owed) = (Unsent::default(), true);
         }
         let inbox = self.inbox.summary();
         let lapses = inbox.card_lapses.min(inbox.keys_until).map(|round| self.day_of(round));

@@ -9,7 +9,7 @@ use rand::Rng as _;
 use sha2::Sha256;
 
 use crate::aead::{self, TAG_LEN};
-use crate::{HYBRID_ENC_LEN, HybridKey, HybridSecret, MixKey, MixSecret, Offer, Rng, Secret};
+use crate::{Ephemeral, HYBRID_ENC_LEN, HybridKey, HybridSecret, MixKey, MixSecret, Rng, Secret};
 
 /// What [`seal`] adds to a plaintext: the ephemeral value before it and the tag after it.
 pub const OVERHEAD: usize = 32 + TAG_LEN;
@@ -19,11 +19,11 @@ pub const HYBRID_OVERHEAD: usize = HYBRID_ENC_LEN + TAG_LEN;
 
 /// Seals one message to an X25519 key. Nobody can open what is sealed to a key of low order.
 pub fn seal(recipient: &MixKey, info: &[u8], plain: &[u8], rng: &mut Rng) -> Vec<u8> {
-    let mut offer = Offer::new(&Secret(rng.random()), recipient);
+    let mut offer = Ephemeral::new(&Secret(rng.random()), recipient);
     if recipient.has_low_order() {
         offer.shared = Secret(rng.random());
     }
-    let context = Schedule::new(Kem::X25519, info).context(&x25519_secret(
+    let context = KeySchedule::new(Kem::X25519, info).context(&x25519_secret(
         &offer.shared,
         &offer.public,
         recipient,
@@ -34,7 +34,7 @@ pub fn seal(recipient: &MixKey, info: &[u8], plain: &[u8], rng: &mut Rng) -> Vec
 pub fn open(secret: &MixSecret, info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
     let (enc, body) = sealed.split_first_chunk()?;
     let enc = Some(MixKey(*enc)).filter(|enc| !enc.has_low_order())?;
-    let context = Schedule::new(Kem::X25519, info).context(&x25519_secret(
+    let context = KeySchedule::new(Kem::X25519, info).context(&x25519_secret(
         &secret.agree(&enc),
         &enc,
         &secret.public(),
@@ -44,16 +44,16 @@ pub fn open(secret: &MixSecret, info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
 
 /// Seals one message to an X-Wing key.
 pub fn seal_hybrid(recipient: &HybridKey, info: &[u8], plain: &[u8], rng: &mut Rng) -> Vec<u8> {
-    let offer = Offer::new(&Secret(rng.random()), &recipient.curve());
+    let offer = Ephemeral::new(&Secret(rng.random()), &recipient.curve());
     let (enc, shared) = recipient.encapsulate(&Secret(rng.random()), &offer);
-    let context = Schedule::new(Kem::XWing, info).context(&shared);
+    let context = KeySchedule::new(Kem::XWing, info).context(&shared);
     [&enc[..], &aead::seal(&context.key.0, &context.nonce, &[], plain)].concat()
 }
 
 pub fn open_hybrid(secret: &HybridSecret, info: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
     let (enc, body) = sealed.split_first_chunk()?;
     let shared = secret.decapsulate(enc, &secret.curve().agree(&HybridSecret::peer(enc)));
-    let context = Schedule::new(Kem::XWing, info).context(&shared);
+    let context = KeySchedule::new(Kem::XWing, info).context(&shared);
     aead::open(&context.key.0, &context.nonce, &[], body)
 }
 
@@ -72,7 +72,7 @@ pub enum Kem {
 }
 
 /// The part of `KeySchedule` that depends only on the suite and `info`.
-pub struct Schedule {
+pub struct KeySchedule {
     suite: [u8; 10],
     /// The RFC's `key_schedule_context`.
     hashes: [u8; 65],
@@ -87,7 +87,7 @@ pub struct Context {
     exporter: Secret,
 }
 
-impl Schedule {
+impl KeySchedule {
     pub fn new(kem: Kem, info: &[u8]) -> Self {
         let mut suite = *b"HPKE\0\0\x00\x01\x00\x02";
         suite[4..6].copy_from_slice(&(kem as u16).to_be_bytes());

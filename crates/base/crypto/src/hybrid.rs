@@ -10,7 +10,7 @@ use libcrux_ml_kem::mlkem768::{self, MlKem768Ciphertext};
 use zeroize::Zeroizing;
 
 use crate::mlkem::{KeyPair, PublicKey};
-use crate::{Digest, MixKey, MixSecret, Offer, Secret};
+use crate::{Digest, Ephemeral, MixKey, MixSecret, Secret};
 
 const MLKEM_KEY_LEN: usize = 1184;
 const MLKEM_ENC_LEN: usize = 1088;
@@ -76,7 +76,7 @@ impl HybridKey {
 
     /// The encapsulation and the KEM's secret, given ML-KEM's randomness and an offer to
     /// [`Self::curve`].
-    pub fn encapsulate(&self, coins: &Secret, offer: &Offer) -> ([u8; HYBRID_ENC_LEN], Secret) {
+    pub fn encapsulate(&self, coins: &Secret, offer: &Ephemeral) -> ([u8; HYBRID_ENC_LEN], Secret) {
         let (packed, unpacked) = &*self.mlkem;
         let unpacked = unpacked.get_or_init(|| PublicKey::unpack(&packed.into()));
         let (ciphertext, mlkem_shared) = unpacked.encapsulate(coins.0);

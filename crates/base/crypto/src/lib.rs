@@ -16,7 +16,7 @@ pub use hex32::BadHex;
 pub use hybrid::{HYBRID_ENC_LEN, HybridKey, HybridSecret};
 pub use identity::{Identity, NodeId, Signature, with_unsound_ids};
 pub use secret::Secret;
-pub use x25519::{MixKey, MixSecret, Offer};
+pub use x25519::{Ephemeral, MixKey, MixSecret};
 
 /// The source of all randomness. Drivers seed it from the operating system; only simulations
 /// choose seeds.

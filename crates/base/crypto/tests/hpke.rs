@@ -6,8 +6,8 @@ use hpke::kdf::HkdfSha256;
 use hpke::kem::{X25519HkdfSha256, XWing};
 use hpke::{Deserializable, Kem as TheirKem, OpModeR, OpModeS, Serializable};
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{Context, Kem, Schedule, x25519_secret};
-use lanternwire_crypto::{HybridKey, HybridSecret, MixKey, MixSecret, Offer, Rng, Secret};
+use lanternwire_crypto::hpke::{Context, Kem, KeySchedule, x25519_secret};
+use lanternwire_crypto::{Ephemeral, HybridKey, HybridSecret, MixKey, MixSecret, Rng, Secret};
 use proptest::prelude::*;
 use rand::SeedableRng;
 
@@ -62,13 +62,13 @@ proptest! {
         let secret = MixSecret::from_bytes(seed);
         let context = |shared: &Secret, enc: &MixKey| {
             let kem_secret = x25519_secret(shared, enc, &secret.public());
-            Schedule::new(Kem::X25519, &message.info).context(&kem_secret)
+            KeySchedule::new(Kem::X25519, &message.info).context(&kem_secret)
         };
         they_seal::<X25519HkdfSha256>(&secret.public().0, &message, |enc| {
             let enc = MixKey(enc.try_into().unwrap());
             context(&secret.agree(&enc), &enc)
         });
-        let offer = Offer::new(&Secret(ephemeral), &secret.public());
+        let offer = Ephemeral::new(&Secret(ephemeral), &secret.public());
         let ours = context(&offer.shared, &offer.public);
         they_open::<X25519HkdfSha256>(&seed, &offer.public.0, &message, &ours);
     }
@@ -77,14 +77,14 @@ proptest! {
     fn xwing_contexts_agree(seed: [u8; 32], coins: [[u8; 32]; 2], message in messages()) {
         let secret = HybridSecret::from_seed(seed);
         let public = borsh::to_vec(&secret.public()).unwrap();
-        let schedule = Schedule::new(Kem::XWing, &message.info);
+        let schedule = KeySchedule::new(Kem::XWing, &message.info);
         they_seal::<XWing>(&public, &message, |enc| {
             let enc = enc.try_into().unwrap();
             let shared = secret.curve().agree(&HybridSecret::peer(enc));
             schedule.context(&secret.decapsulate(enc, &shared))
         });
         let public: HybridKey = borsh::from_slice(&public).unwrap();
-        let offer = Offer::new(&Secret(coins[0]), &public.curve());
+        let offer = Ephemeral::new(&Secret(coins[0]), &public.curve());
         let (enc, kem_secret) = public.encapsulate(&Secret(coins[1]), &offer);
         they_open::<XWing>(&seed, &enc, &message, &schedule.context(&kem_secret));
     }

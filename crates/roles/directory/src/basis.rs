@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{Digest, Epoch, Identity, Network, Round, Signed, codec};
 
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Item, Ledger};
 
 lanternwire_protocol::statements!(Report => "report");
@@ -126,13 +126,13 @@ impl Basis {
         {
             return Err(BadBasis::Shape);
         }
-        let slot = |item| ledger.slot(item).ok_or(refused(item));
-        let slots = self.items.iter().map(slot).collect::<Result<Vec<_>, _>>()?;
+        let subject = |item| ledger.subject(item).ok_or(refused(item));
+        let subjects = self.items.iter().map(subject).collect::<Result<Vec<_>, _>>()?;
         for (seat, (report, bits)) in seats.iter().zip(&self.reports) {
             if report.body.items != digest_all(bits.pick(&digests)) || report.check().is_err() {
                 return Err(BadBasis::Altered(*seat));
             }
-            check_bounded(bits.pick(&slots))?;
+            check_bounded(bits.pick(&subjects))?;
         }
         for (item, digest) in self.items.iter().zip(&digests) {
             if !authentic.contains(digest) && !ledger.is_authentic(item) {
@@ -152,13 +152,15 @@ impl Basis {
     }
 }
 
-/// One item a slot, and beyond that one answer for each report of silence.
-fn check_bounded<'a>(slots: impl Iterator<Item = &'a Slot> + Clone) -> Result<(), BadBasis> {
-    let silences = slots.clone().filter(|slot| matches!(slot, Slot::Silence { .. })).count();
+/// One item a subject, and beyond that one answer for each report of silence.
+fn check_bounded<'a>(subjects: impl Iterator<Item = &'a Subject> + Clone) -> Result<(), BadBasis> {
+    let silences =
+        subjects.clone().filter(|subject| matches!(subject, Subject::Silence { .. })).count();
     let mut filled = BTreeSet::new();
-    let extra: Vec<_> =
-        slots.filter(|slot| **slot == Slot::Answer || !filled.insert(*slot)).collect();
-    let bounded = extra.len() <= silences && extra.iter().all(|slot| slot.may_void());
+    let extra: Vec<_> = subjects
+        .filter(|subject| **subject == Subject::Answer || !filled.insert(*subject))
+        .collect();
+    let bounded = extra.len() <= silences && extra.iter().all(|subject| subject.may_void());
     bounded.then_some(()).ok_or(BadBasis::Shape)
 }
 

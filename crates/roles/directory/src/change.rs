@@ -11,7 +11,7 @@ use lanternwire_protocol::{
 };
 
 use crate::Ledger;
-use crate::item::Slot;
+use crate::item::Subject;
 
 /// The longest name of an operator, a newsroom or an authority, in bytes.
 pub const MAX_NAME: usize = 100;
@@ -57,11 +57,11 @@ pub(crate) fn admission_digest(admission: &Admission) -> Digest {
 impl Ledger {
     /// Whether the next document could apply this change.
     pub fn check_change(&self, change: &Change) -> Result<(), BadChange> {
-        self.change_slot(change)?;
+        self.change_subject(change)?;
         self.check_sponsors(change)
     }
 
-    pub(crate) fn change_slot(&self, change: &Change) -> Result<Slot, BadChange> {
+    pub(crate) fn change_subject(&self, change: &Change) -> Result<Subject, BadChange> {
         if !change.has_sound_ids() {
             return Err(BadChange::Malformed("it names a key that anybody could sign with"));
         }
@@ -82,11 +82,11 @@ impl Ledger {
                 } else if members.iter().filter(|one| !one.is_expelled()).count() >= MAX_RELAYS {
                     Err(BadChange::Full("relays"))
                 } else {
-                    Ok(Slot::Ticket(invitation.ticket))
+                    Ok(Subject::Ticket(invitation.ticket))
                 }
             }
-            Change::Newsroom(admissions) => self.newsroom_slot(self.common(admissions)?),
-            Change::Seat(seat) => self.seat_slot(seat),
+            Change::Newsroom(admissions) => self.newsroom_subject(self.common(admissions)?),
+            Change::Seat(seat) => self.seat_subject(seat),
         }
     }
 
@@ -102,7 +102,7 @@ impl Ledger {
         }
     }
 
-    fn newsroom_slot(&self, admission: &Admission) -> Result<Slot, BadChange> {
+    fn newsroom_subject(&self, admission: &Admission) -> Result<Subject, BadChange> {
         self.is_ours(admission.network)?;
         let Newsroom { name, root, replicas } = &admission.newsroom;
         let listed = &self.roster().newsrooms;
@@ -122,11 +122,11 @@ impl Ledger {
         {
             Err(BadChange::Full("newsrooms"))
         } else {
-            Ok(Slot::Newsroom(*root))
+            Ok(Subject::Newsroom(*root))
         }
     }
 
-    fn seat_slot(&self, new: &Signed<Seat>) -> Result<Slot, BadChange> {
+    fn seat_subject(&self, new: &Signed<Seat>) -> Result<Subject, BadChange> {
         let seats = &self.roster().seats;
         let Some(at) = seats.iter().position(|seat| seat.signer == new.signer) else {
             return Err(BadChange::Network);
@@ -148,7 +148,7 @@ impl Ledger {
         } else if authority == witness || taken.any(|key| key == *authority || key == *witness) {
             Err(BadChange::Malformed("one of its keys already has another role"))
         } else {
-            Ok(Slot::Seat(at as u8))
+            Ok(Subject::Seat(at as u8))
         }
     }
 

@@ -10,7 +10,7 @@ use lanternwire_protocol::{Epoch, Network, NodeId, Params};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
 
-use crate::pool::{Offer, Pool};
+use crate::pool::{Pool, Unwanted};
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Item, Ledger};
 
@@ -199,7 +199,7 @@ impl Clerk {
     /// Stops at the first false item, which no honest peer would send.
     pub fn take_items(&mut self, sender: NodeId, boot: u64, span: (u64, u64), items: Vec<Item>) {
         for item in items.into_iter().take(ITEMS_A_MESSAGE) {
-            if self.pool.offer(&self.ledger, sender, item) == Offer::False {
+            if self.pool.offer(&self.ledger, sender, item) == Unwanted::False {
                 return;
             }
         }

@@ -1,6 +1,6 @@
 //! The things that reports are made of, and which of them can matter to the next document.
 //!
-//! Each item that matters fills one [`Slot`], and the slots are bounded by the numbers of relays
+//! Each item that matters has one [`Subject`], and the subjects are bounded by the numbers of relays
 //! and seats. No number of clients can therefore make a report longer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,9 +23,9 @@ pub enum Item {
     Late(Signed<Late>),
 }
 
-/// What an item is about. A pool or a report holds one item for each slot.
+/// What an item is about. A pool or a report holds one item for each subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Slot {
+pub(crate) enum Subject {
     Descriptor(NodeId),
     Proof(NodeId),
     Doubled {
@@ -38,14 +38,14 @@ pub(crate) enum Slot {
     },
     Silence {
         relay: NodeId,
-        /// The first epoch of the batch's term. A liar's reports stay until they lapse, so a slot
+        /// The first epoch of the batch's term. A liar's reports stay until they lapse, so a subject
         /// for each repair would let it make every document seven times as long.
         term: Epoch,
         /// The seat that reports.
         accuser: NodeId,
     },
     /// Any other statement about a batch. It matters only if it voids a report of silence, so
-    /// these are bounded by the reports of silence, not by slots.
+    /// these are bounded by the reports of silence, not by subjects.
     Answer,
     Lapse(NodeId),
     Late {
@@ -72,28 +72,28 @@ impl Item {
 }
 
 impl Ledger {
-    /// The slot that an item claims, unless it couldn't change the next document even if it were
+    /// The subject that an item claims, unless it couldn't change the next document even if it were
     /// authentic. No signature is checked.
-    pub(crate) fn slot(&self, item: &Item) -> Option<Slot> {
+    pub(crate) fn subject(&self, item: &Item) -> Option<Subject> {
         match item {
             Item::Descriptor(Signed { signer, body, .. }) => {
                 let fits = body.network == self.network().id()
                     && body.epoch == self.next_epoch()
                     && body.endpoint.peers.is_well_formed();
-                (fits && self.serves(*signer)).then_some(Slot::Descriptor(*signer))
+                (fits && self.serves(*signer)).then_some(Subject::Descriptor(*signer))
             }
-            Item::Evidence(evidence) => self.evidence_slot(evidence),
-            Item::Change(change) => self.change_slot(change).ok(),
+            Item::Evidence(evidence) => self.evidence_subject(evidence),
+            Item::Change(change) => self.change_subject(change).ok(),
             Item::Lapse(lapse) => {
                 let (batch, hop) = lapse.offence().map(|_| lapse.place())?;
-                self.unjudged(batch, hop).map(Slot::Lapse)
+                self.unjudged(batch, hop).map(Subject::Lapse)
             }
-            Item::Snub(snub) => self.silence_slot(snub.signer, &snub.body.0),
-            Item::Late(late) => self.late_slot(late.signer, &late.body),
+            Item::Snub(snub) => self.silence_subject(snub.signer, &snub.body.0),
+            Item::Late(late) => self.late_subject(late.signer, &late.body),
         }
     }
 
-    /// The costly half of the check, for an item that has a slot.
+    /// The costly half of the check, for an item that has a subject.
     pub(crate) fn is_authentic(&self, item: &Item) -> bool {
         self.rulebook.is_authentic(self, item)
     }
@@ -116,7 +116,7 @@ impl Ledger {
                     Lapse::Refusal(refusal) => roster.check(refusal).is_ok(),
                 })
             }
-            // Their slots show that the signer was a witness.
+            // Their subjects show that the signer was a witness.
             Item::Snub(snub) => snub.check().is_ok(),
             Item::Late(late) => late.check().is_ok(),
         }
@@ -133,23 +133,27 @@ impl Ledger {
         (!member.is_expelled() && member.judged < batch.epoch).then_some(member.id)
     }
 
-    fn silence_slot(&self, witness: NodeId, Silence { batch, hop, .. }: &Silence) -> Option<Slot> {
+    fn silence_subject(
+        &self,
+        witness: NodeId,
+        Silence { batch, hop, .. }: &Silence,
+    ) -> Option<Subject> {
         let term = self.record().term.first(batch.epoch);
         let accuser = self.rulebook.accuser(self.roster_of(batch.epoch)?.seat_of_witness(witness)?);
-        Some(Slot::Silence { relay: self.unjudged(batch, *hop)?, term, accuser })
+        Some(Subject::Silence { relay: self.unjudged(batch, *hop)?, term, accuser })
     }
 
-    fn late_slot(&self, witness: NodeId, Late { batch, hop }: &Late) -> Option<Slot> {
+    fn late_subject(&self, witness: NodeId, Late { batch, hop }: &Late) -> Option<Subject> {
         let seat = self.roster_of(batch.epoch)?.witnesses().position(|one| one == witness)? as u8;
         let relay = self.unjudged(batch, *hop)?;
         let mut listed = self.record().conduct_of(relay).into_iter().flat_map(|one| &one.late);
-        listed.all(|(by, _)| *by != seat).then_some(Slot::Late { relay, seat })
+        listed.all(|(by, _)| *by != seat).then_some(Subject::Late { relay, seat })
     }
 
-    fn evidence_slot(&self, evidence: &Evidence) -> Option<Slot> {
+    fn evidence_subject(&self, evidence: &Evidence) -> Option<Subject> {
         if let Evidence::Proof(proof) = evidence {
             let (relay, ..) = accused(proof);
-            return self.serves(relay).then_some(Slot::Proof(relay));
+            return self.serves(relay).then_some(Subject::Proof(relay));
         }
         let batch = *batch_of(evidence);
         let epoch = batch.epoch;
@@ -158,29 +162,30 @@ impl Ledger {
             let ends = Cut::ends(cascade[a.index()].id, cascade[b?.index()].id);
             let cuts = &self.record().cuts;
             let listed = cuts.binary_search_by_key(&ends, |cut| cut.ends);
-            (!listed.is_ok_and(|at| cuts[at].epoch >= epoch)).then_some(Slot::Cut { ends, epoch })
+            (!listed.is_ok_and(|at| cuts[at].epoch >= epoch))
+                .then_some(Subject::Cut { ends, epoch })
         };
         match evidence {
             Evidence::Proof(_) => None,
             Evidence::Doubled(pair) => {
-                Some(Slot::Doubled { relay: self.unjudged(&batch, pair[0].body.hop)?, epoch })
+                Some(Subject::Doubled { relay: self.unjudged(&batch, pair[0].body.hop)?, epoch })
             }
             Evidence::Notice(notice) => {
-                cut(notice.body.hop, notice.body.against()).or(Some(Slot::Answer))
+                cut(notice.body.hop, notice.body.against()).or(Some(Subject::Answer))
             }
             Evidence::Refusal(refusal) => {
-                cut(refusal.body.hop, refusal.body.hop.previous()).or(Some(Slot::Answer))
+                cut(refusal.body.hop, refusal.body.hop.previous()).or(Some(Subject::Answer))
             }
-            Evidence::Silence(report) => self.silence_slot(report.signer, &report.body),
+            Evidence::Silence(report) => self.silence_subject(report.signer, &report.body),
             Evidence::Receipt(_) | Evidence::Return(_) | Evidence::Delivery(_) => {
-                Some(Slot::Answer)
+                Some(Subject::Answer)
             }
         }
     }
 }
 
-impl Slot {
-    /// Whether an item in this slot could void a report of silence.
+impl Subject {
+    /// Whether an item on this subject could void a report of silence.
     pub fn may_void(&self) -> bool {
         matches!(self, Self::Answer | Self::Cut { .. })
     }

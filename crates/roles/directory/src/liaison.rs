@@ -1,6 +1,6 @@
 //! A witness's link to the authorities, and its copy of the archive.
 //!
-//! It is the only way in from the public: whatever it passes up has been checked and fills a slot
+//! It is the only way in from the public: whatever it passes up has been checked and is on a subject
 //! of its own, so a flood at a witness never reaches an authority.
 
 use std::collections::BTreeMap;
@@ -14,8 +14,8 @@ use lanternwire_protocol::{
 use lanternwire_store as store;
 
 use crate::clerk::{Clerk, tick};
-use crate::item::Slot;
-use crate::pool::Offer;
+use crate::item::Subject;
+use crate::pool::Unwanted;
 use crate::talk::{Hello, Talk};
 use crate::{BadChange, Bits, Document, Item, Lapse, Late, Ledger, Snub};
 
@@ -96,7 +96,7 @@ impl Liaison {
         match descriptor.filter(|descriptor| descriptor.signer == relay) {
             None => drop(self.offered.remove(&relay)),
             Some(descriptor) => {
-                if pool.offer(ledger, relay, Item::Descriptor(descriptor)) == Offer::Held {
+                if pool.offer(ledger, relay, Item::Descriptor(descriptor)) == Unwanted::Held {
                     self.offered.insert(relay, (io.now.awake, since.or(pool.round)));
                 }
             }
@@ -142,7 +142,7 @@ impl Liaison {
         ledger.check_change(&change)?;
         if let Change::Relay { redemption, .. } = &change
             && let Some(Item::Change(Change::Relay { redemption: first, .. })) =
-                pool.get(&Slot::Ticket(redemption.signer))
+                pool.get(&Subject::Ticket(redemption.signer))
             && first.body != redemption.body
         {
             return Err(BadChange::Taken);
@@ -200,7 +200,7 @@ impl Liaison {
     fn live(&self, now: Now) -> Bits {
         let is_live = |relay: NodeId| {
             self.live_since(relay, now).is_some()
-                && self.clerk.pool.get(&Slot::Descriptor(relay)).is_some()
+                && self.clerk.pool.get(&Subject::Descriptor(relay)).is_some()
         };
         self.clerk.ledger.record().members.iter().map(|member| is_live(member.id)).collect()
     }

@@ -1,4 +1,4 @@
-//! Checked items that wait for a document, one for each slot.
+//! Checked items that wait for a document, one for each subject.
 //!
 //! An item leaves only when a document has dealt with it or it has lapsed, so one that misses a
 //! cut-off is in the next reports. Items are numbered as they come, so that a peer can ask for
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_protocol::{Digest, NodeId, Round, Signed, Silence};
 
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Item, Ledger};
 
 /// Answers kept for each sender, in case a report of silence that they void comes later.
@@ -16,9 +16,9 @@ const SPARE_ANSWERS: usize = 256;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pool {
-    items: BTreeMap<Slot, Entry>,
-    /// By the slot of the report of silence that each voids.
-    voiders: BTreeMap<Slot, Entry>,
+    items: BTreeMap<Subject, Entry>,
+    /// By the subject of the report of silence that each voids.
+    voiders: BTreeMap<Subject, Entry>,
     /// Not yet checked.
     spare: BTreeMap<NodeId, VecDeque<Entry>>,
     next: u64,
@@ -36,8 +36,8 @@ struct Entry {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Offer {
-    /// Its slot is filled, by this item or by one as good.
+pub(crate) enum Unwanted {
+    /// Its subject is covered, by this item or by one as good.
     Held,
     /// It can't change the next document.
     Idle,
@@ -47,52 +47,54 @@ pub(crate) enum Offer {
 
 impl Pool {
     /// Keeps an item if it is new and authentic.
-    pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> Offer {
+    pub fn offer(&mut self, ledger: &Ledger, from: NodeId, item: Item) -> Unwanted {
         // The sender's clock may be in the next round already.
         let is_early =
             item.silence().zip(self.round).is_some_and(|(one, now)| one.batch.round > now + 1);
-        let Some(slot) = ledger.slot(&item).filter(|_| !is_early) else { return Offer::Idle };
-        if slot.may_void() {
-            if self.void_with(ledger, &item) == Offer::False {
-                return Offer::False;
+        let Some(subject) = ledger.subject(&item).filter(|_| !is_early) else {
+            return Unwanted::Idle;
+        };
+        if subject.may_void() {
+            if self.void_with(ledger, &item) == Unwanted::False {
+                return Unwanted::False;
             }
             self.set_aside(from, item.clone());
         }
-        let held = self.items.get(&slot);
-        if slot == Slot::Answer
-            || held.is_some_and(|held| !self.replaces(ledger, &item, slot, &held.item))
+        let held = self.items.get(&subject);
+        if subject == Subject::Answer
+            || held.is_some_and(|held| !self.replaces(ledger, &item, subject, &held.item))
         {
-            return Offer::Held;
+            return Unwanted::Held;
         }
         if !ledger.is_authentic(&item) {
-            return Offer::False;
+            return Unwanted::False;
         }
         let answers =
             item.silence().map(|silence| self.answers_to(ledger, silence)).unwrap_or_default();
-        self.lasting_changed |= is_lasting(&slot);
+        self.lasting_changed |= is_lasting(&subject);
         let entry = self.entry(item);
-        self.items.insert(slot, entry);
-        self.voiders.remove(&slot);
+        self.items.insert(subject, entry);
+        self.voiders.remove(&subject);
         for answer in answers {
-            if self.void_with(ledger, &answer) == Offer::False {
+            if self.void_with(ledger, &answer) == Unwanted::False {
                 self.spare.values_mut().for_each(|held| held.retain(|one| one.item != answer));
             }
         }
-        Offer::Held
+        Unwanted::Held
     }
 
     /// Drops what the newest document has dealt with.
     pub fn review(&mut self, ledger: &Ledger) {
         // A change's sponsors can lose their seats; nothing else stops being authentic.
-        self.items.retain(|slot, Entry { item, .. }| {
-            let keep = ledger.slot(item) == Some(*slot)
+        self.items.retain(|subject, Entry { item, .. }| {
+            let keep = ledger.subject(item) == Some(*subject)
                 && (!matches!(item, Item::Change(_)) || ledger.is_authentic(item));
-            self.lasting_changed |= !keep && is_lasting(slot);
+            self.lasting_changed |= !keep && is_lasting(subject);
             keep
         });
-        self.voiders.retain(|slot, _| self.items.contains_key(slot));
+        self.voiders.retain(|subject, _| self.items.contains_key(subject));
         self.spare.retain(|_, answers| {
-            answers.retain(|answer| ledger.slot(&answer.item).is_some());
+            answers.retain(|answer| ledger.subject(&answer.item).is_some());
             !answers.is_empty()
         });
     }
@@ -115,8 +117,8 @@ impl Pool {
         items
     }
 
-    pub fn get(&self, slot: &Slot) -> Option<&Item> {
-        self.items.get(slot).map(|entry| &entry.item)
+    pub fn get(&self, subject: &Subject) -> Option<&Item> {
+        self.items.get(subject).map(|entry| &entry.item)
     }
 
     pub fn digests(&self) -> impl Iterator<Item = Digest> {
@@ -125,13 +127,13 @@ impl Pool {
 
     /// Proofs and changes, which nobody would send again after a restart.
     pub fn lasting(&self) -> impl Iterator<Item = &Item> {
-        self.items.iter().filter(|(slot, _)| is_lasting(slot)).map(|(_, entry)| &entry.item)
+        self.items.iter().filter(|(subject, _)| is_lasting(subject)).map(|(_, entry)| &entry.item)
     }
 
     /// What goes into a report, given which relays are live.
     pub fn report(&self, is_live: impl Fn(NodeId) -> bool) -> Vec<Item> {
-        let reported = self.items.iter().filter(|(slot, _)| match slot {
-            Slot::Descriptor(relay) => is_live(*relay),
+        let reported = self.items.iter().filter(|(subject, _)| match subject {
+            Subject::Descriptor(relay) => is_live(*relay),
             _ => true,
         });
         reported.chain(&self.voiders).map(|(_, entry)| entry.item.clone()).collect()
@@ -143,7 +145,7 @@ impl Pool {
 
     /// A relay's new key replaces its old one, and an earlier lapse one that may never fall due.
     /// A report of silence replaces a void one, and a snub any plain one.
-    fn replaces(&self, ledger: &Ledger, new: &Item, slot: Slot, held: &Item) -> bool {
+    fn replaces(&self, ledger: &Ledger, new: &Item, subject: Subject, held: &Item) -> bool {
         match (new, held) {
             (
                 Item::Descriptor(Signed { body: new, .. }),
@@ -155,29 +157,29 @@ impl Pool {
             (Item::Lapse(new), Item::Lapse(held)) => new.place().0.round < held.place().0.round,
             _ => {
                 let is_graver = matches!((new, held), (Item::Snub(_), Item::Evidence(_)));
-                (is_graver || self.voiders.contains_key(&slot))
+                (is_graver || self.voiders.contains_key(&subject))
                     && new.silence().is_some_and(|one| self.answers_to(ledger, one).is_empty())
             }
         }
     }
 
-    fn void_with(&mut self, ledger: &Ledger, answer: &Item) -> Offer {
-        let voided = self.items.iter().filter(|(slot, entry)| {
+    fn void_with(&mut self, ledger: &Ledger, answer: &Item) -> Unwanted {
+        let voided = self.items.iter().filter(|(subject, entry)| {
             entry.item.silence().is_some_and(|silence| ledger.voids(answer, silence))
-                && !self.voiders.contains_key(slot)
+                && !self.voiders.contains_key(subject)
         });
-        let voided: Vec<_> = voided.map(|(slot, _)| *slot).collect();
+        let voided: Vec<_> = voided.map(|(subject, _)| *subject).collect();
         if voided.is_empty() {
-            return Offer::Idle;
+            return Unwanted::Idle;
         }
         if !ledger.is_authentic(answer) {
-            return Offer::False;
+            return Unwanted::False;
         }
-        for slot in voided {
+        for subject in voided {
             let entry = self.entry(answer.clone());
-            self.voiders.insert(slot, entry);
+            self.voiders.insert(subject, entry);
         }
-        Offer::Held
+        Unwanted::Held
     }
 
     fn set_aside(&mut self, from: NodeId, item: Item) {
@@ -203,6 +205,9 @@ impl Pool {
     }
 }
 
-fn is_lasting(slot: &Slot) -> bool {
-    matches!(slot, Slot::Proof(_) | Slot::Ticket(_) | Slot::Newsroom(_) | Slot::Seat(_))
+fn is_lasting(subject: &Subject) -> bool {
+    matches!(
+        subject,
+        Subject::Proof(_) | Subject::Ticket(_) | Subject::Newsroom(_) | Subject::Seat(_)
+    )
 }

@@ -8,10 +8,10 @@
 
 mod feed;
 mod keys;
-mod ledger;
 mod outbox;
 mod publisher;
 mod reading;
+mod register;
 mod sync;
 
 use std::collections::BTreeSet;
@@ -33,9 +33,9 @@ use feed::Feed;
 pub use keys::DeskKeys;
 use keys::Mark;
 pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
-use ledger::{Ledger, Name};
 use outbox::Outbox;
 use publisher::Publisher;
+use register::{Name, Register};
 
 pub struct Config {
     pub network: Network,
@@ -55,7 +55,7 @@ pub struct NoNewsroom;
 /// Runs on a link whose identity is the newsroom's root, [`DeskKeys::root`].
 pub struct Inbox {
     config: Config,
-    ledger: Ledger,
+    register: Register,
     feeds: Vec<Feed>,
     outbox: Outbox,
     publisher: Publisher,
@@ -71,7 +71,7 @@ pub struct Inbox {
     may_show: bool,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
-    /// The replicas among which lost letters were last looked for, and the slots found empty.
+    /// The replicas among which lost letters were last looked for, and the niches found empty.
     audited: Vec<u8>,
     lost: BTreeSet<MessageId>,
     confirmed: Confirmed,
@@ -162,14 +162,14 @@ impl Config {
 
 impl Inbox {
     pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
-        let (ledger, replicas) = (Ledger::open(io.disk)?, &config.newsroom.replicas);
+        let (register, replicas) = (Register::open(io.disk)?, &config.newsroom.replicas);
         let peers =
             replicas.iter().map(|one| Peer { id: one.id, address: Some(one.address.clone()) });
         io.actions.push(Action::Admit(peers.collect()));
         Ok(Self {
             feeds: replicas
                 .iter()
-                .map(|one| Feed::new(one.id, ledger.cursor(one.id), io.now.steady))
+                .map(|one| Feed::new(one.id, register.cursor(one.id), io.now.steady))
                 .collect(),
             outbox: Outbox::new(config.network.params, replicas.iter().map(|one| one.id).collect()),
             status: Status { replicas: replicas.len(), ..Status::default() },
@@ -184,14 +184,14 @@ impl Inbox {
             audited: Vec::new(),
             lost: BTreeSet::new(),
             confirmed: Confirmed::default(),
-            ledger,
+            register,
             config,
         })
     }
 
     /// For an owner that has lost tips: the next inbox on this disk offers all that the mailbox has.
     pub fn forget(disk: &mut dyn Disk) -> Result<(), Error> {
-        Ledger::remove(disk)
+        Register::remove(disk)
     }
 
     /// Hands over what has happened, if anything has. Call it after every `poll`.
@@ -205,7 +205,7 @@ impl Inbox {
             for event in std::mem::take(&mut self.events) {
                 let Event::Tip(tip) = event else { continue };
                 let era = tip.written.clamp(now, now.plus(1));
-                self.ledger.add(Name::Taken(tip.id), era);
+                self.register.add(Name::Taken(tip.id), era);
                 if tip.fresh {
                     self.outbox.mark(self.config.keys.mark(Mark::Shown, tip.id), era);
                     self.status.tips_shown += 1;
@@ -216,7 +216,7 @@ impl Inbox {
         }
         if let Some(round) = self.status.round.filter(|_| std::mem::take(&mut self.post_due)) {
             let queued = io.actions.len();
-            self.outbox.post(&self.ledger, round, io);
+            self.outbox.post(&self.register, round, io);
             // The marks go ahead of whatever else this call has to send.
             io.actions.rotate_left(queued);
         }
@@ -242,7 +242,7 @@ impl Inbox {
     /// lost, and closes the gaps that would hide later ones. `unseen` is oldest first.
     pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)]) {
         let now = self.era();
-        self.outbox.mend(thread, unseen, &self.lost, &self.ledger, now);
+        self.outbox.mend(thread, unseen, &self.lost, &self.register, now);
     }
 
     /// Tells the source that a journalist has opened a tip.
@@ -290,7 +290,7 @@ impl Inbox {
             caught_up: self.caught_up,
             tips_waiting: listed + self.unshown.0.len(),
             threads_posting: self.outbox.threads(),
-            tips_shut: self.ledger.shut(),
+            tips_shut: self.register.shut(),
             displaced: self.publisher.is_displaced(&self.config),
             card_serial: card.map(|card| card.serial),
             card_lapses: card.map(|card| card.lapses),
@@ -312,7 +312,7 @@ impl Inbox {
     }
 
     fn has(&self, tip: MessageId) -> bool {
-        self.ledger.has_fetched(tip) || self.unshown.0.contains(&tip)
+        self.register.has_fetched(tip) || self.unshown.0.contains(&tip)
     }
 
     fn era(&self) -> Era {

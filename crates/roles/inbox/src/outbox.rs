@@ -1,9 +1,9 @@
 //! Marks and letters on their way to two replicas.
 //!
-//! A phone reads a thread's slots in order, so a gap would hide every later reply. A letter
-//! therefore goes in a slot only once the slot before it is on two replicas.
+//! A phone reads a thread's niches in order, so a gap would hide every later reply. A letter
+//! therefore goes in a niche only once the niche before it is on two replicas.
 //!
-//! If both lose it, nobody knows whether the phone has passed that slot. So the reply goes again in
+//! If both lose it, nobody knows whether the phone has passed that niche. So the reply goes again in
 //! a new one, and then an empty letter closes the gap. Until it has, a restart finds the loss anew.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,17 +11,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Steady};
 use lanternwire_mailbox::record::{Body, Key, Record};
 use lanternwire_mailbox::talk::{PAGE_BYTES, Talk, copies};
-use lanternwire_message::{Era, Letter, MessageId, Reply, Slot, ThreadId, ThreadKey};
+use lanternwire_message::{Era, Letter, MessageId, Niche, Reply, ThreadId, ThreadKey};
 use lanternwire_protocol::{Params, Round};
 use rand::Rng as _;
 
-use crate::ledger::{Content, Ledger, Name};
+use crate::register::{Content, Name, Register};
 
-/// For how long a stored letter is posted again if another parcel turns out to share its slot.
+/// For how long a stored letter is posted again if another parcel turns out to share its niche.
 const CONTEST_ROUNDS: u64 = 32;
 
 /// How long a parcel that only one replica has listed is given to spread. After that it is taken
-/// for lost, and an empty letter fills its slot.
+/// for lost, and an empty letter fills its niche.
 const DOUBT_ROUNDS: u64 = 8;
 
 /// The most marks in one post. The newest go first, since those of tips just shown can't wait.
@@ -34,7 +34,7 @@ pub(crate) struct Outbox {
     marks: Vec<(MessageId, Era)>,
     waiting: BTreeMap<ThreadId, Waiting>,
     in_flight: BTreeSet<ThreadId>,
-    /// By slot name.
+    /// By niche name.
     posted: BTreeMap<MessageId, Posted>,
     puts: BTreeMap<u64, Put>,
     /// When a post was last synced on enough replicas.
@@ -45,8 +45,8 @@ struct Waiting {
     thread: ThreadKey,
     read: Vec<MessageId>,
     replies: VecDeque<Reply>,
-    gaps: BTreeSet<Slot>,
-    /// Since when its next slot has been in doubt.
+    gaps: BTreeSet<Niche>,
+    /// Since when its next niche has been in doubt.
     doubted: Option<Steady>,
 }
 
@@ -62,7 +62,7 @@ struct Put {
     empty: bool,
     /// That of the record which expires first.
     era: Era,
-    slots: Vec<(ThreadId, MessageId, Era, Content)>,
+    niches: Vec<(ThreadId, MessageId, Era, Content)>,
     /// Replicas by their place in the directory.
     synced: BTreeSet<u8>,
     began: Steady,
@@ -92,29 +92,30 @@ impl Outbox {
         })
     }
 
-    /// Makes good those of a thread's slots that are among the `lost`.
+    /// Makes good those of a thread's niches that are among the `lost`.
     pub(crate) fn mend(
         &mut self,
         thread: &ThreadKey,
         unseen: &[(MessageId, &str)],
         lost: &BTreeSet<MessageId>,
-        ledger: &Ledger,
+        register: &Register,
         now: Era,
     ) {
         let copies = copies(self.replicas.len());
         let filled = |era| {
-            let slots = (0..).map(move |number| Slot { era: Era(era), number });
-            let named = slots.map(|slot| (slot, thread.slot_name(slot)));
-            named.take_while(move |(_, name)| ledger.is_filled(*name, copies))
+            let niches = (0..).map(move |number| Niche { era: Era(era), number });
+            let named = niches.map(|niche| (niche, thread.niche_name(niche)));
+            named.take_while(move |(_, name)| register.is_filled(*name, copies))
         };
-        let gaps: Vec<(Slot, MessageId)> = (now.0.saturating_sub(Era::LIFE - 1)..=now.0)
+        let gaps: Vec<(Niche, MessageId)> = (now.0.saturating_sub(Era::LIFE - 1)..=now.0)
             .flat_map(filled)
             .filter(|(_, name)| lost.contains(name))
             .collect();
         if gaps.is_empty() {
             return;
         }
-        let held: BTreeSet<_> = gaps.iter().flat_map(|(_, name)| ledger.contents(*name)).collect();
+        let held: BTreeSet<_> =
+            gaps.iter().flat_map(|(_, name)| register.contents(*name)).collect();
         let waiting = self.waiting(thread);
         for &(id, text) in unseen.iter().rev() {
             let is_lost = held.contains(&Content::Reply(id)) || held.contains(&Content::Unknown);
@@ -122,7 +123,7 @@ impl Outbox {
                 waiting.replies.push_front(Reply { id, text: text.to_owned() });
             }
         }
-        waiting.gaps.extend(gaps.iter().map(|(slot, _)| *slot));
+        waiting.gaps.extend(gaps.iter().map(|(niche, _)| *niche));
     }
 
     /// A replica that lists everything again may have lost what it said that it had synced.
@@ -145,8 +146,8 @@ impl Outbox {
     }
 
     /// Sends the marks, and each thread's next letter. It sends as much when there is nothing.
-    pub(crate) fn post(&mut self, ledger: &Ledger, now: Round, io: &mut Io) {
-        let (era, mut slots, mut bytes) = (Era::of(&self.params, now), Vec::new(), 0);
+    pub(crate) fn post(&mut self, register: &Register, now: Round, io: &mut Io) {
+        let (era, mut niches, mut bytes) = (Era::of(&self.params, now), Vec::new(), 0);
         let mark = |(mark, least): (MessageId, Era)| Record {
             era: era.max(least),
             body: Body::Mark(mark),
@@ -156,23 +157,23 @@ impl Outbox {
         let free: Vec<ThreadId> =
             self.waiting.keys().filter(|id| !self.in_flight.contains(id)).copied().collect();
         for id in free {
-            let Some((thread, slot, letter)) = self.next_letter(id, era, ledger, io.now.steady)
+            let Some((thread, niche, letter)) = self.next_letter(id, era, register, io.now.steady)
             else {
                 continue;
             };
             let (name, parcel) =
-                (thread.slot_name(slot), thread.seal(&self.params, slot, &letter, now, io.rng));
+                (thread.niche_name(niche), thread.seal(&self.params, niche, &letter, now, io.rng));
             bytes += parcel.sealed.len();
             let record = Record {
-                era: slot.era,
-                body: Body::Parcel { slot: name, parcel: Box::new(parcel) },
+                era: niche.era,
+                body: Body::Parcel { niche: name, parcel: Box::new(parcel) },
             };
             let content =
                 letter.reply.as_ref().map_or(Content::NoReply, |one| Content::Reply(one.id));
             self.posted.insert(name, Posted { key: record.key(), thread, letter, stored: None });
             self.in_flight.insert(id);
             records.push(record);
-            slots.push((id, name, slot.era, content));
+            niches.push((id, name, niche.era, content));
             if bytes >= PAGE_BYTES {
                 break;
             }
@@ -183,7 +184,7 @@ impl Outbox {
         self.replicas.iter().for_each(|replica| io.send(*replica, bytes.clone()));
         self.puts.insert(
             id,
-            Put { bytes, empty, era, slots, synced: BTreeSet::new(), began: sent, sent },
+            Put { bytes, empty, era, niches, synced: BTreeSet::new(), began: sent, sent },
         );
     }
 
@@ -191,28 +192,28 @@ impl Outbox {
         &mut self,
         id: ThreadId,
         era: Era,
-        ledger: &Ledger,
+        register: &Register,
         now: Steady,
-    ) -> Option<(ThreadKey, Slot, Letter)> {
+    ) -> Option<(ThreadKey, Niche, Letter)> {
         let waiting = self.waiting.get_mut(&id)?;
-        let (thread, mut slot) = (waiting.thread.clone(), Slot { era, number: 0 });
+        let (thread, mut niche) = (waiting.thread.clone(), Niche { era, number: 0 });
         if waiting.read.is_empty() && waiting.replies.is_empty() {
             let gap = waiting.gaps.pop_first().filter(|gap| !gap.era.has_expired(era));
             self.forget_if_done(id);
             return gap.map(|gap| (thread, gap, Letter::default()));
         }
-        while ledger.is_filled(thread.slot_name(slot), copies(self.replicas.len())) {
-            slot.number += 1;
+        while register.is_filled(thread.niche_name(niche), copies(self.replicas.len())) {
+            niche.number += 1;
         }
-        if ledger.holders(thread.slot_name(slot)) > 0 {
+        if register.holders(thread.niche_name(niche)) > 0 {
             let lost = now - *waiting.doubted.get_or_insert(now) > self.params.rounds(DOUBT_ROUNDS);
-            return lost.then(|| (thread, slot, Letter::default()));
+            return lost.then(|| (thread, niche, Letter::default()));
         }
         waiting.doubted = None;
         let read = waiting.read.drain(..waiting.read.len().min(Letter::MAX_READ)).collect();
         let letter = Letter { read, reply: waiting.replies.pop_front() };
         self.forget_if_done(id);
-        Some((thread, slot, letter))
+        Some((thread, niche, letter))
     }
 
     fn forget_if_done(&mut self, id: ThreadId) {
@@ -227,7 +228,7 @@ impl Outbox {
         &mut self,
         id: u64,
         replica: u8,
-        ledger: &mut Ledger,
+        register: &mut Register,
         now: Steady,
     ) -> Vec<MessageId> {
         let Some(put) = self.puts.get_mut(&id) else { return Vec::new() };
@@ -236,11 +237,11 @@ impl Outbox {
             return Vec::new();
         }
         let mut replies = Vec::new();
-        for (thread, slot, era, content) in put.slots.drain(..) {
-            put.synced.iter().for_each(|replica| ledger.add(Name::Slot(slot, *replica), era));
-            ledger.add(Name::Filled(slot, content), era);
+        for (thread, niche, era, content) in put.niches.drain(..) {
+            put.synced.iter().for_each(|replica| register.add(Name::Niche(niche, *replica), era));
+            register.add(Name::Filled(niche, content), era);
             self.in_flight.remove(&thread);
-            if let Some(posted) = self.posted.get_mut(&slot) {
+            if let Some(posted) = self.posted.get_mut(&niche) {
                 posted.stored = Some(now);
                 replies.extend(posted.letter.reply.as_ref().map(|reply| reply.id));
             }
@@ -250,16 +251,16 @@ impl Outbox {
         replies
     }
 
-    /// Hears of a parcel in a replica's listing. Of two in one slot a phone gets only one, so a
-    /// letter that shares its slot goes again in another. The phone drops the repeat, if it is one.
-    pub(crate) fn listed(&mut self, slot: MessageId, key: Key) {
-        if self.posted.get(&slot).is_some_and(|posted| posted.key != key) {
-            self.post_again(slot);
+    /// Hears of a parcel in a replica's listing. Of two in one niche a phone gets only one, so a
+    /// letter that shares its niche goes again in another. The phone drops the repeat, if it is one.
+    pub(crate) fn listed(&mut self, niche: MessageId, key: Key) {
+        if self.posted.get(&niche).is_some_and(|posted| posted.key != key) {
+            self.post_again(niche);
         }
     }
 
-    fn post_again(&mut self, slot: MessageId) {
-        if let Some(Posted { thread, letter, .. }) = self.posted.remove(&slot)
+    fn post_again(&mut self, niche: MessageId) {
+        if let Some(Posted { thread, letter, .. }) = self.posted.remove(&niche)
             && letter != Letter::default()
         {
             self.queue(&thread, letter);
@@ -270,9 +271,9 @@ impl Outbox {
         let (now, contest) = (io.now.steady, self.params.rounds(CONTEST_ROUNDS));
         self.posted.retain(|_, one| one.stored.is_none_or(|at| now - at < contest));
         let lapsed: Vec<_> = self.puts.extract_if(.., |_, put| put.era.has_expired(era)).collect();
-        for (thread, slot, ..) in lapsed.into_iter().flat_map(|(_, put)| put.slots) {
+        for (thread, niche, ..) in lapsed.into_iter().flat_map(|(_, put)| put.niches) {
             self.in_flight.remove(&thread);
-            self.post_again(slot);
+            self.post_again(niche);
         }
         for put in self.puts.values_mut().filter(|put| now - put.sent >= self.params.round() / 2) {
             put.sent = now;

@@ -10,7 +10,7 @@ use lanternwire_protocol::Round;
 
 use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;
-use crate::ledger::Name;
+use crate::register::Name;
 use crate::{Event, Inbox, Shown};
 
 /// Fetching pauses while this much text waits to be shown.
@@ -30,7 +30,7 @@ impl Inbox {
                 self.post_due = true;
             }
             Talk::Synced(id) => {
-                let stored = self.outbox.synced(id, feed as u8, &mut self.ledger, now);
+                let stored = self.outbox.synced(id, feed as u8, &mut self.register, now);
                 self.events.extend(stored.into_iter().map(Event::ReplyStored));
             }
             _ => {}
@@ -39,7 +39,7 @@ impl Inbox {
 
     fn take_listing(&mut self, feed: usize, mut listing: Listing, now: Steady) {
         if self.feeds[feed].starts_over(&listing) {
-            self.ledger.relist(feed as u8, copies(self.feeds.len()), self.era());
+            self.register.relist(feed as u8, copies(self.feeds.len()), self.era());
             self.outbox.relist(feed as u8);
             self.audited.clear();
         }
@@ -49,10 +49,10 @@ impl Inbox {
                     self.feeds[feed].wanted.push_back(tip)
                 }
                 Key::Fragment { .. } => {}
-                Key::Mark(mark) => self.ledger.add(Name::Mark(mark), era),
-                Key::Parcel { slot, .. } => {
-                    self.ledger.add(Name::Slot(slot, feed as u8), era);
-                    self.outbox.listed(slot, key);
+                Key::Mark(mark) => self.register.add(Name::Mark(mark), era),
+                Key::Parcel { niche, .. } => {
+                    self.register.add(Name::Niche(niche, feed as u8), era);
+                    self.outbox.listed(niche, key);
                 }
             }
         }
@@ -60,7 +60,7 @@ impl Inbox {
         self.feeds[feed].take_listing(listing, self.caught_up, &self.config.network.params, now);
         if papers.is_some_and(|papers| self.publisher.hear(papers, &mut self.config)) {
             self.events.push(Event::KeysChanged);
-            if self.ledger.reopen(self.era()) {
+            if self.register.reopen(self.era()) {
                 self.feeds.iter_mut().for_each(|feed| feed.rewind(now));
             }
         }
@@ -86,17 +86,17 @@ impl Inbox {
     fn take_tip(&mut self, id: MessageId, sealed: &[u8]) {
         let config = &self.config;
         let (network, mailbox) = (config.network.id(), config.mailbox);
-        let marked = |mark| self.ledger.has(Name::Mark(config.keys.mark(mark, id)));
+        let marked = |mark| self.register.has(Name::Mark(config.keys.mark(mark, id)));
         // A tip expires here a little before its mark does on any replica.
         let soon = Era::of(&config.network.params, self.confirmed.round() + SLICE_ROUNDS);
         let Some((tip, asked)) = config.keys.open(&network, mailbox, sealed) else {
             self.status.tips_unreadable += 1;
-            return self.ledger.add(Name::Shut(id), self.era());
+            return self.register.add(Name::Shut(id), self.era());
         };
         let expired = tip.written.has_expired(soon);
         self.status.tips_unreadable += u64::from(expired);
         if expired || marked(Mark::Deleted) {
-            return self.ledger.add(Name::Taken(id), self.era());
+            return self.register.add(Name::Taken(id), self.era());
         }
         let (fresh, worked) = (!marked(Mark::Shown), tip.work_bits(&network, mailbox) >= asked);
         let Tip { thread, written, number, seen, text, .. } = tip;
@@ -169,9 +169,9 @@ impl Inbox {
             self.caught_up =
                 listed == self.feeds.len() || waited >= self.config.network.params.round();
 
-            for (tip, era) in self.ledger.taken().filter(|_| self.caught_up) {
+            for (tip, era) in self.register.taken().filter(|_| self.caught_up) {
                 let mark = self.config.keys.mark(Mark::Shown, tip);
-                if !self.ledger.has(Name::Mark(mark)) && !era.has_expired(self.era()) {
+                if !self.register.has(Name::Mark(mark)) && !era.has_expired(self.era()) {
                     self.outbox.mark(mark, era);
                 }
             }
@@ -186,7 +186,7 @@ impl Inbox {
             (0..).zip(&self.feeds).filter(|(_, feed)| feed.listed && feed.is_up(params, now));
         let whole: Vec<u8> = whole.map(|(place, _)| place).collect();
         if whole != self.audited && whole.len() >= copies(self.feeds.len()) {
-            self.lost = self.ledger.lost(&whole, self.era());
+            self.lost = self.register.lost(&whole, self.era());
             self.audited = whole;
             if !self.lost.is_empty() {
                 self.events.push(Event::LettersLost);
@@ -199,7 +199,7 @@ impl Inbox {
         if self.unshown.0.is_empty() && !self.post_due {
             let cursors = self.feeds.iter().map(|feed| (feed.replica, feed.fetched)).collect();
             let result =
-                self.ledger.save(io.disk, cursors, &self.config.network.params, self.confirmed);
+                self.register.save(io.disk, cursors, &self.config.network.params, self.confirmed);
             let was_failing = std::mem::replace(&mut self.status.disk_failing, result.is_err());
             if let (false, Err(error)) = (was_failing, result) {
                 tracing::error!(%error, "the desk can't record how far it has read");
@@ -227,7 +227,7 @@ impl Inbox {
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             feed.fetch(
-                |tip| self.ledger.has_fetched(tip.name) || self.unshown.0.contains(&tip.name),
+                |tip| self.register.has_fetched(tip.name) || self.unshown.0.contains(&tip.name),
                 io,
             );
         }

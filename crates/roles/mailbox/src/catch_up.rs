@@ -8,8 +8,8 @@ use lanternwire_machine::{Io, NodeId, Steady};
 use lanternwire_protocol::{Digest, Params};
 use rand::Rng as _;
 
+use crate::depot::Depot;
 use crate::record::Key;
-use crate::shelf::Shelf;
 use crate::talk::{Cursor, Listing, MAX_WANTED, Talk};
 
 /// The rounds between passes.
@@ -78,10 +78,10 @@ impl CatchUp {
         self.due
     }
 
-    pub(crate) fn listed(&mut self, listing: Listing, shelf: &Shelf, now: Steady) {
+    pub(crate) fn listed(&mut self, listing: Listing, depot: &Depot, now: Steady) {
         if listing.id == self.asked && self.page.is_none() {
             let missing =
-                listing.rows.into_iter().map(|(key, _)| key).filter(|key| !shelf.holds(key));
+                listing.rows.into_iter().map(|(key, _)| key).filter(|key| !depot.holds(key));
             self.page = Some(Page {
                 missing: missing.collect(),
                 next: listing.next,
@@ -101,12 +101,12 @@ impl CatchUp {
         &mut self,
         (id, answered): (u64, u32),
         params: &Params,
-        shelf: &Shelf,
+        depot: &Depot,
         now: Steady,
     ) {
         let Some(page) = self.page.as_mut().filter(|_| id == self.asked) else { return };
         page.missing.drain(..page.missing.len().min(answered.max(1) as usize));
-        page.missing.retain(|key| !shelf.holds(key));
+        page.missing.retain(|key| !depot.holds(key));
         (self.asked, self.due, self.heard) = (0, now, now);
         if let Some(page) = self.page.take_if(|page| page.missing.is_empty()) {
             self.copied = page.next;

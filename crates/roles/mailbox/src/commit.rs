@@ -20,14 +20,14 @@ pub(crate) struct Commits {
 /// The slices that were opened together, and share one write.
 struct Commit {
     put: Bytes,
-    owed: Vec<Owed>,
+    owed: Vec<Withheld>,
     synced: BTreeSet<NodeId>,
     began: Steady,
     sent: Steady,
 }
 
 #[derive(Clone)]
-pub(crate) struct Owed {
+pub(crate) struct Withheld {
     pub(crate) to: NodeId,
     pub(crate) slice: SliceId,
     pub(crate) delivery: Bytes,
@@ -45,14 +45,14 @@ impl Commits {
         self.open.values().map(bytes).sum::<usize>() > MAX_WAITING
     }
 
-    pub(crate) fn begin(&mut self, id: u64, put: Bytes, owed: Vec<Owed>, io: &mut Io) {
+    pub(crate) fn begin(&mut self, id: u64, put: Bytes, owed: Vec<Withheld>, io: &mut Io) {
         self.peers.iter().for_each(|peer| io.send(*peer, put.clone()));
         let (began, synced) = (io.now.steady, BTreeSet::new());
         self.open.insert(id, Commit { put, owed, synced, began, sent: began });
     }
 
     /// Sends a delivery that was signed earlier, or has it wait with its commit if that is open.
-    pub(crate) fn repeat(&mut self, again: Owed, io: &mut Io) {
+    pub(crate) fn repeat(&mut self, again: Withheld, io: &mut Io) {
         let holds = |commit: &&mut Commit| commit.owed.iter().any(|owed| owed.slice == again.slice);
         match self.open.values_mut().find(holds) {
             None => io.send(again.to, again.delivery),

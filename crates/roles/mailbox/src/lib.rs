@@ -12,12 +12,12 @@ pub mod backlog;
 mod catch_up;
 mod commit;
 pub mod dated;
+mod depot;
 pub mod intake;
 pub mod papers;
 mod private;
 mod receipts;
 pub mod record;
-mod shelf;
 mod slices;
 mod status;
 mod tags;
@@ -39,11 +39,11 @@ use backlog::Backlog;
 use catch_up::CatchUp;
 use commit::Commits;
 use dated::DatedKeys;
+use depot::Depot;
 use intake::{Intake, SLICE_ROUNDS};
 use papers::Papers;
 use receipts::Receipts;
 use record::{Body, Key, Record};
-use shelf::Shelf;
 pub use status::Status;
 use talk::Talk;
 
@@ -76,7 +76,7 @@ struct Replica {
     keys_digest: Digest,
     papers: Papers,
     intake: Intake,
-    shelf: Shelf,
+    depot: Depot,
     receipts: Receipts,
     commits: Commits,
     peers: Vec<CatchUp>,
@@ -222,7 +222,7 @@ impl Replica {
             keys_digest: Digest::default(),
             papers: Papers::load(io.disk),
             intake: Intake::new(identity.clone()),
-            shelf: Shelf::open(io.disk, io.rng.random())?,
+            depot: Depot::open(io.disk, io.rng.random())?,
             receipts: Receipts::open(io.disk, round)?,
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),
@@ -275,7 +275,7 @@ impl Replica {
         let (now, params) = (io.now.steady, self.params);
         self.keep_time(follower, io);
         self.flush(io);
-        if self.shelf.take_lost() {
+        if self.depot.take_lost() {
             self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
             self.caught_up = false;
         }
@@ -292,7 +292,7 @@ impl Replica {
         }
         let more = self.open_slices(follower, io);
         let writing = !self.write.waiting.is_empty();
-        if !writing || self.shelf.ring_is_full() {
+        if !writing || self.depot.ring_is_full() {
             self.keep_house(io);
         }
         // Returning before the write lets the copies leave, so the peers sync while this one does.
@@ -308,7 +308,7 @@ impl Replica {
         let marks = records.iter().filter(|record| matches!(record.body, Body::Mark(_)));
         let marks: Vec<Record> = marks.cloned().collect();
         records.extend(self.unwritten_marks.values().cloned());
-        let result = self.shelf.write(io.disk, records, len);
+        let result = self.depot.write(io.disk, records, len);
         if !note(&mut self.disk.write_failed, result) {
             let room = MAX_UNWRITTEN.saturating_sub(self.unwritten_marks.len());
             self.unwritten_marks
@@ -324,7 +324,7 @@ impl Replica {
                     self.peers[peer].stored(
                         (id, answered),
                         &self.params,
-                        &self.shelf,
+                        &self.depot,
                         io.now.steady,
                     );
                 }
@@ -336,26 +336,26 @@ impl Replica {
         let (round, confirmed) = (self.totals.round, self.confirmed);
         let era = Era::of(&self.params, confirmed.round());
         if self.expired.0 != Some(era)
-            && self.shelf.expire(io.disk, &self.params, confirmed).is_ok()
+            && self.depot.expire(io.disk, &self.params, confirmed).is_ok()
         {
             self.expired.0 = Some(era);
         }
         let oldest_period = period(confirmed.ago(SLICE_ROUNDS));
         if self.expired.1.replace(oldest_period) != Some(oldest_period) {
-            self.shelf.tags().advance(oldest_period);
+            self.depot.tags().advance(oldest_period);
         }
         let due = round.0.abs_diff(self.next_checkpoint.0) > CHECKPOINT_ROUNDS
             || round >= self.next_checkpoint;
-        if due || (self.shelf.ring_is_full() && !self.disk.checkpoint_failed) {
+        if due || (self.depot.ring_is_full() && !self.disk.checkpoint_failed) {
             self.next_checkpoint = round + CHECKPOINT_ROUNDS;
             self.keys.erase(confirmed);
             self.keys.save(io);
             self.save_papers(io);
             let tidied = self.receipts.tidy(io.disk, &self.params, confirmed);
-            let result = self.shelf.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
+            let result = self.depot.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
             // With nothing to store, it would otherwise never learn that there is room again.
             if note(&mut self.disk.checkpoint_failed, result) && self.disk.write_failed {
-                let probe = self.shelf.write(io.disk, Vec::new(), talk::room(&self.params));
+                let probe = self.depot.write(io.disk, Vec::new(), talk::room(&self.params));
                 note(&mut self.disk.write_failed, probe);
             }
         }

@@ -40,7 +40,7 @@ impl Replica {
                     let keys = Talk::Keys { dated: self.keys.all(), papers };
                     io.send(from, keys.encode(&params, 1));
                 }
-                let (mut rows, next, more) = self.shelf.list(after, peer.is_none());
+                let (mut rows, next, more) = self.depot.list(after, peer.is_none());
                 let unwritten = self.unwritten_marks.iter().filter(|_| peer.is_none());
                 rows.extend(unwritten.map(|(key, mark)| (*key, mark.era)));
                 let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
@@ -53,7 +53,7 @@ impl Replica {
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
             }
             (Some(Talk::Listing(listing)), Some(peer)) => {
-                self.peers[peer].listed(*listing, &self.shelf, io.now.steady)
+                self.peers[peer].listed(*listing, &self.depot, io.now.steady)
             }
             (Some(Talk::Fetch { id, wanted }), _) => {
                 // After a failed read it says nothing, and is asked again.
@@ -65,7 +65,7 @@ impl Replica {
                 if self.peers[peer].expects(id) =>
             {
                 if records.is_empty() {
-                    self.peers[peer].stored((id, answered), &params, &self.shelf, io.now.steady);
+                    self.peers[peer].stored((id, answered), &params, &self.depot, io.now.steady);
                 } else {
                     self.stage(records, private.len(), Waiter::Fetch { peer, id, answered });
                 }
@@ -101,13 +101,13 @@ impl Replica {
         let (mut records, mut bytes, mut answered) = (Vec::new(), 0, 0);
         for key in wanted.into_iter().take(MAX_WANTED) {
             let keys = match key {
-                Key::Fragment { tip, .. } if for_desk && self.shelf.holds(&key) => {
+                Key::Fragment { tip, .. } if for_desk && self.depot.holds(&key) => {
                     tip.fragments().collect()
                 }
                 _ => vec![key],
             };
             for key in keys {
-                let Some(record) = self.shelf.read(io.disk, &key)? else { continue };
+                let Some(record) = self.depot.read(io.disk, &key)? else { continue };
                 bytes += borsh::object_length(&record).expect("records always encode");
                 records.push(record);
             }

@@ -17,7 +17,7 @@ pub enum Body {
     /// From a phone.
     Fragment(Fragment),
     /// From the desk, for a phone.
-    Parcel { slot: MessageId, parcel: Box<Parcel> },
+    Parcel { niche: MessageId, parcel: Box<Parcel> },
     /// From the desk, for its future self. Only the desk knows what it means.
     Mark(MessageId),
 }
@@ -28,7 +28,7 @@ pub enum Body {
 )]
 pub enum Key {
     Fragment { tip: TipKey, index: u16 },
-    Parcel { slot: MessageId, version: u32 },
+    Parcel { niche: MessageId, version: u32 },
     Mark(MessageId),
 }
 
@@ -48,9 +48,9 @@ impl Record {
                 tip: TipKey { name: *name, count: piece.count },
                 index: piece.index,
             },
-            Body::Parcel { slot, parcel } => {
+            Body::Parcel { niche, parcel } => {
                 let [.., a, b, c, d] = parcel.name.0;
-                Key::Parcel { slot: *slot, version: u32::from_le_bytes([a, b, c, d]) }
+                Key::Parcel { niche: *niche, version: u32::from_le_bytes([a, b, c, d]) }
             }
             Body::Mark(name) => Key::Mark(*name),
         }

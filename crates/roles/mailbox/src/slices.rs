@@ -8,9 +8,9 @@ use lanternwire_protocol::{BatchId, Params};
 use rand::Rng as _;
 
 use crate::backlog::Waiting;
-use crate::commit::Owed;
+use crate::commit::Withheld;
+use crate::depot::Depot;
 use crate::record::{Body, Record};
-use crate::shelf::Shelf;
 use crate::talk::Talk;
 use crate::{Replica, Waiter};
 
@@ -22,7 +22,7 @@ impl Replica {
     /// Answers a witness that asks what became of a batch's slice.
     pub(crate) fn produce(&mut self, to: NodeId, batch: BatchId, io: &mut Io) {
         for (slice, delivery) in self.intake.deliveries(batch) {
-            self.commits.repeat(Owed { to, slice: *slice, delivery: delivery.clone() }, io);
+            self.commits.repeat(Withheld { to, slice: *slice, delivery: delivery.clone() }, io);
         }
     }
 
@@ -46,7 +46,7 @@ impl Replica {
             let answer = |payload, io: &mut Io| match payload {
                 Payload::Tip(fragment) => {
                     let record = Record { era, body: Body::Fragment(fragment) };
-                    if self.shelf.len() >= MAX_RECORDS
+                    if self.depot.len() >= MAX_RECORDS
                         || !record.is_acceptable(&params, self.confirmed)
                     {
                         return Answer::Nothing;
@@ -56,7 +56,7 @@ impl Replica {
                     Answer::Stored
                 }
                 Payload::Poll(poll) => {
-                    parcel(&mut self.shelf, &params, period, &poll, io).unwrap_or(Answer::Nothing)
+                    parcel(&mut self.depot, &params, period, &poll, io).unwrap_or(Answer::Nothing)
                 }
                 Payload::Loop | Payload::Complaint(_) | Payload::WantFinding { .. } => {
                     Answer::Nothing
@@ -65,7 +65,7 @@ impl Replica {
             match self.intake.take((to, &slice), follower, &self.keys, io, answer) {
                 Ok(taken) => {
                     let list = if taken.packets == 0 { &mut repeats } else { &mut owed };
-                    list.push(Owed { to, slice: taken.id, delivery: taken.message });
+                    list.push(Withheld { to, slice: taken.id, delivery: taken.message });
                     self.totals.packets += taken.packets as u64;
                     if let Some(evidence) = self.receipts.keep(io.disk, slice.receipt) {
                         follower.tell_witnesses(&Message::Evidence(evidence), io);
@@ -81,7 +81,7 @@ impl Replica {
         opened >= most
     }
 
-    fn commit(&mut self, records: Vec<Record>, owed: Vec<Owed>, io: &mut Io) {
+    fn commit(&mut self, records: Vec<Record>, owed: Vec<Withheld>, io: &mut Io) {
         let batches = owed.iter().map(|one| (one.slice.0.strand(), one.slice.0.round));
         let opened = Talk::Opened(batches.collect()).encode(&self.params, 0);
         self.peers.iter().for_each(|one| io.send(one.peer, opened.clone()));
@@ -97,7 +97,7 @@ impl Replica {
 }
 
 fn parcel(
-    shelf: &mut Shelf,
+    depot: &mut Depot,
     params: &Params,
     period: u64,
     poll: &Poll,
@@ -105,8 +105,8 @@ fn parcel(
 ) -> Option<Answer> {
     let (which, key, index) = poll
         .wants()
-        .find_map(|(which, tag, index)| Some((which, shelf.tags().find(period, tag)?, index)))?;
-    let Body::Parcel { parcel, .. } = shelf.read(io.disk, &key).ok()??.body else { return None };
+        .find_map(|(which, tag, index)| Some((which, depot.tags().find(period, tag)?, index)))?;
+    let Body::Parcel { parcel, .. } = depot.read(io.disk, &key).ok()??.body else { return None };
     // A phone that was part way through another parcel may ask past the end of this one.
     let fragment = parcel.fragment(params, index).or_else(|| parcel.fragment(params, 0))?;
     Some(Answer::Parcel { which, fragment })

@@ -44,7 +44,7 @@ impl Tags {
     }
 }
 
-/// Of two parcels in one slot, every replica serves the same.
+/// Of two parcels in one niche, every replica serves the same.
 fn enter(index: &mut HashMap<Tag, Key>, period: u64, key: Key, ratchet: &TagRatchet) {
     if ratchet.period() <= period {
         let mut ratchet = ratchet.clone();

@@ -10,13 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Secret};
 use lanternwire_protocol::{Epoch, Network};
 
-use crate::sharing::{self, Commitment, SIGNATURE_LEN, Share};
+use crate::sharing::{self, PublicPolynomial, SIGNATURE_LEN, Share};
 
 /// The public part of the threshold key.
 #[derive(Clone, Debug)]
 pub struct Beacon {
     network: Digest,
-    keys: Commitment,
+    keys: PublicPolynomial,
 }
 
 /// One authority's secret share.
@@ -40,8 +40,8 @@ pub enum BadBeacon {
 
 impl Beacon {
     pub fn of(network: &Network) -> Result<Self, BadBeacon> {
-        let keys =
-            Commitment::from_bytes(&network.beacon, network.quorum()).ok_or(BadBeacon::Key)?;
+        let keys = PublicPolynomial::from_bytes(&network.beacon, network.quorum())
+            .ok_or(BadBeacon::Key)?;
         Ok(Self { network: network.id(), keys })
     }
 

@@ -23,7 +23,7 @@ pub struct Polynomial(Zeroizing<Vec<Scalar>>);
 
 /// The public key of each of a polynomial's coefficients. There is at least one.
 #[derive(Clone, Debug)]
-pub struct Commitment(Vec<G1Projective>);
+pub struct PublicPolynomial(Vec<G1Projective>);
 
 /// A polynomial's value at one seat, or a sum of such.
 pub struct Share(Zeroizing<Scalar>);
@@ -50,8 +50,8 @@ impl Polynomial {
         Share(Zeroizing::new(value))
     }
 
-    pub fn commitment(&self) -> Commitment {
-        Commitment(self.0.iter().map(|term| G1Projective::generator() * term).collect())
+    pub fn commitment(&self) -> PublicPolynomial {
+        PublicPolynomial(self.0.iter().map(|term| G1Projective::generator() * term).collect())
     }
 
     /// Shows that the dealer knows the constant term. `context` must name the dealer, or another
@@ -61,7 +61,7 @@ impl Polynomial {
     }
 }
 
-impl Commitment {
+impl PublicPolynomial {
     /// `None` unless it has exactly `quorum` keys: more would raise the threshold.
     pub fn from_bytes(bytes: &[u8], quorum: usize) -> Option<Self> {
         let (keys, rest) = bytes.as_chunks::<KEY_LEN>();

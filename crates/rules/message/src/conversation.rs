@@ -13,8 +13,8 @@ use rand::Rng as _;
 
 use crate::parcel::era_in;
 use crate::{
-    Answer, Assembly, BadText, Era, Letter, MAX_WORK_BITS, MessageId, Payload, Poll, SealedTip,
-    Seen, Slot, Tag, ThreadId, ThreadKey, Tip, check_text,
+    Answer, Assembly, BadText, Era, Letter, MAX_WORK_BITS, MessageId, Niche, Payload, Poll,
+    SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,7 @@ pub struct Conversation {
     /// The work's solution, or how far the search has come.
     nonce: u64,
     tips: u32,
-    /// The next slot's number, for each era that has yielded a parcel.
+    /// The next niche's number, for each era that has yielded a parcel.
     next: BTreeMap<Era, u32>,
     /// The parcel being fetched: its name and its pieces so far.
     partial: Option<(MessageId, Assembly)>,
@@ -113,8 +113,8 @@ impl Conversation {
         // A tag that repeated from one poll to the next would link them, so an era that hasn't
         // begun keeps its random tag.
         for era in (newest.saturating_sub(Era::LIFE - 1)..=newest).map(Era) {
-            let slot = Slot { era, number: self.next_in(era) };
-            tags[era.0 as usize % Poll::TAGS] = self.key.ratchet(params, slot, now).tag();
+            let niche = Niche { era, number: self.next_in(era) };
+            tags[era.0 as usize % Poll::TAGS] = self.key.ratchet(params, niche, now).tag();
         }
         // Cover asks for piece 0 of tag 0, so the rest of a parcel that has expired is not asked for.
         let (which, piece) = match &self.partial {
@@ -131,8 +131,8 @@ impl Conversation {
         // A parcel may be missing from one replica only, so its pieces are kept on any miss.
         let Answer::Parcel { fragment, .. } = answer else { return Polled::Nothing };
         let (name, era) = (fragment.name, era_in(fragment.name));
-        let slot = Slot { era, number: self.next_in(era) };
-        let Some(piece) = self.key.vouch(slot, fragment) else { return Polled::Nothing };
+        let niche = Niche { era, number: self.next_in(era) };
+        let Some(piece) = self.key.vouch(niche, fragment) else { return Polled::Nothing };
         let switched = self.partial.take_if(|(held, _)| *held != name).is_some();
         let (_, assembly) = self.partial.get_or_insert((name, Assembly::default()));
         let wanted = assembly.missing();
@@ -140,24 +140,25 @@ impl Conversation {
             Some(whole) => {
                 self.partial = None;
                 self.key
-                    .open(slot, name, &whole)
-                    .map_or(Polled::Nothing, |letter| self.accept(slot, letter))
+                    .open(niche, name, &whole)
+                    .map_or(Polled::Nothing, |letter| self.accept(niche, letter))
             }
             None if switched || assembly.missing() == wanted => Polled::Nothing,
             None => Polled::Piece,
         }
     }
 
-    fn accept(&mut self, slot: Slot, mut letter: Letter) -> Polled {
+    fn accept(&mut self, niche: Niche, mut letter: Letter) -> Polled {
         // A desk may post a reply again long after the first time, so memory outlasts a parcel.
-        let forgotten = |era: Era| era.plus(Era::LIFE).has_expired(slot.era);
-        if self.next.last_key_value().is_some_and(|(newest, _)| slot.era.has_expired(*newest)) {
+        let forgotten = |era: Era| era.plus(Era::LIFE).has_expired(niche.era);
+        if self.next.last_key_value().is_some_and(|(newest, _)| niche.era.has_expired(*newest)) {
             return Polled::Nothing;
         }
         self.next.retain(|era, _| !forgotten(*era));
         self.shown.retain(|_, era| !forgotten(*era));
-        self.next.insert(slot.era, slot.number.saturating_add(1));
-        letter.reply = letter.reply.filter(|reply| self.shown.insert(reply.id, slot.era).is_none());
+        self.next.insert(niche.era, niche.number.saturating_add(1));
+        letter.reply =
+            letter.reply.filter(|reply| self.shown.insert(reply.id, niche.era).is_none());
         self.last_reply = letter.reply.as_ref().map(|reply| reply.id).or(self.last_reply);
         Polled::Letter(letter)
     }

@@ -20,7 +20,7 @@ mod tip;
 pub use complaint::{Docket, Filing, Progress};
 pub use conversation::{Conversation, Polled};
 pub use era::Era;
-pub use parcel::{Letter, Parcel, Reply, Slot};
+pub use parcel::{Letter, Niche, Parcel, Reply};
 pub use payload::{Answer, Fragment, MessageId, Payload, Poll, unpad};
 pub use pieces::{Assembly, MAX_WHOLE, Piece};
 pub use tag::{PERIOD, Tag, TagRatchet, period};

@@ -1,6 +1,6 @@
 //! What a desk leaves for a source: read receipts and replies.
 //!
-//! A thread's parcels fill numbered slots, from 0 in each era. Each slot has a tag ratchet of its
+//! A thread's parcels fill numbered niches, from 0 in each era. Each niche has a tag ratchet of its
 //! own, so a mailbox can't tell that two parcels belong to one thread.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,7 +31,7 @@ pub struct Reply {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Slot {
+pub struct Niche {
     pub era: Era,
     pub number: u32,
 }
@@ -70,60 +70,60 @@ fn nonce(name: &MessageId) -> &[u8; 12] {
 }
 
 impl ThreadKey {
-    /// The desk's end. `now` is in the slot's era.
+    /// The desk's end. `now` is in the niche's era.
     pub fn seal(
         &self,
         params: &Params,
-        slot: Slot,
+        niche: Niche,
         letter: &Letter,
         now: Round,
         rng: &mut Rng,
     ) -> Parcel {
         let mut name = MessageId::random(rng);
-        name.0[..4].copy_from_slice(&(slot.era.0 as u32).to_le_bytes());
+        name.0[..4].copy_from_slice(&(niche.era.0 as u32).to_le_bytes());
         let room = Fragment::room_out(params) - CHECK_LEN;
         let plain = Zeroizing::new(pad(letter, aead::TAG_LEN, room));
-        let whole = aead::seal(&self.letter_key(), nonce(&name), &codec::bare(&slot), &plain);
-        let checked = |piece: Piece| [&self.check(slot, name, &piece)[..], &piece.bytes].concat();
+        let whole = aead::seal(&self.letter_key(), nonce(&name), &codec::bare(&niche), &plain);
+        let checked = |piece: Piece| [&self.check(niche, name, &piece)[..], &piece.bytes].concat();
         let sealed = Piece::cut(&whole, room).flat_map(checked).collect();
-        Parcel { name, ratchet: self.ratchet(params, slot, now), sealed }
+        Parcel { name, ratchet: self.ratchet(params, niche, now), sealed }
     }
 
-    /// A piece without its check, if the desk made it for this slot.
+    /// A piece without its check, if the desk made it for this niche.
     ///
     /// A phone polls again soon after a piece. If a mailbox could make one up, or replay an old
     /// one, it could keep a source polling in every slot and pick it out of its cohort.
     pub(crate) fn vouch(
         &self,
-        slot: Slot,
+        niche: Niche,
         Fragment { name, mut piece }: Fragment,
     ) -> Option<Piece> {
         let check: Vec<u8> = piece.bytes.drain(..CHECK_LEN.min(piece.bytes.len())).collect();
-        (check == self.check(slot, name, &piece)).then_some(piece)
+        (check == self.check(niche, name, &piece)).then_some(piece)
     }
 
-    fn check(&self, slot: Slot, name: MessageId, piece: &Piece) -> [u8; CHECK_LEN] {
-        let parts: [&[u8]; 2] = [&self.0.0, &codec::bare(&(slot, name, piece))];
+    fn check(&self, niche: Niche, name: MessageId, piece: &Piece) -> [u8; CHECK_LEN] {
+        let parts: [&[u8]; 2] = [&self.0.0, &codec::bare(&(niche, name, piece))];
         *Digest::of("lanternwire/1/piece-check", &parts).0.first_chunk().expect("8 of 32")
     }
 
-    pub(crate) fn open(&self, slot: Slot, name: MessageId, whole: &[u8]) -> Option<Letter> {
+    pub(crate) fn open(&self, niche: Niche, name: MessageId, whole: &[u8]) -> Option<Letter> {
         unpad(&Zeroizing::new(aead::open(
             &self.letter_key(),
             nonce(&name),
-            &codec::bare(&slot),
+            &codec::bare(&niche),
             whole,
         )?))
     }
 
-    /// The name under which mailboxes list a slot, so that a restored desk sees which are taken.
-    pub fn slot_name(&self, slot: Slot) -> MessageId {
-        MessageId(short("lanternwire/1/slot-name", &[&self.0.0, &codec::bare(&slot)]))
+    /// The name under which mailboxes list a niche, so that a restored desk sees which are taken.
+    pub fn niche_name(&self, niche: Niche) -> MessageId {
+        MessageId(short("lanternwire/1/slot-name", &[&self.0.0, &codec::bare(&niche)]))
     }
 
-    pub(crate) fn ratchet(&self, params: &Params, slot: Slot, now: Round) -> TagRatchet {
-        let seed = Digest::of("lanternwire/1/slot-seed", &[&self.0.0, &codec::bare(&slot)]);
-        let mut ratchet = TagRatchet::new(seed, period(slot.era.start(params)));
+    pub(crate) fn ratchet(&self, params: &Params, niche: Niche, now: Round) -> TagRatchet {
+        let seed = Digest::of("lanternwire/1/slot-seed", &[&self.0.0, &codec::bare(&niche)]);
+        let mut ratchet = TagRatchet::new(seed, period(niche.era.start(params)));
         ratchet.advance(period(now));
         ratchet
     }

@@ -46,8 +46,8 @@ impl Pair {
     }
 
     fn parcel(&mut self, thread: &ThreadKey, letter: &Letter) -> Parcel {
-        let slot = Slot { era: Era::of(&self.params, NOW), number: 0 };
-        thread.seal(&self.params, slot, letter, NOW, &mut self.rng)
+        let niche = Niche { era: Era::of(&self.params, NOW), number: 0 };
+        thread.seal(&self.params, niche, letter, NOW, &mut self.rng)
     }
 
     fn tags(&mut self, now: Round) -> [Tag; Poll::TAGS] {

@@ -34,7 +34,7 @@ crate::hex32::hex32! {
 
 /// The sender's side of an exchange.
 #[derive(Clone, Default)]
-pub struct Offer {
+pub struct Ephemeral {
     /// The ephemeral public value.
     pub public: MixKey,
     pub shared: Secret,
@@ -79,7 +79,7 @@ impl MixSecret {
     }
 }
 
-impl Offer {
+impl Ephemeral {
     /// Always by the library.
     pub fn new(ephemeral: &Secret, recipient: &MixKey) -> Self {
         let ephemeral = MixSecret::from_bytes(ephemeral.0);

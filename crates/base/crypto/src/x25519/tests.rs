@@ -5,7 +5,7 @@ use rand::{Rng as _, SeedableRng};
 use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 
 use super::Engine;
-use crate::{MixKey, MixSecret, Offer, Rng, Secret};
+use crate::{Ephemeral, MixKey, MixSecret, Rng, Secret};
 
 /// Small numbers, numbers on both sides of p, the points of order 8, and runs of ones that fill
 /// limbs; each with the unused top bit clear and set.
@@ -47,11 +47,11 @@ fn check(secret: [u8; 32], peers: &[MixKey]) {
 
 fn check_offers(pairs: &[(&Secret, MixKey)]) {
     let batched = Engine::all().map(|engine| engine.offer_all(pairs));
-    let ways: Vec<_> = batched.chain([Offer::all(pairs)]).collect();
+    let ways: Vec<_> = batched.chain([Ephemeral::all(pairs)]).collect();
     assert!(ways.iter().all(|offers| offers.len() == pairs.len()));
     for (index, (secret, recipient)) in pairs.iter().enumerate() {
         let expected = [X25519_BASEPOINT_BYTES, recipient.0].map(|point| x25519(secret.0, point));
-        for Offer { public, shared } in ways.iter().map(|offers| &offers[index]) {
+        for Ephemeral { public, shared } in ways.iter().map(|offers| &offers[index]) {
             assert_eq!([public.0, shared.0], expected, "with {recipient}");
         }
     }

@@ -16,7 +16,7 @@ use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
 
 use crate::build::{due, notice_rounds, wants_repair};
 use crate::clerk::{Clerk, tick};
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Bits, Item, Ledger};
 
 /// Rounds in which a witness hears from every relay that is up.
@@ -84,7 +84,7 @@ impl Reporting {
 
     pub fn hear(&mut self, clerk: &Clerk, live: &Bits, now: Now) {
         let members = clerk.ledger.record().members.iter().enumerate();
-        let offered = |relay| clerk.pool.get(&Slot::Descriptor(relay)).is_some();
+        let offered = |relay| clerk.pool.get(&Subject::Descriptor(relay)).is_some();
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
         self.live = live.iter().map(|(_, member)| member.id).collect();
         let operators = live.iter().map(|(_, one)| clerk.ledger.rulebook.name(&one.operator));

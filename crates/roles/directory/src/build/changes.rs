@@ -7,33 +7,33 @@ use lanternwire_protocol::{
 };
 
 use crate::change::admission_digest;
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Checked, Item, Ledger, Membership, Record};
 
 pub(super) fn apply(
     ledger: &Ledger,
     checked: &Checked,
-    items: &[(Slot, &Item)],
+    items: &[(Subject, &Item)],
     directory: &mut Directory,
     record: &mut Record,
 ) {
     let mut changes = BTreeMap::new();
-    for (slot, item) in items {
+    for (subject, item) in items {
         if let Item::Change(change) = item {
-            changes.entry(*slot).or_insert(change);
+            changes.entry(*subject).or_insert(change);
         }
     }
     let mut seats = Vec::new();
-    for (slot, change) in changes {
-        match (change, slot) {
-            (Change::Relay { invitations, redemption }, Slot::Ticket(ticket)) => {
+    for (subject, change) in changes {
+        match (change, subject) {
+            (Change::Relay { invitations, redemption }, Subject::Ticket(ticket)) => {
                 let operator = invitations[0].body.operator.clone();
                 enrol(record, Member { id: redemption.body.relay, operator }, ticket);
             }
             (Change::Newsroom(admissions), _) => {
                 admit(ledger, directory, record, &admissions[0].body)
             }
-            (Change::Seat(seat), Slot::Seat(at)) => seats.push((at, seat)),
+            (Change::Seat(seat), Subject::Seat(at)) => seats.push((at, seat)),
             _ => unreachable!("a change fills a slot of its own kind"),
         }
     }

@@ -10,7 +10,7 @@ use lanternwire_protocol::{Epoch, NodeId, Standing};
 
 use super::Grounds;
 use super::sanctions::{LONGEST, suspend};
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Conduct, Item, Ledger, Offence, Record};
 
 pub(crate) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
@@ -53,8 +53,8 @@ pub(crate) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
 /// For each relay, the seats that newly find it late.
 fn lateness(grounds: &Grounds) -> BTreeMap<NodeId, BTreeMap<u8, Epoch>> {
     let mut all: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
-    for (slot, item) in &grounds.items {
-        if let (Slot::Late { relay, seat }, Item::Late(late)) = (*slot, item) {
+    for (subject, item) in &grounds.items {
+        if let (Subject::Late { relay, seat }, Item::Late(late)) = (*subject, item) {
             all.entry(relay).or_default().entry(seat).or_insert(late.body.batch.epoch);
         }
     }
@@ -68,13 +68,13 @@ fn offences(ledger: &Ledger, grounds: &Grounds, is_repair: bool) -> BTreeMap<Nod
     let absent = placed.filter(|relay| !grounds.live.contains_key(&relay.id));
     let mut found: BTreeSet<_> = absent.map(|relay| (relay.id, Offence::Absence)).collect();
     let mut accusers: BTreeMap<_, BTreeSet<NodeId>> = BTreeMap::new();
-    for (slot, item) in grounds.unvoided(ledger) {
-        match (*slot, item) {
-            (Slot::Doubled { relay, .. }, _) => _ = found.insert((relay, Offence::Doubled)),
-            (Slot::Lapse(relay), Item::Lapse(lapse)) => {
+    for (subject, item) in grounds.unvoided(ledger) {
+        match (*subject, item) {
+            (Subject::Doubled { relay, .. }, _) => _ = found.insert((relay, Offence::Doubled)),
+            (Subject::Lapse(relay), Item::Lapse(lapse)) => {
                 found.extend(lapse.offence().map(|offence| (relay, offence)));
             }
-            (Slot::Silence { relay, term, accuser }, _) => {
+            (Subject::Silence { relay, term, accuser }, _) => {
                 let snub = matches!(item, Item::Snub(_)).then_some(Offence::Snub);
                 for offence in snub.into_iter().chain([Offence::Silence]) {
                     accusers.entry((relay, term, offence)).or_default().insert(accuser);

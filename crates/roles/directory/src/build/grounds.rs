@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use lanternwire_protocol::{Descriptor, NodeId, Round};
 
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Basis, Item, Ledger};
 
 pub(crate) struct Grounds<'a> {
     /// When the reports were made.
     pub round: Round,
     /// Those that count by then.
-    pub items: Vec<(Slot, &'a Item)>,
+    pub items: Vec<(Subject, &'a Item)>,
     /// The relays that enough reports list, each with the newest of its descriptors.
     pub live: BTreeMap<NodeId, &'a Descriptor>,
 }
@@ -40,13 +40,13 @@ impl<'a> Grounds<'a> {
         round: Round,
     ) -> Self {
         let due = items.iter().filter(|item| ledger.rulebook.is_due(item, round));
-        let items = due.filter_map(|item| Some((ledger.slot(item)?, item))).collect();
+        let items = due.filter_map(|item| Some((ledger.subject(item)?, item))).collect();
         Self { round, items, live }
     }
 
     /// The items, less the reports of silence that another of them voids.
-    pub fn unvoided(&self, ledger: &Ledger) -> impl Iterator<Item = &(Slot, &'a Item)> {
-        let answers: Vec<_> = self.items.iter().filter(|(slot, _)| slot.may_void()).collect();
+    pub fn unvoided(&self, ledger: &Ledger) -> impl Iterator<Item = &(Subject, &'a Item)> {
+        let answers: Vec<_> = self.items.iter().filter(|(subject, _)| subject.may_void()).collect();
         self.items.iter().filter(move |(_, item)| {
             let is_void = |silence| answers.iter().any(|(_, answer)| ledger.voids(answer, silence));
             !item.silence().is_some_and(is_void)

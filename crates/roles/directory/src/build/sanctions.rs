@@ -10,7 +10,7 @@ use lanternwire_evidence::judge;
 use lanternwire_protocol::{Descriptor, Epoch, Evidence, HOPS, NodeId, Standing};
 
 use super::Grounds;
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::{Cut, Expulsion, Item, Ledger, Membership, Record, Term};
 
 /// The longest suspension, and the service for which one strike is forgiven, in terms.
@@ -29,7 +29,7 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
     record.cuts.retain(|cut| record.term.draws(cut.epoch, epoch) <= ledger.rulebook.cut_draws(cut));
 }
 
-fn expel(ledger: &Ledger, items: &[(Slot, &Item)], record: &mut Record) {
+fn expel(ledger: &Ledger, items: &[(Subject, &Item)], record: &mut Record) {
     for (_, item) in items {
         if let Item::Evidence(Evidence::Proof(proof)) = item
             && let Ok(conviction) = judge(ledger.network().id(), proof)
@@ -68,12 +68,12 @@ fn cap(members: &mut [Membership], live: &BTreeMap<NodeId, &Descriptor>) {
     suspended.into_iter().skip(most).for_each(|one| one.standing = Standing::Good);
 }
 
-fn cuts(standing: &[Cut], items: &[(Slot, &Item)], term: &Term) -> Vec<Cut> {
+fn cuts(standing: &[Cut], items: &[(Subject, &Item)], term: &Term) -> Vec<Cut> {
     let links = term.drawn.iter().flat_map(|cascade| cascade.windows(2));
     let links: BTreeSet<_> = links.map(|pair| Cut::ends(pair[0], pair[1])).collect();
     let mut cuts: BTreeMap<_, _> = standing.iter().map(|cut| (cut.ends, *cut)).collect();
-    for (slot, _) in items {
-        if let Slot::Cut { ends, epoch } = *slot {
+    for (subject, _) in items {
+        if let Subject::Cut { ends, epoch } = *subject {
             let cut = cuts.entry(ends).or_insert(Cut { ends, epoch, drawn: false });
             cut.epoch = epoch.max(cut.epoch);
             cut.drawn |= !term.is_repair(epoch) || links.contains(&ends);

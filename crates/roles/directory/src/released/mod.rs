@@ -14,7 +14,7 @@ use lanternwire_protocol::{
 pub use repair::Refill;
 
 use crate::build::{Grounds, LONGEST, suspend};
-use crate::item::Slot;
+use crate::item::Subject;
 use crate::rulebook::Rulebook;
 use crate::{Candidate, Cut, Item, Ledger, Record};
 
@@ -88,10 +88,10 @@ impl Rulebook for Released {
 fn offences(ledger: &Ledger, grounds: &Grounds) -> BTreeMap<NodeId, Epoch> {
     let mut offences = BTreeSet::new();
     let mut accusers: BTreeMap<_, (BTreeSet<NodeId>, Epoch)> = BTreeMap::new();
-    for (slot, item) in grounds.unvoided(ledger) {
-        match (*slot, item.silence()) {
-            (Slot::Doubled { relay, epoch }, _) => drop(offences.insert((relay, epoch))),
-            (Slot::Silence { relay, term, accuser }, Some(silence)) => {
+    for (subject, item) in grounds.unvoided(ledger) {
+        match (*subject, item.silence()) {
+            (Subject::Doubled { relay, epoch }, _) => drop(offences.insert((relay, epoch))),
+            (Subject::Silence { relay, term, accuser }, Some(silence)) => {
                 let (seats, last) = accusers.entry((relay, term)).or_default();
                 seats.insert(accuser);
                 *last = silence.batch.epoch.max(*last);

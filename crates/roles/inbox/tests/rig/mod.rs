@@ -43,7 +43,7 @@ pub struct StandIn {
     pub heard: Vec<Message>,
 }
 
-pub struct Offer {
+pub struct Handed {
     pub slice: Slice,
     sent: Vec<(usize, Sent)>,
 }
@@ -216,12 +216,12 @@ impl Rig {
         }
     }
 
-    pub fn slice(&mut self, payloads: &[Payload]) -> Offer {
+    pub fn slice(&mut self, payloads: &[Payload]) -> Handed {
         self.next_cascade = (self.next_cascade + 1) % CASCADES;
         self.slice_of(self.roster.batch(self.next_cascade, self.round()), payloads)
     }
 
-    pub fn slice_of(&mut self, batch: BatchId, payloads: &[Payload]) -> Offer {
+    pub fn slice_of(&mut self, batch: BatchId, payloads: &[Payload]) -> Handed {
         let key = self
             .keys()
             .key(MAILBOX, self.params.key_period(batch.round))
@@ -251,7 +251,7 @@ impl Rig {
             path: tree.path(0..sent.len()),
             packets: sent.iter().flat_map(|(_, one)| one.packet(HOPS)).collect(),
         };
-        Offer { slice, sent }
+        Handed { slice, sent }
     }
 
     /// The sealed answers, if a valid delivery comes within a round.

@@ -12,9 +12,9 @@ use lanternwire_protocol::{BatchId, Params, Receipt, Round, Signed, Verdict};
 use lanternwire_store::{Error, Journal, Position};
 
 const VERSION: u16 = 1;
-/// A shelf keeps this many full segments, and the one being written.
+/// A drawer keeps this many full segments, and the one being written.
 const SEGMENTS: u64 = 4;
-/// A segment ends at this size even if its rounds are not up, so a shelf stays under 160 MiB.
+/// A segment ends at this size even if its rounds are not up, so a drawer stays under 160 MiB.
 const SEGMENT_BYTES: u64 = 32 << 20;
 
 /// A batch's id, with a few bytes of its directory's digest in place of the two whole digests.
@@ -22,14 +22,14 @@ type Key = ([u8; 8], u16, Round);
 
 pub struct Verdicts {
     /// Nearly every batch has one of these. They are kept as long as relays keep lists.
-    returned: Shelf,
+    returned: Drawer,
     /// All the others, kept as long as signed statements.
-    failed: Shelf,
+    failed: Drawer,
     /// Whether the last verdict could not be written.
     pub is_failing: bool,
 }
 
-struct Shelf {
+struct Drawer {
     /// Each record has the round in which it was written.
     journal: Journal<(Round, Key, Verdict)>,
     index: BTreeMap<Key, Position>,
@@ -41,8 +41,8 @@ struct Shelf {
 impl Verdicts {
     pub fn open(params: &Params, disk: &mut dyn Disk) -> Result<Self, Error> {
         Ok(Self {
-            returned: Shelf::open("returned", params.list_rounds, disk)?,
-            failed: Shelf::open("failed", params.keep_rounds, disk)?,
+            returned: Drawer::open("returned", params.list_rounds, disk)?,
+            failed: Drawer::open("failed", params.keep_rounds, disk)?,
             is_failing: false,
         })
     }
@@ -56,12 +56,12 @@ impl Verdicts {
     }
 
     pub fn put(&mut self, batch: &BatchId, verdict: Verdict, now: Round, disk: &mut dyn Disk) {
-        let shelf = match verdict {
+        let drawer = match verdict {
             Verdict::Returned(_) if self.has_returned(batch) => return,
             Verdict::Returned(_) => &mut self.returned,
             _ => &mut self.failed,
         };
-        self.is_failing = shelf.put(key(batch), verdict, now, disk).is_err();
+        self.is_failing = drawer.put(key(batch), verdict, now, disk).is_err();
     }
 
     pub fn len(&self) -> usize {
@@ -87,7 +87,7 @@ fn key(batch: &BatchId) -> Key {
     (*batch.directory.0.first_chunk().expect("a digest is longer"), batch.strand(), batch.round)
 }
 
-impl Shelf {
+impl Drawer {
     fn open(name: &str, rounds: u64, disk: &mut dyn Disk) -> Result<Self, Error> {
         let (mut index, mut begun) = (BTreeMap::new(), None::<(u64, Round)>);
         let journal = Journal::open(disk, name, VERSION, |at, (round, key, _)| {

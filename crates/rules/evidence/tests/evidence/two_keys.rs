@@ -1,9 +1,9 @@
 //! AES-GCM lets a sender make one packet that opens under two keys. Suppose that the sender also
 //! knows a point on which a relay's batched arithmetic goes wrong.
 
-use lanternwire_crypto::hpke::{Context, Kem, Schedule, x25519_secret};
+use lanternwire_crypto::hpke::{Context, Kem, KeySchedule, x25519_secret};
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_crypto::{Offer, Secret};
+use lanternwire_crypto::{Ephemeral, Secret};
 use lanternwire_evidence::{BadClaim, judge};
 use lanternwire_protocol::packet::{Layer, LayerSecret, packet_digest, peel_revealed};
 use lanternwire_protocol::*;
@@ -38,9 +38,9 @@ fn collision(contexts: &[Context; 2]) -> u128 {
 pub fn framing(worked: &Worked, boot: BootId) -> Proof {
     let layer = Layer::of(&worked.chain.receipts()[0].body);
     let secret = LayerSecret(Secret([7; 32]));
-    let offer = Offer::new(&secret.0, &layer.mix_key);
+    let offer = Ephemeral::new(&secret.0, &layer.mix_key);
     let place = codec::bare(&(layer.batch, layer.hop, layer.mailboxes));
-    let schedule = Schedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &place].concat());
+    let schedule = KeySchedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &place].concat());
     let contexts = [offer.shared, Secret::default()]
         .map(|shared| schedule.context(&x25519_secret(&shared, &offer.public, &layer.mix_key)));
     let body = sealed(&contexts[0], collision(&contexts)).map(u128::to_le_bytes);

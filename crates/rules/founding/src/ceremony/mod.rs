@@ -19,7 +19,7 @@ use lanternwire_protocol::{
 use rand::SeedableRng;
 
 use crate::BeaconShare;
-use crate::sharing::{Commitment, Polynomial, SIGNATURE_LEN, Share};
+use crate::sharing::{Polynomial, PublicPolynomial, SIGNATURE_LEN, Share};
 
 lanternwire_protocol::statements! {
     Card => "ceremony-card",
@@ -195,9 +195,14 @@ impl Ceremony {
         Ok((Genesis { beacon: key.to_bytes(), ..self.draft() }, BeaconShare::new(seat, &share)))
     }
 
-    fn open(&self, deal: &Signed<Deal>, seat: u8, root: &Identity) -> Option<(Commitment, Share)> {
+    fn open(
+        &self,
+        deal: &Signed<Deal>,
+        seat: u8,
+        root: &Identity,
+    ) -> Option<(PublicPolynomial, Share)> {
         let Deal { commitment, shares, .. } = &deal.body;
-        let commitment = Commitment::from_bytes(commitment, self.draft().quorum())?;
+        let commitment = PublicPolynomial::from_bytes(commitment, self.draft().quorum())?;
         let info = self.sealing_info(deal.signer);
         let share = hpke::open(&sealing_secret(root), &info, shares.get(usize::from(seat))?)?;
         let share = Share::from_secret(&Secret(share.try_into().ok()?))?;

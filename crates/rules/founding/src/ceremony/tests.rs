@@ -121,7 +121,7 @@ fn four_founders_can_not_own_the_seeds_key() {
 fn a_proof_holds_for_its_own_dealer_only() {
     let (ceremony, roots, deals) = founders();
     let Deal { commitment, proof, .. } = &deals[0].body;
-    let commitment = Commitment::from_bytes(commitment, 6).unwrap();
+    let commitment = PublicPolynomial::from_bytes(commitment, 6).unwrap();
     let holds = |root: &Identity| commitment.is_proved(&ceremony.proof_context(root.id()), proof);
     assert!(holds(&roots[0]) && !holds(&roots[1]));
 }

@@ -10,8 +10,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{self, Context, Kem, Schedule};
-use lanternwire_crypto::{HYBRID_ENC_LEN, HybridSecret, MixKey, MixSecret, Offer, Secret};
+use lanternwire_crypto::hpke::{self, Context, Kem, KeySchedule};
+use lanternwire_crypto::{Ephemeral, HYBRID_ENC_LEN, HybridSecret, MixKey, MixSecret, Secret};
 
 use super::AnswerKey;
 use crate::{BatchId, Digest, Hop, MailboxId, Receipt, codec};
@@ -50,7 +50,7 @@ pub fn peel_all(layer: &Layer, secret: &MixSecret, packets: &[&[u8]]) -> Vec<Opt
 
 /// Peels as a judge does. `None` proves nothing: the secret may be another packet's.
 pub fn peel_revealed(layer: &Layer, secret: &LayerSecret, packet: &[u8]) -> Option<Peeled> {
-    let offer = Offer::new(&secret.0, &layer.mix_key);
+    let offer = Ephemeral::new(&secret.0, &layer.mix_key);
     if !packet.starts_with(&offer.public.0) {
         return None;
     }
@@ -76,7 +76,7 @@ pub fn open_all(
 }
 
 /// Version 1 of `peel`. It alone decides whether a relay may leave a packet out.
-fn peel(layer: &Layer, schedule: &Schedule, shared: &Secret, packet: &[u8]) -> Option<Peeled> {
+fn peel(layer: &Layer, schedule: &KeySchedule, shared: &Secret, packet: &[u8]) -> Option<Peeled> {
     let (ephemeral, sealed) = packet.split_first_chunk()?;
     // This tests the sender's point and not the shared secret. Otherwise a relay that published
     // a key of low order could drop everything, and no judge could peel what it dropped.
@@ -144,15 +144,15 @@ impl Layer {
     }
 
     /// The mix key is not in `info`, because the KEM binds it.
-    pub(super) fn schedule(&self) -> Schedule {
+    pub(super) fn schedule(&self) -> KeySchedule {
         let context = codec::bare(&(self.batch, self.hop, self.mailboxes));
-        Schedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &context].concat())
+        KeySchedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &context].concat())
     }
 }
 
-pub(super) fn mailbox_schedule(batch: &BatchId, mailbox: MailboxId) -> Schedule {
+pub(super) fn mailbox_schedule(batch: &BatchId, mailbox: MailboxId) -> KeySchedule {
     let context = codec::bare(&(batch, mailbox));
-    Schedule::new(Kem::XWing, &[&b"lanternwire/1/mailbox"[..], &context].concat())
+    KeySchedule::new(Kem::XWing, &[&b"lanternwire/1/mailbox"[..], &context].concat())
 }
 
 #[cfg(test)]
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn a_wrong_result_from_the_batch_loses_no_packet() {
         let secret = MixSecret::from_bytes([1; 32]);
-        let offer = Offer::new(&Secret([2; 32]), &secret.public());
+        let offer = Ephemeral::new(&Secret([2; 32]), &secret.public());
         let open = |shared: &Secret| (*shared == offer.shared).then_some(());
         assert!(retry(&secret, &offer.public, &Secret([3; 32]), open).is_some());
         assert!(retry(&secret, &secret.public(), &Secret([3; 32]), open).is_none());

@@ -1,7 +1,7 @@
 //! Whatever a sender or a tamperer makes, the judge peels nothing that an honest relay doesn't.
 
-use lanternwire_crypto::hpke::{Kem, Schedule, x25519_secret};
-use lanternwire_crypto::{MixKey, Offer, Secret};
+use lanternwire_crypto::hpke::{Kem, KeySchedule, x25519_secret};
+use lanternwire_crypto::{Ephemeral, MixKey, Secret};
 use lanternwire_protocol::packet::*;
 use lanternwire_protocol::{BatchId, Digest, HOPS, Hop, MailboxId, codec};
 
@@ -10,7 +10,7 @@ use crate::fixture::{Fixture, MAILBOX, MAILBOXES, rng};
 /// A layer from a sender who picks the ephemeral value and the shared secret freely.
 pub fn forge(layer: &Layer, ephemeral: MixKey, shared: &Secret, inner: &[u8]) -> Vec<u8> {
     let context = codec::bare(&(layer.batch, layer.hop, layer.mailboxes));
-    let schedule = Schedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &context].concat());
+    let schedule = KeySchedule::new(Kem::X25519, &[&b"lanternwire/1/layer"[..], &context].concat());
     let mut sealed = vec![0; inner.len() + 16];
     let kem_secret = x25519_secret(shared, &ephemeral, &layer.mix_key);
     schedule.context(&kem_secret).seal_into(&[], inner, &mut sealed);
@@ -94,7 +94,7 @@ fn the_exit_leaves_out_a_packet_for_an_unknown_mailbox() {
 fn no_choice_of_point_makes_the_judge_peel_what_the_relay_cannot() {
     let net = Fixture::new();
     let (layer, secret) = (net.layer(Hop::ENTRY), LayerSecret(Secret([5; 32])));
-    let offer = Offer::new(&secret.0, &layer.mix_key);
+    let offer = Ephemeral::new(&secret.0, &layer.mix_key);
     let mut top_bit = offer.public;
     top_bit.0[31] |= 0x80;
     let small = |u: u8| MixKey(std::array::from_fn(|i| if i == 0 { u } else { 0 }));

@@ -2,7 +2,7 @@
 //! After a deliberate change of format, `UPDATE_VECTORS=1` writes it anew.
 
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_crypto::{MixKey, Offer, Rng, Secret};
+use lanternwire_crypto::{Ephemeral, MixKey, Rng, Secret};
 use lanternwire_protocol::packet::*;
 use lanternwire_protocol::{Digest, HOPS, Hop, MailboxId, codec};
 use rand::{Rng as _, SeedableRng};
@@ -26,7 +26,7 @@ fn journey(net: &Fixture, sent: &Sent) -> Value {
     // A sender draws a seed, and from it the randomness of six layers and of ML-KEM.
     let mut coins = [[0; 32]; HOPS + 2];
     Rng::from_seed(rng().random()).fill(coins.as_flattened_mut());
-    let offer = Offer::new(&Secret(coins[HOPS]), &net.mailbox_key.curve());
+    let offer = Ephemeral::new(&Secret(coins[HOPS]), &net.mailbox_key.curve());
     let (enc, _) = net.mailbox_key.encapsulate(&Secret(coins[HOPS + 1]), &offer);
     assert!(sent.packet(HOPS)[2..].starts_with(&enc));
 

@@ -12,7 +12,7 @@ mod avx2;
 #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
 mod ifma;
 
-use super::{MixKey, Offer};
+use super::{Ephemeral, MixKey};
 use crate::Secret;
 
 type Pairs<'a> = [(&'a Secret, MixKey)];
@@ -23,7 +23,7 @@ pub struct Engine {
     /// The library is quicker for a smaller batch, since eight lanes cost as much as one.
     fewest: usize,
     agree_all: unsafe fn(&Secret, &[MixKey]) -> Vec<Secret>,
-    offer_all: unsafe fn(&Pairs) -> Vec<Offer>,
+    offer_all: unsafe fn(&Pairs) -> Vec<Ephemeral>,
 }
 
 #[expect(unsafe_code, reason = "calls code for processor features that were found at run time")]
@@ -48,7 +48,7 @@ impl Engine {
         unsafe { (self.agree_all)(secret, peers) }
     }
 
-    pub fn offer_all(self, pairs: &Pairs) -> Vec<Offer> {
+    pub fn offer_all(self, pairs: &Pairs) -> Vec<Ephemeral> {
         // SAFETY: `self` exists only where its features do.
         unsafe { (self.offer_all)(pairs) }
     }

@@ -3,8 +3,8 @@
 
 use std::collections::HashMap;
 
-use lanternwire_crypto::hpke::{self, Schedule};
-use lanternwire_crypto::{MixKey, Offer, Rng, Secret};
+use lanternwire_crypto::hpke::{self, KeySchedule};
+use lanternwire_crypto::{Ephemeral, MixKey, Rng, Secret};
 use rand::{Rng as _, SeedableRng};
 
 use super::Sent;
@@ -23,7 +23,7 @@ pub struct Onion {
 }
 
 /// Key schedules by what their `info` holds: batch, layer, and mailbox count or id.
-type Schedules = HashMap<(BatchId, usize, u16), Schedule>;
+type Schedules = HashMap<(BatchId, usize, u16), KeySchedule>;
 
 /// Makes each packet as it stands on its link. `bind` gives a relay layer's secret, from its
 /// randomness and the digest of the packet inside.
@@ -36,7 +36,7 @@ pub fn wrap_all<'a>(
     let schedules = &mut Schedules::default();
 
     let pairs = all.iter().map(|(sent, one)| (&one.ephemeral[HOPS], sent.mailbox_key.curve()));
-    let offers = Offer::all(&pairs.collect::<Vec<_>>());
+    let offers = Ephemeral::all(&pairs.collect::<Vec<_>>());
     for ((sent, onion), offer) in all.iter_mut().zip(&offers) {
         onion.seal_for_mailbox(sent, offer, schedules);
     }
@@ -48,7 +48,7 @@ pub fn wrap_all<'a>(
             onion.ephemeral[at] = bind(&onion.ephemeral[at], &inner).0;
         }
         let pairs = open.iter().map(|(sent, onion)| (&onion.ephemeral[at], sent.mix_keys[at]));
-        let offers = Offer::all(&pairs.collect::<Vec<_>>());
+        let offers = Ephemeral::all(&pairs.collect::<Vec<_>>());
         for ((sent, onion), offer) in open.into_iter().zip(&offers) {
             onion.seal_for_relay(sent, hop, offer, schedules);
         }
@@ -77,7 +77,7 @@ impl Onion {
         LayerSecret(self.ephemeral[hop.index()].clone())
     }
 
-    fn seal_for_mailbox(&mut self, sent: &Sent, offer: &Offer, schedules: &mut Schedules) {
+    fn seal_for_mailbox(&mut self, sent: &Sent, offer: &Ephemeral, schedules: &mut Schedules) {
         let (Sent { batch, mailbox, .. }, packet) = (sent, &mut self.packet);
         let (enc, kem_secret) = sent.mailbox_key.encapsulate(&self.mlkem, offer);
         let schedule = schedules.entry((*batch, HOPS, mailbox.0));
@@ -92,7 +92,13 @@ impl Onion {
         self.keys[HOPS] = AnswerKey::of(&context);
     }
 
-    fn seal_for_relay(&mut self, sent: &Sent, hop: Hop, offer: &Offer, schedules: &mut Schedules) {
+    fn seal_for_relay(
+        &mut self,
+        sent: &Sent,
+        hop: Hop,
+        offer: &Ephemeral,
+        schedules: &mut Schedules,
+    ) {
         let Sent { batch, mailboxes, .. } = *sent;
         let layer = Layer { batch, hop, mix_key: sent.mix_keys[hop.index()], mailboxes };
         let schedule = schedules.entry((batch, hop.index(), mailboxes));

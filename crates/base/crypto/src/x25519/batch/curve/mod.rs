@@ -15,7 +15,7 @@ use self::fraction::{Fraction, divide_all};
 use self::table::Table;
 use super::{Loose, Tight};
 use crate::x25519::number;
-use crate::{MixKey, Offer, Secret};
+use crate::{Ephemeral, MixKey, Secret};
 
 pub const LANES: usize = 8;
 
@@ -30,7 +30,7 @@ vectorised!(
         shared
     }
 
-    pub fn offer_all(pairs: &[(&Secret, MixKey)]) -> Vec<Offer> {
+    pub fn offer_all(pairs: &[(&Secret, MixKey)]) -> Vec<Ephemeral> {
         static BASE: OnceLock<Table> = OnceLock::new();
         let base = BASE.get_or_init(|| Table::new(&number(0, 9)).expect("9 is on the curve"));
 
@@ -64,11 +64,11 @@ vectorised!(
         }
         run(&rest, None);
 
-        let mut offers = vec![Offer::default(); pairs.len()];
+        let mut offers = vec![Ephemeral::default(); pairs.len()];
         for (group, results) in groups.iter().zip(finish(fractions).chunks(2 * LANES)) {
             for (lane, &index) in group.iter().enumerate() {
                 let (public, shared) = (MixKey(results[lane].0), results[LANES + lane].clone());
-                offers[index] = Offer { public, shared };
+                offers[index] = Ephemeral { public, shared };
             }
         }
         offers

@@ -15,7 +15,7 @@ use lanternwire_store::{Error, Journal};
 
 const FILE: &str = "ledger";
 
-pub(crate) struct Ledger {
+pub(crate) struct Register {
     journal: Journal<Entry>,
     names: BTreeMap<Name, Era>,
     /// How many of the names are [`Name::Shut`].
@@ -34,13 +34,13 @@ pub(crate) enum Name {
     Taken(MessageId),
     /// A mark that a replica has listed.
     Mark(MessageId),
-    /// A slot, and the place in the directory of a replica that has filled it.
-    Slot(MessageId, u8),
-    /// A slot that a phone may have read, so that no later letter can go in it.
+    /// A niche, and the place in the directory of a replica that has filled it.
+    Niche(MessageId, u8),
+    /// A niche that a phone may have read, so that no later letter can go in it.
     Filled(MessageId, Content),
     /// A tip that none of this desk's keys opens.
     Shut(MessageId),
-    /// Only in the journal: it cancels this replica's earlier [`Name::Slot`]s.
+    /// Only in the journal: it cancels this replica's earlier [`Name::Niche`]s.
     Relisting(u8),
     /// Only in the journal: it cancels every earlier [`Name::Shut`].
     Reopening,
@@ -60,12 +60,12 @@ struct Entry {
     cursors: BTreeMap<NodeId, Cursor>,
 }
 
-impl Ledger {
+impl Register {
     /// A damaged one is thrown away.
     pub(crate) fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
         match Self::read(disk) {
             Err(Error::Damaged { .. }) => Self::remove(disk).and_then(|()| Self::read(disk)),
-            ledger => ledger,
+            register => register,
         }
     }
 
@@ -112,33 +112,33 @@ impl Ledger {
         self.shut
     }
 
-    pub(crate) fn holders(&self, slot: MessageId) -> usize {
-        self.names.range(Name::Slot(slot, 0)..=Name::Slot(slot, u8::MAX)).count()
+    pub(crate) fn holders(&self, niche: MessageId) -> usize {
+        self.names.range(Name::Niche(niche, 0)..=Name::Niche(niche, u8::MAX)).count()
     }
 
-    /// All that a filled slot has held. A phone may get any one of its parcels.
-    pub(crate) fn contents(&self, slot: MessageId) -> impl Iterator<Item = Content> {
-        let all = Name::Filled(slot, Content::NoReply)..=Name::Filled(slot, Content::Unknown);
+    /// All that a filled niche has held. A phone may get any one of its parcels.
+    pub(crate) fn contents(&self, niche: MessageId) -> impl Iterator<Item = Content> {
+        let all = Name::Filled(niche, Content::NoReply)..=Name::Filled(niche, Content::Unknown);
         self.names.range(all).filter_map(|(name, _)| match name {
             Name::Filled(_, content) => Some(*content),
             _ => None,
         })
     }
 
-    /// Whether a slot is on `copies` replicas, or once was.
-    pub(crate) fn is_filled(&self, slot: MessageId, copies: usize) -> bool {
-        self.holders(slot) >= copies || self.contents(slot).next().is_some()
+    /// Whether a niche is on `copies` replicas, or once was.
+    pub(crate) fn is_filled(&self, niche: MessageId, copies: usize) -> bool {
+        self.holders(niche) >= copies || self.contents(niche).next().is_some()
     }
 
     /// Stops believing that a replica holds what it listed before.
     pub(crate) fn relist(&mut self, replica: u8, copies: usize, now: Era) {
         let listed = self.names.iter().filter_map(|(name, era)| match *name {
-            Name::Slot(slot, holder) if holder == replica => Some((slot, *era)),
+            Name::Niche(niche, holder) if holder == replica => Some((niche, *era)),
             _ => None,
         });
-        for (slot, era) in listed.collect::<Vec<_>>() {
-            if self.holders(slot) >= copies && self.contents(slot).next().is_none() {
-                self.add(Name::Filled(slot, Content::Unknown), era);
+        for (niche, era) in listed.collect::<Vec<_>>() {
+            if self.holders(niche) >= copies && self.contents(niche).next().is_none() {
+                self.add(Name::Filled(niche, Content::Unknown), era);
             }
         }
         self.cancel(Name::Relisting(replica), now);
@@ -155,14 +155,14 @@ impl Ledger {
         self.unsaved.names.push((by, now));
     }
 
-    /// The filled slots that none of these replicas holds.
+    /// The filled niches that none of these replicas holds.
     pub(crate) fn lost(&self, replicas: &[u8], now: Era) -> BTreeSet<MessageId> {
         let filled = self.names.iter().filter_map(|(name, era)| match name {
-            Name::Filled(slot, _) if !era.has_expired(now) => Some(*slot),
+            Name::Filled(niche, _) if !era.has_expired(now) => Some(*niche),
             _ => None,
         });
         filled
-            .filter(|slot| !replicas.iter().any(|one| self.has(Name::Slot(*slot, *one))))
+            .filter(|niche| !replicas.iter().any(|one| self.has(Name::Niche(*niche, *one))))
             .collect()
     }
 
@@ -215,7 +215,7 @@ impl Ledger {
 
 fn cancel(names: &mut BTreeMap<Name, Era>, by: Name) {
     names.retain(|name, _| match *name {
-        Name::Slot(_, replica) => by != Name::Relisting(replica),
+        Name::Niche(_, replica) => by != Name::Relisting(replica),
         Name::Shut(_) => by != Name::Reopening,
         _ => true,
     });

@@ -21,7 +21,7 @@ use crate::talk::{Cursor, MAX_ROWS};
 const RING_BYTES: u64 = 16 << 20;
 const SEGMENT_BYTES: u64 = 256 << 20;
 
-pub(crate) struct Shelf {
+pub(crate) struct Depot {
     recent: Journal<Block>,
     kept: Journal<Entry>,
     set: Set,
@@ -113,7 +113,7 @@ impl Set {
     }
 }
 
-impl Shelf {
+impl Depot {
     pub(crate) fn open(disk: &mut dyn Disk, run: u64) -> Result<Self, Error> {
         let (mut set, mut state) = (Set::default(), State::default());
         let (mut segments, mut fresh) = (BTreeMap::new(), Vec::new());
