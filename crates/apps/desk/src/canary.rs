@@ -5,7 +5,7 @@ use lanternwire_client::{Config, Mail, PhoneId, Phones};
 use lanternwire_crypto::{Digest, Identity, Secret};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::{Conversation, ThreadId};
-use lanternwire_protocol::{MailboxId, Network, Newsroom, Params, Round};
+use lanternwire_protocol::{MailboxId, Network, Newsroom, Params, Round, Schedule};
 use serde::Serialize;
 
 /// The hashes of work done in one step, so that the desk stays responsive.
@@ -120,7 +120,7 @@ impl Canary {
     }
 
     fn patience(&self) -> u64 {
-        PATIENCE_SLOTS * self.params.slot_rounds + 2 * Params::DELIVERY_ROUNDS
+        PATIENCE_SLOTS * self.params.slot_rounds + 2 * Schedule::DELIVERY_ROUNDS
     }
 }
 

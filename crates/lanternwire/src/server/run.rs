@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
-use lanternwire_protocol::{Epoch, Params, codec};
+use lanternwire_protocol::{Epoch, Params, Schedule, codec};
 use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 
@@ -17,7 +17,7 @@ use super::allowance::{Allowance, Spent};
 use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
-const DRAIN_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
+const DRAIN_ROUNDS: u64 = 2 * Schedule::DELIVERY_ROUNDS;
 
 pub fn run(home: &Home) -> Result<()> {
     let (network, identity) = (home.network.clone(), home.identity.clone());

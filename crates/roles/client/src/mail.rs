@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
 use lanternwire_message::{Answer, Conversation, Era, Polled, SealedTip};
-use lanternwire_protocol::{MailboxId, Params, Round};
+use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
 use rand::Rng as _;
 
 use crate::cargo::{Cargo, Purpose};
@@ -24,7 +24,7 @@ pub const PACE: f64 = 0.5;
 const DOUBLINGS: u8 = 6;
 
 /// Rounds after which a packet whose outcome was never heard, as after a crash, counts as lost.
-const FORGOTTEN: u64 = 5 * Params::DELIVERY_ROUNDS;
+const FORGOTTEN: u64 = 5 * Schedule::DELIVERY_ROUNDS;
 
 /// All that a phone must store to resume its conversations. It holds their keys, and no text.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

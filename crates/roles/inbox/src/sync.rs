@@ -2,11 +2,11 @@
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Duration, Io, Steady};
-use lanternwire_mailbox::intake::SLICE_ROUNDS;
 use lanternwire_mailbox::record::{Body, Key, Record};
 use lanternwire_mailbox::talk::{Listing, Talk, copies};
 use lanternwire_message::{Assembly, Era, Fragment, MessageId, Tip};
 use lanternwire_protocol::Round;
+use lanternwire_protocol::Schedule;
 
 use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;
@@ -88,7 +88,7 @@ impl Inbox {
         let (network, mailbox) = (config.network.id(), config.mailbox);
         let marked = |mark| self.register.has(Name::Mark(config.keys.mark(mark, id)));
         // A tip expires here a little before its mark does on any replica.
-        let soon = Era::of(&config.network.params, self.confirmed.round() + SLICE_ROUNDS);
+        let soon = Era::of(&config.network.params, self.confirmed.round() + Schedule::SLICE_ROUNDS);
         let Some((tip, asked)) = config.keys.open(&network, mailbox, sealed) else {
             self.status.tips_unreadable += 1;
             return self.register.add(Name::Shut(id), self.era());

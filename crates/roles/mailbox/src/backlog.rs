@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{BatchId, HOPS, Params, Round, Slice, bulk};
+use lanternwire_protocol::{BatchId, HOPS, Params, Round, Slice};
 
 use crate::intake::{is_timely, may_bring};
 
@@ -149,7 +149,7 @@ impl Waiting {
     /// How long its sender waits: an exit for a round, or a little longer for a large slice, and a
     /// witness for two.
     fn life(&self, params: &Params) -> Duration {
-        let work = bulk::transit(params, self.slice.packets.len()) / 3;
+        let work = params.schedule().slice_work(self.slice.packets.len());
         params.rounds(1 + u64::from(self.is_carried())) + work
     }
 

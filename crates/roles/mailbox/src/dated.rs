@@ -8,12 +8,11 @@ use lanternwire_crypto::{HybridSecret, Rng, Secret};
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{
-    Digest, Identity, MailboxId, MailboxKey, Network, NodeId, Params, Round, Signed, codec,
+    Digest, Identity, MailboxId, MailboxKey, Network, NodeId, Params, Round, Schedule, Signed,
+    codec,
 };
 use lanternwire_store::{Error, snapshot};
 use rand::Rng as _;
-
-use crate::intake::SLICE_ROUNDS;
 
 /// How many periods ahead a newsroom signs, and so how long its desk may stay away.
 pub const PERIODS_AHEAD: u64 = 60;
@@ -171,5 +170,5 @@ impl DatedKeys {
 }
 
 fn oldest_period(params: &Params, now: Confirmed) -> u64 {
-    params.key_period(now.ago(SLICE_ROUNDS))
+    params.key_period(now.ago(Schedule::SLICE_ROUNDS))
 }

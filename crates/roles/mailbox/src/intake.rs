@@ -12,15 +12,11 @@ use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::{self, Peeled};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Params, Roster, Round, Signed, Slice,
+    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Roster, Round, Schedule, Signed, Slice,
     codec,
 };
 
 use crate::dated::DatedKeys;
-
-/// How far a slice's round may be from the mailbox's. It is twice what any relay allows, because
-/// a late slice does no harm here, and a refused one costs a link.
-pub const SLICE_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
 
 /// The memory for deliveries that may be asked for again. Past it, the oldest are forgotten.
 const MAX_REMEMBERED: usize = 64 << 20;
@@ -114,7 +110,7 @@ impl Intake {
 
     fn remember(&mut self, id: SliceId, message: Bytes, now: Round) {
         while let Some(&oldest) = self.by_age.front()
-            && (oldest.0.round + SLICE_ROUNDS < now || self.remembered > MAX_REMEMBERED)
+            && (oldest.0.round + Schedule::SLICE_ROUNDS < now || self.remembered > MAX_REMEMBERED)
         {
             self.by_age.pop_front();
             self.forget(&oldest);
@@ -126,7 +122,7 @@ impl Intake {
 }
 
 pub(crate) fn is_timely(slice: Round, now: Round) -> bool {
-    slice.0.abs_diff(now.0) <= SLICE_ROUNDS
+    slice.0.abs_diff(now.0) <= Schedule::SLICE_ROUNDS
 }
 
 /// Returns the commitment to the slice's own digests. Cheap checks come first.

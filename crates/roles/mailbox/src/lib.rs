@@ -30,7 +30,7 @@ use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
 use lanternwire_message::{Era, period};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, codec,
+    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, Schedule, codec,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -40,7 +40,7 @@ use catch_up::CatchUp;
 use commit::Commits;
 use dated::DatedKeys;
 use depot::Depot;
-use intake::{Intake, SLICE_ROUNDS};
+use intake::Intake;
 use papers::Papers;
 use receipts::Receipts;
 use record::{Body, Key, Record};
@@ -286,7 +286,7 @@ impl Replica {
             wait = wait.min(peer.poll(&params, &self.keys_digest, io) - now);
         }
         for slice in
-            self.commits.retry(params.round() / 2, params.rounds(Params::DELIVERY_ROUNDS), io)
+            self.commits.retry(params.round() / 2, params.rounds(Schedule::DELIVERY_ROUNDS), io)
         {
             self.intake.forget(&slice);
         }
@@ -340,7 +340,7 @@ impl Replica {
         {
             self.expired.0 = Some(era);
         }
-        let oldest_period = period(confirmed.ago(SLICE_ROUNDS));
+        let oldest_period = period(confirmed.ago(Schedule::SLICE_ROUNDS));
         if self.expired.1.replace(oldest_period) != Some(oldest_period) {
             self.depot.tags().advance(oldest_period);
         }

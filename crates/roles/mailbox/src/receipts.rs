@@ -6,10 +6,8 @@ use std::collections::BTreeMap;
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::Disk;
-use lanternwire_protocol::{BatchId, Evidence, Params, Proof, Receipt, Round, Signed};
+use lanternwire_protocol::{BatchId, Evidence, Params, Proof, Receipt, Round, Schedule, Signed};
 use lanternwire_store::{Error, Journal};
-
-use crate::intake::SLICE_ROUNDS;
 
 pub(crate) struct Receipts {
     journal: Journal<Signed<Receipt>>,
@@ -25,7 +23,7 @@ impl Receipts {
         let journal = Journal::open(disk, "receipts", 1, |at, receipt: Signed<Receipt>| {
             let batch = receipt.body.batch;
             segments.entry(at.segment).or_insert(batch.round);
-            if batch.round + SLICE_ROUNDS >= now {
+            if batch.round + Schedule::SLICE_ROUNDS >= now {
                 live.insert(batch, (receipt, false));
             }
         })?;
@@ -65,7 +63,7 @@ impl Receipts {
         params: &Params,
         now: Confirmed,
     ) -> Result<(), Error> {
-        self.live.retain(|batch, _| batch.round >= now.ago(SLICE_ROUNDS));
+        self.live.retain(|batch, _| batch.round >= now.ago(Schedule::SLICE_ROUNDS));
         let old = self.segments.iter().rfind(|(_, first)| **first < now.ago(params.list_rounds));
         if let Some((&needed, _)) = old {
             self.segments.retain(|segment, _| *segment >= needed);

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Machine, Wall};
-use lanternwire_protocol::{HOPS, Params, Round};
+use lanternwire_protocol::{HOPS, Round, Schedule};
 use lanternwire_trial::{
     BadScenario, CUT_SHORT, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run,
     Scenario, Stage,
@@ -195,7 +195,7 @@ impl Simulation {
     pub fn finish(&mut self) -> Report {
         while self.step() {}
         // A relay may have started again in the run's last moment.
-        for _ in 0..Params::DELIVERY_ROUNDS {
+        for _ in 0..Schedule::DELIVERY_ROUNDS {
             if !self.tap.borrow().findings().is_empty() {
                 self.question_relays();
                 self.world.run_for(self.cast().plan.params.round());

@@ -7,7 +7,7 @@ mod network;
 use lanternwire_evidence::{Blame, Outcome, batch_of};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::{Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Params, Receipt, Signed, Trail, Verdict};
+use lanternwire_protocol::{BatchId, Evidence, Receipt, Schedule, Signed, Trail, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
@@ -154,7 +154,7 @@ fault = [
     assert!(!verdicts.is_empty());
     // A kill after a batch's tenth round can't be what lost it.
     for (batch, ends) in verdicts {
-        let limit = cast.start_of(batch.round + Params::DELIVERY_ROUNDS) - zero_ms;
+        let limit = cast.start_of(batch.round + Schedule::DELIVERY_ROUNDS) - zero_ms;
         let at_fault = |node| {
             !cast.plan.is_honest(node)
                 || cast.plan.faults_of(node).any(|one| one.start < Duration::from_millis(limit))

@@ -1,7 +1,7 @@
 //! Decides, from the record alone, when time 0 is and when a run has settled.
 
 use lanternwire_message::SealedTip;
-use lanternwire_protocol::{Epoch, HOPS, Params};
+use lanternwire_protocol::{Epoch, HOPS, Params, Schedule};
 
 use crate::{Backlog, Cast, Record, Role, Run};
 
@@ -9,14 +9,14 @@ use crate::{Backlog, Cast, Record, Role, Run};
 const LATE_START_ROUNDS: u64 = 1;
 
 /// The settling ends when nothing has moved for this many rounds, or after the longest.
-const PATIENCE_ROUNDS: u64 = 6 * Params::DELIVERY_ROUNDS;
-const LONGEST_SETTLING_ROUNDS: u64 = 40 * Params::DELIVERY_ROUNDS;
+const PATIENCE_ROUNDS: u64 = 6 * Schedule::DELIVERY_ROUNDS;
+const LONGEST_SETTLING_ROUNDS: u64 = 40 * Schedule::DELIVERY_ROUNDS;
 
 /// A cheat from the run's last moment may miss one document, and its proof a second.
 const MOST_DOCUMENTS_AWAITED: u64 = 3;
 
 /// Of a limit on settling, this many rounds are kept for the last packets to land, or half of it.
-const CLOSING_ROUNDS: u64 = 2 * Params::DELIVERY_ROUNDS;
+const CLOSING_ROUNDS: u64 = 2 * Schedule::DELIVERY_ROUNDS;
 
 /// How far a run has come. It only moves forward.
 #[derive(
@@ -116,7 +116,7 @@ impl Conductor {
 
     fn has_closed(&mut self, run: &Run, now_ms: u64) -> bool {
         let rounds = (now_ms - self.phase_began_ms) / run.cast.plan.params.round_ms;
-        let served = rounds >= Params::DELIVERY_ROUNDS || is_served_everywhere(run);
+        let served = rounds >= Schedule::DELIVERY_ROUNDS || is_served_everywhere(run);
         self.is_done(run, now_ms, |backlog| backlog.in_flight) && served
     }
 

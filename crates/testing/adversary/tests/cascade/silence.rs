@@ -8,8 +8,8 @@ use lanternwire_adversary::relay::Plan;
 use lanternwire_machine::{Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Placard, Reason, Says, Signed,
-    codec,
+    Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Placard, Reason, Says,
+    Schedule, Signed, codec,
 };
 use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_world::Fate;
@@ -132,7 +132,7 @@ fn a_batch_taken_in_its_last_moment_is_in_time_for_every_later_hop() {
     for (late, reason) in [(false, None), (true, Some(Reason::TooLate))] {
         let mut rig = Rig::new(1);
         let (first, sender) = (rig.round(), rig.at(1).into());
-        let deadline = ROUND * (params().last_round(first, 2).0 as u32 + 1);
+        let deadline = ROUND * (Schedule::last_round(first, 2).0 as u32 + 1);
         let arrives = if late { deadline + ROUND / 50 } else { deadline - ROUND / 50 };
         rig.meddle(move |passing, message| match message {
             Message::Batch(_) if passing.from == sender => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lanternwire_client::Ending;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{
-    Address, BatchId, Digest, Epoch, Network, Params, Roster, Round, Verdict,
+    Address, BatchId, Digest, Epoch, Network, Roster, Round, Schedule, Verdict,
 };
 
 use crate::fate::Fate;
@@ -49,7 +49,7 @@ impl Accounts {
         at: Round,
         record: &mut Record,
     ) -> Option<Arc<Sent>> {
-        let in_time = at < sent.batch.round + Params::DELIVERY_ROUNDS;
+        let in_time = at < sent.batch.round + Schedule::DELIVERY_ROUNDS;
         let why = match ending {
             Ending::Answered if in_time => {
                 record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
