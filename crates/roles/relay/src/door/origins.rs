@@ -25,11 +25,12 @@ struct Count {
 }
 
 impl Origins {
-    /// Counts a hello, and says whether its address may still send a packet.
+    /// Counts a hello, and says whether its address may still send a packet. A welcome holds
+    /// room, so it counts before its packet has come.
     pub fn greet(&mut self, origin: Origin) -> bool {
         let (limit, count) = (self.limit, self.count(origin));
         count.hellos = count.hellos.saturating_add(1);
-        limit.is_none_or(|limit| count.requests < limit)
+        limit.is_none_or(|limit| count.hellos <= limit && count.requests < limit)
     }
 
     /// Counts a request for the entry, and says whether its address may make it.
