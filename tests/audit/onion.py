@@ -76,7 +76,11 @@ class Layer:
         secret = extract(suite, shared, b"secret", b"")
         self.enc, self.cipher = enc, AESGCM(expand(suite, secret, b"key", context))
         self.nonce = expand(suite, secret, b"base_nonce", context, 12)
-        self.answer_key = expand(suite, expand(suite, secret, b"exp", context), b"sec", b"answer")
+        self.suite, self.exporter = suite, expand(suite, secret, b"exp", context)
+        self.answer_key = self.export(b"answer")
+
+    def export(self, label: bytes) -> bytes:
+        return expand(self.suite, self.exporter, b"sec", label)
 
     def wrap(self, inner: bytes) -> bytes:
         return self.enc + self.cipher.encrypt(self.nonce, inner, None)
@@ -101,11 +105,14 @@ def bound_secret(salt: bytes, inner_digest: bytes) -> bytes:
 
 
 def mailbox_layer(batch: bytes, mailbox: int, key: bytes) -> Layer:
+    return hybrid_layer(key, b"lanternwire/1/mailbox" + batch + struct.pack("<H", mailbox))
+
+
+def hybrid_layer(key: bytes, info: bytes) -> Layer:
     secret, curve_key = os.urandom(32), key[1184:]
     lattice, sealed = MLKEM768PublicKey.from_public_bytes(key[:1184]).encapsulate()
     point = exchange(secret, BASE_POINT)
     parts = lattice + exchange(secret, curve_key) + point + curve_key + b"\\.//^\\"
-    info = b"lanternwire/1/mailbox" + batch + struct.pack("<H", mailbox)
     return Layer(0x647A, sealed + point, hashlib.sha3_256(parts).digest(), info)
 
 

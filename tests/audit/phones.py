@@ -9,11 +9,12 @@ import random
 import struct
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from ipaddress import ip_address
 from typing import Any
 
+from .channel import LAST, Call
 from .claims import Batch, Network, directory_digest
 from .formats import BATCH, CERTIFIED, RESPONSE, Broken, Reader, Value, batch_id, decode, require
 from .onion import Loop, build
@@ -55,10 +56,6 @@ class Record:
     ended: float = 0
 
 
-def frame(request: bytes) -> bytes:
-    return struct.pack(">IIB", len(request) + 1, 0, 1) + request
-
-
 class Phones:
     def __init__(self, network: Network, per_batch: int) -> None:
         self.network, self.per_batch, self.record = network, per_batch, Record()
@@ -74,28 +71,24 @@ class Phones:
         to: Value,
         request: bytes,
         rounds: float = 2,
-        then: Callable[[bytes], bytes | None] | None = None,
+        then: Callable[[bytes], tuple[bytes, bytes] | None] | None = None,
     ) -> list[tuple[float, bytes]]:
         """The responses that come before the last one, a failure or the deadline.
 
-        `then` sees the first, and may give a second request for the same connection.
+        `then` sees the first, and may give a server's id and a second request to seal for it.
         """
         host, responses = to.peers.host.decode(), []
         require(ip_address(host).is_loopback, "the audit sends load only to loopback")
         with suppress(OSError, EOFError):
             async with asyncio.timeout(rounds * self.round_s):
-                reader, writer = await asyncio.open_connection(host, to.public_port)
-                try:
-                    writer.write(frame(request))
-                    tag = 0
-                    while not tag >> 31:
-                        length, tag = struct.unpack(">II", await reader.readexactly(8))
-                        body = await reader.readexactly(length)
+                ends = await asyncio.open_connection(host, to.public_port)
+                with closing(ends[1]):
+                    call = Call(self.network.id, ends, b"\x01" + request)
+                    while call.kind != LAST:
+                        body = await call.response()
                         responses.append((self.now(), body))
                         if then and len(responses) == 1 and (second := then(body)):
-                            writer.write(frame(second))
-                finally:
-                    writer.close()
+                            call.go_on(second[0], b"\x01" + second[1])
         return responses
 
     async def fetch(self, to: Value, request: bytes, kind: str) -> Any:
@@ -125,7 +118,7 @@ class Phones:
         relays = [relay.endpoint for relay in directory.cascades[cascade]]
         head, begun = struct.pack("<QQ", directory.epoch, round_), list[Try]()
 
-        def upload(welcome: bytes) -> bytes | None:
+        def upload(welcome: bytes) -> tuple[bytes, bytes] | None:
             kind, placard = decode(RESPONSE, welcome)
             if kind != "Placard" or placard.says[0] != "Open":
                 return None
@@ -133,7 +126,8 @@ class Phones:
             name = batch_id(directory, directory_digest(directory), cascade, round_, part)
             loop, packet = build(name, directory, cascade, key)
             begun.append(Try(loop, door))
-            return SUBMIT + head + struct.pack("<BI", part, len(packet)) + packet
+            request = SUBMIT + head + struct.pack("<BI", part, len(packet)) + packet
+            return directory.cascades[cascade][door].id, request
 
         door = random.randrange(len(relays))
         said = await self.call(relays[door], HELLO + head, ANSWER_ROUNDS, upload)

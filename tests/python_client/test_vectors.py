@@ -1,11 +1,12 @@
 """The Python client obeys every vector, and rejects what the vectors say must be rejected."""
 
+import asyncio
 import json
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from lanternwire_client import hpke, messages, packet, wire
+from lanternwire_client import channel, hpke, messages, packet, wire
 from lanternwire_client.codec import U16, Invalid, decode, decode_padded, encode
 from lanternwire_client.documents import read_genesis
 from lanternwire_client.merkle import Absence, Path, commit
@@ -19,7 +20,7 @@ from audit import formats
 from audit.claims import is_signed
 from support import ROOT
 
-PROSE = {"name", "why", "result", "text"}
+PROSE = {"name", "why", "result", "text", "messages"}
 
 
 def unhex(value):
@@ -233,3 +234,30 @@ def test_the_poll_matches_and_its_reply_is_read_once():
 def test_a_bad_payload_is_rejected(payload):
     with pytest.raises(Invalid):
         decode_padded(payload.ljust(MESSAGES["room_in"], b"\0"), messages.Payload)
+
+
+def test_both_ends_of_the_recorded_call_are_read():
+    vector = load("channel")
+    flights, said = vector["flights"], [text.encode() for text in vector["messages"]]
+
+    async def read(flow, flight):
+        reader = asyncio.StreamReader()
+        reader.feed_data(flight)
+        reader.feed_eof()
+        return await flow.read(reader)
+
+    def message(flow, flight):
+        return asyncio.run(read(flow, flight))[1]
+
+    up = channel.Flow(channel.salted(vector["network"], flights[0][:12]))
+    down = channel.Flow(channel.salted(up.key, flights[1][:12]))
+    assert message(up, flights[0][12:]) == said[0]
+    welcome, seed = message(down, flights[1][12:]), vector["x_wing_seed"]
+    assert (welcome[:1216], welcome[1280:]) == (hpke.x_wing_public_key(seed), said[1])
+    upload = message(up, flights[2])
+    context = hpke.x_wing_recipient(seed, upload[:1120], b"lanternwire seal" + down.key)
+    assert context.open(upload[1120:]) == said[2]
+    sealed = channel.Flow(context.export(b"responses"))
+    with pytest.raises(Invalid):
+        message(down, flights[3])
+    assert [message(sealed, flight) for flight in flights[3:]] == said[3:]

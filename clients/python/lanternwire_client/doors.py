@@ -160,10 +160,10 @@ class Try:
     async def _converse(self, door: Relay, request: bytes) -> None:
         began = self.network.now()
         with suppress(*wire.FAILURES):
-            async with wire.call(door.endpoint, request) as call:
+            async with wire.call(self.network.genesis.id, door.endpoint, request) as call:
                 while not (self._over or call.is_over):
                     if offer := self._take(await call.receive(), door in self._greeted):
-                        call.send(self._upload(door, offer, self.network.now() - began))
+                        call.go_on(door.id, self._upload(door, offer, self.network.now() - began))
                     await notify(self.changed)
         del self._lines[door]
         self._greeted.discard(door)

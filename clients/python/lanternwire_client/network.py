@@ -55,6 +55,9 @@ class Network:
         last = min(one.body.time_ms for one in shown) // self.params.round_ms + BULLETIN_ROUNDS
         return Bulletins([one.body for one in shown], last) if int(self.now()) <= last else None
 
+    async def _ask(self, kind: type[wire.R], server: Endpoint, request: bytes) -> wire.R | None:
+        return await wire.ask_for(kind, self.genesis.id, server, request, self.round_seconds / 2)
+
     def doubt_clock(self) -> None:
         self._survey_due = 0.0
 
@@ -87,7 +90,7 @@ class Network:
     async def _survey(self) -> bool:
         async def read_clock(server: Endpoint) -> tuple[float, int] | None:
             asked = time.monotonic()
-            status = await wire.ask_for(wire.Status, server, wire.STATUS, self.round_seconds / 2)
+            status = await self._ask(wire.Status, server, wire.STATUS)
             midway = (asked + time.monotonic()) / 2
             return (midway - status.time_ms / 1000, status.epoch) if status else None
 
@@ -108,7 +111,7 @@ class Network:
     async def _fetch_directory(self, epoch: int | None) -> bool:
         request = wire.directory_request(epoch)
         for server in self._sources():
-            if certified := await wire.ask_for(Certified, server, request, self.round_seconds / 2):
+            if certified := await self._ask(Certified, server, request):
                 with suppress(Invalid):
                     if self._hold(certified):
                         return True
@@ -135,7 +138,7 @@ class Network:
 
     async def _fetch_keys(self) -> None:
         for server in self._sources():
-            if bundle := await wire.ask_for(Bundle, server, wire.KEYS, self.round_seconds / 2):
+            if bundle := await self._ask(Bundle, server, wire.KEYS):
                 self.ring.absorb(bundle, self.newest, int(self.now()))
                 if self._has_keys():
                     return

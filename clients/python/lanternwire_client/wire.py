@@ -1,13 +1,13 @@
 """The public port: one call on each connection (docs/spec/wire.md)."""
 
 import asyncio
-import struct
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
+from .channel import Channel
 from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Endpoint
 from .merkle import Path
@@ -16,10 +16,6 @@ from .placards import Bulletin, Placard
 from .signed import Signed
 from .statements import Acceptance, Return
 from .verdicts import Verdict
-
-HEADER = struct.Struct(">II")
-LAST = 0x80000000
-MAX_RESPONSE = 16 << 20
 
 # What a server that is down, slow or hostile can cause.
 FAILURES = (OSError, EOFError, Invalid, UnicodeError)
@@ -93,40 +89,37 @@ RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown}
 
 
 def read_response(body: bytes) -> object:
-    require(body[1] in RESPONSES, "a response is of the wrong kind")
+    require(len(body) > 1 and body[1] in RESPONSES, "a response is of the wrong kind")
     return decode_file(body[:1] + body[2:], RESPONSES[body[1]])
 
 
-class Call:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.reader, self.writer, self.is_over = reader, writer, False
-
-    def send(self, request: bytes) -> None:
-        self.writer.write(HEADER.pack(1 + len(request), 0) + VERSION + request)
+class Call(Channel):
+    def go_on(self, server: bytes, request: bytes) -> None:
+        self.seal(server, VERSION + request)
 
     async def receive(self) -> object:
-        length, tag = HEADER.unpack(await self.reader.readexactly(HEADER.size))
-        require(2 <= length <= MAX_RESPONSE, "a response has an impossible length")
-        self.is_over = tag == LAST
-        return read_response(await self.reader.readexactly(length))
+        return read_response(await self.read())
 
 
 @asynccontextmanager
-async def call(server: Endpoint, request: bytes) -> AsyncIterator[Call]:
+async def call(network: bytes, server: Endpoint, request: bytes) -> AsyncIterator[Call]:
     """Connects and makes the first request. The caller sets the time limit."""
-    one = Call(*await asyncio.open_connection(server.peers.host, server.public_port))
-    with closing(one.writer):
-        one.send(request)
+    reader, writer = await asyncio.open_connection(server.peers.host, server.public_port)
+    with closing(writer):
+        one = Call(network, reader, writer)
+        one.begin(VERSION + request)
         yield one
 
 
 R = TypeVar("R")
 
 
-async def ask_for(kind: type[R], server: Endpoint, request: bytes, seconds: float) -> R | None:
+async def ask_for(
+    kind: type[R], network: bytes, server: Endpoint, request: bytes, seconds: float
+) -> R | None:
     """The one response, if it comes in time and is of that kind."""
     try:
-        async with asyncio.timeout(seconds), call(server, request) as one:
+        async with asyncio.timeout(seconds), call(network, server, request) as one:
             response = await one.receive()
     except FAILURES:
         return None

@@ -75,14 +75,16 @@ impl Args {
     }
 
     fn audit(&self, source: &Source, audited: &mut Audited) -> Result<()> {
-        let beacon = Beacon::of(audited.ledger.network())?;
+        let network = audited.ledger.network().clone();
+        let beacon = Beacon::of(&network)?;
         let mut copy = self.save.as_ref().map(FileDisk::open).transpose()?;
         let at_once = std::thread::available_parallelism().map_or(1, usize::from).min(16);
         let mut shown = Instant::now();
         while audited.ledger.epoch() < source.last() {
             let rest = audited.ledger.next_epoch().0..=source.last().0;
             let epochs: Vec<_> = rest.take(at_once).map(Epoch).collect();
-            let documents = in_parallel(&epochs, |epoch| source.read(*epoch).map(Arc::new));
+            let documents =
+                in_parallel(&epochs, |epoch| source.read(&network, *epoch).map(Arc::new));
             for (document, convictions) in check(&mut audited.ledger, &beacon, documents, source)? {
                 audited
                     .expulsions
@@ -165,10 +167,10 @@ impl Source {
         }
     }
 
-    fn read(&self, epoch: Epoch) -> Result<Document> {
+    fn read(&self, network: &Network, epoch: Epoch) -> Result<Document> {
         let folder = match self {
             Self::Witnesses(witnesses) => {
-                return Witnesses::document(&witnesses.addresses[0], epoch);
+                return Witnesses::document(network, &witnesses.addresses[0], epoch);
             }
             Self::Folder(folder, _) => folder,
         };

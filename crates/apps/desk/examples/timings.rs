@@ -105,7 +105,7 @@ fn found(witness: &TcpListener, rng: &mut Rng) -> Result<Coalition> {
 }
 
 fn options(coalition: &Coalition, identity: &Identity) -> Options {
-    Options { identity: Some(identity.clone()), ..Options::new(&coalition.network.params) }
+    Options { identity: Some(identity.clone()), ..Options::new(&coalition.network) }
 }
 
 fn replica(coalition: &Coalition, n: usize, folder: &Path) -> Result<Running<Mailbox>> {

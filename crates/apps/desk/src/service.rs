@@ -127,10 +127,8 @@ impl Service {
             Keyholes::load(&mut disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
         let (vault, serving) = (Vault(keys), self.serving);
         let settings: Settings = vault.load(SETTINGS, &mut disk)?;
-        let options = Options {
-            identity: Some(settings.keys.root()),
-            ..Options::new(&settings.network()?.params)
-        };
+        let options =
+            Options { identity: Some(settings.keys.root()), ..Options::new(&settings.network()?) };
         let open = move |io: &mut Io| {
             let mut desk = Desk::open(vault, settings, io)?;
             if serving {

@@ -4,37 +4,43 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::Address;
-use lanternwire_protocol::codec;
+use lanternwire_machine::{Address, Rng};
 use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Network, codec};
+use lanternwire_transport::channel::Caller;
 use mio::{Events, Interest, Poll, Token};
+use rand::SeedableRng;
 
 use crate::dial::{Dial, HEAD_START};
-use crate::frame::{ONLY, Outbox, Reader};
 use crate::{Options, names};
 
+const UNANSWERED: &str = "it hung up unanswered, as a server of another network or version does";
+
 /// Sends a request on a new connection and returns its first response.
-pub fn ask(to: &Address, request: &Request, timeout: Duration) -> Result<Response> {
+pub fn ask(
+    network: &Network,
+    to: &Address,
+    request: &Request,
+    timeout: Duration,
+) -> Result<Response> {
     let deadline = Instant::now() + timeout;
     let mut stream = connect(to, timeout)?;
     stream.set_write_timeout(Some(timeout))?;
-    let mut outbox = Outbox::default();
-    outbox.push(ONLY, codec::encode(request));
-    while !outbox.is_empty() {
-        outbox.write(|slices| stream.write_vectored(slices))?;
+    let mut channel = Caller::new(network.id(), codec::encode(request), &mut Rng::from_os_rng());
+    while !channel.writer.is_empty() {
+        channel.writer.write(|bytes| stream.write(bytes))?;
     }
-    let (mut reader, mut buffer) = (Reader::default(), vec![0; 64 << 10]);
-    let limit = Options::default().limits.message;
+    let (mut buffer, limit) = (vec![0; 64 << 10], Options::new(network).limits.message);
     loop {
         let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
         stream.set_read_timeout(Some(left))?;
         let len = match stream.read(&mut buffer) {
-            Ok(0) => return Err(Error::new(ErrorKind::UnexpectedEof, "it hung up unanswered")),
+            Ok(0) => return Err(Error::new(ErrorKind::UnexpectedEof, UNANSWERED)),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Err(ErrorKind::TimedOut)?,
             other => other?,
         };
-        if let Some((_, bytes)) = reader.next(&mut &buffer[..len], limit).map_err(Error::other)? {
-            return codec::decode(&bytes).map_err(Error::other);
+        if let Some(reply) = channel.next(&mut &buffer[..len], limit).map_err(Error::other)? {
+            return codec::decode(&reply.bytes).map_err(Error::other);
         }
     }
 }

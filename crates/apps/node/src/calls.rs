@@ -1,21 +1,22 @@
-//! Requests to other nodes' public ports, each on a connection of its own unless they are shared.
+//! Requests to other nodes' public ports, each on a connection of its own.
 //!
 //! Every call that is not hung up ends in exactly one [`Input::Ended`].
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Address, Awake, CallId, Input};
+use lanternwire_machine::{Address, Awake, CallId, Input, NodeId};
+use lanternwire_transport::channel::{Caller, Reply, Sealer};
 use mio::event::Event;
 use mio::net::TcpStream;
 use slab::Slab;
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::Options;
 use crate::dial::Dial;
-use crate::frame::{LAST, ONLY, Outbox, Reader};
 use crate::names::Lookup;
 use crate::net::{Net, Source, delay_acknowledgements};
 use crate::reach::{Failure, Reach};
@@ -23,30 +24,28 @@ use crate::reach::{Failure, Reach};
 /// A call that would leave the process fewer descriptors than this, for its files, ends at once.
 const SPARE_DESCRIPTORS: u64 = 64;
 
-#[derive(Default)]
 pub struct Calls {
     lines: Slab<Line>,
-    /// Each open call's line and tag.
-    calls: HashMap<CallId, (usize, u32)>,
-    shared: HashMap<Address, usize>,
+    calls: HashMap<CallId, usize>,
     ready: Vec<usize>,
     /// Lines whose host is being looked up or dialled, or that the bandwidth cap holds back.
     waiting: Vec<usize>,
+    sealer: Sealer,
     reach: Reach,
     last_answer: Awake,
 }
 
-/// A connection, and the calls on it.
+/// A call, and its connection.
 struct Line {
+    call: CallId,
     to: Address,
     /// Used only while a host of several addresses is being connected to.
     dial: Option<Box<Dial>>,
     address: Option<SocketAddr>,
     stream: Option<TcpStream>,
-    reader: Reader,
-    outbox: Outbox,
-    calls: BTreeMap<u32, CallId>,
-    last_tag: u32,
+    channel: Caller,
+    /// A request that is to be sealed in the next turn, and for whom.
+    unsealed: Option<(NodeId, Bytes)>,
     /// What it fails of if it ends now. `None` once it has brought a response.
     failure: Option<Failure>,
     readable: bool,
@@ -55,12 +54,24 @@ struct Line {
 }
 
 impl Calls {
+    pub fn new(options: &Options) -> Self {
+        Self {
+            lines: Slab::new(),
+            calls: HashMap::new(),
+            ready: Vec::new(),
+            waiting: Vec::new(),
+            sealer: Sealer::new(options.network),
+            reach: Reach::default(),
+            last_answer: Awake::default(),
+        }
+    }
+
     pub fn is_busy(&self) -> bool {
         !self.ready.is_empty()
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.lines.iter().any(|(_, line)| !line.outbox.is_empty())
+        self.lines.iter().any(|(_, line)| line.has_unsent() || line.unsealed.is_some())
     }
 
     pub fn reach(&self, now: Awake) -> Reach {
@@ -73,32 +84,21 @@ impl Calls {
         if full || bytes.len() > net.options.limits.request {
             return net.inputs.push(Input::Ended { call });
         }
-        let (slot, tag) = if net.options.share_calls {
-            let new = |to: &Address| self.lines.insert(Line::new(to.clone()));
-            let slot = *self.shared.entry(to).or_insert_with_key(new);
-            let line = &mut self.lines[slot];
-            line.last_tag = line.last_tag % (LAST - 1) + 1;
-            (slot, line.last_tag)
-        } else {
-            (self.lines.insert(Line::new(to)), ONLY)
-        };
-        self.lines[slot].calls.insert(tag, call);
-        self.lines[slot].outbox.push(tag, bytes);
-        self.calls.insert(call, (slot, tag));
+        let channel = Caller::new(net.options.network, bytes, &mut net.rng);
+        let slot = self.lines.insert(Line::new(call, to, channel));
+        self.calls.insert(call, slot);
         self.list(slot);
     }
 
     pub fn hang_up(&mut self, call: CallId, net: &mut Net) {
-        match self.calls.remove(&call) {
-            Some((slot, ONLY)) => drop(self.remove(slot, net)),
-            Some((slot, tag)) => drop(self.lines[slot].calls.remove(&tag)),
-            None => {}
+        if let Some(&slot) = self.calls.get(&call) {
+            self.remove(slot, net);
         }
     }
 
-    pub fn go_on(&mut self, call: CallId, bytes: Bytes) {
-        if let Some(&(slot, tag)) = self.calls.get(&call) {
-            self.lines[slot].outbox.push(tag, bytes);
+    pub fn go_on(&mut self, call: CallId, server: NodeId, bytes: Bytes) {
+        if let Some(&slot) = self.calls.get(&call) {
+            self.lines[slot].unsealed = Some((server, bytes));
             self.list(slot);
         }
     }
@@ -107,7 +107,7 @@ impl Calls {
         if let Some(line) = self.lines.get_mut(slot) {
             line.hung_up |= event.is_read_closed() || event.is_error();
             line.readable |= event.is_readable() || line.hung_up;
-            if line.readable || !line.outbox.is_empty() {
+            if line.readable || line.has_unsent() {
                 self.list(slot);
             }
         }
@@ -122,102 +122,130 @@ impl Calls {
     pub fn turn(&mut self, net: &mut Net) {
         let mut slots = std::mem::take(&mut self.ready);
         slots.append(&mut self.waiting);
+        self.seal(&slots, net);
         for slot in slots {
             if !self.lines.get_mut(slot).is_some_and(|line| std::mem::take(&mut line.listed)) {
                 continue;
             }
             let served = self.serve(slot, net);
             let line = &mut self.lines[slot];
-            if let Err(error) = &served {
-                line.failure = line.failure.map(|reached| Failure::of(error, reached));
-            }
-            let is_done = line.last_tag == ONLY && line.calls.is_empty();
-            if let Some(stream) = line.stream.as_ref().filter(|_| is_done) {
-                // The last response is here, so a reset loses nothing. It spares the server a
-                // segment each way, and a minute of remembering the caller's address.
-                SockRef::from(stream).set_linger(Some(Duration::ZERO)).ok();
-            }
-            if served.is_err() || is_done {
-                self.close(slot, net);
-            } else if line.readable && line.stream.is_some() {
-                self.list(slot);
-            } else if line.stream.is_none() || !line.outbox.is_empty() && !net.may_send() {
-                line.listed = true;
-                self.waiting.push(slot);
+            match served {
+                Ok(Served::Wholly) => self.end(slot, net),
+                Ok(Served::Partly) if line.readable && line.stream.is_some() => self.list(slot),
+                Ok(Served::Partly) => {
+                    if line.stream.is_none() || line.has_unsent() && !net.may_send() {
+                        line.listed = true;
+                        self.waiting.push(slot);
+                    }
+                }
+                Err(error) => {
+                    line.failure = line.failure.map(|reached| Failure::of(&error, reached));
+                    self.end(slot, net);
+                }
             }
         }
     }
 
-    fn serve(&mut self, slot: usize, net: &mut Net) -> io::Result<()> {
+    /// Seals these lines' requests together. One that can't be sealed is never sent.
+    fn seal(&mut self, slots: &[usize], net: &mut Net) {
+        let (mut requests, mut invited) = (Vec::new(), Vec::new());
+        for &slot in slots {
+            let Some(line) = self.lines.get_mut(slot) else { continue };
+            let Some((server, bytes)) = line.unsealed.take() else { continue };
+            match line.channel.take_invitation() {
+                Some(invitation) => {
+                    requests.push((invitation, server, bytes));
+                    invited.push(slot);
+                }
+                None => self.end(slot, net),
+            }
+        }
+        for (sealed, slot) in self.sealer.seal_all(&requests, &mut net.rng).into_iter().zip(invited)
+        {
+            match sealed {
+                Some(sealed) => self.lines[slot].channel.go_on(sealed, &mut net.rng),
+                None => {
+                    self.lines[slot].failure = Some(Failure::Foreign);
+                    self.end(slot, net);
+                }
+            }
+        }
+    }
+
+    fn serve(&mut self, slot: usize, net: &mut Net) -> io::Result<Served> {
         let line = &mut self.lines[slot];
         if line.stream.is_none() {
             line.open(slot, net)?;
         }
-        let Some(stream) = &line.stream else { return Ok(()) };
-        net.write(stream, &mut line.outbox, false)?;
-        if line.outbox.is_empty() {
+        let Some(stream) = &line.stream else { return Ok(Served::Partly) };
+        net.write(stream, &mut line.channel.writer, false)?;
+        if !line.has_unsent() {
             line.failure = line.failure.and(Some(Failure::NoAnswer));
         }
         if !line.readable {
-            return Ok(());
+            return Ok(Served::Partly);
         }
         let len = net.read(stream)?;
         line.readable = len == net.scratch.len() || len > 0 && line.hung_up;
         net.traffic.public_bytes_received += len as u64;
         let (mut input, limit) = (&net.scratch[..len], net.options.limits.message);
-        while let Some((tag, bytes)) =
-            line.reader.next(&mut input, limit).map_err(|_| io::ErrorKind::InvalidData)?
+        while let Some(Reply { bytes, last }) =
+            line.channel.next(&mut input, limit).map_err(|_| io::ErrorKind::InvalidData)?
         {
-            let Some(&call) = line.calls.get(&(tag & !LAST)) else { continue };
             (line.failure, self.last_answer) = (None, net.now.awake);
             self.reach = Reach { answered: true, ..Reach::default() };
-            net.inputs.push(Input::Reply { call, bytes });
-            if tag & LAST != 0 {
-                line.calls.remove(&(tag & !LAST));
-                self.calls.remove(&call);
-                net.inputs.push(Input::Ended { call });
+            net.inputs.push(Input::Reply { call: line.call, bytes });
+            if last {
+                // A reset now loses nothing. It spares the server a segment each way, and a minute
+                // of remembering the caller's address.
+                SockRef::from(stream).set_linger(Some(Duration::ZERO)).ok();
+                return Ok(Served::Wholly);
             }
         }
-        Ok(())
+        Ok(Served::Partly)
     }
 
-    fn remove(&mut self, slot: usize, net: &mut Net) -> Line {
+    fn remove(&mut self, slot: usize, net: &mut Net) -> CallId {
         let line = self.lines.remove(slot);
+        self.calls.remove(&line.call);
         line.failure.into_iter().for_each(|failure| self.reach.note(failure));
         if let Some(address) = line.address.filter(|_| line.failure.is_some()) {
             net.names.failed(&line.to, address);
         }
-        line
+        line.call
     }
 
-    fn close(&mut self, slot: usize, net: &mut Net) {
-        let line = self.remove(slot, net);
-        if line.last_tag != ONLY {
-            self.shared.remove(&line.to);
-        }
-        for call in line.calls.into_values() {
-            self.calls.remove(&call);
-            net.inputs.push(Input::Ended { call });
-        }
+    fn end(&mut self, slot: usize, net: &mut Net) {
+        let call = self.remove(slot, net);
+        net.inputs.push(Input::Ended { call });
     }
 }
 
+enum Served {
+    Partly,
+    /// Its last response has come.
+    Wholly,
+}
+
 impl Line {
-    fn new(to: Address) -> Self {
+    fn new(call: CallId, to: Address, channel: Caller) -> Self {
         Self {
+            call,
             to,
             dial: None,
             address: None,
             stream: None,
-            reader: Reader::default(),
-            outbox: Outbox::default(),
-            calls: BTreeMap::new(),
-            last_tag: ONLY,
+            channel,
+            unsealed: None,
             failure: Some(Failure::NoName),
             readable: false,
             hung_up: false,
             listed: false,
         }
+    }
+
+    fn has_unsent(&self) -> bool {
+        !self.channel.writer.is_empty()
     }
 
     /// Takes the next step towards having a stream.
@@ -270,9 +298,6 @@ fn connect(to: SocketAddr, net: &Net) -> io::Result<TcpStream> {
             &true,
         )?;
         socket.bind(&SocketAddr::from((source, 0)).into())?;
-    }
-    if net.options.share_calls {
-        socket.set_tcp_nodelay(true)?;
     }
     delay_acknowledgements((&socket).into());
     match socket.connect(&to.into()) {

@@ -1,4 +1,4 @@
-//! Frames: a big-endian `u32` length, a big-endian `u32` tag, then that many bytes.
+//! A link's frames: a big-endian `u32` length, a big-endian `u32` tag, then that many bytes.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -7,11 +7,8 @@ use bytes::Bytes;
 
 pub const HEADER: usize = 8;
 
-/// The tag of a request that has its connection to itself, and of every message on a link.
+/// The tag of a whole message.
 pub const ONLY: u32 = 0;
-
-/// Set in the tag of a request's last response.
-pub const LAST: u32 = 1 << 31;
 
 /// Room reserved on a sender's word alone. Pages that are never written cost nothing.
 const TRUSTED_ROOM: usize = 128 << 20;
@@ -131,7 +128,7 @@ mod tests {
 
     #[test]
     fn frames_survive_any_splitting_of_the_stream() {
-        let frames = [(0, &b"first"[..]), (LAST | 7, b""), (3, &[9; 300])];
+        let frames = [(0, &b"first"[..]), (u32::MAX, b""), (3, &[9; 300])];
         for step in 1..40 {
             let mut outbox = Outbox::default();
             frames.iter().for_each(|(tag, body)| outbox.push(*tag, body.to_vec().into()));

@@ -176,7 +176,7 @@ impl Home {
             public: settings.listen_public,
             metrics: settings.metrics.or(Some(([127, 0, 0, 1], 0).into())),
             bandwidth: settings.max_mbit_per_second.map(|mbit| u64::from(mbit.get()) * 125_000),
-            ..Options::new(&self.network.params)
+            ..Options::new(&self.network)
         }
     }
 }

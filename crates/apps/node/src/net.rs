@@ -3,12 +3,12 @@
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use lanternwire_machine::{Address, Input, Now, Origin};
+use lanternwire_machine::{Address, Input, Now, Origin, Rng};
+use lanternwire_transport::channel::Writer;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::frame::Outbox;
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
 use crate::{Error, Options};
@@ -20,6 +20,8 @@ pub struct Net {
     pub traffic: Traffic,
     pub cap: Cap,
     pub now: Now,
+    /// For salts, padding and seals.
+    pub rng: Rng,
     /// For the machine, in order.
     pub inputs: Vec<Input>,
     /// One read's worth of bytes.
@@ -87,7 +89,7 @@ impl Net {
     }
 
     /// Writes public frames until the socket is full or the cap is reached.
-    pub fn write(&mut self, stream: &TcpStream, out: &mut Outbox, closing: bool) -> io::Result<()> {
+    pub fn write(&mut self, stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<()> {
         while !out.is_empty() && self.may_send() {
             match write_once(stream, out, closing) {
                 Ok(len) => self.traffic.public_bytes_sent += len as u64,
@@ -101,9 +103,9 @@ impl Net {
 
 /// With `closing`, the kernel holds the last segment for the close, and sends one packet instead
 /// of two.
-pub fn write_once(stream: &TcpStream, out: &mut Outbox, closing: bool) -> io::Result<usize> {
+pub fn write_once(stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<usize> {
     let flags = nix::libc::MSG_NOSIGNAL | if closing { MORE } else { 0 };
-    out.write(|slices| SockRef::from(stream).send_vectored_with_flags(slices, flags))
+    out.write(|bytes| SockRef::from(stream).send_with_flags(bytes, flags))
 }
 
 /// Lets acknowledgements ride on the bytes that follow them, where the system allows that. A

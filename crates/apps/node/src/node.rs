@@ -87,6 +87,7 @@ impl<M: Machine + 'static> Node<M> {
             traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
             now: clock.read(),
+            rng: Rng::from_os_rng(),
             inputs: Vec::new(),
             scratch: vec![0; 128 << 10].into(),
             options,
@@ -106,6 +107,7 @@ impl<M: Machine + 'static> Node<M> {
         let machine = build(&mut lent.io()).map_err(|cause| Error::Open(cause.into()))?;
         let (sender, jobs) = mpsc::sync_channel(MAX_JOBS);
         let handle = Handle { jobs: sender, waker, listening };
+        let calls = Calls::new(&net.options);
         Ok(Self {
             #[cfg(feature = "metrics")]
             _metrics: page.map(|page| crate::metrics::serve(page, handle.clone())).transpose()?,
@@ -116,7 +118,7 @@ impl<M: Machine + 'static> Node<M> {
             net,
             links,
             public,
-            calls: Calls::default(),
+            calls,
             jobs,
             handle,
             poll_at: Steady::default(),
@@ -279,7 +281,9 @@ impl<M: Machine + 'static> Node<M> {
                 }
                 (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
-                (Action::GoOn { call, bytes, .. }, _, _) => self.calls.go_on(call, bytes),
+                (Action::GoOn { call, server, bytes }, _, _) => {
+                    self.calls.go_on(call, server, bytes)
+                }
                 (
                     Action::Admit(_)
                     | Action::Send { .. }

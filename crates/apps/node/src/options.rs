@@ -4,9 +4,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use lanternwire_crypto::Identity;
+use lanternwire_crypto::{Digest, Identity};
 use lanternwire_machine::Origin;
-use lanternwire_protocol::Params;
+use lanternwire_protocol::{Network, Params};
 use lanternwire_transport::Limits;
 
 use crate::names::{self, Resolver};
@@ -14,7 +14,9 @@ use crate::names::{self, Resolver};
 /// How to run a node. The default suits a phone: it only makes calls.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Without one, the node has no server links.
+    /// The network's id, under which calls and the public port are masked.
+    pub network: Digest,
+    /// Without one, the node has no server links, and can invite no sealed request.
     pub identity: Option<Identity>,
     /// Where other servers dial in.
     pub peers: Option<SocketAddr>,
@@ -26,9 +28,6 @@ pub struct Options {
     pub round: Duration,
     /// The most bytes to send in a second, averaged over two rounds.
     pub bandwidth: Option<u64>,
-    /// Carries all calls to one address on one connection. That links them, so it is for load
-    /// generators and for callers that are not anonymous.
-    pub share_calls: bool,
     /// Makes each call from one of this many addresses, from this one on, drawn at random. Those on
     /// loopback serve only for calls to loopback.
     pub spread_sources: Option<(Ipv4Addr, u32)>,
@@ -54,21 +53,25 @@ impl Origins {
 
 impl Default for Options {
     fn default() -> Self {
-        Self::new(&Params::default())
+        Self::sized(Digest::default(), &Params::default())
     }
 }
 
 impl Options {
     /// Options that fit a network's round and batch sizes, with no identity and no ports.
-    pub fn new(params: &Params) -> Self {
+    pub fn new(network: &Network) -> Self {
+        Self::sized(network.id(), &network.params)
+    }
+
+    fn sized(network: Digest, params: &Params) -> Self {
         Self {
+            network,
             identity: None,
             peers: None,
             public: None,
             metrics: None,
             round: params.round(),
             bandwidth: None,
-            share_calls: false,
             spread_sources: None,
             origins: Origins::default(),
             resolver: names::resolve,
@@ -81,7 +84,7 @@ impl Options {
         (self.round / 8).clamp(Duration::from_millis(10), Duration::from_millis(250))
     }
 
-    /// How long new public connections gather, so that one waking serves many.
+    /// How long public requests gather, so that one waking serves many.
     pub(crate) fn gather(&self) -> Duration {
         (self.round / 200).clamp(Duration::from_millis(1), Duration::from_millis(20))
     }

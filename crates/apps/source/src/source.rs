@@ -33,7 +33,7 @@ impl Source {
         let network = signed.verify().map_err(|cause| bad(&cause))?;
         let disk = FileDisk::open(folder).map_err(SourceError::system)?;
         let own = network.clone();
-        let node = Node::spawn(Options::new(&network.params), disk, |io| Handset::open(own, io));
+        let node = Node::spawn(Options::new(&network), disk, |io| Handset::open(own, io));
         Ok(Self { network, node: node.map_err(SourceError::system)? })
     }
 

@@ -71,8 +71,9 @@ pub enum Input {
     /// if it arrives, so a machine needs these only to start its work early.
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
     /// A request from the public. `crowded` says that connections are running out, so the
-    /// machine should finish the request now and not hold it.
-    Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
+    /// machine should finish the request now and not hold it. `sealed` says that it followed an
+    /// [`Action::Invite`], so that nobody on the way has read it or can read its responses.
+    Request { request: RequestId, origin: Origin, crowded: bool, sealed: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
     /// A call is over: its last response came, or it failed. Not sent after a hang-up.
@@ -100,7 +101,8 @@ pub enum Action {
     /// Sends a response that lets the caller make one more request on the same call. That comes as
     /// another [`Input::Request`], and this one is over.
     Invite { request: RequestId, bytes: Bytes },
-    /// Makes that request. Only `server` is to read it, and the responses that follow.
+    /// Makes that request, sealed so that only `server` can read it and the responses that follow.
+    /// The call ends with nothing sent unless that server made the invitation.
     GoOn { call: CallId, server: NodeId, bytes: Bytes },
 }
 

@@ -59,8 +59,8 @@ impl Witnesses {
     }
 
     /// One epoch's document from one witness, unchecked.
-    pub fn document(at: &Address, epoch: Epoch) -> Result<Document> {
-        match patiently(at, &Request::Document(epoch))? {
+    pub fn document(network: &Network, at: &Address, epoch: Epoch) -> Result<Document> {
+        match patiently(network, at, &Request::Document(epoch))? {
             Response::Document(bytes) => codec::decode(&bytes).context("it doesn't decode"),
             _ => bail!("it is missing from the archive"),
         }
@@ -69,7 +69,7 @@ impl Witnesses {
     /// The newest document. It is enough to judge a change by.
     fn ledger(&self, network: &Network) -> Result<Ledger> {
         let fetch = |at: &Address| {
-            let document = Self::document(at, self.newest.epoch).ok()?;
+            let document = Self::document(network, at, self.newest.epoch).ok()?;
             let ledger = Ledger::resume(network, Arc::new(document)).ok()?;
             (ledger.epoch() == self.newest.epoch).then_some(ledger)
         };
@@ -103,7 +103,7 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
         return Ok(Handed::Applied);
     }
     let request = Request::Change(Box::new(change.clone()));
-    let answers = in_parallel(&witnesses.addresses, |at| patiently(at, &request).ok());
+    let answers = in_parallel(&witnesses.addresses, |at| patiently(network, at, &request).ok());
     let mut answers = answers.iter().flatten();
     let taken = answers.clone().any(|one| matches!(one, Response::Declined(Decline::Taken, _)));
     if answers.any(|one| matches!(one, Response::Done)) {
@@ -153,15 +153,15 @@ pub fn show(network: &Network) -> Result<()> {
 }
 
 fn directory_at(network: &Network, at: &Address) -> Result<Roster> {
-    match patiently(at, &Request::Directory(None))? {
+    match patiently(network, at, &Request::Directory(None))? {
         Response::Directory(certified) => Ok(certified.verify(network)?),
         _ => bail!("it gave no directory"),
     }
 }
 
-fn patiently(at: &Address, request: &Request) -> Result<Response> {
+fn patiently(network: &Network, at: &Address, request: &Request) -> Result<Response> {
     for _ in 0..TRIES {
-        match ask(at, request, TIMEOUT).context("it doesn't answer")? {
+        match ask(network, at, request, TIMEOUT).context("it doesn't answer")? {
             Response::Declined(Decline::Busy, _) => std::thread::sleep(PAUSE),
             response => return Ok(response),
         }

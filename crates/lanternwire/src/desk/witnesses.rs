@@ -31,7 +31,9 @@ pub fn has_a_desk(network: &Network, root: NodeId) -> bool {
 fn ask_all(network: &Network, request: &Request) -> impl Iterator<Item = Response> + use<> {
     let responses: Vec<Response> = std::thread::scope(|scope| {
         let witnesses = network.seats.iter().map(|seat| seat.body.witness_address.public());
-        let ask = |witness| scope.spawn(move || lanternwire_node::ask(&witness, request, PATIENCE));
+        let ask = |witness| {
+            scope.spawn(move || lanternwire_node::ask(network, &witness, request, PATIENCE))
+        };
         let asked: Vec<_> = witnesses.map(ask).collect();
         asked.into_iter().filter_map(|one| one.join().expect("asking doesn't panic").ok()).collect()
     });

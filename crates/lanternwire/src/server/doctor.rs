@@ -161,13 +161,14 @@ fn witnesses(found: &Witnesses) -> Found {
 
 /// Rounds don't depend on the wall clock once witnesses answer, but a start does.
 fn clock(home: &Home, found: &Witnesses) -> Found {
-    let ahead_ms = |at: &Address| match lanternwire_node::ask(at, &Request::Status, TIMEOUT) {
-        Ok(Response::Status(status)) => {
-            let ours = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128;
-            Some(ours - i128::from(home.network.start_ms) - i128::from(status.time_ms))
-        }
-        _ => None,
-    };
+    let ahead_ms =
+        |at: &Address| match lanternwire_node::ask(&home.network, at, &Request::Status, TIMEOUT) {
+            Ok(Response::Status(status)) => {
+                let ours = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128;
+                Some(ours - i128::from(home.network.start_ms) - i128::from(status.time_ms))
+            }
+            _ => None,
+        };
     let mut errors: Vec<_> =
         in_parallel(&found.addresses, ahead_ms).into_iter().flatten().collect();
     errors.sort_unstable();

@@ -73,7 +73,7 @@ impl Listing {
         let document = |epoch| {
             let holds =
                 |one: &Document| one.verify(network).is_ok_and(|roster| roster.epoch == epoch);
-            let fetch = |at| Witnesses::document(at, epoch).ok().filter(holds);
+            let fetch = |at| Witnesses::document(network, at, epoch).ok().filter(holds);
             witnesses.addresses.iter().find_map(fetch)
         };
         let newest = document(witnesses.newest.epoch)?;

@@ -369,10 +369,16 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
             Input::Peer { from, bytes } => self.take_bytes(from, bytes, io),
-            Input::Request { request, origin, crowded, bytes } => match codec::decode(&bytes) {
-                Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
-                Err(_) => Cx::new(&mut self.node, io).decline(request, Decline::Invalid),
-            },
+            Input::Request { request, origin, crowded, sealed, bytes } => {
+                match codec::decode(&bytes) {
+                    // A client that left the seal out would work, and expose its user.
+                    Ok(Request::Submit { .. }) if !sealed => {
+                        Cx::new(&mut self.node, io).decline(request, Decline::Invalid);
+                    }
+                    Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
+                    Err(_) => Cx::new(&mut self.node, io).decline(request, Decline::Invalid),
+                }
+            }
             Input::Underway { peer, leaving, head } => {
                 let Some(batch) = bulk::batch_of(&head) else { return };
                 if let Some(placement) = self.placements.get_mut(&batch.epoch) {

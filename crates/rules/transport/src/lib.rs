@@ -1,6 +1,7 @@
 //! What a driver decides about its links and its public port, apart from the sockets. The
 //! simulator runs the same code.
 
+pub mod channel;
 pub mod freight;
 pub mod share;
 
@@ -20,8 +21,6 @@ pub struct Limits {
     pub request: usize,
     /// Public connections. The descriptor limit may lower it.
     pub connections: usize,
-    /// Public requests that the machine has not finished.
-    pub open_requests: usize,
     /// Bytes held for the public: half-received requests and unsent responses.
     pub public_bytes: usize,
     /// Server connections that have not yet proved an admitted identity.
@@ -37,7 +36,6 @@ impl Limits {
             message: params.max_packets(5) * packet + (16 << 20),
             request: 64 << 10,
             connections: 60_000,
-            open_requests: (4 * params.max_packets(0)).max(400_000),
             public_bytes: (params.max_packets(0) * packet).max(128 << 20),
             strangers: 1024,
         }
@@ -46,7 +44,7 @@ impl Limits {
     /// What the public port holds, in a process that may have this many descriptors.
     pub fn public(&self, descriptors: usize) -> Load {
         let connections = self.connections.min(descriptors - kept_descriptors(descriptors));
-        Load { connections, requests: self.open_requests, bytes: self.public_bytes }
+        Load { connections, bytes: self.public_bytes }
     }
 }
 

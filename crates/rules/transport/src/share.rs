@@ -12,7 +12,6 @@ use lanternwire_machine::{Awake, Origin};
 #[derive(Clone, Copy, Default)]
 pub struct Load {
     pub connections: usize,
-    pub requests: usize,
     pub bytes: usize,
 }
 
@@ -32,16 +31,13 @@ impl Load {
     /// The largest part of any limit that this takes.
     fn share_of(&self, limit: &Self) -> u64 {
         let part = |used: usize, limit: usize| used as u64 * Self::FULL / limit.max(1) as u64;
-        part(self.connections, limit.connections)
-            .max(part(self.requests, limit.requests))
-            .max(part(self.bytes, limit.bytes))
+        part(self.connections, limit.connections).max(part(self.bytes, limit.bytes))
     }
 }
 
 impl AddAssign for Load {
     fn add_assign(&mut self, other: Self) {
         self.connections += other.connections;
-        self.requests += other.requests;
         self.bytes += other.bytes;
     }
 }
@@ -49,7 +45,6 @@ impl AddAssign for Load {
 impl SubAssign for Load {
     fn sub_assign(&mut self, other: Self) {
         self.connections -= other.connections;
-        self.requests -= other.requests;
         self.bytes -= other.bytes;
     }
 }
@@ -59,6 +54,8 @@ pub struct Holder<K> {
     pub connection: K,
     pub origin: Origin,
     pub load: Load,
+    /// Whether the machine holds a request of its.
+    pub is_asking: bool,
     pub since: Awake,
 }
 
@@ -69,7 +66,7 @@ pub struct Holder<K> {
 /// request first, so an address's first connection outlasts every other address's second. Among
 /// equals, the one that has asked for nothing goes first, and then the older.
 pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) -> Vec<K> {
-    holders.sort_by_key(|one| (one.load.requests == 0, std::cmp::Reverse(one.since)));
+    holders.sort_by_key(|one| (!one.is_asking, std::cmp::Reverse(one.since)));
     let mut held = HashMap::<Origin, Load>::new();
     let mut ranked: Vec<_> = (0..)
         .zip(holders)

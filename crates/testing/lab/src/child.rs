@@ -114,11 +114,8 @@ fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
         identity: cast.identity(node).cloned(),
         peers: cast.endpoint(node).map(|endpoint| listen(endpoint.peers.port)),
         public: cast.public(node).map(|address| listen(address.port)),
-        share_calls: is_crowd
-            && node.role == Role::Phones
-            && cast.plan.scenario.traffic.share_connections,
         spread_sources: is_phone.then(|| setup.layout.sources(node, is_crowd)),
-        ..Options::new(&cast.plan.params)
+        ..Options::new(cast.network())
     }
 }
 

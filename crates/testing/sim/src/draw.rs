@@ -45,7 +45,6 @@ pub fn draw(seed: u64) -> Scenario {
             newsroom_zipf: 1.0,
             source_zipf: 0.5,
             tip_bytes: [30, 1500],
-            share_connections: false,
         },
         limits: None,
         spikes: Vec::new(),

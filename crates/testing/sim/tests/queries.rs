@@ -22,7 +22,10 @@ fn flooded(net: &mut Net) -> (Node, Request) {
         for number in 0..FLOOD {
             let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(number));
             let bytes = codec::encode(&Request::Trail(batch));
-            relay.handle(Input::Request { request, origin, crowded: false, bytes }, io);
+            relay.handle(
+                Input::Request { request, origin, crowded: false, sealed: false, bytes },
+                io,
+            );
         }
     });
     (entry, Request::Statements(batch))

@@ -82,9 +82,6 @@ pub struct Traffic {
     pub source_zipf: f64,
     #[serde(default = "usual_tip_bytes")]
     pub tip_bytes: [u32; 2],
-    /// Whether a process's phones share connections, where real ones make one for each packet.
-    #[serde(default)]
-    pub share_connections: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use lanternwire_machine::{
 };
 use rand::Rng as _;
 
-use crate::wires::{Delivery, FRAME_HEADER, Order, Request};
+use crate::wires::{Delivery, FRAME_HEADER, Order, Request, Then};
 use crate::{Node, Place, World};
 
 /// A message that is about to leave, as a watcher sees it.
@@ -57,6 +57,8 @@ struct Call {
     caller: Node,
     call: CallId,
     server: Option<Node>,
+    /// Whether the caller may make another request.
+    is_invited: bool,
 }
 
 /// An input on its way.
@@ -125,10 +127,12 @@ impl World {
             }
             Action::Send { to, bytes } => self.send(node, to, bytes),
             Action::Call { call, to, bytes } => self.call(node, call, &to, bytes),
-            Action::Respond { request, bytes, last } => self.respond(node, request, bytes, last),
+            Action::Respond { request, bytes, last } => {
+                self.respond(node, request, bytes, if last { Then::Close } else { Then::Hold });
+            }
             Action::Reserve(_) => {}
-            Action::Invite { request, bytes } => self.respond(node, request, bytes, false),
-            Action::GoOn { call, bytes, .. } => self.go_on(node, call, bytes),
+            Action::Invite { request, bytes } => self.respond(node, request, bytes, Then::Listen),
+            Action::GoOn { call, server, bytes } => self.go_on(node, call, server, bytes),
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
                     self.traffic.requests.remove(&request);
@@ -165,23 +169,38 @@ impl World {
         self.traffic.next_request += 1;
         let server = self.traffic.by_address.get(to).copied();
         self.traffic.calls.insert((caller, call), request);
-        self.traffic.requests.insert(request, Call { caller, call, server });
+        self.traffic.requests.insert(request, Call { caller, call, server, is_invited: false });
         let Some(server) = server.filter(|server| self.is_up(*server)) else {
             return self.end_call(request);
         };
         self.request(
-            Request { id: request, call, caller, origin: caller.origin(), server, bytes },
+            Request {
+                id: request,
+                call,
+                caller,
+                origin: caller.origin(),
+                server,
+                sealed: false,
+                bytes,
+            },
             Order::Call,
         );
     }
 
-    fn go_on(&mut self, caller: Node, call: CallId, bytes: Bytes) {
+    /// As the driver does, it ends a call unless that very server has invited the request.
+    fn go_on(&mut self, caller: Node, call: CallId, to: NodeId, bytes: Bytes) {
         let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
-        if let Some(server) = self.traffic.requests.get(&id).and_then(|call| call.server) {
-            self.request(
-                Request { id, call, caller, origin: caller.origin(), server, bytes },
+        let Some(open) = self.traffic.requests.get_mut(&id) else { return };
+        let inviter = open.server.filter(|_| std::mem::take(&mut open.is_invited));
+        match inviter.filter(|server| self.server(*server).id == Some(to)) {
+            Some(server) => self.request(
+                Request { id, call, caller, origin: caller.origin(), server, sealed: true, bytes },
                 Order::GoOn,
-            );
+            ),
+            None => {
+                self.order(caller, Duration::ZERO, Order::HangUp(id));
+                self.end_call(id);
+            }
         }
     }
 
@@ -196,34 +215,35 @@ impl World {
         if self.wires.is_some() {
             return self.order(caller, extra, order(request));
         }
-        let Request { origin, bytes, .. } = request;
+        let Request { origin, sealed, bytes, .. } = request;
         self.post(
             caller,
             server,
             extra,
             None,
-            Input::Request { request: id, origin, crowded: false, bytes },
+            Input::Request { request: id, origin, crowded: false, sealed, bytes },
         );
     }
 
-    fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {
-        let open = self.traffic.requests.get(&request).filter(|c| c.server == Some(server));
-        let Some(&Call { caller, call, .. }) = open else {
+    fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
+        let open = self.traffic.requests.get_mut(&request).filter(|c| c.server == Some(server));
+        let Some(&mut Call { caller, call, ref mut is_invited, .. }) = open else {
             // Its caller has gone, and this frees its place at the port.
             return self.order(
                 server,
                 Duration::ZERO,
-                Order::Respond { server, request, bytes, last },
+                Order::Respond { server, request, bytes, then },
             );
         };
+        *is_invited |= then == Then::Listen;
         let Some(extra) = self.ask_watcher(server, caller, Via::Response(request), &bytes) else {
             return;
         };
         if self.wires.is_some() {
-            return self.order(server, extra, Order::Respond { server, request, bytes, last });
+            return self.order(server, extra, Order::Respond { server, request, bytes, then });
         }
         self.post(server, caller, extra, Some(request), Input::Reply { call, bytes });
-        if last {
+        if then == Then::Close {
             self.end_call(request);
         }
     }
@@ -247,7 +267,7 @@ impl World {
     }
 
     fn end_call(&mut self, request: RequestId) {
-        if let Some(Call { caller, call, server }) = self.traffic.requests.remove(&request) {
+        if let Some(Call { caller, call, server, .. }) = self.traffic.requests.remove(&request) {
             let from = server.unwrap_or(caller);
             self.post(from, caller, Duration::ZERO, Some(request), Input::Ended { call });
         }

@@ -6,15 +6,15 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
+use lanternwire_transport::channel::Writer;
 use mio::net::TcpStream;
 
-use crate::frame::Outbox;
 use crate::net::write_once;
 
 /// It writes once, so it takes only what the smallest socket buffer holds.
 const MOST_BYTES: usize = 8 << 10;
 
-type Batch = Vec<(TcpStream, Outbox)>;
+type Batch = Vec<(TcpStream, Writer)>;
 
 pub struct Closer {
     batch: Batch,
@@ -33,16 +33,16 @@ impl Closer {
         self.open.load(Ordering::Relaxed)
     }
 
-    pub fn has_room(&mut self, outbox: &Outbox) -> bool {
+    pub fn has_room(&mut self, writer: &Writer) -> bool {
         if self.thread.is_none() {
             self.thread = self.start();
         }
-        self.thread.is_some() && self.open_count() < self.most && outbox.len() <= MOST_BYTES
+        self.thread.is_some() && self.open_count() < self.most && writer.len() <= MOST_BYTES
     }
 
-    pub fn take(&mut self, stream: TcpStream, outbox: Outbox) {
+    pub fn take(&mut self, stream: TcpStream, writer: Writer) {
         self.open.fetch_add(1, Ordering::Relaxed);
-        self.batch.push((stream, outbox));
+        self.batch.push((stream, writer));
     }
 
     /// Hands over a turn's connections together, so that the thread wakes once.
@@ -55,8 +55,8 @@ impl Closer {
     fn start(&self) -> Option<mpsc::Sender<Batch>> {
         let ((sender, batches), open) = (mpsc::channel::<Batch>(), self.open.clone());
         let work = move || {
-            for (stream, mut outbox) in batches.into_iter().flatten() {
-                write_once(&stream, &mut outbox, true).ok();
+            for (stream, mut writer) in batches.into_iter().flatten() {
+                write_once(&stream, &mut writer, true).ok();
                 drop(stream);
                 open.fetch_sub(1, Ordering::Relaxed);
             }

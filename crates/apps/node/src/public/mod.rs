@@ -1,21 +1,24 @@
-//! The public port: plain TCP frames from anyone.
+//! The public port: a [channel](lanternwire_transport::channel) from anyone.
 //!
-//! A phone's connection costs five system calls: accept, read, two writes and close. It is
-//! accepted together with others after a short wait, by when its request has usually arrived, so
-//! the poller never hears of it. Every turn's work is bounded, so links are never kept waiting.
+//! The port works in steps, a few hundredths of a second apart. At each it accepts what has
+//! gathered, and looks at the connections that owe a request. So the poller never hears of most
+//! connections, one waking serves many, and their key exchanges are done together. Every turn's
+//! work is bounded, so links are never kept waiting.
 //!
 //! A turn finishes more connections than it accepts, and a request that is answered at once is
 //! closed in the next turn. So a rush waits in the kernel's queue, and takes no descriptors.
 
 mod client;
 mod closer;
+mod key;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{RequestId, Steady};
+use lanternwire_machine::{Input, RequestId, Steady};
+use lanternwire_transport::channel::{self, Arrival, BadFrame, Envelope, open_all};
 use lanternwire_transport::kept_descriptors;
 use lanternwire_transport::share::{Holder, Load, to_shed};
 use mio::Interest;
@@ -23,29 +26,44 @@ use mio::event::Event;
 use mio::net::TcpListener;
 use slab::Slab;
 
-pub use self::client::Then;
-use self::client::{Client, Over, SLOT_BITS};
+use self::client::{Client, Over, Stage, refuse};
 use self::closer::Closer;
+use self::key::CurrentKey;
 use crate::Error;
 use crate::net::{Net, Source, delay_acknowledgements, listen, would_block};
 
 /// Connections accepted in one turn.
 const TURN_ARRIVALS: usize = 256;
 
-/// Open connections of each kind served in one turn.
+/// Open connections served in one turn.
 const TURN_CLIENTS: usize = 2 * TURN_ARRIVALS;
 
-/// A turn stops reading once it has taken this many requests.
-const TURN_REQUESTS: usize = 1024;
+/// A request's id is a serial number, then its connection's slot in this many bits.
+const SLOT_BITS: u32 = 20;
+
+/// What follows a response.
+#[derive(Clone, Copy)]
+pub enum Then {
+    /// Another response.
+    Hold,
+    /// The caller's next request.
+    Listen,
+    Close,
+}
 
 pub struct Public {
     listener: TcpListener,
     /// When to accept next. While this is set the poller is not watching the listener.
     accept_at: Option<Steady>,
     clients: Slab<Client>,
-    /// Connections with work to do: those with one request, and shared ones. The first kind are
-    /// served first, since one shared connection can bring more requests than all of them.
-    ready: [VecDeque<usize>; 2],
+    /// Connections with work to do.
+    ready: VecDeque<usize>,
+    /// Unwatched connections that owe a request, and when to look at them.
+    expected: Vec<usize>,
+    look_at: Option<Steady>,
+    /// The sealed requests that this turn has read, and their connections.
+    sealed: (Vec<Envelope>, Vec<usize>),
+    key: CurrentKey,
     closer: Closer,
     /// Whether the last turn left connections waiting to be accepted.
     behind: bool,
@@ -69,7 +87,11 @@ impl Public {
             behind: false,
             accept_at: Some(Steady::default()),
             clients: Slab::new(),
-            ready: Default::default(),
+            ready: VecDeque::new(),
+            expected: Vec::new(),
+            look_at: None,
+            sealed: Default::default(),
+            key: CurrentKey::default(),
             load: Load::default(),
             limit,
             serial: 0,
@@ -86,15 +108,14 @@ impl Public {
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.closer.open_count() > 0
-            || self.clients.iter().any(|(_, client)| !client.outbox.is_empty())
+        self.closer.open_count() > 0 || self.clients.iter().any(|(_, client)| client.has_unsent())
     }
 
     /// How long until it has work that no event will announce.
     pub fn idle_for(&self, net: &Net) -> Duration {
-        match self.accept_at {
+        match self.accept_at.into_iter().chain(self.look_at).min() {
             _ if !net.may_send() => Duration::MAX,
-            _ if self.ready.iter().any(|slots| !slots.is_empty()) => Duration::ZERO,
+            _ if !self.ready.is_empty() => Duration::ZERO,
             Some(at) => at - net.now.steady,
             None => Duration::MAX,
         }
@@ -116,63 +137,105 @@ impl Public {
 
     fn list(&mut self, slot: usize) {
         if !std::mem::replace(&mut self.clients[slot].listed, true) {
-            self.ready[usize::from(self.clients[slot].is_shared())].push_back(slot);
+            self.ready.push_back(slot);
         }
     }
 
-    pub fn respond(&mut self, request: RequestId, bytes: Bytes, then: Then, net: &Net) {
+    pub fn respond(&mut self, request: RequestId, bytes: Bytes, then: Then, net: &mut Net) {
         let slot = (request.0 % (1 << SLOT_BITS)) as usize;
-        let Some(client) = self.clients.get_mut(slot) else { return };
-        self.load -= client.load();
-        if let Some(tag) = client.tag_for(request, then) {
-            if client.outbox.is_empty() {
-                client.active = net.now.awake;
-            }
-            client.outbox.push(tag, bytes);
+        let is_its = |one: &&mut Client| matches!(one.stage, Stage::Asking(id, _) if id == request);
+        let Some(client) = self.clients.get_mut(slot).filter(is_its) else { return };
+        let (then, stage) = match then {
+            Then::Hold => (channel::Then::Hold, client.stage),
+            Then::Close => (channel::Then::Close, Stage::Closing),
+            Then::Listen => match self.key.get(net) {
+                Some(key) => (channel::Then::Listen(key), Stage::Listening),
+                None => return drop(self.close(slot)),
+            },
+        };
+        if !client.has_unsent() {
+            client.active = net.now.awake;
         }
+        self.load -= client.load();
+        client.channel.respond(bytes, then, &mut net.rng);
+        client.stage = stage;
         self.load += client.load();
-        let is_prompt = request.0 >> SLOT_BITS > self.earlier && !client.is_shared();
+        let is_prompt = request.0 >> SLOT_BITS > self.earlier;
         if is_prompt && !std::mem::replace(&mut client.listed, true) {
-            self.ready[0].push_front(slot);
+            self.ready.push_front(slot);
         }
         self.list(slot);
     }
 
     /// Over the bandwidth cap nothing is accepted or read, so nothing more comes to be owed.
     pub fn turn(&mut self, net: &mut Net) {
-        let [single, shared] = self.ready.each_ref().map(VecDeque::len);
         self.earlier = self.serial;
-        self.serve_ready(0, single, net);
+        if self.look_at.take_if(|at| *at <= net.now.steady).is_some() {
+            self.look();
+        }
+        self.serve_ready(net);
         self.closer.flush();
+        self.unseal(net);
         if net.may_send() && self.accept_at.is_some_and(|at| at <= net.now.steady) {
             self.accept(net);
         }
-        self.serve_ready(1, shared, net);
         if self.load.is_over(&self.limit) {
             self.shed(net);
         }
     }
 
-    fn serve_ready(&mut self, kind: usize, count: usize, net: &mut Net) {
-        let enough = net.inputs.len() + TURN_REQUESTS;
-        for _ in 0..count.min(TURN_CLIENTS) {
-            if !net.may_send() || net.inputs.len() >= enough {
+    fn look(&mut self) {
+        for slot in std::mem::take(&mut self.expected) {
+            if let Some(client) = self.clients.get_mut(slot) {
+                client.readable = true;
+                self.list(slot);
+            }
+        }
+    }
+
+    fn serve_ready(&mut self, net: &mut Net) {
+        for _ in 0..self.ready.len().min(TURN_CLIENTS) {
+            if !net.may_send() {
                 break;
             }
-            let slot = self.ready[kind].pop_front().expect("the loop is no longer than the list");
+            let slot = self.ready.pop_front().expect("the loop is no longer than the list");
             let Some(client) = self.clients.get_mut(slot).filter(|one| one.listed) else {
                 continue;
             };
             client.listed = false;
-            let may_pass = self.behind && client.is_closing() && !client.watched;
-            if may_pass && self.closer.has_room(&client.outbox) {
-                let client = self.close(slot);
-                net.traffic.public_bytes_sent += client.outbox.len() as u64;
-                self.closer.take(client.stream, client.outbox);
+            let may_pass = self.behind && client.stage == Stage::Closing && !client.watched;
+            if may_pass && self.closer.has_room(&client.channel.writer) {
+                let Client { stream, channel, .. } = self.close(slot);
+                net.traffic.public_bytes_sent += channel.writer.len() as u64;
+                self.closer.take(stream, channel.writer);
             } else {
                 self.serve(slot, net);
             }
         }
+    }
+
+    fn unseal(&mut self, net: &mut Net) {
+        let (envelopes, slots) = std::mem::take(&mut self.sealed);
+        for (opened, slot) in open_all(&envelopes).into_iter().zip(slots) {
+            let Some(client) = self.clients.get_mut(slot) else { continue };
+            match opened.map(|opened| client.channel.unseal(opened)) {
+                Some(bytes) => self.ask(slot, bytes, true, net),
+                None => {
+                    refuse(&BadFrame::Foreign, net);
+                    self.close(slot);
+                }
+            }
+        }
+    }
+
+    /// Passes a request to the machine.
+    fn ask(&mut self, slot: usize, bytes: Bytes, sealed: bool, net: &mut Net) {
+        self.serial += 1;
+        let request = RequestId(self.serial << SLOT_BITS | slot as u64);
+        let (client, crowded) = (&mut self.clients[slot], self.load.is_crowded(&self.limit));
+        (client.stage, client.active) = (Stage::Asking(request, net.now.awake), net.now.awake);
+        net.traffic.requests += 1;
+        net.inputs.push(Input::Request { request, origin: client.origin, crowded, sealed, bytes });
     }
 
     fn accept(&mut self, net: &mut Net) {
@@ -180,7 +243,7 @@ impl Public {
         for count in 0..TURN_ARRIVALS {
             let error = match self.listener.accept() {
                 Ok((stream, caller)) => {
-                    let client = Client::new(stream, net.origin(caller), net.now.awake);
+                    let client = Client::new(stream, net.origin(caller), net);
                     self.load += client.load();
                     let slot = self.clients.insert(client);
                     self.serve(slot, net);
@@ -189,11 +252,12 @@ impl Public {
                 Err(error) => error,
             };
             self.behind = false;
-            self.accept_at = Some(net.now.steady + net.options.gather());
+            self.accept_at = Some(next_step(net));
             let token = Source::PublicPort.into();
             if !would_block(&error) {
                 tracing::warn!("can't accept a public connection: {error}");
             } else if count == 0
+                && self.look_at.is_none()
                 && net.registry.register(&mut self.listener, token, Interest::READABLE).is_ok()
             {
                 self.accept_at = None;
@@ -203,29 +267,40 @@ impl Public {
     }
 
     fn serve(&mut self, slot: usize, net: &mut Net) {
-        let crowded = self.load.is_crowded(&self.limit);
         let client = &mut self.clients[slot];
-        let next_id = || {
-            self.serial += 1;
-            RequestId(self.serial << SLOT_BITS | slot as u64)
-        };
         self.load -= client.load();
-        let served = (|| {
-            client.write(net)?;
-            if client.has_more() {
-                client.read(next_id, crowded, net)?;
-            }
-            if !client.watched && (client.wants_requests() || !client.outbox.is_empty()) {
-                net.watch(&mut client.stream, Source::Client(slot)).map_err(|_| Over)?;
-                client.watched = true;
-            }
-            Ok::<_, Over>(client.has_more() || !client.outbox.is_empty() && !net.may_send())
-        })();
+        let served = client.write(net);
+        let served =
+            served.and_then(|()| if client.has_more() { client.read(net) } else { Ok(None) });
         self.load += client.load();
         match served {
-            Ok(true) => self.list(slot),
-            Ok(false) => {}
+            Ok(Some(Arrival::Plain(bytes))) => self.ask(slot, bytes, false, net),
+            Ok(Some(Arrival::Sealed(envelope))) => {
+                client.stage = Stage::Opening;
+                self.sealed.0.push(envelope);
+                self.sealed.1.push(slot);
+            }
+            Ok(None) => self.come_back_to(slot, net),
             Err(Over) => drop(self.close(slot)),
+        }
+    }
+
+    /// Sees to it that a connection is served again when it can get further.
+    fn come_back_to(&mut self, slot: usize, net: &Net) {
+        let client = &mut self.clients[slot];
+        let is_stuck = client.has_unsent();
+        if client.has_more() || is_stuck && !net.may_send() {
+            self.list(slot);
+        } else if client.watched || !is_stuck && client.stage != Stage::Listening {
+            // The poller or the machine has the next word.
+        } else if !is_stuck && client.looks_left > 0 {
+            client.looks_left -= 1;
+            self.expected.push(slot);
+            self.look_at.get_or_insert_with(|| next_step(net));
+        } else if net.watch(&mut client.stream, Source::Client(slot)).is_ok() {
+            client.watched = true;
+        } else {
+            self.close(slot);
         }
     }
 
@@ -240,6 +315,7 @@ impl Public {
             connection: slot,
             origin: client.origin,
             load: client.load(),
+            is_asking: matches!(client.stage, Stage::Asking(..)),
             since: client.active,
         });
         for slot in to_shed(holders.collect(), self.load, &self.limit) {
@@ -249,8 +325,9 @@ impl Public {
         tracing::warn!("the public port is full; closing connections of the heaviest users");
     }
 
-    /// Closes slow and forgotten connections. Called about once a second.
+    /// Closes slow and forgotten connections, and erases an old key. Called about once a second.
     pub fn sweep(&mut self, net: &mut Net) {
+        self.key.erase_if_old(net.now.steady);
         self.load = Load::default();
         self.clients.retain(|_, client| {
             let expired = client.has_expired(net);
@@ -262,4 +339,10 @@ impl Public {
             !expired
         });
     }
+}
+
+/// Steps fall at fixed times, so that accepting and looking share a waking.
+fn next_step(net: &Net) -> Steady {
+    let gap = net.options.gather();
+    net.now.steady + (gap - Duration::from_nanos_u128(net.now.steady.0.as_nanos() % gap.as_nanos()))
 }

@@ -66,9 +66,11 @@ fn an_address_that_connects_and_says_nothing_is_left_once_calls_give_up() {
     let mute = TcpListener::bind(any_port().unwrap()).unwrap();
     let ((_entry, sound), phone) = (entry(any_port()), phone());
     let addresses = [mute.local_addr().unwrap(), sound];
-    (1..=2).for_each(|id| call(&phone, id, addresses));
-    // Each is a header of eight bytes and "hello".
-    phone.until(|traffic| traffic.public_bytes_sent >= 2 * 13);
+    for id in 1..=2 {
+        let before = phone.node.traffic().unwrap().public_bytes_sent;
+        call(&phone, id, addresses);
+        phone.until(|traffic| traffic.public_bytes_sent > before);
+    }
     (1..=2).for_each(|id| phone.act(Action::HangUp(CallId(id))));
     call(&phone, 3, addresses);
     assert_answered(&phone);

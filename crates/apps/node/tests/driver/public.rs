@@ -2,18 +2,38 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
-use lanternwire_machine::{Action, Bytes, CallId, Input};
-use lanternwire_node::Options;
+use lanternwire_crypto::{Digest, Identity};
+use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, RequestId, Rng};
+use lanternwire_node::{Failure, Options};
+use lanternwire_transport::channel::Caller;
+use rand::SeedableRng;
 use socket2::{Domain, Socket, Type};
 
 use crate::{PATIENCE, Probe, address, any_port, options};
 
-fn entry() -> Options {
-    Options { public: any_port(), ..options() }
+fn door() -> Identity {
+    Identity::from_seed([1; 32])
 }
 
-fn frame(tag: u32, body: &[u8]) -> Vec<u8> {
-    [&(body.len() as u32).to_be_bytes(), &tag.to_be_bytes(), body].concat()
+fn entry() -> Options {
+    Options { public: any_port(), identity: Some(door()), ..options() }
+}
+
+/// A call's first flight, and what reads its responses.
+fn flight(request: &[u8]) -> (Vec<u8>, Caller) {
+    let request = Bytes::copy_from_slice(request);
+    let mut caller = Caller::new(options().network, request, &mut Rng::from_os_rng());
+    let mut bytes = Vec::new();
+    while !caller.writer.is_empty() {
+        caller.writer.write(|part| bytes.write(part)).unwrap();
+    }
+    (bytes, caller)
+}
+
+fn send(mut stream: TcpStream, request: &[u8]) -> (TcpStream, Caller) {
+    let (bytes, caller) = flight(request);
+    stream.write_all(&bytes).ok();
+    (stream, caller)
 }
 
 /// Connects from 127.0.0.`host`.
@@ -31,29 +51,45 @@ fn rest(mut stream: TcpStream) -> Vec<u8> {
     bytes
 }
 
-fn assert_served(mut stream: TcpStream) {
-    stream.write_all(&frame(0, b"ping")).unwrap();
-    assert_eq!(rest(stream), [frame(0, b"first"), frame(1 << 31, b"ping")].concat());
+/// Returns how many bytes the echo took.
+#[track_caller]
+fn assert_echoed((stream, mut caller): (TcpStream, Caller), request: &[u8]) -> u64 {
+    let bytes = rest(stream);
+    let mut input = &bytes[..];
+    let replies = std::iter::from_fn(|| caller.next(&mut input, 1 << 20).unwrap());
+    let replies: Vec<_> = replies.map(|reply| (reply.bytes.to_vec(), reply.last)).collect();
+    assert_eq!(replies, [(b"first".to_vec(), false), (request.to_vec(), true)]);
+    bytes.len() as u64
+}
+
+#[track_caller]
+fn assert_served(stream: TcpStream) -> u64 {
+    assert_echoed(send(stream, b"ping"), b"ping")
+}
+
+fn next_request(server: &Probe) -> (RequestId, bool) {
+    let Input::Request { request, sealed, .. } = server.next() else { panic!("one was sent") };
+    (request, sealed)
 }
 
 #[test]
 fn a_request_sent_a_byte_at_a_time_gets_its_responses_and_then_the_close() {
     let server = Probe::start(entry());
-    let mut stream = connect(&server, 1);
+    let (mut stream, (bytes, caller)) = (connect(&server, 1), flight(b"hi"));
     stream.set_nodelay(true).unwrap();
-    for byte in frame(0, b"hi") {
+    for byte in bytes {
         stream.write_all(&[byte]).unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(5));
+        std::thread::sleep(Duration::from_millis(2));
     }
-    assert_eq!(rest(stream), b"\0\0\0\x05\0\0\0\0first\0\0\0\x02\x80\0\0\0hi");
+    assert_echoed((stream, caller), b"hi");
 }
 
 #[test]
-fn calls_get_their_own_replies_whether_or_not_they_share_a_connection() {
-    for (share_calls, sources, origins) in [(false, 0, 1), (true, 0, 1), (false, 4, 4)] {
+fn calls_get_their_own_replies() {
+    for (sources, origins) in [(0, 1), (4, 4)] {
         let spread_sources = Some(([127, 1, 0, 0].into(), sources));
         let server = Probe::start(entry());
-        let caller = Probe::start(Options { share_calls, spread_sources, ..options() });
+        let caller = Probe::start(Options { spread_sources, ..options() });
         let to = address(server.node.listening.public);
         for n in 0..300 {
             caller.act(Action::Call {
@@ -77,7 +113,7 @@ fn calls_get_their_own_replies_whether_or_not_they_share_a_connection() {
             other => panic!("unexpected {other:?}"),
         };
         assert_eq!(server.seen.try_iter().map(origin).collect::<BTreeSet<_>>().len(), origins);
-        server.until(|traffic| traffic.open_connections == u64::from(share_calls));
+        server.until(|traffic| traffic.open_connections == 0);
     }
 }
 
@@ -96,20 +132,77 @@ fn a_call_ends_when_its_server_stops_and_says_nothing_after_a_hang_up() {
     assert!(matches!(caller.next(), Input::Ended { call: CallId(3) }));
 }
 
-#[test]
-fn a_caller_that_is_invited_makes_a_second_request_on_the_same_connection() {
-    let (server, caller) = (Probe::start(entry()), Probe::start(options()));
-    let (call, to) = (CallId(1), address(server.node.listening.public));
+/// Makes a call, and has the server invite another request on it.
+fn invite(call: CallId, caller: &Probe, server: &Probe) {
+    let to = address(server.node.listening.public);
     caller.act(Action::Call { call, to, bytes: "hold".into() });
-    let Input::Request { request, .. } = server.next() else { panic!("a request was sent") };
+    let (request, false) = next_request(server) else { panic!("a first request has no seal") };
     server.act(Action::Invite { request, bytes: "welcome".into() });
     assert!(matches!(caller.next(), Input::Reply { bytes, .. } if bytes == "welcome"));
-    let server_id = lanternwire_machine::NodeId::default();
-    caller.act(Action::GoOn { call, server: server_id, bytes: "hold".into() });
-    let Input::Request { request, .. } = server.next() else { panic!("it went on") };
-    server.act(Action::Respond { request, bytes: "done".into(), last: true });
-    assert!(matches!(caller.next(), Input::Reply { bytes, .. } if bytes == "done"));
-    assert!(matches!(caller.next(), Input::Ended { .. }));
+}
+
+#[test]
+fn invited_callers_make_a_sealed_request_on_the_same_connection_however_late() {
+    let (server, caller) = (Probe::start(entry()), Probe::start(options()));
+    let calls = || (0..40).map(CallId);
+    calls().for_each(|call| invite(call, &caller, &server));
+    let go_on =
+        |call: CallId| Action::GoOn { call, server: door().id(), bytes: vec![call.0 as u8].into() };
+    caller.node.with(move |_, io| io.actions.extend(calls().map(go_on))).unwrap();
+    calls().for_each(|_| assert!(next_request(&server).1));
+    let mut echoed = BTreeSet::new();
+    for _ in 0..3 * 40 {
+        if let Input::Reply { call, bytes } = caller.next()
+            && bytes == vec![call.0 as u8]
+        {
+            echoed.insert(call);
+        }
+    }
+    assert_eq!(echoed, calls().collect());
+}
+
+#[test]
+fn nothing_more_is_sent_to_another_server_than_was_meant_or_without_an_invitation() {
+    let (server, caller) = (Probe::start(entry()), Probe::start(options()));
+    invite(CallId(1), &caller, &server);
+    let to = address(server.node.listening.public);
+    caller.act(Action::Call { call: CallId(2), to, bytes: "hold".into() });
+    next_request(&server);
+    let sent = caller.node.traffic().unwrap().public_bytes_sent;
+    for (call, meant) in [(CallId(1), Identity::from_seed([2; 32])), (CallId(2), door())] {
+        caller.act(Action::GoOn { call, server: meant.id(), bytes: "packet".into() });
+        assert!(matches!(caller.next(), Input::Ended { call: ended } if ended == call));
+    }
+    assert_eq!(caller.node.traffic().unwrap().public_bytes_sent, sent);
+    assert_eq!(caller.node.reach().unwrap().failures[&Failure::Foreign], 1);
+}
+
+#[test]
+fn a_server_s_key_gives_way_to_a_new_one_and_still_opens_what_it_had_invited() {
+    let server = Probe::start(Options { round: Duration::from_millis(1), ..entry() });
+    let shown = || {
+        let (mut stream, mut caller) = send(connect(&server, 1), b"hold");
+        server.act(Action::Invite { request: next_request(&server).0, bytes: Bytes::new() });
+        let mut byte = [0];
+        while caller.next(&mut stream.read_exact(&mut byte).map(|()| &byte[..]).unwrap(), 9999)
+            == Ok(None)
+        {}
+        caller.take_invitation().unwrap().card
+    };
+    let (caller, call) = (Probe::start(options()), CallId(1));
+    invite(call, &caller, &server);
+    let first = shown();
+    let later = std::iter::repeat_with(|| (std::thread::sleep(PATIENCE / 300), shown()).1);
+    assert!(later.take(100).any(|card| card != first));
+    caller.act(Action::GoOn { call, server: door().id(), bytes: "packet".into() });
+    assert!(next_request(&server).1);
+}
+
+#[test]
+fn a_caller_of_another_network_is_told_nothing() {
+    let server = Probe::start(Options { network: Digest([9; 32]), ..entry() });
+    assert_eq!(rest(send(connect(&server, 1), b"ping").0), b"");
+    server.until(|traffic| (traffic.bad_frames, traffic.requests) == (1, 0));
 }
 
 #[test]
@@ -118,27 +211,20 @@ fn a_rush_of_more_phones_than_the_port_holds_is_served_without_shedding() {
     small.limits.connections = 300;
     let server = Probe::start(small);
     let resume = server.stall();
-    let mut phones: Vec<_> = (0..900).map(|_| connect(&server, 2)).collect();
-    phones.iter_mut().for_each(|phone| phone.write_all(&frame(0, b"ping")).unwrap());
+    let phones: Vec<_> = (0..900).map(|_| send(connect(&server, 2), b"ping")).collect();
     drop(resume);
-    for phone in phones {
-        assert_eq!(rest(phone), [frame(0, b"first"), frame(1 << 31, b"ping")].concat());
-    }
+    let received = phones.into_iter().map(|phone| assert_echoed(phone, b"ping")).sum();
     server.until(|traffic| traffic.open_connections == 0);
     let traffic = server.node.traffic().unwrap();
-    assert_eq!((traffic.connections_shed, traffic.public_bytes_sent), (0, 900 * 25));
+    assert_eq!((traffic.connections_shed, traffic.public_bytes_sent), (0, received));
 }
 
 #[test]
 fn an_oversize_request_is_cut_off_and_the_largest_is_served() {
     let server = Probe::start(entry());
     let largest = vec![1; options().limits.request];
-    let mut stream = connect(&server, 1);
-    stream.write_all(&frame(0, &[&largest[..], &[1]].concat())[..8]).unwrap();
-    assert_eq!(rest(stream), b"");
-    let mut stream = connect(&server, 1);
-    stream.write_all(&frame(0, &largest)).unwrap();
-    assert!(rest(stream).ends_with(&largest));
+    assert_eq!(rest(send(connect(&server, 1), &[&largest[..], &[1]].concat()).0), b"");
+    assert_echoed(send(connect(&server, 1), &largest), &largest);
     server.until(|traffic| (traffic.bad_frames, traffic.requests) == (1, 1));
 }
 
@@ -150,12 +236,12 @@ fn a_flood_from_one_address_costs_only_that_address_its_connections() {
     let early: Vec<_> = (10..30).map(|host| connect(&server, host)).collect();
     let flood: Vec<_> = (0..400).map(|_| connect(&server, 2)).collect();
     for mut stream in flood.iter().step_by(2) {
-        stream.write_all(&frame(0, b"hold")).ok();
+        stream.write_all(&flight(b"hold").0).ok();
     }
     server.until(|traffic| traffic.connections_shed >= 420 - 64);
     assert_served(connect(&server, 3));
     assert!(server.seen.try_iter().any(|one| matches!(one, Input::Request { crowded: true, .. })));
-    early.into_iter().for_each(assert_served);
+    early.into_iter().for_each(|one| _ = assert_served(one));
 }
 
 #[test]
@@ -165,55 +251,42 @@ fn one_address_may_hold_most_of_a_port_that_nobody_else_wants() {
     let server = Probe::start(small);
     let phones: Vec<_> = (0..60).map(|_| connect(&server, 2)).collect();
     server.until(|traffic| traffic.open_connections == 60);
-    phones.into_iter().for_each(assert_served);
+    phones.into_iter().for_each(|one| _ = assert_served(one));
 }
 
 #[test]
-fn a_client_that_piles_up_requests_or_never_reads_is_the_one_closed() {
+fn a_long_response_reaches_a_client_that_reads_and_one_that_never_does_is_closed() {
     let mut small = entry();
-    (small.limits.open_requests, small.limits.public_bytes) = (100, 1 << 20);
+    small.limits.public_bytes = 32 << 20;
     let server = Probe::start(small);
     let patient = connect(&server, 3);
-
-    let mut deaf = connect(&server, 2);
-    deaf.write_all(&frame(1, b"hold")).unwrap();
-    let Input::Request { request, .. } = server.next() else { panic!("a request was sent") };
-    server.act(Action::Respond { request, bytes: vec![0; 50 << 20].into(), last: true });
+    let ask_for = |len| {
+        let call = send(connect(&server, 2), b"hold");
+        let (request, bytes) = (next_request(&server).0, vec![7; len].into());
+        server.act(Action::Respond { request, bytes, last: true });
+        call
+    };
+    let (stream, mut caller) = ask_for(20 << 20);
+    let reply = caller.next(&mut &rest(stream)[..], usize::MAX).unwrap().unwrap();
+    assert!(reply.bytes == vec![7; 20 << 20]);
+    let _deaf = ask_for(80 << 20);
     server.until(|traffic| traffic.connections_shed == 1);
-
-    let mut greedy = connect(&server, 2);
-    greedy.write_all(&frame(1, b"hold").repeat(101)).unwrap();
-    server.until(|traffic| traffic.connections_shed == 2);
     assert_served(patient);
-}
-
-#[test]
-fn a_phone_is_served_ahead_of_streams_of_requests() {
-    let server = Probe::start(entry());
-    let resume = server.stall();
-    let flood: Vec<_> = (0..100).map(|_| connect(&server, 2)).collect();
-    for mut stream in &flood {
-        stream.write_all(&frame(1, b"hold").repeat(2000)).unwrap();
-    }
-    let mut phone = connect(&server, 3);
-    phone.write_all(&frame(0, b"ping")).unwrap();
-    drop(resume);
-
-    let is_phones = |input| matches!(input, Input::Request { bytes, .. } if bytes == "ping");
-    assert_eq!(server.seen.iter().position(is_phones), Some(100));
-    server.until(|traffic| traffic.requests == 200_001);
 }
 
 #[test]
 fn metrics_are_served_on_loopback_only() {
     let server = Probe::start(Options { metrics: any_port(), ..entry() });
-    assert_served(connect(&server, 1));
+    let sent = assert_served(connect(&server, 1));
     let mut stream = TcpStream::connect(server.node.listening.metrics.unwrap()).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
     let page = String::from_utf8(rest(stream)).unwrap();
     assert!(page.contains("lanternwire_entry_packets_total 1\n"), "{page}");
     assert!(page.contains("lanternwire_standing{standing=\"suspended\"} 1\n"), "{page}");
-    assert!(page.contains("lanternwire_driver_public_bytes_sent_total 25\n"), "{page}");
+    assert!(
+        page.contains(&format!("lanternwire_driver_public_bytes_sent_total {sent}\n")),
+        "{page}"
+    );
 
     let open = Options { metrics: Some(([0, 0, 0, 0], 0).into()), ..options() };
     let disk = lanternwire_store::MemoryDisk::default();

@@ -9,7 +9,9 @@ use std::ops::Range;
 use lanternwire_machine::{Address, Bytes, CallId, Duration, Input, Io, Machine, Now, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Request, Response, Status};
-use lanternwire_protocol::{Acceptance, KeyRing, Network, Roster, Round, codec};
+use lanternwire_protocol::{
+    Acceptance, KeyRing, Network, NodeId, Placard, Roster, Round, Says, codec,
+};
 use rand::seq::IndexedRandom;
 use serde_json::json;
 
@@ -55,6 +57,8 @@ pub struct Mob {
     next_refresh: Steady,
     /// Open calls, the oldest first, each with its packet until that is accepted.
     calls: BTreeMap<CallId, (Steady, Option<Sent>)>,
+    /// What is to follow on the calls that are greeting a door.
+    uploads: BTreeMap<CallId, (NodeId, Bytes)>,
     next_call: u64,
     accepted: VecDeque<(Sent, Acceptance)>,
     /// The time up to which the flood has been sent or skipped.
@@ -73,6 +77,7 @@ impl Mob {
             keys: KeyRing::default(),
             next_refresh: Steady::default(),
             calls: BTreeMap::new(),
+            uploads: BTreeMap::new(),
             next_call: 0,
             accepted: VecDeque::new(),
             paced: None,
@@ -114,6 +119,39 @@ impl Mob {
         self.next_call += 1;
         self.calls.insert(CallId(self.next_call), (io.now.steady, sent));
         io.call(CallId(self.next_call), to, bytes);
+    }
+
+    /// Greets a door for the present round, and sends these bytes if it is welcomed.
+    fn upload(
+        &mut self,
+        (id, to): (NodeId, Address),
+        bytes: Bytes,
+        sent: Option<Sent>,
+        io: &mut Io,
+    ) {
+        let round = self.round(io.now);
+        let hello = Request::Hello { epoch: self.running(round).epoch, round };
+        self.call(to, codec::encode(&hello), sent, io);
+        self.uploads.insert(CallId(self.next_call), (id, bytes));
+    }
+
+    fn hear(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+        match (&response, self.uploads.remove(&call)) {
+            (Some(Response::Placard(placard)), Some((door, bytes)))
+                if matches!(placard.body, Placard { says: Says::Open(_), .. }) =>
+            {
+                return io.go_on(call, door, bytes);
+            }
+            // The receipt is yet to come.
+            (Some(Response::Taken(_)), _) => return,
+            _ => {}
+        }
+        let Some((_, sent)) = self.calls.remove(&call) else { return };
+        io.hang_up(call);
+        self.answered += 1;
+        if let Some(response) = response {
+            self.learn(response, sent, io);
+        }
     }
 
     fn ask_witness(&mut self, request: &Request, io: &mut Io) {
@@ -193,15 +231,8 @@ fn keep<T>(recent: &mut VecDeque<T>, item: T) {
 impl Machine for Mob {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
-            Input::Reply { call, bytes } => {
-                let Some((_, sent)) = self.calls.remove(&call) else { return };
-                io.hang_up(call);
-                self.answered += 1;
-                if let Ok(response) = codec::decode(&bytes) {
-                    self.learn(response, sent, io);
-                }
-            }
-            Input::Ended { call } => drop(self.calls.remove(&call)),
+            Input::Reply { call, bytes } => self.hear(call, codec::decode(&bytes).ok(), io),
+            Input::Ended { call } => drop((self.calls.remove(&call), self.uploads.remove(&call))),
             Input::Peer { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
@@ -214,7 +245,9 @@ impl Machine for Mob {
         while let Some(oldest) = self.calls.first_entry()
             && now - oldest.get().0 > params.rounds(CALL_ROUNDS)
         {
-            io.hang_up(oldest.remove_entry().0);
+            let call = oldest.remove_entry().0;
+            self.uploads.remove(&call);
+            io.hang_up(call);
         }
         if now >= self.next_refresh {
             self.next_refresh = now + params.round() / 2;

@@ -7,8 +7,8 @@ use lanternwire_message::{Answer, Filing, Payload};
 use lanternwire_protocol::packet::{Route, Sent, build_all, packet_len};
 use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{
-    Acceptance, BatchId, Cascade, HOPS, Hop, MailboxId, Omission, Opening, Proof, Roster, Round,
-    codec,
+    Acceptance, BatchId, Cascade, HOPS, Hop, MailboxId, NodeId, Omission, Opening, Proof, Roster,
+    Round, codec,
 };
 use rand::Rng as _;
 
@@ -142,7 +142,11 @@ impl Mob {
                 );
             }
         };
-        self.call(to, bytes, None, io);
+        let running = self.running(round);
+        match some_door(running.cascades.get(usize::from(batch.cascade)), io) {
+            Some(door) if io.rng.random() => self.upload(door, bytes, None, io),
+            _ => self.call(to, bytes, None, io),
+        }
         Some(())
     }
 
@@ -201,10 +205,15 @@ impl Mob {
     fn submit(&mut self, sent: Sent, round: Round, io: &mut Io) -> Option<()> {
         let batch = sent.batch;
         let roster = self.rosters.iter().find(|roster| roster.epoch == batch.epoch)?;
-        let door = roster.cascade(&batch).ok()?[io.rng.random_range(0..HOPS)].endpoint.public();
+        let door = some_door(roster.cascade(&batch).ok(), io)?;
         let submit =
             Request::Submit { epoch: batch.epoch, round, part: 0, packet: sent.packet(0).into() };
-        self.call(door, codec::encode(&submit), Some(sent), io);
+        self.upload(door, codec::encode(&submit), Some(sent), io);
         Some(())
     }
+}
+
+fn some_door(cascade: Option<&Cascade>, io: &mut Io) -> Option<(NodeId, Address)> {
+    let relay = &cascade?[io.rng.random_range(0..HOPS)];
+    Some((relay.id, relay.endpoint.public()))
 }

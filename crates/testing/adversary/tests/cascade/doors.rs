@@ -10,19 +10,21 @@ use lanternwire_evidence::{check_acceptance, check_answered};
 use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, Origin, RequestId};
 use lanternwire_protocol::packet::{Route, Sent, build};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Epoch, MailboxId, Params, Round, Says, codec};
+use lanternwire_protocol::{BatchId, Epoch, MailboxId, NodeId, Params, Round, Says, codec};
 use lanternwire_world::{Fate, Handle, Place};
 
 use crate::rig::{ROUND, Rig, params};
 
-/// A caller that keeps what it is told.
+/// A caller that keeps what it is told, and uploads that wait for their doors' welcome.
 #[derive(Default)]
-struct Caller(BTreeMap<CallId, Vec<Response>>);
+struct Caller(BTreeMap<CallId, Vec<Response>>, BTreeMap<CallId, (NodeId, Bytes)>);
 
 impl Machine for Caller {
-    fn handle(&mut self, input: Input, _: &mut Io) {
-        if let Input::Reply { call, bytes } = input {
-            self.0.entry(call).or_default().push(codec::decode(&bytes).unwrap());
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        let Input::Reply { call, bytes } = input else { return };
+        match (codec::decode(&bytes).unwrap(), self.1.remove(&call)) {
+            (Response::Placard(_), Some((door, upload))) => io.go_on(call, door, upload),
+            (response, _) => self.0.entry(call).or_default().push(response),
         }
     }
 
@@ -71,6 +73,14 @@ impl Counter {
         (caller, call)
     }
 
+    fn upload(&mut self, caller: usize, door: usize, request: &Request) -> (usize, CallId) {
+        let hello = Request::Hello { epoch: self.rig.roster.epoch, round: self.rig.round() };
+        let (_, call) = self.send(caller, door, &hello);
+        let upload = (self.rig.roster.cascades[0][door].id, codec::encode(request));
+        self.rig.world.with(self.callers[caller], |caller, _| caller.1.insert(call, upload));
+        (caller, call)
+    }
+
     fn submit(
         &mut self,
         caller: usize,
@@ -78,7 +88,7 @@ impl Counter {
         round: Round,
         packet: Bytes,
     ) -> (usize, CallId) {
-        self.send(
+        self.upload(
             caller,
             door,
             &Request::Submit { epoch: self.rig.roster.epoch, round, part: 0, packet },
@@ -106,7 +116,7 @@ impl Counter {
         let (origin, bytes) = (Origin(origin), codec::encode(request));
         self.responses.insert(id, Vec::new());
         self.call(|relay, io| {
-            relay.handle(Input::Request { request: id, origin, crowded, bytes }, io)
+            relay.handle(Input::Request { request: id, origin, crowded, sealed: false, bytes }, io)
         });
         id
     }
@@ -146,7 +156,7 @@ fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
             (epoch, now, 0, early.clone(), Decline::Invalid),
         ];
         let asked = cases.map(|(epoch, round, part, packet, why)| {
-            (counter.send(0, door, &Request::Submit { epoch, round, part, packet }), why)
+            (counter.upload(0, door, &Request::Submit { epoch, round, part, packet }), why)
         });
         let good = counter.submit(0, door, now, good);
         counter.rig.run_for(ROUND * 5 / 8);
@@ -157,6 +167,19 @@ fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
         counter.rig.run(1);
         assert!(counter.is_accepted(early));
     }
+}
+
+#[test]
+fn a_door_takes_a_packet_only_under_the_seal() {
+    let mut counter = Counter::new(1000);
+    let (epoch, round) = (counter.rig.roster.epoch, counter.rig.round());
+    let [bare, sealed] = [Counter::send, Counter::upload].map(|send| {
+        let packet = counter.packet(round).take_packet().into();
+        send(&mut counter, 0, 2, &Request::Submit { epoch, round, part: 0, packet })
+    });
+    counter.rig.run(2);
+    assert_eq!(counter.why(bare), Some(Decline::Invalid));
+    assert!(counter.is_accepted(sealed));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Awake, Bytes, CallId, Input, Origin, RequestId};
+use lanternwire_transport::channel::{request_len, response_len};
 use lanternwire_transport::request_life;
 use lanternwire_transport::share::{Holder, Load, to_shed};
 
@@ -14,7 +15,7 @@ use crate::Node;
 const DESCRIPTORS: usize = 20_000;
 
 /// What a request that the machine has not finished takes of its port.
-const HELD: Load = Load { connections: 1, requests: 1, bytes: 0 };
+const HELD: Load = Load { connections: 1, bytes: 0 };
 
 pub struct Request {
     pub id: RequestId,
@@ -22,7 +23,16 @@ pub struct Request {
     pub caller: Node,
     pub origin: Origin,
     pub server: Node,
+    pub sealed: bool,
     pub bytes: Bytes,
+}
+
+/// What follows a response.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Then {
+    Hold,
+    Listen,
+    Close,
 }
 
 pub struct Connection {
@@ -32,6 +42,7 @@ pub struct Connection {
     out: FlowId,
     /// `None` until the request has arrived.
     back: Option<FlowId>,
+    has_responded: bool,
     is_hung_up: bool,
     /// Whether it has had one request only. A server that is reading for a second sees it close.
     is_greeting: bool,
@@ -43,7 +54,7 @@ pub struct Port(BTreeMap<RequestId, (Origin, Awake)>);
 
 impl Port {
     fn load(&self) -> Load {
-        Load { connections: self.0.len(), requests: self.0.len(), bytes: 0 }
+        Load { connections: self.0.len(), bytes: 0 }
     }
 }
 
@@ -63,23 +74,24 @@ impl Wires {
             server,
             out,
             back: None,
+            has_responded: false,
             is_hung_up: false,
             is_greeting: true,
         };
         self.connections.insert(id, connection);
-        self.push(out, request.bytes.len(), Cargo::Request(request));
+        self.push(out, request_len(request.bytes.len(), false), Cargo::Request(request));
     }
 
     pub(super) fn go_on(&mut self, request: Request) {
         if let Some(connection) = self.connections.get_mut(&request.id) {
             connection.is_greeting = false;
             let out = connection.out;
-            self.push(out, request.bytes.len(), Cargo::Request(request));
+            self.push(out, request_len(request.bytes.len(), true), Cargo::Request(request));
         }
     }
 
     pub(super) fn take_request(&mut self, request: Request) {
-        let Request { id, caller, origin, server, bytes, .. } = request;
+        let Request { id, caller, origin, server, sealed, bytes, .. } = request;
         let (now, limit) = (Awake(self.now), self.bounds.public(DESCRIPTORS));
         if self.connections.get(&id).is_none_or(|one| one.is_hung_up) {
             self.close(id);
@@ -96,24 +108,31 @@ impl Wires {
             closed.push(oldest.remove_entry().0);
         }
         if port.load().is_over(&limit) {
-            let holder =
-                |(&connection, &(origin, since))| Holder { connection, origin, load: HELD, since };
+            let holder = |(&connection, &(origin, since))| Holder {
+                connection,
+                origin,
+                load: HELD,
+                is_asking: true,
+                since,
+            };
             closed.extend(to_shed(port.0.iter().map(holder).collect(), port.load(), &limit));
             closed.iter().for_each(|id| _ = port.0.remove(id));
         }
-        let input = Input::Request { request: id, origin, crowded, bytes };
+        let input = Input::Request { request: id, origin, crowded, sealed, bytes };
         self.delivered.push(Delivery { from: caller, to: server, request: None, input });
         closed.into_iter().for_each(|id| self.break_off(id));
     }
 
-    pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {
-        let port = &mut self.end(server).port.0;
+    pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
+        let (port, last) = (&mut self.end(server).port.0, then == Then::Close);
         let is_open =
             if last { port.remove(&request).is_some() } else { port.contains_key(&request) };
-        if let Some(back) =
-            self.connections.get(&request).and_then(|one| one.back).filter(|_| is_open)
+        if let Some(Connection { back: Some(back), has_responded, .. }) =
+            self.connections.get_mut(&request).filter(|_| is_open)
         {
-            self.push(back, bytes.len(), Cargo::Response { bytes, last });
+            let (back, is_first) = (*back, !std::mem::replace(has_responded, true));
+            let len = response_len(bytes.len(), is_first, then == Then::Listen);
+            self.push(back, len, Cargo::Response { bytes, last });
         }
     }
 

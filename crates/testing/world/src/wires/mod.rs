@@ -11,8 +11,8 @@ use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId};
 use lanternwire_protocol::Params;
 use lanternwire_transport::freight::Frame;
 
-pub use self::calls::Request;
 use self::calls::{Connection, Port};
+pub use self::calls::{Request, Then};
 use self::links::Link;
 use self::stream::{Next, Segment, State, Stream};
 use crate::{Line, Node};
@@ -79,7 +79,7 @@ enum Cargo {
 pub enum Order {
     Send { from: (Node, NodeId), to: (Node, NodeId), bytes: Bytes },
     Call(Request),
-    Respond { server: Node, request: RequestId, bytes: Bytes, last: bool },
+    Respond { server: Node, request: RequestId, bytes: Bytes, then: Then },
     HangUp(RequestId),
     GoOn(Request),
 }
@@ -186,8 +186,8 @@ impl Wires {
             Event::Order(order) => match *order {
                 Order::Send { from, to, bytes } => self.send(from, to, bytes),
                 Order::Call(request) => self.call(request),
-                Order::Respond { server, request, bytes, last } => {
-                    self.respond(server, request, bytes, last);
+                Order::Respond { server, request, bytes, then } => {
+                    self.respond(server, request, bytes, then);
                 }
                 Order::HangUp(request) => self.hang_up(request),
                 Order::GoOn(request) => self.go_on(request),
@@ -212,9 +212,11 @@ impl Wires {
 
     fn push(&mut self, id: FlowId, len: usize, cargo: Cargo) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.stream.push(FRAME_HEADER + len, cargo);
+        // A call's framing is in its lengths already.
+        let len = len + if flow.request.is_none() { FRAME_HEADER } else { 0 };
+        flow.stream.push(len, cargo);
         let from = flow.from;
-        self.end(from).sent += (FRAME_HEADER + len) as u64;
+        self.end(from).sent += len as u64;
         self.pump(id);
     }
 

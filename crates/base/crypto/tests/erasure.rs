@@ -1,0 +1,33 @@
+//! Alone in its file, because it searches the process's memory. Like a server, it runs on an
+//! allocator that wipes nothing.
+
+use lanternwire_crypto::HybridSecret;
+use lanternwire_forget::scan::Sought;
+use lanternwire_forget::wipe_stack;
+use zeroize::Zeroizing;
+
+const SEED: [u8; 32] = [7; 32];
+
+/// ML-KEM's rejection secret, which lies beside the rest of its key, and the X25519 secret.
+#[inline(never)]
+fn halves() -> [Sought; 2] {
+    let expanded = Zeroizing::new(libcrux_sha3::shake256::<96>(&SEED));
+    [Sought::new(&expanded[32..64]), Sought::new(&expanded[64..])]
+}
+
+#[inline(never)]
+fn key() -> HybridSecret {
+    HybridSecret::from_seed(SEED)
+}
+
+#[test]
+fn neither_half_of_a_dropped_hybrid_key_stays_in_memory() {
+    let (halves, key) = (halves(), key());
+    let found = || {
+        wipe_stack();
+        halves.each_ref().map(|half| half.copies() > 0)
+    };
+    assert_eq!(found(), [true; 2]);
+    drop(key);
+    assert_eq!(found(), [false; 2]);
+}
