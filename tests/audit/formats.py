@@ -139,6 +139,7 @@ GENESIS = record(
     ),
     signatures=many(fixed(64)),
 )
+RELAY = record(id=KEY, mix_key=KEY, endpoint=ENDPOINT)
 CERTIFIED = record(
     directory=record(
         network=DIGEST,
@@ -150,7 +151,7 @@ CERTIFIED = record(
         params=PARAMS,
         seats=many(SEAT),
         newsrooms=many(NEWSROOM),
-        cascades=many(many(record(id=KEY, mix_key=KEY, endpoint=ENDPOINT), HOPS)),
+        cascades=many(many(RELAY, HOPS)),
     ),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )
@@ -265,6 +266,13 @@ RESPONSE = choice(
         says=choice(Open=record(parts=U8, share=U32, journey=U16), Closed=None, Stalling=None),
     ),
     Bulletins=many(signed("bulletin", time_ms=U64, epoch=U64, closed=blob, crowded=U8, parts=U8)),
+    Delta=record(
+        base=U64,
+        rest=CERTIFIED,
+        places=many(
+            choice(Kept=record(first=U16, count=U8), Rekeyed=record(place=U16, key=KEY), New=RELAY)
+        ),
+    ),
 )
 
 # The start of a document: all that comes before its reports.

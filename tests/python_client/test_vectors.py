@@ -2,13 +2,14 @@
 
 import asyncio
 import json
+from dataclasses import replace
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
 from lanternwire_client import channel, hpke, messages, packet, wire
-from lanternwire_client.codec import U16, Invalid, decode, decode_padded, encode
-from lanternwire_client.documents import read_genesis
+from lanternwire_client.codec import U16, Invalid, decode, decode_file, decode_padded, encode
+from lanternwire_client.documents import Certified, read_genesis
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
 from lanternwire_client.placards import Offer
@@ -261,3 +262,11 @@ def test_both_ends_of_the_recorded_call_are_read():
     with pytest.raises(Invalid):
         message(down, flights[3])
     assert [message(sealed, flight) for flight in flights[3:]] == said[3:]
+
+
+def test_the_sample_delta_makes_the_last_sample_directory():
+    *_, before, last = (decode_file(one, Certified) for one in load("wire")["directories"])
+    delta: Any = wire.read_response(SAMPLES["response Delta"])
+    assert delta.applied(before.directory) == last
+    with pytest.raises(Invalid):
+        delta.applied(replace(before.directory, cascades=[]))

@@ -1,12 +1,14 @@
 """The genesis, directories and keys, each checked on the genesis alone (docs/spec/documents.md)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Annotated
 
 from .codec import U8, U16, U32, U64, Bytes32, Signature, decode_file, digest, encode, require
-from .packet import RULES, BatchId, Layer
+from .packet import HOPS, RULES, BatchId, Layer
 from .signed import Signed, verifies
+
+MAX_RELAYS = 5000
 
 
 @dataclass(frozen=True)
@@ -162,6 +164,49 @@ class Certified:
         require(len(signers) >= genesis.quorum, "too few authorities signed the directory")
         require(directory.params.rules in RULES, "it follows later rules; upgrade this client")
         return directory
+
+
+@dataclass(frozen=True)
+class Kept:
+    first: U16
+    count: U8
+
+
+@dataclass(frozen=True)
+class Rekeyed:
+    place: U16
+    mix_key: Bytes32
+
+
+@dataclass(frozen=True)
+class Delta:
+    base: U64
+    rest: Certified
+    places: list[Kept | Rekeyed | Relay]
+
+    def applied(self, base: Directory) -> Certified:
+        """The new directory, which is yet to be verified."""
+        known, relays = [relay for cascade in base.cascades for relay in cascade], list[Relay]()
+        for one in self.places:
+            match one:
+                case Kept(first, count):
+                    require(first + count <= len(known), "a delta keeps a place that there isn't")
+                    relays += known[first : first + count]
+                case Rekeyed(place, mix_key):
+                    require(place < len(known), "a delta rekeys a place that there isn't")
+                    relays.append(replace(known[place], mix_key=mix_key))
+                case Relay():
+                    relays.append(one)
+            require(len(relays) <= MAX_RELAYS, "a delta makes too many places")
+        require(len(relays) % HOPS == 0, "a delta leaves a cascade short")
+        rest = self.rest.directory
+        new = replace(
+            rest,
+            seats=rest.seats or base.seats,
+            newsrooms=rest.newsrooms or base.newsrooms,
+            cascades=list(zip(*[iter(relays)] * HOPS, strict=True)),
+        )
+        return Certified(new, self.rest.signatures)
 
 
 @dataclass(frozen=True)

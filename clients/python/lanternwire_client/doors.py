@@ -11,7 +11,7 @@ from enum import Enum, auto
 
 from . import wire
 from .codec import Invalid, require
-from .documents import Certified, Relay
+from .documents import Certified, Delta, Relay
 from .network import Network, random
 from .packet import EXIT, HOPS, Damaged, Sent, answer_digest, build, packet_digest
 from .placards import Bulletins, Closed, Offer, Placard
@@ -187,6 +187,8 @@ class Try:
         match response:
             case wire.Shown(bulletins):
                 self.bulletins = self.network.believe(bulletins) or self.bulletins
+            case Certified() | Delta():
+                self.network.take(response)
             case Signed():
                 return self._read(response, is_greeting)
             case wire.Taken(token):
@@ -228,13 +230,14 @@ class Try:
         self.network.hear(status)
         if not (self._taken or self.setback):
             is_past = status.time_ms / self.directory.params.round_ms >= self.batch.round + 7 / 8
+            running = self.network.running(self.batch.round) or self.certified
             self._full += why == wire.Why.BUSY
             self._late += why == wire.Why.WRONG_ROUND and is_past
             if why == wire.Why.BUSY and self.bulletins and self.bulletins.crowded:
                 self.setback = Setback.CROWDED
             elif self._full >= FULL_DOORS:
                 self.setback = Setback.BUSY
-            elif why == wire.Why.WRONG_EPOCH and status.epoch > self.batch.epoch:
+            elif why == wire.Why.WRONG_EPOCH and running.directory.epoch > self.batch.epoch:
                 self.setback = Setback.NEW_EPOCH
             elif why == wire.Why.WRONG_ROUND and len(self._spent) + 1 >= CLOSED_DOORS:
                 self.network.doubt_clock()

@@ -7,12 +7,14 @@ from contextlib import suppress
 from random import SystemRandom
 
 from . import wire
-from .codec import Invalid
-from .documents import Bundle, Certified, Directory, Endpoint, Genesis, KeyRing
+from .codec import Invalid, require
+from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing
 from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
 from .signed import Signed
 
 random = SystemRandom()
+
+SILENT_ROUNDS = 8
 
 
 class Network:
@@ -25,6 +27,7 @@ class Network:
         self._survey_due = 0.0
         self._survey_witnesses = True
         self._epoch_heard = 0
+        self._silent_since: float | None = None
 
     def now(self) -> float:
         """The time in rounds, by the network's clock and never by this device's date."""
@@ -42,7 +45,7 @@ class Network:
 
     def hear(self, status: wire.Status) -> None:
         """Notes a hint, which the next `refresh` follows up."""
-        self._epoch_heard = max(self._epoch_heard, status.epoch)
+        self._silent_since = None
         if status.time_ms / self.params.round_ms > self.now() + 0.1:
             self.doubt_clock()
 
@@ -58,6 +61,12 @@ class Network:
     async def _ask(self, kind: type[wire.R], server: Endpoint, request: bytes) -> wire.R | None:
         return await wire.ask_for(kind, self.genesis.id, server, request, self.round_seconds / 2)
 
+    def begin_slot(self) -> None:
+        """A phone to which no door says anything may have only dead addresses."""
+        self._silent_since = self._silent_since or self.now()
+        if self.now() - self._silent_since > SILENT_ROUNDS:
+            self._survey_due, self._silent_since = 0.0, None
+
     def doubt_clock(self) -> None:
         self._survey_due = 0.0
 
@@ -65,13 +74,11 @@ class Network:
         """Fetches whatever is missing. It returns only with the time and a directory."""
         while self.now() >= self._survey_due and not await self._survey():
             await asyncio.sleep(self.round_seconds)
-        while not self.held and not await self._fetch_directory(None):
+        while not self.held and not await self._fetch_directory():
             await asyncio.sleep(self.round_seconds)
         if self._epoch_heard > self.newest.epoch:
-            await self._fetch_directory(self._epoch_heard)
+            await self._fetch_directory()
         self._epoch_heard = 0
-        if not self.running(int(self.now())):
-            await self._fetch_directory(self.held[0].directory.epoch - 1)
         if not self._has_keys():
             await self._fetch_keys()
 
@@ -108,23 +115,29 @@ class Network:
         self._epoch_heard = max(self._epoch_heard, statistics.median_low(e for _, e in readings))
         return True
 
-    async def _fetch_directory(self, epoch: int | None) -> bool:
-        request = wire.directory_request(epoch)
+    async def _fetch_directory(self) -> bool:
+        request = wire.directory_after_request(self.newest.epoch if self.held else 0)
         for server in self._sources():
-            if certified := await self._ask(Certified, server, request):
-                with suppress(Invalid):
-                    if self._hold(certified):
-                        return True
+            update = await self._ask(object, server, request)
+            with suppress(Invalid):
+                if isinstance(update, Certified | Delta) and self.take(update):
+                    return True
         return False
 
-    def _hold(self, certified: Certified) -> bool:
-        directory = certified.verified(self.genesis)
-        if not self.held or directory.supersedes(self.newest):
-            self.held = [*self.held[-1:], certified]
-        elif directory.digest == self.held[0].directory.previous:
-            self.held.insert(0, certified)
-        else:
+    def take(self, update: Certified | Delta) -> bool:
+        """Says whether it was new. Raises `Invalid` if no honest server would have sent it."""
+        held = {each.directory.epoch: each.directory for each in self.held}
+        epoch = (update.rest if isinstance(update, Delta) else update).directory.epoch
+        if epoch in held:
             return False
+        if isinstance(update, Delta):
+            require(update.base in held, "the delta is from a directory that isn't held")
+            update = update.applied(held[update.base])
+        new = update.verified(self.genesis)
+        require(not held or epoch > min(held), "the directory is older than those held")
+        for old in held.values():
+            require(new.supersedes(old) or old.supersedes(new), "the directory undoes a change")
+        self.held = sorted([*self.held, update], key=lambda each: each.directory.epoch)[-2:]
         return True
 
     def _has_keys(self) -> bool:

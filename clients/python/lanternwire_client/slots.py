@@ -53,6 +53,7 @@ class Slots:
         earliest = max(int(network.now() - moment) + 1, self.round + 1)
         self.round = earliest + (self.phase - earliest) % network.params.slot_rounds
         await asyncio.sleep(network.seconds_until(self.round + moment))
+        network.begin_slot()
 
     async def carry(self, mailbox: int, payload: bytes) -> Carried | None:
         """Fills the slot that is due."""

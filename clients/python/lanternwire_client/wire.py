@@ -9,7 +9,7 @@ from typing import Annotated, TypeVar
 
 from .channel import Channel
 from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
-from .documents import Bundle, Certified, Endpoint
+from .documents import Bundle, Certified, Delta, Endpoint
 from .merkle import Path
 from .packet import BatchId
 from .placards import Bulletin, Placard
@@ -23,8 +23,8 @@ FAILURES = (OSError, EOFError, Invalid, UnicodeError)
 STATUS, KEYS = b"\x00", b"\x02"
 
 
-def directory_request(epoch: int | None) -> bytes:
-    return b"\x01" + encode(epoch, U64 | None)
+def directory_after_request(epoch: int) -> bytes:
+    return b"\x0e" + encode(epoch, U64)
 
 
 def hello_request(batch: BatchId) -> bytes:
@@ -85,7 +85,7 @@ class Declined:
 
 # Responses 7 to 9 answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown}
+RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown, 13: Delta}
 
 
 def read_response(body: bytes) -> object:

@@ -228,11 +228,8 @@ impl Flights {
         let now = io.now.steady;
         let round = open_round(view, clock, now);
         let flight = self.open.get_mut(&id.slot).expect("the caller has just seen it");
-        if flight.made > 0 && view.expects_directory(now) {
-            return Err(now + view.params().round() / 40);
-        }
-        let Some(roster) = view.running(round).filter(|_| !view.reachable().is_empty()).cloned()
-        else {
+        let running = view.directories.running_for(id.slot.phone, round);
+        let Some(roster) = running.filter(|_| !view.reachable().is_empty()).cloned() else {
             return Err(early_in(round + 1, clock, io));
         };
         let count = roster.cascades.len();

@@ -256,7 +256,7 @@ impl Inquiries {
     pub fn poll(&mut self, view: &View, events: &mut Vec<Event>, io: &mut Io) -> Option<Steady> {
         let mut fresh = Vec::new();
         for (batch, trace) in self.traces.iter_mut().filter(|(_, trace)| trace.step.is_none()) {
-            trace.roster = view.rosters().find(|held| held.cascade(batch).is_ok()).cloned();
+            trace.roster = view.directories.all().find(|held| held.cascade(batch).is_ok()).cloned();
             fresh
                 .push((*batch, if trace.roster.is_some() { Need::Trail } else { Need::Directory }));
         }

@@ -14,6 +14,7 @@ mod cargo;
 mod clock;
 mod cohort;
 mod complaint;
+mod directories;
 mod errand;
 mod event;
 mod exits;

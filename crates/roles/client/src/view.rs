@@ -1,27 +1,25 @@
 //! What every phone knows alike: the time, the directories and the mailboxes' keys.
 //!
 //! All of it is public, and is fetched on a schedule that no message affects. Relays are asked
-//! first, and witnesses only when no relay is known or none answers. A directory is replaced
-//! only by one that supersedes it, also across restarts.
-
-use std::collections::VecDeque;
+//! first, and witnesses only when no relay is known or none answers. Doors bring directories
+//! unasked, so one is fetched only when a survey shows that it was missed.
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, CallId, Duration, Io, Rng, Steady};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Bulletin, Bundle, Certified, Epoch, HOPS, KeyRing, MailboxId, Network, NewsroomCard, Params,
-    Roster, Round, Signed,
+    Bulletin, Bundle, HOPS, KeyRing, MailboxId, Network, NewsroomCard, Params, Roster, Round,
+    Signed,
 };
 use lanternwire_store::snapshot;
 use rand::seq::{SliceRandom, index};
 
 use crate::bulletins::{Bulletins, Consensus, LIFE_ROUNDS};
 use crate::clock::{Clock, SleepWatch, Survey};
+use crate::directories::Directories;
 use crate::errand::Errands;
-use crate::{Event, Refused};
+use crate::{PhoneId, Refused};
 
-const DIRECTORY_FILE: &str = "directory";
 const KEYS_FILE: &str = "keys";
 const VERSION: u16 = 1;
 
@@ -31,6 +29,9 @@ const FETCHED_FROM: usize = 4;
 
 /// A clock that drifts by 200 parts a million is a twentieth of a round out after this many.
 pub const SURVEY_ROUNDS: u64 = 250;
+
+/// A phone to which no door has said anything for this many rounds may have only dead addresses.
+const SILENT_ROUNDS: u64 = 8;
 
 /// The least time for which a server is waited for, however short the rounds are.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
@@ -43,8 +44,7 @@ pub struct View {
     pub confirmed: Confirmed,
     directory_taken: Steady,
     pub keys: KeyRing,
-    /// The newest directory last, after the one before it if that is known.
-    rosters: VecDeque<Roster>,
+    pub directories: Directories,
     /// The mailboxes that a loop may go to, and the key period for which that holds.
     reachable: (Option<u64>, Vec<MailboxId>),
     stored_keys: Option<Bundle>,
@@ -58,8 +58,8 @@ pub struct View {
     time: Pace,
     directory: Pace,
     keys_pace: Pace,
-    /// A newer epoch that a server spoke of, and that server.
-    rumour: Option<(Epoch, Option<Address>)>,
+    /// The first slot since a door last gave its status.
+    silent_since: Option<Steady>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,23 +91,17 @@ impl Pace {
 impl View {
     pub fn open(
         network: Network,
+        phones: u32,
         first_call: u64,
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
-        let stored: Vec<Certified> =
-            snapshot::load(io.disk, DIRECTORY_FILE, VERSION)?.unwrap_or_default();
-        let mut rosters: VecDeque<_> =
-            stored.into_iter().filter_map(|one| one.verify(&network).ok()).collect();
-        if rosters.is_empty() {
-            rosters.push_back(Roster::founding(&network));
-        }
         Ok(Self {
+            directories: Directories::open(&network, phones, io.disk)?,
             network,
             clock: None,
             confirmed: Confirmed::default(),
             directory_taken: io.now.steady,
             keys: KeyRing::default(),
-            rosters,
             reachable: (None, Vec::new()),
             stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten(),
             keys_digest: [0; 8],
@@ -119,26 +113,16 @@ impl View {
             time: Pace::default(),
             directory: Pace::default(),
             keys_pace: Pace::default(),
-            rumour: None,
+            silent_since: None,
         })
     }
 
-    pub fn rosters(&self) -> impl Iterator<Item = &Roster> {
-        self.rosters.iter()
-    }
-
     pub fn newest(&self) -> &Roster {
-        self.rosters.back().expect("the founding roster is held until another replaces it")
+        self.directories.newest()
     }
 
     pub fn params(&self) -> &Params {
         &self.newest().params
-    }
-
-    /// The directory whose cascades carry `round`, as far as this phone knows.
-    pub fn running(&self, round: Round) -> Option<&Roster> {
-        let started = self.rosters.iter().rev().find(|roster| roster.starts <= round);
-        started.filter(|roster| !roster.cascades.is_empty())
     }
 
     /// A newsroom's card, if it may be written to in `round`.
@@ -150,16 +134,6 @@ impl View {
 
     pub fn reachable(&self) -> &[MailboxId] {
         &self.reachable.1
-    }
-
-    /// Whether a fetch has only just begun, so that a retry would do well to wait for it.
-    pub fn expects_directory(&self, now: Steady) -> bool {
-        let recent = |last| now - last < self.params().round() / 8;
-        self.is_fetching_directory() && self.directory.last.is_some_and(recent)
-    }
-
-    fn is_fetching_directory(&self) -> bool {
-        self.errands.is_open(Need::Directory)
     }
 
     pub fn patience(&self) -> Duration {
@@ -186,21 +160,17 @@ impl View {
         shown: Vec<Signed<Bulletin>>,
         now: Steady,
     ) -> Option<Consensus> {
-        let (roster, round) = (self.rosters.back()?, self.clock?.round(now));
+        let (roster, round) = (self.directories.newest(), self.clock?.round(now));
         let news = self.bulletins.check(shown, roster, self.network.some_honest())?;
         (news.time_ms() / roster.params.round_ms + LIFE_ROUNDS >= round.0).then_some(news)
     }
 
     /// Takes a server's status as a reason to ask others, and as nothing more.
-    pub fn hear(&mut self, status: &Status, from: impl FnOnce() -> Option<Address>, io: &mut Io) {
+    pub fn hear(&mut self, status: &Status, io: &mut Io) {
         self.time.wanted |= self.clock.is_some_and(|c| c.is_behind(status.time_ms, io.now.steady));
         let differs = self.reachable.0.is_some() && status.keys != self.keys_digest;
         self.other_keys = if differs { self.other_keys.saturating_add(1) } else { 0 };
-        if status.epoch > self.newest().epoch && !self.is_fetching_directory() {
-            self.directory.wanted = true;
-            self.rumour = Some((status.epoch, from()));
-            self.fetch_directory(io);
-        }
+        self.silent_since = None;
     }
 
     /// Asks several servers for their status, which also shows whether a directory was missed.
@@ -212,16 +182,15 @@ impl View {
     pub fn freshen(&mut self, now: Steady) {
         let stale = self.params().rounds(SURVEY_ROUNDS);
         self.time.wanted |= self.time.last.is_none_or(|last| now - last > stale);
+        self.directories.part_ways();
+        if now - *self.silent_since.get_or_insert(now) > self.params().rounds(SILENT_ROUNDS) {
+            (self.time.wanted, self.silent_since) = (true, None);
+            self.directories.reunite();
+        }
     }
 
     /// Takes the response to one of its calls, or `None` if the call failed.
-    pub fn reply(
-        &mut self,
-        call: CallId,
-        response: Option<Response>,
-        events: &mut Vec<Event>,
-        io: &mut Io,
-    ) {
+    pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {
             (Some(need @ Need::Time(_)), response) => {
                 self.errands.finish(need, io);
@@ -229,10 +198,11 @@ impl View {
                     return self.note_time(None, io);
                 };
                 self.note_time(Some(status.time_ms), io);
-                self.hear(&status, || None, io);
+                self.hear(&status, io);
+                self.directory.wanted |= status.epoch > self.newest().epoch;
             }
-            (Some(Need::Directory), Some(Response::Directory(certified))) => {
-                self.take_directory(*certified, events, io);
+            (Some(Need::Directory), Some(response)) => {
+                self.take_directory(response, None, io);
             }
             (Some(Need::Keys), Some(Response::Keys(bundle))) => {
                 if self.take_keys(bundle, io.now.steady) {
@@ -266,23 +236,21 @@ impl View {
         (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
     }
 
-    fn take_directory(&mut self, certified: Certified, events: &mut Vec<Event>, io: &mut Io) {
-        if certified.directory.epoch <= self.newest().epoch {
-            return;
+    /// Takes a `Directory` or a `Delta`. Returns false if no honest server would have sent it.
+    pub fn take_directory(
+        &mut self,
+        response: Response,
+        phone: Option<PhoneId>,
+        io: &mut Io,
+    ) -> bool {
+        let before = self.newest().epoch;
+        let held = self.directories.take(response, phone, &self.network, io.disk);
+        if self.newest().epoch > before {
+            (self.reachable.0, self.directory_taken) = (None, io.now.steady);
+            (self.directory.wanted, self.directory.misses) = (false, 0);
+            self.errands.finish(Need::Directory, io);
         }
-        let Ok(roster) = certified.verify(&self.network) else { return };
-        if !roster.supersedes(self.newest()) {
-            return;
-        }
-        self.rosters.retain(|held| held.epoch + 1 == roster.epoch);
-        self.rosters.push_back(roster.clone());
-        (self.reachable.0, self.directory_taken) = (None, io.now.steady);
-        (self.directory.wanted, self.directory.misses) = (false, 0);
-        self.errands.finish(Need::Directory, io);
-        let held: Vec<_> = self.rosters.iter().map(Roster::certified).collect();
-        // On a full disk the phone goes on, and catches up again after its next start.
-        let _ = snapshot::save(io.disk, DIRECTORY_FILE, VERSION, &held);
-        events.push(Event::Directory(roster));
+        held.is_some()
     }
 
     fn take_keys(&mut self, bundle: Bundle, now: Steady) -> bool {
@@ -347,13 +315,10 @@ impl View {
 
     fn fetch_directory(&mut self, io: &mut Io) {
         let gap = self.params().round() / 2;
-        if !self.is_fetching_directory() && self.directory.start(gap, 0, io.now.steady) {
-            // Asking for the epoch by number makes a false rumour cheap: honest servers decline.
-            let rumour = self.rumour.take().filter(|_| !self.newest().cascades.is_empty());
-            let (epoch, first) = rumour.unzip();
-            let servers = first.flatten().into_iter().chain(self.sources(io.rng)).collect();
-            let request = Request::Directory(epoch);
-            self.errands.start(Need::Directory, &request, servers, self.patience());
+        if !self.errands.is_open(Need::Directory) && self.directory.start(gap, 0, io.now.steady) {
+            // A false rumour is cheap, since honest servers have nothing to send.
+            let request = Request::DirectoryAfter(self.newest().epoch);
+            self.errands.start(Need::Directory, &request, self.sources(io.rng), self.patience());
         }
     }
 

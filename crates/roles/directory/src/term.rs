@@ -6,12 +6,11 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Params, Round};
 
 use crate::Ledger;
 
-/// The shortest epoch, which is also the shortest that a genesis may set.
-const LEAST_ROUNDS: u64 = 10;
+const LEAST_ROUNDS: u64 = Params::LEAST_EPOCH_ROUNDS;
 
 /// Terms for which repairs are listed. It is far more than a cut or any evidence lasts.
 const REMEMBERED: u64 = 6 * 24;
@@ -57,12 +56,11 @@ impl Term {
 impl Ledger {
     /// The rounds in which a repair of the newest epoch may start. There may be none.
     pub fn repair_rounds(&self) -> RangeInclusive<Round> {
-        let (last, usual) = (self.roster(), &self.network().params);
+        let last = self.roster();
         if last.cascades.is_empty() {
             return Round(1)..=Round(0);
         }
-        let rest = LEAST_ROUNDS.max(2 * usual.lead_rounds);
-        self.repair_allowed(0).max(last.starts + LEAST_ROUNDS)..=last.due() - rest
+        self.repair_allowed(0).max(last.starts + LEAST_ROUNDS)..=last.last_repair()
     }
 
     /// Whether another repair could follow as soon as one that starts in `round` may end.

@@ -257,13 +257,30 @@ impl Follower {
         codec::encode(&Response::Declined(why, self.status(now)))
     }
 
-    /// The encoded response to `Status`, `Directory` or `Keys`, and `None` for any other request.
+    /// An encoded response with the directory of `round`, if that is newer than `epoch`'s. A round
+    /// that is neither this one nor the next counts as the nearer of the two.
+    pub fn update(&mut self, epoch: Epoch, round: Round, now: Now) -> Option<Bytes> {
+        let round = round.clamp(self.round(now), self.round(now) + 1);
+        (self.running(round).epoch > epoch).then(|| self.shelf.after(epoch, round))?
+    }
+
+    /// The same for the slot after that of a batch, if it will need another directory.
+    pub fn update_after(&mut self, epoch: Epoch, round: Round) -> Option<Bytes> {
+        let next_slot = round + self.network.params.slot_rounds;
+        (self.running(next_slot).epoch > epoch).then(|| self.shelf.after(epoch, next_slot))?
+    }
+
+    /// The encoded response to a request for the time, a directory or keys, and `None` for any other.
     pub fn answer(&mut self, request: &Request, now: Now) -> Option<Bytes> {
         Some(match request {
             Request::Status if !self.clock.is_settled(now) => self.decline(Decline::Busy, now),
             Request::Status => codec::encode(&Response::Status(self.status(now))),
             Request::Directory(epoch) => {
                 let held = self.shelf.response(epoch.unwrap_or(self.newest().epoch));
+                held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
+            }
+            Request::DirectoryAfter(base) => {
+                let held = self.shelf.after(*base, self.round(now));
                 held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
             }
             Request::Keys => self.keys.response(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Disk, Peer};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Certified, Epoch, Network, Params, Roster, Round, codec};
+use lanternwire_protocol::{Certified, Delta, Epoch, Network, Params, Roster, Round, codec};
 use lanternwire_store::snapshot;
 
 /// The newest directories that are always held. Older ones stay while their batches can be asked
@@ -20,6 +20,8 @@ const VERSION: u16 = 1;
 pub struct Shelf {
     /// Each with its public response, encoded once.
     held: BTreeMap<Epoch, (Roster, Bytes)>,
+    /// Encoded deltas by their two epochs, since the last directory came.
+    deltas: BTreeMap<(Epoch, Epoch), Bytes>,
     unsaved: Vec<Epoch>,
     /// The epoch in each file.
     files: BTreeMap<String, Epoch>,
@@ -32,8 +34,8 @@ impl Shelf {
     pub fn open(network: &Network, disk: &mut dyn Disk) -> Self {
         let Params { list_rounds, epoch_rounds, .. } = network.params;
         let horizon = (list_rounds + ASKING_ROUNDS).min((HELD - 1) * epoch_rounds);
-        let (held, unsaved, files) = Default::default();
-        let mut shelf = Self { held, unsaved, files, horizon };
+        let (held, deltas, unsaved, files) = Default::default();
+        let mut shelf = Self { held, deltas, unsaved, files, horizon };
         shelf.insert(Roster::founding(network));
         for name in disk.list().unwrap_or_default().iter().filter(|name| name.starts_with(FILE)) {
             let stored = snapshot::load::<Certified>(disk, name, VERSION).ok().flatten();
@@ -60,6 +62,17 @@ impl Shelf {
 
     pub fn response(&self, epoch: Epoch) -> Option<Bytes> {
         self.held.get(&epoch).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// The response that takes a holder of `base` to the directory of `round`, or if it has that,
+    /// to the next.
+    pub fn after(&mut self, base: Epoch, round: Round) -> Option<Bytes> {
+        let first = self.running(round).epoch.max(Epoch(base.0.checked_add(1)?));
+        let (epoch, (new, whole)) = self.held.range(first..).next()?;
+        let old = self.held.get(&base).filter(|_| base > Epoch(0));
+        let Some((old, _)) = old else { return Some(whole.clone()) };
+        let delta = || Response::Delta(Box::new(Delta::between(old, new.certified())));
+        Some(self.deltas.entry((base, *epoch)).or_insert_with(|| codec::encode(&delta())).clone())
     }
 
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Roster> {
@@ -111,6 +124,7 @@ impl Shelf {
     fn insert(&mut self, roster: Roster) {
         let bytes = codec::encode(&Response::Directory(Box::new(roster.certified().clone())));
         self.held.insert(roster.epoch, (roster, bytes));
+        self.deltas.clear();
     }
 
     fn forget_old(&mut self) {

@@ -84,8 +84,8 @@ pub struct Relay<M = Honest> {
     /// How much of its share of this round each server has used. What it only forwards is counted
     /// apart, since it doesn't read that.
     allowance: Allowance<(NodeId, bool)>,
-    /// The epoch for which a descriptor is on offer.
-    offered: Option<Epoch>,
+    /// The epoch for which a descriptor is on offer, and whether a repair could then still come.
+    offered: Option<(Epoch, bool)>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
     now: Now,
@@ -257,7 +257,11 @@ impl<M: Mixer + 'static> Relay<M> {
         else {
             return self.queries.request(&self.placements, caller, request, cx);
         };
+        let is_stale = matches!(request, Request::Hello { .. })
+            && cx.node.follower.running(round).epoch > epoch
+            && !self.placements.get(&epoch).is_some_and(|placement| placement.runs(round));
         match self.placements.get_mut(&epoch) {
+            _ if is_stale => self.queries.request(&self.placements, caller, request, cx),
             Some(placement) => placement.visit(caller, request, cx),
             _ if cx.node.follower.running(round).epoch == epoch => {
                 cx.decline(caller.request, Decline::Closed);
@@ -291,7 +295,8 @@ impl<M: Mixer + 'static> Relay<M> {
         }
     }
 
-    /// Offers a key for the next epoch, unless the relay is leaving or can't write.
+    /// Offers a key for the next epoch, unless the relay is leaving or can't write. A repair gets
+    /// the key of this term, so that phones need not be sent another.
     fn offer(&mut self, io: &mut Io) {
         let node = &mut self.node;
         let newest = node.follower.newest();
@@ -300,13 +305,21 @@ impl<M: Mixer + 'static> Relay<M> {
             || node.follower.round(io.now) + (newest.params.lead_rounds + 1) >= newest.due();
         let leaves = node.draining || node.disk_failed || node.retiring && is_free;
         let epoch = newest.epoch + 1;
-        let wanted = (!leaves).then_some(epoch);
+        let may_repair = node.follower.round(io.now) + 1 < newest.last_repair();
+        let wanted = (!leaves).then_some((epoch, may_repair));
         if self.offered == wanted {
             return;
         }
         let (network, round) = (node.follower.network().id(), node.follower.round(io.now));
-        let descriptor = wanted.and_then(|epoch| {
-            let offered = node.signer.offer((network, epoch, round), node.endpoint.clone(), io);
+        let descriptor = wanted.and_then(|_| {
+            let (follower, newest) = (&node.follower, node.follower.newest());
+            let listed = Place::of(newest, node.signer.id()).map(|place| place.entry().mix_key);
+            // A repair that is agreed too late becomes a draw, with keys of the term before.
+            let is_of_term =
+                |made| follower.roster(made).is_some_and(|of| of.due() == newest.due());
+            let serves = |made, key| may_repair && listed == Some(key) && is_of_term(made);
+            let endpoint = node.endpoint.clone();
+            let offered = node.signer.offer((network, epoch, round), endpoint, serves, io);
             node.stored(offered)
         });
         self.offered = descriptor.as_ref().and(wanted);
@@ -331,9 +344,8 @@ impl<M: Mixer + 'static> Relay<M> {
         // A relay that slept through a directory gets the newest first, and then the one before.
         let awaited = |epoch| epoch + 1 == newest && cx.node.follower.roster(epoch).is_none();
         let awaited = awaited(newest - 1).then_some(newest - 1);
-        let needed = |epoch| {
-            epoch > newest || awaited == Some(epoch) || self.placements.contains_key(&epoch)
-        };
+        let is_listed = |key| self.placements.values().any(|one| one.place.entry().mix_key == key);
+        let needed = |made, key| made > newest || awaited == Some(made) || is_listed(key);
         let erased = cx.node.signer.erase_keys(needed, cx.io.disk);
         cx.node.stored(erased);
         cx.node.tidy(cx.round, cx.io.disk);

@@ -74,7 +74,10 @@ impl Queries {
             Request::Verdict(batch) | Request::Statements(batch) => {
                 in_hand(placements, batch).is_none().then_some(STATEMENTS)
             }
-            Request::Directory(_) | Request::Keys => Some(DOCUMENTS),
+            Request::Directory(_)
+            | Request::DirectoryAfter(_)
+            | Request::Hello { .. }
+            | Request::Keys => Some(DOCUMENTS),
             Request::Trail(_) => Some(TRAILS),
             _ => return cx.decline(caller.request, Decline::Invalid),
         };
@@ -217,6 +220,13 @@ fn answer_public(
             .ok_or(lookup.missing(batch, cx)),
         Request::Statements(batch) => {
             lookup.statements(placements, batch, &mut cost, cx).map(encode)
+        }
+        Request::Hello { epoch, round } => {
+            if let Some(update) = cx.node.follower.update(*epoch, *round, cx.io.now) {
+                cost += update.len();
+                cx.io.respond(id, update);
+            }
+            Err(Decline::WrongEpoch)
         }
         other => cx.node.follower.answer(other, cx.io.now).ok_or(Decline::Invalid),
     };

@@ -87,6 +87,11 @@ impl Directory {
         self.starts + self.params.epoch_rounds
     }
 
+    /// The last round in which a repair of this epoch may start.
+    pub fn last_repair(&self) -> Round {
+        self.due() - Params::LEAST_EPOCH_ROUNDS.max(2 * self.params.lead_rounds)
+    }
+
     pub fn mailbox_count(&self) -> u16 {
         u16::try_from(self.seats.len() + self.newsrooms.len()).unwrap_or(u16::MAX)
     }

@@ -4,6 +4,7 @@
 pub mod bulk;
 mod claim;
 pub mod codec;
+mod delta;
 mod detour;
 mod directory;
 mod door;
@@ -22,6 +23,7 @@ mod trail;
 pub mod wire;
 
 pub use claim::*;
+pub use delta::*;
 pub use detour::*;
 pub use directory::*;
 pub use door::*;

@@ -88,6 +88,9 @@ impl Params {
     /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
     pub const DELIVERY_ROUNDS: u64 = Schedule::DELIVERY_ROUNDS;
 
+    /// The shortest epoch, whether a draw or a repair began it.
+    pub const LEAST_EPOCH_ROUNDS: u64 = 10;
+
     /// The bytes of trails that a relay reads in a second to answer one server's questions.
     pub const ANSWER_RATE: u64 = 4 << 20;
 
@@ -95,7 +98,7 @@ impl Params {
         let ranges = [
             ("rules", self.rules.0.into(), Rules::RELEASED.0.into(), Rules::CURRENT.0.into()),
             ("round_ms", self.round_ms, 100, 600_000),
-            ("epoch_rounds", self.epoch_rounds, 10, 1_000_000),
+            ("epoch_rounds", self.epoch_rounds, Self::LEAST_EPOCH_ROUNDS, 1_000_000),
             ("lead_rounds", self.lead_rounds, 2, self.epoch_rounds / 2),
             ("slot_rounds", self.slot_rounds, 1, 1_000_000),
             ("lanes", self.lanes.into(), 1, 10_000),

@@ -7,9 +7,9 @@ use lanternwire_crypto::Digest;
 use lanternwire_crypto::merkle::Path;
 
 use crate::{
-    Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Descriptor,
-    Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Progress, Proof, Receipt,
-    Return, Roster, Round, Signed, Slice, Standing, Summons, Token, Trail, Verdict,
+    Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
+    Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Progress, Proof,
+    Receipt, Return, Roster, Round, Signed, Slice, Standing, Summons, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -126,6 +126,9 @@ pub enum Request {
         epoch: Epoch,
         round: Round,
     },
+    /// The directory that a holder of this epoch's needs: the running one, or else the next.
+    /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.
+    DirectoryAfter(Epoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -146,6 +149,8 @@ pub enum Response {
     Placard(Box<Signed<Placard>>),
     /// Of enough seats to include an honest one.
     Bulletins(Vec<Signed<Bulletin>>),
+    /// A door also sends one unasked: in a phone's last slot of an epoch, and before `WrongEpoch`.
+    Delta(Box<Delta>),
 }
 
 /// A server's view of the present.
@@ -165,7 +170,7 @@ pub struct Answered {
     pub returned: Signed<Return>,
     /// The exit's return, if it lists a mailbox as failed.
     pub outage: Option<Signed<Return>>,
-    /// So that a phone hears of a new epoch or new keys without asking.
+    /// So that a phone hears of new keys without asking.
     pub status: Status,
     pub path: Path,
     pub answer: Bytes,

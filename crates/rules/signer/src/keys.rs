@@ -1,6 +1,7 @@
-//! Mix keys, one for each epoch.
+//! Mix keys, each under the first epoch for which it was offered.
 //!
-//! A key is on disk before any descriptor offers it, and is erased once its epoch has drained.
+//! A key is on disk before any descriptor offers it, and is erased once the epochs that list it
+//! have drained.
 
 use std::collections::BTreeMap;
 
@@ -26,15 +27,21 @@ impl MixKeys {
         Ok(Self { keys: keys.collect(), stale: false })
     }
 
-    /// The secret of the key that an epoch's directory lists, unless it was lost.
-    pub fn secret(&self, epoch: Epoch, listed: MixKey) -> Option<MixSecret> {
-        self.keys.get(&epoch).filter(|secret| secret.public() == listed).cloned()
+    /// The secret of the key that a directory lists, unless it was lost.
+    pub fn secret(&self, listed: MixKey) -> Option<MixSecret> {
+        self.keys.values().find(|secret| secret.public() == listed).cloned()
     }
 
-    /// The key to offer for `epoch`, made and synced if there is none yet.
-    pub fn offer(&mut self, epoch: Epoch, io: &mut Io) -> Result<MixKey, Error> {
-        if let Some(secret) = self.keys.get(&epoch) {
-            return Ok(secret.public());
+    /// The key to offer for `epoch`: its own, or else one that `serves`, or else a new one, synced.
+    pub fn offer(
+        &mut self,
+        epoch: Epoch,
+        serves: impl Fn(Epoch, MixKey) -> bool,
+        io: &mut Io,
+    ) -> Result<MixKey, Error> {
+        let mut held = self.keys.iter().map(|(made, secret)| (*made, secret.public()));
+        if let Some((_, key)) = held.rfind(|(made, key)| *made == epoch || serves(*made, *key)) {
+            return Ok(key);
         }
         let secret = MixSecret::generate(io.rng);
         let public = secret.public();
@@ -46,11 +53,11 @@ impl MixKeys {
     /// Erases every key that `needed` turns down. If that fails, the next call tries again.
     pub fn erase(
         &mut self,
-        needed: impl Fn(Epoch) -> bool,
+        needed: impl Fn(Epoch, MixKey) -> bool,
         disk: &mut dyn Disk,
     ) -> Result<(), Error> {
         let before = self.keys.len();
-        self.keys.retain(|epoch, _| needed(*epoch));
+        self.keys.retain(|made, secret| needed(*made, secret.public()));
         self.stale |= self.keys.len() < before;
         if self.stale { self.save(disk) } else { Ok(()) }
     }

@@ -32,8 +32,8 @@ mod tests;
 
 use std::ops::Deref;
 
-use lanternwire_crypto::Rng;
 use lanternwire_crypto::merkle::Tree;
+use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_machine::{Bytes, Disk, Io};
 use lanternwire_protocol::packet::{Layer, answer_len};
 use lanternwire_protocol::{
@@ -136,7 +136,7 @@ impl<M> Signer<M> {
 impl<M: Mixer + ?Sized> Signer<M> {
     /// An empty pile for a layer, unless the key that it names was lost.
     pub fn pile(&self, layer: Layer) -> Option<Pile> {
-        Some(Pile::new(layer, self.keys.secret(layer.batch.epoch, layer.mix_key)?))
+        Some(Pile::new(layer, self.keys.secret(layer.mix_key)?))
     }
 
     /// Peels and shuffles a batch, and signs and syncs its receipt. `add` makes the relay's own
@@ -199,21 +199,23 @@ impl<M: Mixer + ?Sized> Signer<M> {
         Signed::new(body, &self.identity)
     }
 
-    /// Offers a mix key for `epoch`, which is made and synced if there is none yet.
+    /// Offers a mix key for `epoch`, which is made and synced unless one that is held `serves`.
+    /// That is given each key with the epoch for which it was made.
     pub fn offer(
         &mut self,
         (network, epoch, issued): (Digest, Epoch, Round),
         endpoint: Endpoint,
+        serves: impl Fn(Epoch, MixKey) -> bool,
         io: &mut Io,
     ) -> Result<Signed<Descriptor>, lanternwire_store::Error> {
-        let mix_key = self.keys.offer(epoch, io)?;
+        let mix_key = self.keys.offer(epoch, serves, io)?;
         Ok(Signed::new(Descriptor { network, epoch, issued, mix_key, endpoint }, &self.identity))
     }
 
     /// Erases every mix key that `needed` turns down. If that fails, the next call tries again.
     pub fn erase_keys(
         &mut self,
-        needed: impl Fn(Epoch) -> bool,
+        needed: impl Fn(Epoch, MixKey) -> bool,
         disk: &mut dyn Disk,
     ) -> Result<(), lanternwire_store::Error> {
         self.keys.erase(needed, disk)

@@ -15,7 +15,7 @@ fn the_keys_and_the_ledger_of_version_one_still_open() {
     disk.write("signed-0-0000000000.log", 0, include_bytes!("../samples/1/ledger")).unwrap();
 
     let listed = MixSecret::from_bytes([7; 32]).public();
-    assert!(MixKeys::open(disk).unwrap().secret(Epoch(2), listed).is_some());
+    assert!(MixKeys::open(disk).unwrap().secret(listed).is_some());
 
     let files = disk.list().unwrap();
     let mut ledger = Ledger::open(&Params::default(), &files, disk).unwrap();

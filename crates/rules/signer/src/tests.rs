@@ -12,7 +12,7 @@ fn open(disk: &mut dyn Disk, seed: u64) -> (Signer, Layer) {
     let (files, identity) = (disk.list().unwrap(), Identity::from_seed([1; 32]));
     let io = &mut Io { now: Now::default(), disk, rng, actions };
     let mut signer = Signer::open(identity, Params::default(), Honest, &files, io).unwrap();
-    let mix_key = signer.keys.offer(Epoch(0), io).unwrap();
+    let mix_key = signer.keys.offer(Epoch(0), |_, _| false, io).unwrap();
     (signer, Layer { batch: BatchId::default(), hop: Hop::ENTRY, mix_key, mailboxes: 1 })
 }
 

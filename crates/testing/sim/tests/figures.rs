@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::Duration;
 use lanternwire_protocol::codec;
-use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{NEVER, Role};
 use lanternwire_world::{Fate, Via};
@@ -79,18 +79,16 @@ fn a_phone_of_the_crowd_causes_the_fetches_that_a_real_one_makes() {
     simulation.watch(move |passing| {
         if matches!(passing.via, Via::Request(_)) && phones.contains(&passing.from) {
             let kind = match codec::decode(passing.bytes).unwrap() {
-                Request::Directory(_) => "directory",
                 Request::Status => "time",
                 _ => "other",
             };
             seen.borrow_mut().entry(kind).or_default()[usize::from(passing.from == crowd)] += 1.0;
         }
-        // An upload under an old directory is no fetch, and the crowd makes none.
-        if let Ok(Response::Declined(Decline::WrongEpoch, _)) = codec::decode(passing.bytes)
+        if let Ok(Response::Delta(_)) = codec::decode(passing.bytes)
             && matches!(passing.via, Via::Response(_))
             && phones.contains(&passing.to)
         {
-            seen.borrow_mut().entry("other").or_default()[usize::from(passing.to == crowd)] -= 1.0;
+            seen.borrow_mut().entry("delta").or_default()[usize::from(passing.to == crowd)] += 1.0;
         }
         Fate::Pass
     });

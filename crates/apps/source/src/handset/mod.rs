@@ -296,7 +296,8 @@ impl Handset {
             match event {
                 Event::Directory(roster) => {
                     self.rosters.retain(|held| held.epoch + 3 > roster.epoch);
-                    self.rosters.push_back(roster);
+                    let at = self.rosters.partition_point(|held| held.epoch < roster.epoch);
+                    self.rosters.insert(at, roster);
                 }
                 Event::Offered(slot) => {
                     self.carrying.retain(|old, _| old.round + 64 > slot.round);

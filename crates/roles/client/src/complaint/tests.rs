@@ -53,7 +53,7 @@ impl Harmed {
         complaints.file(&sent, &[], Hop::new(HOP).unwrap(), roster.clone(), &mut rng);
         let (disk, actions) = (&mut MemoryDisk::new(), &mut Vec::new());
         let mut io = Io { now: Now::default(), disk, rng: &mut rng, actions };
-        let view = View::open(coalition.network.clone(), 0, &mut io).unwrap();
+        let view = View::open(coalition.network.clone(), 1, 0, &mut io).unwrap();
         Self { coalition, roster, sent, view, complaints, rng }
     }
 

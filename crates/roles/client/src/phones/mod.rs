@@ -129,9 +129,9 @@ impl Phones {
             // On a full disk they are drawn again at the next start.
             snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts).ok();
         }
-        let view = View::open(config.network.clone(), VIEW_CALLS, io)?;
+        let view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let mut phones = Self {
-            events: view.rosters().cloned().map(Event::Directory).collect(),
+            events: Vec::new(),
             post: Post::open(io.disk)?,
             // A folder without the file would show that this phone has never sent anything.
             unsaved: first_start,
@@ -159,12 +159,14 @@ impl Phones {
     }
 
     pub fn events(&mut self) -> std::vec::Drain<'_, Event> {
+        let directories = self.view.directories.taken.drain(..).map(Event::Directory);
+        self.events.splice(..0, directories);
         self.events.drain(..)
     }
 
     /// Whether it has the time, a running epoch and some mailbox's key.
     pub fn ready(&self) -> bool {
-        self.view.running(self.round).is_some() && !self.view.reachable().is_empty()
+        self.view.directories.running(self.round).is_some() && !self.view.reachable().is_empty()
     }
 
     pub fn round(&self, now: Now) -> Option<Round> {
@@ -300,7 +302,7 @@ impl Phones {
         } else if call.0 >= INQUIRY_CALLS {
             self.inquiries.reply(call, response, &self.view, &mut self.events, io);
         } else if call.0 >= VIEW_CALLS {
-            self.view.reply(call, response, &mut self.events, io);
+            self.view.reply(call, response, io);
         } else {
             self.tries.reply(call, response, &mut self.view, &mut self.inquiries, io);
         }

@@ -26,7 +26,9 @@ impl Phones {
             }
             self.view.freshen(now);
             // A clock that was set back far can bring a slot round again while it is in flight.
-            if self.view.running(slot.round).is_none() || self.flights.get(slot).is_some() {
+            if self.view.directories.running(slot.round).is_none()
+                || self.flights.get(slot).is_some()
+            {
                 continue;
             }
             let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };

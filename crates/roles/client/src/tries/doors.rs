@@ -107,12 +107,14 @@ impl Tries {
                 >= (one.batch.round.0 + 1) * one.roster.params.round_ms;
             knocking.full += u8::from(why == Decline::Busy);
             knocking.late += u8::from(why == Decline::WrongRound && is_past);
+            let running = view.directories.running_for(one.id.slot.phone, one.batch.round);
+            let is_superseded = running.is_some_and(|roster| roster.epoch > one.batch.epoch);
             let setback = match why {
                 Decline::Busy if one.news.as_ref().is_some_and(|news| news.is_crowded()) => {
                     Some(Setback::Crowded)
                 }
                 Decline::Busy if knocking.full >= FULL_DOORS => Some(Setback::Busy),
-                Decline::WrongEpoch if status.epoch > one.batch.epoch => Some(Setback::NewEpoch),
+                Decline::WrongEpoch if is_superseded => Some(Setback::NewEpoch),
                 _ => None,
             };
             if why == Decline::WrongRound

@@ -54,7 +54,7 @@ pub enum Setback {
     Crowded,
     /// The round closed first.
     Missed,
-    /// A door spoke of a newer epoch.
+    /// A door showed the directory of a newer epoch.
     NewEpoch,
 }
 
@@ -234,10 +234,14 @@ impl Tries {
         let Some(door) = one.doors.iter().position(|door| door.line.call() == Some(call)) else {
             return;
         };
-        let address = |one: &Try| Some(one.relay(door).endpoint.public());
         match response {
             Some(Response::Bulletins(shown)) => {
                 one.news = view.fresh_bulletins(shown, io.now.steady).or(one.news.take());
+            }
+            Some(update @ (Response::Delta(_) | Response::Directory(_))) => {
+                if !view.take_directory(update, Some(one.id.slot.phone), io) {
+                    self.failed(key, door, &clock, io);
+                }
             }
             Some(Response::Placard(placard)) => self.placard(key, door, *placard, &clock, io),
             Some(Response::Taken(token))
@@ -247,7 +251,7 @@ impl Tries {
             }
             Some(Response::Accepted(acceptance)) => self.accept(key, door, acceptance, &clock, io),
             Some(Response::Answered(answered)) => {
-                view.hear(&answered.status, || address(one), io);
+                view.hear(&answered.status, io);
                 self.answer(key, *answered, io);
             }
             Some(Response::Verdict(verdict)) if one.sent.is_some() => {
@@ -258,7 +262,7 @@ impl Tries {
                 }
             }
             Some(Response::Declined(decline, status)) => {
-                view.hear(&status, || address(one), io);
+                view.hear(&status, io);
                 self.declined(key, door, (decline, status), view, io);
             }
             _ => self.failed(key, door, &clock, io),

@@ -283,22 +283,21 @@ fn a_fragment_rides_a_retry_only_when_witnesses_list_its_cascade_as_closed() {
 
 #[test]
 fn a_door_that_passes_a_fragment_on_and_denies_it_cant_have_it_sent_twice_in_one_slot() {
-    let (mut rig, _) = cascade();
+    let mut rig = Rig::new(Params { slot_rounds: 4, ..params() }, 5);
     let phone = rig.phones(1);
     let newsroom = rig.roster(phone).newsroom_mailboxes().next().unwrap().0;
     rig.world.with(phone, |one, io| one.phones.send_tip(ME, newsroom, "A tip.", io).unwrap());
-    // Each round's first upload goes nowhere, so any fragment that arrives came by a retry.
-    let mut last = Round(0);
-    rig.lie(move |_, request| match request {
-        Request::Submit { round, epoch, .. } if std::mem::replace(&mut last, *round) != *round => {
-            Some(Response::Declined(
-                Decline::WrongEpoch,
-                Status { epoch: *epoch + 1, ..Status::default() },
-            ))
+    // Each slot's first packet goes nowhere, so any fragment that arrives came by a retry.
+    let mut first = (Round(0), Default::default());
+    rig.lie(move |_, request| {
+        let Request::Submit { round, epoch, packet, .. } = request else { return None };
+        if *round >= first.0 + 4 {
+            first = (*round, packet.clone());
         }
-        _ => None,
+        let status = Status { epoch: *epoch + 1, ..Status::default() };
+        (first.1 == *packet).then_some(Response::Declined(Decline::WrongEpoch, status))
     });
-    rig.run(30);
+    rig.run(120);
     let carried = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
     assert!(carried >= 4 && rig.phone(phone).waits().len() >= 25 && rig.texts().is_empty());
 }

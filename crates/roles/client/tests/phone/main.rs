@@ -3,6 +3,7 @@
 mod cohorts;
 mod complaints;
 mod cost;
+mod directories;
 mod doors;
 mod messages;
 mod rig;

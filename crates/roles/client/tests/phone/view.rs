@@ -57,7 +57,7 @@ fn a_missing_under_signed_or_old_directory_sends_the_phone_elsewhere() {
         let count = told.clone();
         rig.world.kill(early);
         rig.lie(move |node, request| {
-            let lies = node != honest && matches!(request, Request::Directory(_));
+            let lies = node != honest && matches!(request, Request::DirectoryAfter(_));
             count.set(count.get() + u32::from(lies));
             lies.then(|| bad.clone())
         });
@@ -78,7 +78,7 @@ fn a_phone_never_rolls_back_even_across_a_restart() {
     let asked = Rc::new(Cell::new(false));
     let flag = asked.clone();
     rig.lie(move |_, request| {
-        let lies = matches!(request, Request::Directory(_));
+        let lies = matches!(request, Request::DirectoryAfter(_) | Request::Hello { .. });
         flag.set(flag.get() || lies);
         lies.then(|| Response::Directory(old.clone()))
     });

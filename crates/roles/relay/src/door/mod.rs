@@ -67,6 +67,8 @@ struct Open {
     request: RequestId,
     batch: (Round, u8),
     bytes_left: usize,
+    /// Whether the phone has been sent the directory of its next slot.
+    updated: bool,
 }
 
 impl Door {
@@ -269,7 +271,7 @@ impl Door {
     fn hold(&mut self, request: RequestId, batch: BatchId, params: &Params, cx: &Cx) -> Ticket {
         self.next_ticket = self.next_ticket.wrapping_add(1);
         let bytes_left = RESPONSE_BYTES + usize::from(params.room_out);
-        let open = Open { request, batch: (batch.round, batch.part), bytes_left };
+        let open = Open { request, batch: (batch.round, batch.part), bytes_left, updated: false };
         self.open.insert(self.next_ticket, open);
         let counter = self.rounds.get_mut(&batch.round).expect("the caller has just seen it");
         counter.tickets.push(self.next_ticket);
@@ -301,9 +303,13 @@ impl Door {
             };
             (open.bytes_left, self.unanswered) = (left, None);
             let bytes = if tail.is_empty() { head.clone() } else { [&head, tail].concat().into() };
-            place.respond(open.request, bytes, last, cx);
             if last {
+                open.update(place, cx);
+                place.respond(open.request, bytes, true, cx);
                 self.open.remove(&ticket);
+            } else {
+                place.respond(open.request, bytes, false, cx);
+                open.update(place, cx);
             }
         }
     }
@@ -322,6 +328,18 @@ impl Door {
         {
             let open = oldest.remove().tickets.into_iter().filter_map(|one| self.open.remove(&one));
             open.for_each(|open| cx.decline(open.request, Decline::Unknown));
+        }
+    }
+}
+
+impl Open {
+    /// A phone that is waiting for its answer has time for this, and needs no other connection.
+    fn update(&mut self, place: &Place, cx: &mut Cx) {
+        if !self.updated
+            && let Some(update) = cx.node.follower.update_after(place.roster.epoch, self.batch.0)
+        {
+            self.updated = true;
+            place.respond(self.request, update, false, cx);
         }
     }
 }

@@ -104,6 +104,7 @@ impl Samples {
                 part: 1,
                 packet: batch.directory,
             },
+            Request::Directory(Some(batch.epoch)),
             Request::Verdict(batch),
             Request::Trail(batch),
             Request::Statements(batch),
@@ -114,8 +115,13 @@ impl Samples {
         ];
         let stall = Stall::Notice(Signed::new(Notice { batch, hop, missing: Owed::Return }, relay));
         let stalled = Verdict::Stalled { receipts: trail.receipts.clone(), stall: Box::new(stall) };
+        let mut directories = self.directories.values().map(|one| codec::decode(one).unwrap());
+        let [last, before]: [Certified; 2] = [(); 2].map(|()| directories.next_back().unwrap());
+        let delta = Response::Delta(Box::new(Delta::between(&before.directory, &last)));
+        self.named.insert("response Delta".into(), codec::encode(&delta));
         let responses = [
             Response::Done,
+            Response::Directory(Box::new(last.clone())),
             Response::Bulletins(vec![Signed::new(
                 Bulletin {
                     time_ms: 4000,

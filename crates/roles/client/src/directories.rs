@@ -1,0 +1,130 @@
+//! The directories that phones hold.
+//!
+//! A directory is taken only if it supersedes those before it, also across restarts. The phones of
+//! a crowd share one copy of each, but none uses one that it has not been sent itself, so a crowd
+//! costs a network what so many real phones would.
+
+use std::collections::BTreeMap;
+
+use lanternwire_machine::Disk;
+use lanternwire_protocol::wire::Response;
+use lanternwire_protocol::{Certified, Epoch, Network, Roster, Round};
+use lanternwire_store::snapshot;
+
+use crate::PhoneId;
+
+const FILE: &str = "directory";
+const VERSION: u16 = 1;
+
+/// One phone holds the running directory and the next.
+const HELD: usize = 2;
+/// A crowd holds as many as a door does, for those of its phones that have slept.
+const HELD_BY_CROWD: usize = 16;
+
+pub struct Directories {
+    held: BTreeMap<Epoch, Roster>,
+    phones: usize,
+    /// The newest epoch that each phone of a crowd knows. While it is empty, they know all.
+    known: Vec<Epoch>,
+    /// Those taken since the host last looked.
+    pub taken: Vec<Roster>,
+}
+
+impl Directories {
+    pub fn open(
+        network: &Network,
+        phones: u32,
+        disk: &mut dyn Disk,
+    ) -> Result<Self, lanternwire_store::Error> {
+        let stored: Vec<Certified> = snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
+        let mut taken: Vec<_> =
+            stored.into_iter().filter_map(|one| one.verify(network).ok()).collect();
+        if taken.is_empty() {
+            taken.push(Roster::founding(network));
+        }
+        let held = taken.iter().map(|roster| (roster.epoch, roster.clone())).collect();
+        Ok(Self { held, phones: phones as usize, known: Vec::new(), taken })
+    }
+
+    /// Oldest first.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = &Roster> {
+        self.held.values()
+    }
+
+    pub fn newest(&self) -> &Roster {
+        self.all().next_back().expect("the founding roster is held until another replaces it")
+    }
+
+    /// The directory whose cascades carry `round`.
+    pub fn running(&self, round: Round) -> Option<&Roster> {
+        self.all().rfind(|roster| roster.starts <= round).filter(|one| !one.cascades.is_empty())
+    }
+
+    /// The same, as far as one phone knows.
+    pub fn running_for(&self, phone: PhoneId, round: Round) -> Option<&Roster> {
+        let running = self.running(round)?;
+        let known = self.known.get(phone.0 as usize).filter(|known| **known < running.epoch);
+        let Some(known) = known else { return Some(running) };
+        self.held.range(known..).map(|(_, one)| one).find(|one| !one.cascades.is_empty())
+    }
+
+    /// From now on each phone of a crowd learns for itself.
+    pub fn part_ways(&mut self) {
+        if self.known.is_empty() && self.phones > 1 {
+            self.known = vec![self.newest().epoch; self.phones];
+        }
+    }
+
+    /// Brings every phone of a crowd up to date.
+    pub fn reunite(&mut self) {
+        self.known.clear();
+    }
+
+    /// Takes a `Directory` or a `Delta`, and returns its epoch if that is now held. `phone` is the
+    /// one that it was sent to.
+    pub fn take(
+        &mut self,
+        response: Response,
+        phone: Option<PhoneId>,
+        network: &Network,
+        disk: &mut dyn Disk,
+    ) -> Option<Epoch> {
+        let (epoch, certified) = match response {
+            Response::Directory(whole) => (whole.directory.epoch, *whole),
+            Response::Delta(delta) => match delta.rest.directory.epoch {
+                held if self.held.contains_key(&held) => (held, delta.rest),
+                new => {
+                    let base = self.held.get(&delta.base)?;
+                    (new, delta.apply(base)?)
+                }
+            },
+            _ => return None,
+        };
+        if !self.held.contains_key(&epoch) {
+            self.insert(certified, network, disk)?;
+        }
+        if let Some(known) = phone.and_then(|phone| self.known.get_mut(phone.0 as usize)) {
+            *known = epoch.max(*known);
+        }
+        Some(epoch)
+    }
+
+    /// One may fill a gap. Otherwise a door could hide the running directory behind the next.
+    fn insert(&mut self, new: Certified, network: &Network, disk: &mut dyn Disk) -> Option<()> {
+        let (_, before) = self.held.range(..new.directory.epoch).next_back()?;
+        let new = new.verify(network).ok()?;
+        let after = self.held.range(new.epoch..).next();
+        if !new.supersedes(before) || after.is_some_and(|(_, after)| !after.supersedes(&new)) {
+            return None;
+        }
+        self.held.insert(new.epoch, new.clone());
+        self.taken.push(new);
+        if self.held.len() > if self.phones > 1 { HELD_BY_CROWD } else { HELD } {
+            self.held.pop_first();
+        }
+        let stored = self.all().skip(self.held.len().saturating_sub(HELD)).map(Roster::certified);
+        // On a full disk the phone goes on, and catches up again after its next start.
+        let _ = snapshot::save(disk, FILE, VERSION, &stored.collect::<Vec<_>>());
+        Some(())
+    }
+}

@@ -1,0 +1,157 @@
+//! How a phone comes by the directory that its slot needs, and what that costs.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lanternwire_client::Event;
+use lanternwire_protocol::wire::{Decline, Request, Response, Status};
+use lanternwire_protocol::{Delta, Epoch, Params, Places, codec};
+use lanternwire_world::{Fate, Handle, Via};
+
+use crate::rig::{Phone, Rig, params};
+
+#[derive(Default)]
+struct Seen {
+    deltas: Vec<Delta>,
+    stale_hellos: usize,
+    fetches: usize,
+}
+
+fn watch(rig: &mut Rig, phone: Handle<Phone>) -> Rc<RefCell<Seen>> {
+    let seen = Rc::new(RefCell::new(Seen::default()));
+    let log = seen.clone();
+    rig.world.watch(move |passing| {
+        let seen = &mut *log.borrow_mut();
+        match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
+            (Via::Request(_), Ok(Request::Directory(_) | Request::DirectoryAfter(_)), _) => {
+                seen.fetches += usize::from(passing.from == phone.0);
+            }
+            (Via::Response(_), _, Ok(response)) if passing.to == phone.0 => match response {
+                Response::Delta(delta) => seen.deltas.push(*delta),
+                Response::Declined(Decline::WrongEpoch, _) => seen.stale_hellos += 1,
+                _ => {}
+            },
+            _ => {}
+        }
+        Fate::Pass
+    });
+    seen
+}
+
+fn set_awake(rig: &mut Rig, phone: Handle<Phone>, awake: bool) {
+    rig.world.with(phone, |one, _| one.phones.set_awake(move |_, _| awake));
+}
+
+fn terms_of(epoch_rounds: u64) -> Params {
+    Params { epoch_rounds, slot_rounds: 4, ..params() }
+}
+
+#[test]
+fn an_awake_phone_is_sent_each_draw_once_and_makes_no_connection_for_it() {
+    let mut rig = Rig::new(terms_of(30), 10);
+    let phone = rig.phones(1);
+    let seen = watch(&mut rig, phone);
+    rig.until(130, "epoch 5", |rig| rig.roster(phone).epoch == Epoch(5));
+    let seen = seen.borrow();
+    assert_eq!((seen.deltas.len(), seen.stale_hellos, seen.fetches), (4, 0, 0));
+    for delta in &seen.deltas {
+        assert!(delta.places.iter().all(|places| matches!(places, Places::Rekeyed { .. })));
+        assert!(codec::encode(delta).len() < 550 + 35 * 10);
+    }
+}
+
+#[test]
+fn a_repair_keeps_the_mix_keys_and_the_next_draw_does_not() {
+    let mut rig = Rig::new(terms_of(80), 16);
+    let phone = rig.phones(1);
+    let (seen, drawn) = (watch(&mut rig, phone), rig.roster(phone));
+    rig.world.kill(rig.node(drawn.cascades[0][2].id));
+    rig.until(100, "a repair and a draw", |rig| rig.roster(phone).starts >= drawn.due());
+    let deltas = seen.take().deltas;
+    let count =
+        |at: usize, kind: fn(&&Places) -> bool| deltas[at].places.iter().filter(kind).count();
+    assert_eq!(deltas[0].rest.directory.due(), drawn.due());
+    assert_eq!(count(0, |places| matches!(places, Places::Rekeyed { .. })), 0);
+    assert_eq!(count(0, |places| matches!(places, Places::New(_))), 1);
+    assert_eq!(count(deltas.len() - 1, |places| matches!(places, Places::Rekeyed { .. })), 15);
+    let confirmed = rig.phone(phone).waits().len();
+    assert!(confirmed >= 15, "{confirmed}");
+    rig.run(25);
+    let held = rig.world.status(rig.node(drawn.cascades[1][0].id))["mix_keys"].clone();
+    assert_eq!(held, 1, "the last term's key is erased");
+}
+
+#[test]
+fn each_phone_of_a_crowd_that_slept_through_draws_loses_one_hello() {
+    for phones in [1, 8] {
+        let mut rig = Rig::new(terms_of(30), 10);
+        let crowd = rig.phones(phones);
+        rig.run(8);
+        set_awake(&mut rig, crowd, false);
+        rig.run(66);
+        let (seen, before) = (watch(&mut rig, crowd), rig.phone(crowd).waits().len());
+        set_awake(&mut rig, crowd, true);
+        rig.run(10);
+        let (seen, phones) = (seen.borrow(), phones as usize);
+        assert_eq!((seen.deltas.len(), seen.stale_hellos, seen.fetches), (phones, phones, 0));
+        let waits = &rig.phone(crowd).waits()[before..];
+        assert!(waits.len() >= 2 * phones && waits.iter().all(|one| *one < rig.params.rounds(2)));
+    }
+}
+
+#[test]
+fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
+    for forges in [false, true] {
+        let mut rig = Rig::new(params(), 5);
+        let phone = rig.phones(1);
+        let (roster, liars) = (rig.roster(phone), rig.relays[..2].to_vec());
+        let mut forged = Delta::between(&roster, roster.certified());
+        forged.rest.directory.epoch = roster.epoch + 1;
+        let status = Status { epoch: roster.epoch + 1, ..Status::default() };
+        let lie = match forges {
+            true => Response::Delta(Box::new(forged)),
+            false => Response::Declined(Decline::WrongEpoch, status),
+        };
+        rig.lie(move |node, request| {
+            (liars.contains(&node) && matches!(request, Request::Hello { .. })).then(|| lie.clone())
+        });
+        let seen = watch(&mut rig, phone);
+        rig.run(40);
+        let accepted = rig.phone(phone).all(|event| match event {
+            Event::Accepted { id, .. } => Some(id.number),
+            _ => None,
+        });
+        assert!(accepted.len() >= 38 && accepted.iter().all(|number| *number == 0));
+        assert_eq!((rig.roster(phone).epoch, seen.borrow().fetches), (roster.epoch, 0));
+    }
+}
+
+#[test]
+fn a_phone_whose_every_door_has_gone_finds_the_network_again() {
+    let mut rig = Rig::new(terms_of(30), 10);
+    let spare = rig.relays[5..].iter().map(|id| rig.node(*id)).collect::<Vec<_>>();
+    spare.iter().for_each(|node| rig.world.kill(*node));
+    let phone = rig.add_phones(1);
+    rig.until(200, "a first answer", |rig| !rig.phone(phone).waits().is_empty());
+    set_awake(&mut rig, phone, false);
+    rig.run(4);
+    spare.iter().for_each(|node| rig.world.start(*node).unwrap());
+    rig.relays[..5].to_vec().iter().for_each(|id| rig.world.kill(rig.node(*id)));
+    rig.run(60);
+    let before = rig.phone(phone).waits().len();
+    set_awake(&mut rig, phone, true);
+    rig.until(30, "an answer", |rig| rig.phone(phone).waits().len() > before);
+}
+
+#[test]
+fn a_delta_that_does_not_fit_its_base_makes_nothing() {
+    let mut rig = Rig::new(params(), 10);
+    let phone = rig.phones(1);
+    let roster = rig.roster(phone);
+    let same = Delta::between(&roster, roster.certified());
+    assert_eq!(same.clone().apply(&roster).as_ref(), Some(roster.certified()));
+    let kept = |first, count| Places::Kept { first, count };
+    for places in [vec![kept(6, 5)], vec![kept(0, 4)], vec![kept(0, 10); 501]] {
+        assert_eq!(Delta { places, ..same.clone() }.apply(&roster), None);
+    }
+}
