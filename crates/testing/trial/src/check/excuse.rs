@@ -27,9 +27,26 @@ impl Run<'_> {
             (self.record.outages.iter()).map(|((node, kind, from), to)| (*node, *kind, *from..*to));
         let mut outages = Outages::new();
         for (node, kind, span) in planned.chain(real) {
-            outages.entry(node).or_default().extend(self.excuse(kind, span));
+            let is_start = matches!(kind, FaultKind::Kill | FaultKind::Restart);
+            let end = if is_start { self.told_the_time(node, span.end) } else { span.end };
+            outages.entry(node).or_default().extend(self.excuse(kind, span.start..end));
         }
         outages
+    }
+
+    /// When a server that starts at `ms` can know the time. With a wrong date it needs most witnesses.
+    fn told_the_time(&self, node: Node, ms: u64) -> u64 {
+        let plan = &self.cast.plan;
+        let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
+        let until = |node, kinds: &[FaultKind]| {
+            let faults = plan.faults_of(node).filter(|fault| kinds.contains(&fault.kind));
+            let spans = faults.map(|fault| at(fault.start)..fault.end.map_or(u64::MAX, at));
+            spans.filter(|span| span.contains(&ms)).fold(ms, |end, span| end.max(span.end))
+        };
+        let away = |witness| until(witness, &[FaultKind::Pause, FaultKind::Kill]);
+        let mut back = Vec::from_iter(plan.nodes_of(Role::Witness).map(away));
+        back.sort_unstable();
+        back[back.len() / 2].min(until(node, &[FaultKind::ClockSkew]))
     }
 
     fn excuse(&self, kind: FaultKind, Range { start, end }: Range<u64>) -> Option<Range<u64>> {
