@@ -2,9 +2,11 @@
 
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use lanternwire_machine::{Address, Input, Now, Origin, Rng};
 use lanternwire_transport::channel::Writer;
+use lanternwire_transport::shaper::Shaper;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -19,6 +21,8 @@ pub struct Net {
     pub names: Names,
     pub traffic: Traffic,
     pub cap: Cap,
+    pub shaper: Shaper,
+    pub began: Instant,
     pub now: Now,
     /// For salts, padding and seals.
     pub rng: Rng,
@@ -69,6 +73,11 @@ impl Net {
     /// Whether the bandwidth cap leaves anything to send with.
     pub fn may_send(&self) -> bool {
         self.cap.allows(&self.traffic)
+    }
+
+    /// The shaper's clock. `now` may be a turn old, which would pass for a queue.
+    pub fn line_time(&self) -> Duration {
+        self.began.elapsed()
     }
 
     pub fn watch(&self, stream: &mut TcpStream, source: Source) -> io::Result<()> {

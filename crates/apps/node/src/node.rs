@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use lanternwire_forget::wiping;
 use lanternwire_machine::{Action, Disk, Io, Machine, Rng, Steady};
+use lanternwire_transport::shaper::Shaper;
 use mio::{Events, Poll, Waker};
 use rand::SeedableRng;
 
@@ -86,6 +87,8 @@ impl<M: Machine + 'static> Node<M> {
             names: Names::new(waker.clone(), options.resolver),
             traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
+            shaper: Shaper::new(rand::random()),
+            began: Instant::now(),
             now: clock.read(),
             rng: Rng::from_os_rng(),
             inputs: Vec::new(),
@@ -181,7 +184,12 @@ impl<M: Machine + 'static> Node<M> {
         }
         let public = self.public.as_ref().map_or(Duration::MAX, |one| one.idle_for(&self.net));
         let capped = if self.net.may_send() { Duration::MAX } else { self.net.options.gather() };
-        (self.poll_at - self.net.now.steady).min(self.net.options.tick()).min(public).min(capped)
+        let shaped = self.net.shaper.wakes_at().unwrap_or(Duration::MAX);
+        let waits = [public, capped, shaped.saturating_sub(self.net.line_time())];
+        waits
+            .into_iter()
+            .fold(self.poll_at - self.net.now.steady, Ord::min)
+            .min(self.net.options.tick())
     }
 
     /// Waits for sockets, and gives the machine one turn's worth of what they bring.

@@ -11,6 +11,8 @@ use crate::wire::Message;
 use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Params, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
+const DIRECTORY: u8 = 3;
+const KEYS: u8 = 5;
 const BATCH: u8 = 6;
 const ANSWERS: u8 = 8;
 const SLICE: u8 = 9;
@@ -22,7 +24,7 @@ const FORWARDED: u8 = 20;
 /// The bytes of an encoded [`Forwarded`] that come before the message inside it.
 const WRAPPING: usize = 2 + 82 + 2 + 4;
 
-/// A link carries a long message in pieces of this size.
+/// A link carries a long message in pieces of up to this size.
 pub const PIECE: usize = 256 << 10;
 
 /// Whether an encoded message crosses a link in pieces, so that later ones may overtake it.
@@ -30,6 +32,19 @@ pub const PIECE: usize = 256 << 10;
 pub fn is_long(bytes: &[u8]) -> bool {
     bytes.len() > PIECE
         && matches!(unwrapped(bytes), [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
+}
+
+/// Whether an encoded message answers a question, so that no cascade is waiting for it. A batch or
+/// its answers go bare to another server than a neighbour only when that has asked.
+pub fn is_aside(bytes: &[u8], to_neighbour: bool) -> bool {
+    match bytes {
+        [VERSION, BATCH | ANSWERS, ..] => !to_neighbour,
+        other => matches!(other, [VERSION, DIRECTORY | KEYS | TRAIL, ..]),
+    }
+}
+
+pub fn is_slice(bytes: &[u8]) -> bool {
+    matches!(unwrapped(bytes), [VERSION, SLICE, ..])
 }
 
 pub fn is_forwarded(bytes: &[u8]) -> bool {

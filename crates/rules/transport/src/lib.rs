@@ -3,6 +3,9 @@
 
 pub mod channel;
 pub mod freight;
+mod gauge;
+pub mod path;
+pub mod shaper;
 pub mod share;
 
 use std::time::Duration;

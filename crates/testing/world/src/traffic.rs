@@ -130,7 +130,11 @@ impl World {
             Action::Respond { request, bytes, last } => {
                 self.respond(node, request, bytes, if last { Then::Close } else { Then::Hold });
             }
-            Action::Reserve(_) => {}
+            Action::Reserve(peers) => {
+                if let Some(wires) = &mut self.wires {
+                    wires.set_neighbours(node, peers);
+                }
+            }
             Action::Invite { request, bytes } => self.respond(node, request, bytes, Then::Listen),
             Action::GoOn { call, server, bytes } => self.go_on(node, call, server, bytes),
             Action::HangUp(call) => {

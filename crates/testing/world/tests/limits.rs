@@ -108,7 +108,7 @@ fn a_long_message_comes_in_pieces_at_the_lines_rate_and_a_short_one_overtakes_it
     let whole = net.times(net.relay, is_batch)[0];
     assert!((4000..7000).contains(&whole), "{whole}");
     let pieces = net.times(net.relay, |one| matches!(one, Input::Piece { .. }));
-    assert_eq!(pieces.len(), 20_000_000usize.div_ceil(bulk::PIECE));
+    assert!(pieces.len() >= 20_000_000 / bulk::PIECE && pieces[0] < 500, "{pieces:?}");
     assert!(net.times(net.relay, |one| matches!(one, Input::Peer { .. }))[0] < whole - 1000);
     let heard = net.times(net.sender, |one| matches!(one, Input::Underway { leaving: true, .. }));
     assert!(heard.len() > 4 && heard[heard.len() - 1] > whole, "{heard:?}");

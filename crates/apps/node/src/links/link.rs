@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternwire_machine::{Awake, NodeId, Origin};
 use lanternwire_transport::freight::{Frame, Mark};
+use lanternwire_transport::path::{Echo, Probe};
 use mio::net::TcpStream;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
@@ -25,10 +26,12 @@ const TURN_MESSAGES: usize = 16;
 /// The most that a stranger may send before it is admitted, give or take one read.
 const STRANGER_BYTES: usize = 16 << 10;
 
-/// The tags of frames that belong to long messages. A piece follows the frame that places it.
+/// The tags of frames other than short messages. A piece follows the frame that places it.
 const PLACE: u32 = 1;
 const PIECE: u32 = 2;
 const GOT: u32 = 3;
+const PROBE: u32 = 4;
+const ECHO: u32 = 5;
 
 pub struct Link {
     pub stream: TcpStream,
@@ -152,9 +155,11 @@ impl Link {
     pub fn push(&mut self, frame: Frame) {
         match frame {
             Frame::Short(message) => self.outbox.push(ONLY, message),
-            Frame::Got(mark) => self.outbox.push(GOT, mark.encode()),
-            Frame::Piece(mark, piece) => {
-                self.outbox.push(PLACE, mark.encode());
+            Frame::Got(Mark { run, at, len }) => self.outbox.push(GOT, encode(&[run, at, len])),
+            Frame::Probe(Probe(probe)) => self.outbox.push(PROBE, encode(&[probe])),
+            Frame::Echo(Echo(Probe(probe), at)) => self.outbox.push(ECHO, encode(&[probe, at])),
+            Frame::Piece(Mark { run, at, len }, piece) => {
+                self.outbox.push(PLACE, encode(&[run, at, len]));
                 self.outbox.push(PIECE, piece);
             }
         }
@@ -221,12 +226,20 @@ impl Link {
             }
             while let Some((tag, body)) = self.reader.next(&mut input, limit)? {
                 self.frame_began = now;
-                let mark = || Mark::decode(&body).ok_or(Broken::Rule);
+                let mark = || decode(&body).map(|[run, at, len]| Mark { run, at, len });
                 match (tag, self.place.take()) {
                     (ONLY, None) if !self.side => self.inbox.push_back(Frame::Short(body)),
                     (PLACE, None) => self.place = Some(mark()?),
                     (PIECE, Some(mark)) => self.inbox.push_back(Frame::Piece(mark, body)),
                     (GOT, None) => self.inbox.push_back(Frame::Got(mark()?)),
+                    (PROBE, None) => {
+                        let [probe] = decode(&body)?;
+                        self.inbox.push_back(Frame::Probe(Probe(probe)));
+                    }
+                    (ECHO, None) => {
+                        let [probe, at] = decode(&body)?;
+                        self.inbox.push_back(Frame::Echo(Echo(Probe(probe), at)));
+                    }
                     _ => return Err(Broken::Rule),
                 }
             }
@@ -262,4 +275,13 @@ impl Link {
     pub fn has_unsent(&self) -> bool {
         !self.outbox.is_empty() || self.tls.wants_write()
     }
+}
+
+fn encode(numbers: &[u64]) -> Bytes {
+    numbers.iter().flat_map(|one| one.to_be_bytes()).collect()
+}
+
+fn decode<const N: usize>(body: &[u8]) -> Result<[u64; N], Broken> {
+    let (numbers, []) = body.as_chunks() else { return Err(Broken::Rule) };
+    Ok(<[_; N]>::try_from(numbers).map_err(|_| Broken::Rule)?.map(u64::from_be_bytes))
 }

@@ -54,7 +54,7 @@ pub struct Links {
     ready: Vec<usize>,
     /// Peers that have messages waiting and no connection.
     to_dial: BTreeSet<NodeId>,
-    /// Peers that have long messages waiting or on their way.
+    /// Peers that have messages waiting for the shaper, or long ones on their way.
     shipping: BTreeSet<NodeId>,
     /// Oldest first. Their times can't order them, since one turn's are all the same.
     strangers: Vec<usize>,
@@ -153,19 +153,25 @@ impl Links {
             net.traffic.messages_dropped += 1;
         } else if bulk::is_long(&bytes) {
             self.queue_long(to, bytes, net);
-        } else if let Some(slot) = self.queue_short(to, bytes.clone(), net) {
-            self.links[slot].in_doubt.push_back((net.now.awake, bytes));
+        } else if let Some(&slot) = self.peers[&to].links.first() {
+            let unsent = self.links[slot].outbox.len();
+            let fits = self.peer(to).outgoing.push_short(bytes, unsent, limit, net.now.awake);
+            net.traffic.messages_dropped += u64::from(!fits);
+            self.shipping.insert(to);
+        } else {
+            self.queue_ahead(to, bytes, net);
         }
     }
 
-    /// Returns the connection that took it, if one is open.
-    fn queue_short(&mut self, to: NodeId, bytes: Bytes, net: &mut Net) -> Option<usize> {
-        let (limit, peer) = (net.options.limits.message, self.peers.get_mut(&to)?);
+    /// Queues a short message ahead of those that wait for the shaper.
+    fn queue_ahead(&mut self, to: NodeId, bytes: Bytes, net: &mut Net) {
+        let (limit, Some(peer)) = (net.options.limits.message, self.peers.get_mut(&to)) else {
+            return;
+        };
         match peer.links.first().copied() {
             Some(slot) if self.links[slot].outbox.len() + bytes.len() <= 2 * limit => {
                 self.links[slot].push(Frame::Short(bytes));
                 self.list(slot);
-                return Some(slot);
             }
             None if peer.address.is_some() && peer.waiting_len + bytes.len() <= 2 * limit => {
                 peer.wait(bytes, net.now.awake);
@@ -173,7 +179,6 @@ impl Links {
             }
             _ => net.traffic.messages_dropped += 1,
         }
-        None
     }
 
     fn peer(&mut self, id: NodeId) -> &mut Admitted {
@@ -342,13 +347,18 @@ impl Links {
         let ours = State::Open { peer: id, dialled: true };
         let second = first.is_some_and(|one| dialled || self.links[one].state == ours);
         peer.links.insert(usize::from(second && lost.is_none()), slot);
-        peer.reached(slot).for_each(|message| self.links[slot].push(Frame::Short(message)));
+        if peer.links[0] == slot {
+            let probe = net.shaper.greet(&mut peer.outgoing, net.line_time());
+            self.links[slot].push(Frame::Probe(probe));
+        }
+        let waited = peer.reached(slot);
         if let Some(lost) = lost {
             self.start_over(id, net);
             for (_, message) in std::mem::take(&mut self.links[lost].in_doubt) {
-                self.queue_short(id, message, net);
+                self.queue_ahead(id, message, net);
             }
         }
+        waited.for_each(|message| self.send(id, message, net));
         if let Some(&oldest) = self.peer(id).links.get(MAX_LINKS) {
             self.close(oldest, &Broken::Other("it has newer connections"), net);
         }
@@ -391,7 +401,11 @@ impl Links {
                     self.start_over(id, net);
                 }
                 for (_, message) in link.in_doubt.into_iter().filter(|_| why.is_abrupt()) {
-                    self.queue_short(id, message, net);
+                    self.queue_ahead(id, message, net);
+                }
+                if self.peer(id).links.is_empty() {
+                    let waiting = self.peer(id).outgoing.take_short();
+                    waiting.for_each(|message| self.queue_ahead(id, message, net));
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! Which connections carry the pieces of long messages, and the bounds on what those may hold.
+//! Which connections carry what the shaper lets go, and the bounds on what long messages may hold.
 //!
 //! Pieces go on side connections that the sender dials, so that nothing urgent waits behind them.
 
@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lanternwire_machine::{Input, NodeId};
 use lanternwire_transport::freight::{BadPiece, Frame, SIDES};
 use lanternwire_transport::patience;
+use lanternwire_transport::shaper::{Release, Sender};
 
 use super::Links;
 use super::link::{Broken, State};
@@ -31,13 +32,14 @@ impl Links {
         if !reachable || !peer.outgoing.has_room(&message, limit) {
             return net.traffic.messages_dropped += 1;
         }
-        peer.outgoing.push(shared.unwrap_or(message), net.now.awake);
+        peer.outgoing.push_long(shared.unwrap_or(message), net.now.awake);
         self.shipping.insert(to);
         // By age, as in `shed`: peers that never read must not make a batch for another the victim.
         while self.queued_long() > 3 * limit {
             let sharers = self.peers.iter_mut().filter(|(id, _)| !self.reserved.contains(id));
             let queues = sharers.map(|(_, peer)| &mut peer.outgoing);
-            let oldest = queues.filter(|one| !one.is_empty()).min_by_key(|one| one.waiting_since());
+            let oldest = queues.filter(|one| one.messages().len() > 0);
+            let oldest = oldest.min_by_key(|one| one.waiting_since());
             let oldest = oldest.expect("queued bytes have a peer");
             let kept = oldest.messages().len() - 1;
             net.traffic.messages_dropped += oldest.keep(kept);
@@ -52,10 +54,11 @@ impl Links {
         messages.map(|one| (one.as_ptr(), one.len())).collect::<BTreeMap<_, _>>().values().sum()
     }
 
-    /// Hands pieces to connections, as far as each peer's window allows.
+    /// Hands frames to connections, as far as the shaper allows.
     pub(super) fn ship(&mut self, net: &mut Net) {
         let waits = |id: &NodeId| self.peers.get(id).is_some_and(|one| !one.outgoing.is_empty());
         self.shipping.retain(waits);
+        let mut slots = BTreeMap::new();
         for id in self.shipping.clone() {
             let peer = self.peer(id);
             let Some(&main) = peer.links.first() else {
@@ -66,14 +69,25 @@ impl Links {
                 let sides = (0..SIDES).map_while(|_| self.call(id, true, net)?.ok()).collect();
                 self.peer(id).sides = sides;
             }
-            let peer = self.peers.get_mut(&id).expect("it was there above");
             let is_open = |slot: &usize| matches!(self.links[*slot].state, State::Open { .. });
-            let sides: Vec<usize> = peer.sides.iter().copied().filter(is_open).collect();
-            while let Some((mark, piece)) = self.peer(id).outgoing.next(sides.len()) {
-                let slot = mark.side(sides.len()).map_or(main, |side| sides[side]);
-                self.links[slot].push(Frame::Piece(mark, piece));
-                self.list(slot);
+            let sides: Vec<usize> = self.peers[&id].sides.iter().copied().filter(is_open).collect();
+            slots.insert(id, (main, sides));
+        }
+        let senders = self.peers.iter_mut().filter_map(|(id, peer)| {
+            let (sides, is_neighbour) = (slots.get(id)?.1.len(), self.reserved.contains(id));
+            Some(Sender { peer: *id, outgoing: &mut peer.outgoing, sides, is_neighbour })
+        });
+        let (mut senders, now) = (Vec::from_iter(senders.take(slots.len())), net.line_time());
+        for Release { peer, side, frame, probe } in net.shaper.release(&mut senders, now) {
+            let (main, sides) = &slots[&peer];
+            let slot = side.map_or(*main, |side| sides[side]);
+            let link = &mut self.links[slot];
+            if let Frame::Short(message) = &frame {
+                link.in_doubt.push_back((net.now.awake, message.clone()));
             }
+            link.push(frame);
+            probe.into_iter().for_each(|probe| link.push(Frame::Probe(probe)));
+            self.list(slot);
         }
     }
 
@@ -87,7 +101,7 @@ impl Links {
     ) -> Result<(), Broken> {
         let (now, round, limit) = (net.now.awake, net.options.round, net.options.limits.message);
         let peer = self.peers.get_mut(&from).expect("open links are admitted");
-        let before = peer.incoming.mark();
+        let (came, mut echoed) = (net.line_time(), false);
         for frame in frames {
             match frame {
                 Frame::Short(bytes) => {
@@ -96,8 +110,16 @@ impl Links {
                 }
                 Frame::Got(mark) => {
                     let underway = |head| Input::Underway { peer: from, leaving: true, head };
-                    net.inputs.extend(peer.outgoing.got(mark, now, round).map(underway));
+                    net.inputs
+                        .extend(peer.outgoing.got(mark, now, round).into_iter().map(underway));
                 }
+                // A peer that sends probes and reads nothing is owed no more echoes.
+                Frame::Probe(_) if self.links[slot].outbox.len() > 2 * limit => {}
+                Frame::Probe(probe) => {
+                    self.links[slot].push(Frame::Echo(probe.echo(came)));
+                    echoed = true;
+                }
+                Frame::Echo(echo) => net.shaper.echoed(from, &mut peer.outgoing, echo, came),
                 Frame::Piece(mark, piece) => {
                     self.held -= peer.incoming.held();
                     let inputs = &mut net.inputs;
@@ -108,10 +130,15 @@ impl Links {
                 }
             }
         }
-        if let Some(mark) = peer.incoming.mark().filter(|mark| Some(*mark) != before) {
+        if echoed {
+            self.links[slot].flush(net);
+            self.list(slot);
+        }
+        let peer = self.peer(from);
+        if let Some(mark) = peer.incoming.take_owed() {
             let main = peer.links.first().copied().unwrap_or(slot);
             self.links[main].push(Frame::Got(mark));
-            // The machine may now compute for a second, and the sender's next message waits on this.
+            // The machine may now compute for a second, and the sender's window waits on this.
             self.links[main].flush(net);
             self.list(main);
         }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Awake, Bytes, CallId, Input, Origin, RequestId};
+use lanternwire_machine::{Awake, Bytes, CallId, Duration, Input, Origin, RequestId};
 use lanternwire_transport::channel::{request_len, response_len};
 use lanternwire_transport::request_life;
+use lanternwire_transport::shaper::Shaper;
 use lanternwire_transport::share::{Holder, Load, to_shed};
 
 use super::stream::State;
-use super::{Cargo, Delivery, FlowId, Wires};
+use super::{Cargo, Delivery, End, FlowId, Wires};
 use crate::Node;
 
 /// The descriptors that each server may have.
@@ -43,6 +44,8 @@ pub struct Connection {
     /// `None` until the request has arrived.
     back: Option<FlowId>,
     has_responded: bool,
+    /// Its responses that wait for the shaper.
+    held: usize,
     is_hung_up: bool,
     /// Whether it has had one request only. A server that is reading for a second sees it close.
     is_greeting: bool,
@@ -75,6 +78,7 @@ impl Wires {
             out,
             back: None,
             has_responded: false,
+            held: 0,
             is_hung_up: false,
             is_greeting: true,
         };
@@ -127,12 +131,39 @@ impl Wires {
         let (port, last) = (&mut self.end(server).port.0, then == Then::Close);
         let is_open =
             if last { port.remove(&request).is_some() } else { port.contains_key(&request) };
-        if let Some(Connection { back: Some(back), has_responded, .. }) =
-            self.connections.get_mut(&request).filter(|_| is_open)
-        {
-            let (back, is_first) = (*back, !std::mem::replace(has_responded, true));
-            let len = response_len(bytes.len(), is_first, then == Then::Listen);
-            self.push(back, len, Cargo::Response { bytes, last });
+        let Some(connection) = self.connections.get_mut(&request).filter(|_| is_open) else {
+            return;
+        };
+        let is_first = !std::mem::replace(&mut connection.has_responded, true);
+        let len = response_len(bytes.len(), is_first, then == Then::Listen);
+        let cargo = Cargo::Response { bytes, last };
+        if connection.held == 0 && !Shaper::holds(len, last) {
+            return self.write(request, len, cargo);
+        }
+        connection.held += 1;
+        self.end(server).held.push_back((request, len, cargo));
+        if self.end(server).held.len() == 1 {
+            self.ship(server);
+        }
+    }
+
+    /// Writes the held responses that the shaper allows. Returns when it will allow the next.
+    pub(super) fn answer(&mut self, server: Node) -> Option<Duration> {
+        loop {
+            let (now, End { held, links, .. }) = (self.now, self.end(server));
+            let Some((request, len, cargo)) =
+                held.pop_front_if(|one| links.shaper.answer(one.1, now))
+            else {
+                return held.front().map(|_| links.shaper.answers_at());
+            };
+            self.connections.entry(request).and_modify(|one| one.held -= 1);
+            self.write(request, len, cargo);
+        }
+    }
+
+    fn write(&mut self, request: RequestId, len: usize, cargo: Cargo) {
+        if let Some(back) = self.connections.get(&request).and_then(|one| one.back) {
+            self.push(back, len, cargo);
         }
     }
 

@@ -1,42 +1,77 @@
-//! Server links: short messages on one stream, and long ones in the driver's own pieces.
+//! Server links, with the driver's own pieces and shaper.
 
-use lanternwire_machine::{Awake, Bytes, Input, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_machine::{Awake, Bytes, Duration, Input, NodeId};
 use lanternwire_protocol::bulk;
 use lanternwire_transport::freight::{Frame, Incoming, Outgoing, SIDES};
+use lanternwire_transport::shaper::{Release, Sender, Shaper};
 
 use super::stream::State;
-use super::{Cargo, Delivery, FlowId, Wires};
+use super::{Cargo, Delivery, Event, FlowId, Wires};
 use crate::Node;
 
-/// What the frames that place a piece, or acknowledge one, hold.
-const MARK: usize = 16;
+/// What the frames hold that place a piece or acknowledge one, a probe, and an echo.
+const MARK: usize = 24;
+const PROBE: usize = 8;
+const ECHO: usize = 16;
+
+/// A driver sleeps for whole milliseconds.
+const TICK: Duration = Duration::from_millis(1);
+
+/// One node's links.
+pub struct Links {
+    pub shaper: Shaper,
+    pub neighbours: BTreeSet<NodeId>,
+    to: BTreeMap<Node, Link>,
+    /// The earliest [`Event::Ship`] that is set.
+    wakes_at: Option<Duration>,
+}
 
 /// One direction of a link, with both its ends.
-pub struct Link {
+struct Link {
     /// The sender's and the receiver's.
     ids: (NodeId, NodeId),
     main: FlowId,
     sides: Vec<FlowId>,
+    is_greeted: bool,
     outgoing: Outgoing,
     incoming: Incoming,
 }
 
+impl Default for Links {
+    fn default() -> Self {
+        let (neighbours, to, wakes_at) = Default::default();
+        Self { shaper: Shaper::new(0), neighbours, to, wakes_at }
+    }
+}
+
+impl Links {
+    pub fn forget(&mut self, node: Node) {
+        self.to.remove(&node);
+    }
+}
+
 impl Wires {
     fn link(&mut self, from: (Node, NodeId), to: (Node, NodeId)) -> &mut Link {
-        if !self.links.contains_key(&(from.0, to.0)) {
+        if !self.end(from.0).links.to.contains_key(&to.0) {
             let main = self.open(from.0, to.0, None, State::New);
-            let (sides, outgoing, incoming) = Default::default();
-            let link = Link { ids: (from.1, to.1), main, sides, outgoing, incoming };
-            self.links.insert((from.0, to.0), link);
+            let (sides, is_greeted, outgoing, incoming) = Default::default();
+            let link = Link { ids: (from.1, to.1), main, sides, is_greeted, outgoing, incoming };
+            self.end(from.0).links.to.insert(to.0, link);
+            self.pump(main);
         }
-        self.links.get_mut(&(from.0, to.0)).expect("it is there by now")
+        self.end(from.0).links.to.get_mut(&to.0).expect("it is there by now")
     }
 
     pub(super) fn send(&mut self, from: (Node, NodeId), to: (Node, NodeId), bytes: Bytes) {
         let (now, round, limit) =
             (Awake(self.now), self.limits.params.round(), self.bounds.message);
-        let Link { main, outgoing, .. } = self.link(from, to);
-        let main = *main;
+        // A connection has two directions, which open together.
+        self.link(to, from);
+        let main = self.link(from, to).main;
+        let unsent = self.flows[&main].stream.backlog();
+        let outgoing = &mut self.link(from, to).outgoing;
         if outgoing.is_stuck(now, round) {
             outgoing.keep(0);
         }
@@ -44,53 +79,106 @@ impl Wires {
             return;
         }
         if !bulk::is_long(&bytes) {
-            if self.flows[&main].stream.backlog() + bytes.len() <= 2 * limit {
-                self.push(main, bytes.len(), Cargo::Link(Frame::Short(bytes)));
-            }
+            outgoing.push_short(bytes, unsent, limit, now);
         } else if outgoing.twin(&bytes).is_none() && outgoing.has_room(&bytes, limit) {
-            outgoing.push(bytes, now);
-            self.ship(from.0, to.0);
+            outgoing.push_long(bytes, now);
+        }
+        self.ship(from.0);
+    }
+
+    /// Sends what a node's shaper allows, and wakes when it will allow more.
+    pub(super) fn ship(&mut self, from: Node) {
+        let (now, mut links) = (self.now, std::mem::take(&mut self.end(from).links));
+        let (mut senders, mut flows) = (Vec::new(), BTreeMap::new());
+        for (to, link) in &mut links.to {
+            if link.is_greeted && link.outgoing.is_empty() || !self.is_open(link.main) {
+                continue;
+            }
+            if !std::mem::replace(&mut link.is_greeted, true) {
+                let probe = links.shaper.greet(&mut link.outgoing, now);
+                self.push_frame(link.main, Frame::Probe(probe));
+            }
+            if link.sides.is_empty() && link.outgoing.wants_sides() {
+                link.sides = (0..SIDES).map(|_| self.open(from, *to, None, State::New)).collect();
+                link.sides.iter().for_each(|side| self.pump(*side));
+            }
+            let sides = Vec::from_iter(link.sides.iter().copied().filter(|id| self.is_open(*id)));
+            let (peer, outgoing) = (link.ids.1, &mut link.outgoing);
+            let is_neighbour = links.neighbours.contains(&peer);
+            senders.push(Sender { peer, outgoing, sides: sides.len(), is_neighbour });
+            flows.insert(peer, (link.main, sides));
+        }
+        let released = links.shaper.release(&mut senders, now);
+        self.end(from).links = links;
+        for Release { peer, side, frame, probe } in released {
+            let (main, sides) = &flows[&peer];
+            let flow = side.map_or(*main, |side| sides[side]);
+            self.queue_frame(flow, frame);
+            probe.into_iter().for_each(|probe| self.queue_frame(flow, Frame::Probe(probe)));
+            self.pump(flow);
+        }
+        let wakes = [self.end(from).links.shaper.wakes_at(), self.answer(from)];
+        let set = &mut self.end(from).links.wakes_at;
+        if let Some(at) = wakes.into_iter().flatten().min().map(|at| at.max(now + TICK))
+            && set.is_none_or(|set| set <= now || at < set)
+        {
+            *set = Some(at);
+            self.set(at, Event::Ship(from));
         }
     }
 
-    fn ship(&mut self, from: Node, to: Node) {
-        let Some(mut link) = self.links.remove(&(from, to)) else { return };
-        if link.sides.is_empty() && link.outgoing.wants_sides() {
-            link.sides = (0..SIDES).map(|_| self.open(from, to, None, State::New)).collect();
-            link.sides.iter().for_each(|side| self.pump(*side));
-        }
-        let is_open = |id: &&FlowId| self.flows[id].stream.is_open();
-        let sides: Vec<FlowId> = link.sides.iter().filter(is_open).copied().collect();
-        while let Some((mark, piece)) = link.outgoing.next(sides.len()) {
-            let flow = mark.side(sides.len()).map_or(link.main, |side| sides[side]);
-            self.push(flow, MARK + piece.len(), Cargo::Link(Frame::Piece(mark, piece)));
-        }
-        self.links.insert((from, to), link);
+    fn is_open(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.stream.is_open())
+    }
+
+    fn queue_frame(&mut self, flow: FlowId, frame: Frame) {
+        let len = match &frame {
+            Frame::Short(bytes) => bytes.len(),
+            Frame::Piece(_, piece) => MARK + piece.len(),
+            Frame::Got(_) => MARK,
+            Frame::Probe(_) => PROBE,
+            Frame::Echo(_) => ECHO,
+        };
+        self.queue(flow, len, Cargo::Link(frame));
+    }
+
+    fn push_frame(&mut self, flow: FlowId, frame: Frame) {
+        self.queue_frame(flow, frame);
+        self.pump(flow);
     }
 
     pub(super) fn take_frame(&mut self, from: Node, to: Node, frame: Frame) {
         let (now, round, limit) =
             (Awake(self.now), self.limits.params.round(), self.bounds.message);
-        let Some(link) = self.links.get_mut(&(from, to)) else { return };
-        let ((peer, own), mut inputs) = (link.ids, Vec::new());
+        let Some(link) = self.end(from).links.to.get_mut(&to) else { return };
+        let ((peer, own), mut inputs, mut reply) = (link.ids, Vec::new(), None);
         match frame {
             Frame::Short(bytes) => inputs.push(Input::Peer { from: peer, bytes }),
             Frame::Piece(mark, piece) => {
-                let before = link.incoming.mark();
                 let taken =
                     link.incoming.receive(peer, (mark, piece), limit, now, round, &mut inputs);
                 taken.expect("the shipped sender keeps the rules");
-                if let Some(mark) = link.incoming.mark().filter(|mark| Some(*mark) != before) {
-                    let back = self.link((to, own), (from, peer)).main;
-                    self.push(back, MARK, Cargo::Link(Frame::Got(mark)));
+                reply = link.incoming.take_owed().map(Frame::Got);
+            }
+            Frame::Probe(probe) => reply = Some(Frame::Echo(probe.echo(now.0))),
+            Frame::Got(mark) => {
+                let heads = self.link((to, own), (from, peer)).outgoing.got(mark, now, round);
+                let underway = |head| Input::Underway { peer, leaving: true, head };
+                inputs.extend(heads.into_iter().map(underway));
+                self.ship(to);
+            }
+            Frame::Echo(echo) => {
+                let Links { shaper, to: links, .. } = &mut self.end(to).links;
+                let Some(link) = links.get_mut(&from) else { return };
+                shaper.echoed(peer, &mut link.outgoing, echo, now.0);
+                if !link.outgoing.is_empty() {
+                    self.ship(to);
                 }
             }
-            Frame::Got(mark) => {
-                let sending = self.links.get_mut(&(to, from));
-                let head = sending.and_then(|link| link.outgoing.got(mark, now, round));
-                inputs.extend(head.map(|head| Input::Underway { peer, leaving: true, head }));
-                self.ship(to, from);
-            }
+        }
+        if let Some(reply) = reply {
+            let back = self.link((to, own), (from, peer)).main;
+            self.push_frame(back, reply);
         }
         let delivery = |input| Delivery { from, to, request: None, input };
         self.delivered.extend(inputs.into_iter().map(delivery));
@@ -98,7 +186,8 @@ impl Wires {
 
     /// Loses all that is on its way. The next message dials again.
     pub(super) fn break_link(&mut self, from: Node, to: Node) {
-        for link in [(from, to), (to, from)].iter().filter_map(|ends| self.links.remove(ends)) {
+        for (from, to) in [(from, to), (to, from)] {
+            let Some(link) = self.end(from).links.to.remove(&to) else { continue };
             link.sides.iter().chain([&link.main]).for_each(|id| _ = self.flows.remove(id));
         }
     }

@@ -5,7 +5,7 @@ mod calls;
 mod links;
 mod stream;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId};
 use lanternwire_protocol::Params;
@@ -13,7 +13,7 @@ use lanternwire_transport::freight::Frame;
 
 use self::calls::{Connection, Port};
 pub use self::calls::{Request, Then};
-use self::links::Link;
+use self::links::Links;
 use self::stream::{Next, Segment, State, Stream};
 use crate::{Line, Node};
 
@@ -42,7 +42,6 @@ pub struct Wires {
     serial: u64,
     ends: Vec<End>,
     flows: HashMap<FlowId, Flow>,
-    links: BTreeMap<(Node, Node), Link>,
     connections: HashMap<RequestId, Connection>,
     delivered: Vec<Delivery>,
 }
@@ -53,6 +52,9 @@ struct End {
     up: Line,
     down: Line,
     port: Port,
+    links: Links,
+    /// Responses that wait for the shaper, each with its length.
+    held: VecDeque<(RequestId, usize, Cargo)>,
     sent: u64,
 }
 
@@ -95,6 +97,7 @@ pub struct Delivery {
 
 enum Event {
     Order(Box<Order>),
+    Ship(Node),
     Pace(FlowId),
     Resend(FlowId, Segment),
     Reach(FlowId, Segment, Way),
@@ -119,7 +122,6 @@ impl Wires {
             serial: 0,
             ends: Vec::new(),
             flows: HashMap::new(),
-            links: BTreeMap::new(),
             connections: HashMap::new(),
             delivered: Vec::new(),
         }
@@ -128,6 +130,10 @@ impl Wires {
     pub fn set_line(&mut self, node: Node, line: Line) {
         let end = self.end(node);
         (end.up, end.down) = (line, line);
+    }
+
+    pub fn set_neighbours(&mut self, node: Node, neighbours: Vec<NodeId>) {
+        self.end(node).links.neighbours = neighbours.into_iter().collect();
     }
 
     /// The payload that a node has sent since this was last asked.
@@ -155,9 +161,10 @@ impl Wires {
 
     /// Closes every connection of a node that has stopped.
     pub fn unplug(&mut self, node: Node) {
-        self.end(node).port = Port::default();
+        let end = self.end(node);
+        (end.port, end.links, end.held) = Default::default();
         self.flows.retain(|_, flow| flow.from != node && flow.to != node);
-        self.links.retain(|(from, to), _| *from != node && *to != node);
+        self.ends.iter_mut().for_each(|end| end.links.forget(node));
         self.connections.retain(|_, one| !one.touches(node));
         self.events.retain(|_, event| match event {
             Event::Order(order) => match &**order {
@@ -192,6 +199,7 @@ impl Wires {
                 Order::HangUp(request) => self.hang_up(request),
                 Order::GoOn(request) => self.go_on(request),
             },
+            Event::Ship(node) => self.ship(node),
             Event::Pace(id) => {
                 self.flows.entry(id).and_modify(|flow| flow.is_paced = false);
                 self.pump(id);
@@ -211,13 +219,17 @@ impl Wires {
     }
 
     fn push(&mut self, id: FlowId, len: usize, cargo: Cargo) {
+        self.queue(id, len, cargo);
+        self.pump(id);
+    }
+
+    fn queue(&mut self, id: FlowId, len: usize, cargo: Cargo) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         // A call's framing is in its lengths already.
         let len = len + if flow.request.is_none() { FRAME_HEADER } else { 0 };
         flow.stream.push(len, cargo);
         let from = flow.from;
         self.end(from).sent += len as u64;
-        self.pump(id);
     }
 
     fn pump(&mut self, id: FlowId) {
@@ -295,7 +307,9 @@ impl Wires {
     fn acknowledge(&mut self, id: FlowId, segment: Segment) {
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.stream.acknowledge(segment, self.now);
+            let opened = (segment.opens() && flow.request.is_none()).then_some(flow.from);
             self.pump(id);
+            opened.into_iter().for_each(|node| self.ship(node));
         }
     }
 }

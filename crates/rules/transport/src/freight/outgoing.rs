@@ -1,0 +1,213 @@
+//! The messages that wait for their turn to go to one peer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lanternwire_machine::{Awake, Bytes};
+use lanternwire_protocol::bulk::{self, PIECE};
+
+use super::{Frame, Mark, Pace, SIDES, SMALL, STREAM_WINDOW, head};
+use crate::path::Path;
+
+/// A shorter message fits in one stream's window, and is not worth four handshakes.
+const WORTH_SIDES: usize = 2 << 20;
+
+/// How often one message is begun before it is given up.
+const TRIES: u8 = 3;
+
+/// A peer that has this much of short messages waiting gets no more answers to its questions.
+const ASKED: usize = 2 << 20;
+
+#[derive(Default)]
+pub struct Outgoing {
+    /// Each with the time at which it was queued. A long one stays until the peer has all of it.
+    short: VecDeque<(Awake, Bytes)>,
+    long: VecDeque<(Awake, Bytes)>,
+    short_len: usize,
+    pub pace: Pace,
+    pub(crate) path: Path,
+    /// The shaper's last turn for it.
+    pub(crate) turn: u64,
+    run: u64,
+    /// Offsets in the run: where the first long message starts, what has gone, and what has come.
+    start: u64,
+    sent: u64,
+    got: u64,
+    pieces: usize,
+    tries: u8,
+}
+
+/// The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub is_aside: bool,
+    /// What is left of a long message.
+    left: usize,
+    /// Slices come fifty at a time, and mustn't hold up a signal.
+    is_slice: bool,
+    since: Awake,
+}
+
+impl Rank {
+    pub fn is_short(&self) -> bool {
+        self.left == 0
+    }
+}
+
+impl Outgoing {
+    /// `random` tells its runs from those of an earlier process.
+    pub fn new(random: u64) -> Self {
+        Self { run: random, ..Self::default() }
+    }
+
+    /// The queued long message with the same bytes, if there is one.
+    pub fn twin(&self, message: &Bytes) -> Option<&Bytes> {
+        self.messages().find(|one| {
+            one.len() == message.len() && (one.as_ptr() == message.as_ptr() || *one == message)
+        })
+    }
+
+    pub fn has_room(&self, message: &Bytes, limit: usize) -> bool {
+        self.messages().map(Bytes::len).sum::<usize>() + message.len() <= 2 * limit
+    }
+
+    pub fn is_stuck(&self, now: Awake, round: Duration) -> bool {
+        now - self.pace.moved > crate::patience(round) && !self.long.is_empty()
+    }
+
+    /// The long ones.
+    pub fn messages(&self) -> impl ExactSizeIterator<Item = &Bytes> {
+        self.long.iter().map(|(_, message)| message)
+    }
+
+    /// When the first long message was queued, if there is one.
+    pub fn waiting_since(&self) -> Option<Awake> {
+        self.long.front().map(|(since, _)| *since)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.long.is_empty() && self.short.is_empty()
+    }
+
+    pub fn push_long(&mut self, message: Bytes, now: Awake) {
+        if self.long.is_empty() {
+            self.pace.moved = now;
+        }
+        self.long.push_back((now, message));
+    }
+
+    /// Returns whether it fits, beside the bytes that the peer's connection has yet to take.
+    pub fn push_short(&mut self, message: Bytes, unsent: usize, limit: usize, now: Awake) -> bool {
+        let fits = self.short_len + unsent + message.len() <= 2 * limit
+            && (self.short_len < ASKED || !bulk::is_aside(&message, true));
+        if fits {
+            self.short_len += message.len();
+            self.short.push_back((now, message));
+        }
+        fits
+    }
+
+    /// Gives back the short messages, for which there is no connection any more.
+    pub fn take_short(&mut self) -> impl Iterator<Item = Bytes> + use<> {
+        self.short_len = 0;
+        std::mem::take(&mut self.short).into_iter().map(|(_, message)| message)
+    }
+
+    /// Whether a message is about to begin that is worth side connections.
+    pub fn wants_sides(&self) -> bool {
+        self.unsent().is_some_and(|((_, message), at)| at == 0 && message.len() > WORTH_SIDES)
+    }
+
+    /// The long message that goes on next, and how much of it has gone.
+    fn unsent(&self) -> Option<(&(Awake, Bytes), usize)> {
+        let mut at = (self.sent - self.start) as usize;
+        for one in &self.long {
+            match at.checked_sub(one.1.len()) {
+                Some(rest) => at = rest,
+                None => return Some((one, at)),
+            }
+        }
+        None
+    }
+
+    pub(crate) fn is_small_next(&self) -> bool {
+        self.short.front().is_some_and(|(_, message)| message.len() <= SMALL)
+    }
+
+    /// `None` unless it has a frame that its connections have room for.
+    pub(crate) fn rank(&self, sides: usize, is_neighbour: bool) -> Option<Rank> {
+        let window = sides.clamp(1, SIDES) * STREAM_WINDOW;
+        let ((since, message), left) = match (self.short.front(), self.unsent()) {
+            (Some(short), _) => (short, 0),
+            (None, Some((long, at))) if (self.sent - self.got) as usize + PIECE <= window => {
+                (long, long.1.len() - at)
+            }
+            (None, _) => return None,
+        };
+        let (is_aside, is_slice) = (bulk::is_aside(message, is_neighbour), bulk::is_slice(message));
+        Some(Rank { is_aside, left, is_slice, since: *since })
+    }
+
+    /// The frame that has a rank, with its side connection and its length. A message's last piece
+    /// takes the main connection, so that a long message overtakes no short one.
+    pub(crate) fn next(&mut self, sides: usize, size: usize) -> (Option<usize>, Frame, usize) {
+        if let Some((_, message)) = self.short.pop_front() {
+            let len = message.len();
+            self.short_len -= len;
+            return (None, Frame::Short(message), len);
+        }
+        let ((_, message), at) = self.unsent().expect("it has a rank");
+        let piece = message.slice(at..message.len().min(at + size));
+        let (len, mark) =
+            (piece.len(), Mark { run: self.run, at: self.sent, len: message.len() as u64 });
+        let side = self.pieces.checked_rem(sides).filter(|_| at + len < message.len());
+        (self.sent, self.pieces) = (self.sent + len as u64, self.pieces + 1);
+        (side, Frame::Piece(mark, piece), len)
+    }
+
+    /// Takes an acknowledgement. Returns the heads of the messages of which the machine is to hear.
+    pub fn got(&mut self, mark: Mark, now: Awake, round: Duration) -> Vec<Bytes> {
+        let mut heads = Vec::new();
+        if mark.run != self.run || mark.at <= self.got || mark.at > self.sent {
+            return heads;
+        }
+        self.got = mark.at;
+        while let Some((_, whole)) =
+            self.long.pop_front_if(|(_, message)| self.start + message.len() as u64 <= mark.at)
+        {
+            (self.start, self.tries) = (self.start + whole.len() as u64, 0);
+            heads.push(head(&whole));
+        }
+        if self.pace.step(now, round) && self.got > self.start {
+            heads.extend(self.messages().next().map(|message| head(message)));
+        }
+        if self.long.is_empty() {
+            self.begin(0);
+        }
+        heads
+    }
+
+    /// Pieces may have been lost. Returns whether the first long message is given up.
+    pub fn start_over(&mut self) -> bool {
+        let tries = (self.tries + u8::from(self.sent > self.start)) % TRIES;
+        let spent = tries < self.tries;
+        self.begin(tries);
+        self.path.lose_all();
+        spent && self.long.pop_front().is_some()
+    }
+
+    /// Drops all but the first `count` long messages, and returns how many that was.
+    pub fn keep(&mut self, count: usize) -> u64 {
+        let dropped = self.long.drain(count.min(self.long.len())..).count();
+        let end = self.start + self.messages().map(|one| one.len() as u64).sum::<u64>();
+        if self.long.is_empty() || self.sent > end {
+            self.begin(0);
+        }
+        dropped as u64
+    }
+
+    fn begin(&mut self, tries: u8) {
+        (self.start, self.sent, self.got) = (0, 0, 0);
+        (self.run, self.tries) = (self.run.wrapping_add(1), tries);
+    }
+}

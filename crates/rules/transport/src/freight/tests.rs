@@ -1,0 +1,98 @@
+use lanternwire_machine::{Input, NodeId};
+use lanternwire_protocol::bulk::PIECE;
+
+use super::*;
+
+const NOW: Awake = Awake(Duration::ZERO);
+const ROUND: Duration = Duration::from_secs(4);
+
+fn sending<const N: usize>(lens: [usize; N]) -> ([Bytes; N], Outgoing) {
+    let messages = lens.map(|len| (0..len).map(|n| (n % 251) as u8).collect::<Bytes>());
+    let mut out = Outgoing::default();
+    messages.iter().for_each(|one| out.push_long(one.clone(), NOW));
+    (messages, out)
+}
+
+fn pieces(out: &mut Outgoing) -> Vec<(Mark, Bytes)> {
+    let next = || match out.rank(SIDES, true).map(|_| out.next(SIDES, PIECE))? {
+        (_, Frame::Piece(mark, piece), _) => Some((mark, piece)),
+        _ => None,
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// The messages that these pieces make whole.
+fn take(
+    incoming: &mut Incoming,
+    pieces: impl IntoIterator<Item = (Mark, Bytes)>,
+) -> Result<Vec<Bytes>, BadPiece> {
+    let mut inputs = Vec::new();
+    for piece in pieces {
+        incoming.receive(NodeId([0; 32]), piece, 2 * WINDOW, NOW, ROUND, &mut inputs)?;
+    }
+    let whole = |input| if let Input::Peer { bytes, .. } = input { Some(bytes) } else { None };
+    Ok(inputs.into_iter().filter_map(whole).collect())
+}
+
+#[test]
+fn pieces_in_any_order_make_the_message_and_the_sender_keeps_to_its_window() {
+    let ((messages, mut out), mut incoming) = (sending([WINDOW + PIECE + 5]), Incoming::default());
+    let mut whole = Vec::new();
+    for count in [WINDOW / PIECE, 2] {
+        let pieces = pieces(&mut out);
+        assert_eq!(pieces.len(), count);
+        whole = take(&mut incoming, pieces.into_iter().rev()).unwrap();
+        assert_eq!(out.got(incoming.take_owed().unwrap(), NOW, ROUND).len(), 1);
+    }
+    assert!(whole == messages && out.is_empty() && incoming.held() == 0);
+}
+
+#[test]
+fn a_message_follows_the_last_without_waiting_and_never_overtakes_it() {
+    let ((messages, mut out), mut incoming) =
+        (sending([PIECE + 1, 3 * PIECE, PIECE + 2]), Incoming::default());
+    assert!(take(&mut incoming, pieces(&mut out).into_iter().rev()).unwrap() == messages);
+    assert_eq!(out.got(incoming.take_owed().unwrap(), NOW, ROUND).len(), 3);
+}
+
+#[test]
+fn dropping_a_message_that_has_begun_spoils_no_other() {
+    let (([first, _], mut out), mut incoming) = (sending([PIECE + 1, WINDOW]), Incoming::default());
+    take(&mut incoming, pieces(&mut out).into_iter().skip(1)).unwrap();
+    assert_eq!(out.keep(1), 1);
+    out.push_long(first.slice(1..), NOW);
+    assert!(take(&mut incoming, pieces(&mut out)).unwrap() == [first.clone(), first.slice(1..)]);
+}
+
+#[test]
+fn stragglers_from_an_earlier_try_are_ignored_and_the_third_try_is_the_last() {
+    let ((messages, mut out), mut incoming) = (sending([PIECE + 1]), Incoming::default());
+    let first = pieces(&mut out);
+    assert!(!out.start_over());
+    let second = pieces(&mut out);
+    assert!(take(&mut incoming, [second[0].clone(), first[1].clone()]).unwrap().is_empty());
+    assert!(take(&mut incoming, [second[1].clone()]).unwrap() == messages);
+    assert!(!out.start_over() && pieces(&mut out).len() == 2 && out.start_over());
+}
+
+#[test]
+fn pieces_that_break_a_rule_are_refused() {
+    let bytes = Bytes::from(vec![0; PIECE + 1]);
+    for pieces in [
+        vec![(2 * WINDOW + 1, 0, PIECE)],
+        vec![(2 * WINDOW, WINDOW, PIECE)],
+        vec![(2 * WINDOW, 0, PIECE + 1)],
+        vec![(PIECE, 0, 0)],
+        vec![(5, 0, 6)],
+        vec![(9, 0, 5), (10, 5, 4)],
+        vec![(9, 0, 5), (9, 4, 5)],
+        vec![(9, 5, 4), (9, 5, 4)],
+        (1..WINDOW / PIECE + 2).map(|at| (WINDOW, at, PIECE)).collect(),
+        (1..5000).map(|at| (WINDOW, at, 1)).collect(),
+    ] {
+        let piece = |(len, at, size): (usize, usize, usize)| {
+            (Mark { run: 0, at: at as u64, len: len as u64 }, bytes.slice(..size))
+        };
+        assert!(take(&mut Incoming::default(), pieces.into_iter().map(piece)).is_err());
+    }
+}

@@ -1,0 +1,196 @@
+//! How fast a node's own line is.
+//!
+//! Bytes that were sent after one moment and had left the line by another show a rate that the
+//! line has at least. A late echo only weakens such a proof, so the best recent one is the
+//! estimate. It counts for the peer that gave it, and for all once a second peer has matched it.
+//!
+//! Short messages to many peers prove little, because each connection spreads its own bytes out.
+//! While the line is empty, the delay that they share is left out, which gives a guess.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use lanternwire_machine::NodeId;
+
+use crate::freight::SMALL;
+use crate::path::{Flight, Queue};
+
+/// In bytes a second: what is assumed at first, and the least that is ever believed.
+const FIRST: f64 = 5e6;
+const LEAST: f64 = 250e3;
+
+/// A trial covers what is sent in this time without a pause.
+const TRIAL: Duration = Duration::from_millis(100);
+const TRIALS_KEPT: usize = 64;
+
+/// How far two delays may be out.
+const SLACK: Duration = Duration::from_millis(4);
+
+/// A proof is forgotten after one to two times this many seconds' worth of bytes have met a
+/// queue. Idleness forgets nothing.
+const QUEUED_SECONDS: f64 = 4.0;
+
+/// The pace on an empty line, as a multiple of the rate. The excess finds a faster line.
+const GAIN: f64 = 1.2;
+
+/// The multiple falls by this for each second of queue, so the queue settles near 30 ms. That
+/// bridges a moment in which the sender is computing. A steeper fall would swing.
+const EASING: f64 = 6.0;
+const LEAST_GAIN: f64 = 0.7;
+
+/// With more of a queue than this, the line is full.
+const FULL: Duration = Duration::from_millis(15);
+
+/// A rate that has just grown by so much may be far from the line's. The multiple is then this,
+/// until that many seconds' worth of bytes have found the line full.
+const GROWTH: f64 = 1.15;
+const SEARCH_GAIN: f64 = 2.0;
+const SEARCH_SECONDS: f64 = 0.15;
+
+/// The peers that must report a queue for it to be the line's own.
+const ECHOES: usize = 2;
+
+/// A delay that this many peers share is no one peer's pause.
+const MANY: usize = 3;
+
+/// Such a queue lowers the guess to this part, once a round trip, and stops its growth for a time.
+const OVERFULL: Duration = Duration::from_millis(40);
+const EASED: f64 = 0.85;
+const CAUTION: Duration = Duration::from_secs(60);
+
+pub struct Gauge {
+    /// The newest is last, and has the number `begun`.
+    trials: VecDeque<Trial>,
+    begun: u64,
+    /// In this period and the one before.
+    best: [Best; 2],
+    queued_bytes: usize,
+    guess: f64,
+    /// For the best rate, and for the one that counts for all.
+    searches: [Search; 2],
+    /// When the guess was last lowered.
+    eased: Option<Duration>,
+    echoes: VecDeque<(NodeId, Queue)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Search {
+    grown_to: f64,
+    queued_bytes: usize,
+}
+
+struct Trial {
+    start: Duration,
+    /// What has arrived, and by when it had all left the line.
+    bytes: usize,
+    end: Duration,
+    peers: BTreeSet<NodeId>,
+    least_queue: Duration,
+}
+
+/// The best rate with the peer that showed it, and the best that any other has shown.
+#[derive(Clone, Copy, Default)]
+struct Best {
+    peer: Option<NodeId>,
+    first: f64,
+    second: f64,
+}
+
+impl Default for Gauge {
+    fn default() -> Self {
+        let assumed = Best { peer: None, first: FIRST, second: FIRST };
+        let best = [Best::default(), assumed];
+        let (trials, begun, queued_bytes, guess, searches, eased, echoes) = Default::default();
+        Self { trials, begun, best, queued_bytes, guess, searches, eased, echoes }
+    }
+}
+
+impl Gauge {
+    /// In bytes a second, for what goes to this peer or to the public.
+    pub fn rate(&self, peer: Option<NodeId>) -> f64 {
+        let shown = |best: &Best| {
+            if peer.is_some() && peer == best.peer { best.first } else { best.second }
+        };
+        self.best.iter().map(shown).fold(self.guess.max(LEAST), f64::max)
+    }
+
+    /// How fast to send, in the same terms.
+    pub fn pace(&self, peer: Option<NodeId>, queue: Duration) -> f64 {
+        let rate = self.rate(peer);
+        let search = self.searches[usize::from(rate <= self.rate(None))];
+        let is_searching = queue < FULL && search.queued_bytes as f64 <= rate * SEARCH_SECONDS;
+        let eased = (GAIN - EASING * queue.as_secs_f64()).max(LEAST_GAIN);
+        rate * if is_searching { SEARCH_GAIN } else { eased }
+    }
+
+    /// The queue that the newest probes with nothing ahead of them have in common.
+    pub fn queue(&self, now: Duration) -> Duration {
+        let queues = self.echoes.iter().map(|(_, queue)| queue.at(now).unwrap_or_default());
+        queues.min().filter(|_| self.echoes.len() == ECHOES).unwrap_or_default()
+    }
+
+    /// The trial for what is sent now.
+    pub fn trial(&mut self, after_pause: bool, now: Duration) -> u64 {
+        if after_pause || self.trials.back().is_none_or(|last| now >= last.start + TRIAL) {
+            self.trials.drain(..self.trials.len().saturating_sub(TRIALS_KEPT));
+            let (peers, least_queue) = (BTreeSet::new(), Duration::MAX);
+            self.trials.push_back(Trial { start: now, bytes: 0, end: now, peers, least_queue });
+            self.begun += 1;
+        }
+        self.begun
+    }
+
+    pub fn arrived(
+        &mut self,
+        peer: NodeId,
+        flight: Flight,
+        delay: Duration,
+        queue: Queue,
+        now: Duration,
+    ) {
+        if flight.bytes <= SMALL {
+            self.echoes.retain(|(other, _)| *other != peer);
+            self.echoes.push_front((peer, queue));
+            self.echoes.truncate(ECHOES);
+        }
+        let queued = usize::from(queue.len > FULL) * flight.bytes;
+        let rates = [self.rate(Some(peer)), self.rate(None)];
+        for (search, rate) in self.searches.iter_mut().zip(rates) {
+            search.queued_bytes = search.queued_bytes.saturating_add(queued);
+            if rate > search.grown_to * GROWTH {
+                *search = Search { grown_to: rate, queued_bytes: 0 };
+            }
+        }
+        self.queued_bytes += queued;
+        if self.queued_bytes as f64 > QUEUED_SECONDS * self.rate(Some(peer)) {
+            (self.best, self.queued_bytes) = ([Best::default(), self.best[0]], 0);
+        }
+        let is_empty = self.echoes.iter().any(|(_, queue)| queue.len < SLACK);
+        if self.queue(now) > OVERFULL && self.eased.is_none_or(|at| flight.sent > at) {
+            (self.guess, self.eased) = (self.guess * EASED, Some(now));
+        }
+        let age = (self.begun - flight.trial) as usize;
+        let Some(trial) = self.trials.iter_mut().nth_back(age) else { return };
+        trial.bytes += flight.bytes;
+        trial.end = trial.end.max(flight.sent + delay);
+        if flight.bytes > SMALL {
+            trial.peers.insert(peer);
+            trial.least_queue = trial.least_queue.min(queue.len);
+        }
+        let takes = trial.end - trial.start + SLACK;
+        let rate = trial.bytes as f64 / takes.as_secs_f64();
+        let is_wide = trial.peers.len() >= MANY && flight.sent > trial.start + TRIAL * 2 / 3;
+        if is_wide && is_empty && self.eased.is_none_or(|at| now > at + CAUTION) {
+            let guess = trial.bytes as f64 / (takes - trial.least_queue).as_secs_f64();
+            self.guess = self.guess.max(guess);
+        }
+        let best = &mut self.best[0];
+        if best.peer == Some(peer) {
+            best.first = best.first.max(rate);
+        } else if rate > best.first {
+            *best = Best { peer: Some(peer), first: rate, second: best.first };
+        } else {
+            best.second = best.second.max(rate);
+        }
+    }
+}

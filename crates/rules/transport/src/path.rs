@@ -1,0 +1,177 @@
+//! What a sender knows of the way to one peer, from the echoes of its probes.
+//!
+//! A peer is held back only by the delay that it reports itself, so a slow or lying peer holds
+//! back no other.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The longest queue that a sender keeps up, when the pace alone doesn't shorten it.
+const QUEUE: Duration = Duration::from_millis(50);
+
+/// How long an echo tells of the queue.
+const FRESH: Duration = Duration::from_millis(250);
+
+/// Over so short a round trip TCP learns of a queue before it overflows, and nothing is paced.
+const NEAR: Duration = Duration::from_millis(4);
+
+/// The round trip that is assumed until one is measured, and the longest that is believed.
+const FAR: Duration = Duration::from_millis(400);
+
+/// How much later than a round trip an echo may come before the sender stops.
+const OVERDUE: Duration = Duration::from_millis(150);
+
+/// The least delays are forgotten at one part in this many, which is more than clocks drift.
+const DRIFT: u32 = 2000;
+
+/// Small messages are followed by a probe this seldom.
+const PROBE_GAP: Duration = Duration::from_secs(1);
+
+/// A probe with no echo after this long is taken for lost.
+const LOST: Duration = Duration::from_secs(5);
+
+/// Asks for an [`Echo`] at once. Nobody who has not read it can guess it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Probe(pub u64);
+
+/// A probe, and when it came by the receiver's own clock, in microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Echo(pub Probe, pub u64);
+
+#[derive(Default)]
+pub struct Path {
+    flying: VecDeque<Flight>,
+    flying_bytes: usize,
+    probed: Option<Duration>,
+    least: Option<Least>,
+    pub(crate) queue: Queue,
+    /// Set while that is over [`QUEUE`]: the bytes in flight that would bring it down.
+    window: Option<usize>,
+}
+
+/// The bytes that a probe follows.
+#[derive(Clone, Copy)]
+pub(crate) struct Flight {
+    pub probe: Probe,
+    pub sent: Duration,
+    pub bytes: usize,
+    pub trial: u64,
+    /// Whether the node had been sending nothing.
+    pub after_pause: bool,
+    /// With those that were in flight before them.
+    pub all_bytes: usize,
+}
+
+/// The wait that a probe met on its way out.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Queue {
+    pub len: Duration,
+    stale_at: Duration,
+}
+
+/// The delays of the empty path.
+#[derive(Clone, Copy)]
+struct Least {
+    round_trip: Duration,
+    /// In microseconds, and with the difference between the two clocks.
+    one_way: i128,
+    at: Duration,
+}
+
+impl Probe {
+    pub fn echo(self, now: Duration) -> Echo {
+        Echo(self, now.as_micros() as u64)
+    }
+}
+
+impl Queue {
+    pub fn at(self, now: Duration) -> Option<Duration> {
+        (now < self.stale_at).then_some(self.len)
+    }
+}
+
+impl Path {
+    pub(crate) fn is_near(&self) -> bool {
+        self.least.is_some_and(|least| least.round_trip < NEAR)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.flying.is_empty()
+    }
+
+    pub(crate) fn wants_probe(&self, now: Duration) -> bool {
+        self.probed.is_none_or(|at| now >= at + PROBE_GAP)
+    }
+
+    /// Whether more may go, on a line of `rate` bytes a second. Somebody else's queue takes no more
+    /// than three quarters of that.
+    pub(crate) fn has_room(&mut self, rate: f64, now: Duration) -> bool {
+        self.forget_lost(now);
+        if self.flying.is_empty() {
+            self.window = None;
+        }
+        let trip = self.least.map_or(FAR, |least| least.round_trip.min(FAR));
+        let [least, most] = [trip / 4, trip + OVERDUE].map(|time| rate * time.as_secs_f64());
+        self.flying_bytes as f64 <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
+    }
+
+    fn forget_lost(&mut self, now: Duration) {
+        while let Some(lost) = self.flying.pop_front_if(|one| now > one.sent + LOST) {
+            self.flying_bytes -= lost.bytes;
+        }
+    }
+
+    /// No echo will come for the bytes that are in flight.
+    pub(crate) fn lose_all(&mut self) {
+        self.flying.retain(|one| one.bytes == 0);
+        self.flying_bytes = 0;
+    }
+
+    pub(crate) fn launch(
+        &mut self,
+        probe: Probe,
+        bytes: usize,
+        (trial, after_pause): (u64, bool),
+        now: Duration,
+    ) {
+        self.forget_lost(now);
+        self.flying_bytes += bytes;
+        self.probed = Some(now);
+        let all_bytes = self.flying_bytes;
+        self.flying.push_back(Flight { probe, sent: now, bytes, trial, after_pause, all_bytes });
+    }
+
+    /// Returns what the echo is for, and how much longer than on an empty path that took to arrive.
+    /// The first echo only shows the empty path.
+    pub(crate) fn land(
+        &mut self,
+        Echo(probe, came): Echo,
+        rate: f64,
+        now: Duration,
+    ) -> Option<(Flight, Duration)> {
+        let flight = self.flying.remove(self.flying.iter().position(|one| one.probe == probe)?)?;
+        self.flying_bytes -= flight.bytes;
+        let round_trip = now.saturating_sub(flight.sent);
+        let one_way = i128::from(came) - flight.sent.as_micros() as i128;
+        let before = self.least.replace(Least { round_trip, one_way, at: now })?;
+        // A peer that is only ever sent to behind others must not forget the empty path.
+        let at = if flight.after_pause { now } else { before.at };
+        let drift = at.saturating_sub(before.at) / DRIFT;
+        let least = Least {
+            round_trip: round_trip.min(before.round_trip + drift),
+            one_way: one_way.min(before.one_way + drift.as_micros() as i128),
+            at,
+        };
+        self.least = Some(least);
+        // The round trip alone would count the queue that the echo met on its way back.
+        let out = Duration::from_micros(u64::try_from(one_way - least.one_way).unwrap_or(u64::MAX));
+        let delay = out.min(round_trip - least.round_trip);
+        let queue = delay.saturating_sub(Duration::from_secs_f64(flight.bytes as f64 / rate));
+        self.queue = Queue { len: queue, stale_at: now + FRESH };
+        self.window = (queue > QUEUE).then(|| {
+            let part = (round_trip - queue + QUEUE).div_duration_f64(round_trip);
+            (flight.all_bytes as f64 * part) as usize
+        });
+        Some((flight, delay))
+    }
+}

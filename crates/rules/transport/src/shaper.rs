@@ -1,0 +1,198 @@
+//! Who may use a node's line next.
+//!
+//! The line is first come, first served, and drops what its buffer can't hold. So the node keeps
+//! its queue to itself, where it can choose, and lets bytes out a little faster than the line has
+//! been seen to carry them. The order is:
+//!
+//! 1. Small messages and small responses, at once.
+//! 2. The cascade's traffic, with the message that is nearest its end first.
+//! 3. The public, which has a quarter of the line while the cascade waits.
+//! 4. Answers to other servers' questions.
+//!
+//! One turn in sixteen goes to the peer that has waited longest, so that none starves. Times here
+//! are those of any steady clock, read afresh.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use lanternwire_machine::NodeId;
+use lanternwire_protocol::bulk::PIECE;
+
+use crate::freight::{Frame, LEAST_PIECE, Outgoing, Rank, SMALL};
+use crate::gauge::Gauge;
+use crate::path::{Echo, Probe};
+
+/// A piece takes about this long on the line.
+const PIECE_TIME: f64 = 0.004;
+
+/// A sender that wakes late may make up this much time, and one message owes no more than that.
+const CREDIT: Duration = Duration::from_millis(8);
+const DEBT: Duration = Duration::from_millis(250);
+
+const FAIR_TURN: u64 = 16;
+
+/// A last response of this size costs less than the connection that asked for it.
+const SMALL_RESPONSE: usize = 512;
+const PUBLIC_PARTS: u32 = 4;
+
+/// The public is paced until this long after the cascade has last used the line.
+const BUSY: Duration = Duration::from_millis(250);
+
+pub struct Shaper {
+    gauge: Gauge,
+    secret: u64,
+    probes: u64,
+    turns: u64,
+    /// When the line will have carried what it has been given.
+    free_at: Duration,
+    /// Whether a peer is waiting for that, and if so whether with the cascade's traffic.
+    waiting: Option<bool>,
+    public_at: Duration,
+    busy_until: Duration,
+}
+
+/// A peer that has something to send and a connection for it.
+pub struct Sender<'a> {
+    pub peer: NodeId,
+    pub outgoing: &'a mut Outgoing,
+    /// Its open side connections.
+    pub sides: usize,
+    pub is_neighbour: bool,
+}
+
+/// Frames to write at once, on a side connection or else the main one.
+pub struct Release {
+    pub peer: NodeId,
+    pub side: Option<usize>,
+    pub frame: Frame,
+    pub probe: Option<Probe>,
+}
+
+impl Shaper {
+    pub fn new(secret: u64) -> Self {
+        let (gauge, probes, turns, waiting) = Default::default();
+        let [free_at, public_at, busy_until] = [Duration::ZERO; 3];
+        Self { gauge, secret, probes, turns, free_at, waiting, public_at, busy_until }
+    }
+
+    /// All that may go now.
+    pub fn release(&mut self, senders: &mut [Sender], now: Duration) -> Vec<Release> {
+        let mut released = Vec::new();
+        for sender in senders.iter_mut() {
+            self.release_unpaced(sender, now, &mut released);
+        }
+        loop {
+            let is_fair = self.turns % FAIR_TURN == FAIR_TURN - 1;
+            let ranked = senders.iter_mut().filter_map(|one| Some((self.rank(one, now)?, one)));
+            let ranked: Vec<_> = ranked.collect();
+            self.waiting = ranked.iter().map(|(rank, _)| !rank.is_aside).max();
+            let first = ranked
+                .into_iter()
+                .min_by_key(|(rank, one)| (is_fair.then_some(one.outgoing.turn), *rank));
+            let Some((rank, sender)) = first.filter(|_| self.free_at <= now) else {
+                return released;
+            };
+            self.turns += 1;
+            sender.outgoing.turn = self.turns;
+            self.busy_until = if rank.is_aside { self.busy_until } else { now + BUSY };
+            if sender.outgoing.path.is_idle() {
+                // Ahead of the bytes, it meets the line's queue and not their connection's.
+                let frame = Frame::Probe(self.probe(sender.outgoing, 0, now));
+                released.push(Release { peer: sender.peer, side: None, frame, probe: None });
+            }
+            released.push(self.take(sender, true, now));
+            self.release_unpaced(sender, now, &mut released);
+        }
+    }
+
+    /// When to call [`Self::release`] again, if no echo or message comes first.
+    pub fn wakes_at(&self) -> Option<Duration> {
+        self.waiting.map(|_| self.free_at)
+    }
+
+    /// The probe for a new connection, which is empty and so shows the path as it is.
+    pub fn greet(&mut self, outgoing: &mut Outgoing, now: Duration) -> Probe {
+        outgoing.path = Default::default();
+        self.probe(outgoing, 0, now)
+    }
+
+    pub fn echoed(&mut self, peer: NodeId, outgoing: &mut Outgoing, echo: Echo, now: Duration) {
+        let path = &mut outgoing.path;
+        let landed = path.land(echo, self.gauge.rate(Some(peer)), now);
+        if let Some((flight, delay)) = landed.filter(|_| !path.is_near()) {
+            self.gauge.arrived(peer, flight, delay, path.queue, now);
+        }
+    }
+
+    /// Whether a response waits for its turn. Those in the middle of a call don't, unless they are
+    /// long, since a phone goes to another door if they are late.
+    pub fn holds(len: usize, is_last: bool) -> bool {
+        len > if is_last { SMALL_RESPONSE } else { SMALL }
+    }
+
+    /// When the first held response may be written.
+    pub fn answers_at(&self) -> Duration {
+        self.public_at.min(self.busy_until)
+    }
+
+    /// Takes the turn for a held response, if it has come.
+    pub fn answer(&mut self, len: usize, now: Duration) -> bool {
+        let is_due = now >= self.answers_at();
+        if is_due && now < self.busy_until {
+            let takes = self.charge(None, self.gauge.queue(now), len, now);
+            let parts = if self.waiting == Some(true) { PUBLIC_PARTS } else { 1 };
+            self.public_at = self.public_at.max(now.saturating_sub(CREDIT)) + takes * parts;
+        }
+        is_due
+    }
+
+    fn rank(&self, sender: &mut Sender, now: Duration) -> Option<Rank> {
+        let rank = sender.outgoing.rank(sender.sides, sender.is_neighbour)?;
+        let rate = self.gauge.rate(Some(sender.peer));
+        (rank.is_short() || sender.outgoing.path.has_room(rate, now)).then_some(rank)
+    }
+
+    fn release_unpaced(&mut self, sender: &mut Sender, now: Duration, to: &mut Vec<Release>) {
+        while sender.outgoing.is_small_next()
+            || sender.outgoing.path.is_near() && sender.outgoing.rank(sender.sides, true).is_some()
+        {
+            to.push(self.take(sender, false, now));
+        }
+    }
+
+    fn take(&mut self, sender: &mut Sender, is_paced: bool, now: Duration) -> Release {
+        let (peer, outgoing) = (sender.peer, &mut *sender.outgoing);
+        let fits = (self.gauge.rate(Some(peer)) * PIECE_TIME) as usize;
+        let size = if is_paced { fits.clamp(LEAST_PIECE, PIECE) } else { PIECE };
+        let (side, frame, len) = outgoing.next(sender.sides, size);
+        let is_probed = is_paced || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
+        let probe = is_probed.then(|| self.probe(outgoing, len, now));
+        if is_paced {
+            let queue = outgoing.path.queue.at(now).unwrap_or_else(|| self.gauge.queue(now));
+            self.charge(Some(peer), queue, len, now);
+        }
+        Release { peer, side, frame, probe }
+    }
+
+    fn charge(
+        &mut self,
+        peer: Option<NodeId>,
+        queue: Duration,
+        len: usize,
+        now: Duration,
+    ) -> Duration {
+        let takes = Duration::from_secs_f64(len as f64 / self.gauge.pace(peer, queue)).min(DEBT);
+        self.free_at = self.free_at.max(now.saturating_sub(CREDIT)) + takes;
+        takes
+    }
+
+    fn probe(&mut self, to: &mut Outgoing, len: usize, now: Duration) -> Probe {
+        let mut hasher = DefaultHasher::new();
+        self.probes += 1;
+        (self.secret, self.probes).hash(&mut hasher);
+        let probe = Probe(hasher.finish());
+        let after_pause = self.free_at + CREDIT < now;
+        to.path.launch(probe, len, (self.gauge.trial(after_pause, now), after_pause), now);
+        probe
+    }
+}
