@@ -271,7 +271,8 @@ impl<M: Machine + 'static> Node<M> {
             match (action, &mut self.links, &mut self.public) {
                 (Action::Admit(peers), Some(links), _) => links.admit(peers),
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
-                (Action::Reserve(_), None, _) => {}
+                (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),
+                (Action::Reserve(_) | Action::Expect { .. }, None, _) => {}
                 (Action::Send { to, bytes }, Some(links), _) => {
                     links.send(to, bytes, net);
                     sent = true;

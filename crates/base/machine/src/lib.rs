@@ -88,6 +88,8 @@ pub enum Action {
     /// Replaces the few admitted servers whose messages, in both directions, have room of their
     /// own that no other server's can take.
     Reserve(Vec<NodeId>),
+    /// Says that about this many bytes a round will soon go to a server, so that its link can get ready.
+    Expect { to: NodeId, bytes: usize },
     /// Sends to an admitted server. Messages keep their order, except that short ones overtake
     /// long ones. One may come twice if a connection breaks. A message to a server that can't be
     /// reached is dropped, so machines resend on their own timers.

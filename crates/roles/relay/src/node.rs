@@ -1,12 +1,12 @@
 //! What all of a relay's placements share: its identity, its view of the network, and its disk.
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Bytes, Disk, Io, NodeId, RequestId};
-use lanternwire_protocol::packet::Layer;
+use lanternwire_machine::{Action, Bytes, Disk, Io, NodeId, RequestId};
+use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
     BatchId, Cascade, Endpoint, Evidence, Hop, Params, Reason, Refusal, RelayEntry, Roster, Round,
-    Schedule, Signed, codec,
+    Schedule, Signed, bulk, codec,
 };
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
@@ -223,6 +223,18 @@ impl Place {
 
     pub fn next(&self) -> Option<NodeId> {
         Some(self.relay(self.hop.next()?))
+    }
+
+    /// Readies the links to both neighbours for as many packets as the last placement had.
+    pub fn expect(&self, cx: &mut Cx) {
+        let (params, link) = (&self.roster.params, self.hop.index());
+        let sizes = [packet::answer_len(params, link), packet::packet_len(params, link)];
+        for (to, size) in [self.previous(), self.next()].into_iter().zip(sizes) {
+            let bytes = size * cx.node.experience.load;
+            cx.io
+                .actions
+                .extend(to.filter(|_| bytes > bulk::PIECE).map(|to| Action::Expect { to, bytes }));
+        }
     }
 
     /// Sends a batch's own traffic, which counts towards this position's bytes.

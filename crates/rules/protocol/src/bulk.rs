@@ -34,17 +34,31 @@ pub fn is_long(bytes: &[u8]) -> bool {
         && matches!(unwrapped(bytes), [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
 }
 
-/// Whether an encoded message answers a question, so that no cascade is waiting for it. A batch or
-/// its answers go bare to another server than a neighbour only when that has asked.
-pub fn is_aside(bytes: &[u8], to_neighbour: bool) -> bool {
-    match bytes {
-        [VERSION, BATCH | ANSWERS, ..] => !to_neighbour,
-        other => matches!(other, [VERSION, DIRECTORY | KEYS | TRAIL, ..]),
-    }
+/// Whose turn it is on a busy line. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    Short,
+    /// These come fifty at a time, and mustn't hold up a receipt or a door's requests.
+    Slice,
+    Long,
+    /// A mate mustn't hold up a relay's own batches with what it asks to have passed on.
+    Forwarded,
+    /// It answers a question, and no cascade is waiting for it.
+    Aside,
 }
 
-pub fn is_slice(bytes: &[u8]) -> bool {
-    matches!(unwrapped(bytes), [VERSION, SLICE, ..])
+impl Urgency {
+    /// A batch or its answers go bare to a server that is no mate only when that has asked.
+    pub fn of(bytes: &[u8], to_mate: bool) -> Self {
+        match bytes {
+            [VERSION, DIRECTORY | KEYS | TRAIL, ..] => Self::Aside,
+            [VERSION, BATCH | ANSWERS, ..] if !to_mate => Self::Aside,
+            [VERSION, FORWARDED, ..] if is_long(bytes) => Self::Forwarded,
+            _ if is_long(bytes) => Self::Long,
+            _ if matches!(unwrapped(bytes), [VERSION, SLICE, ..]) => Self::Slice,
+            _ => Self::Short,
+        }
+    }
 }
 
 pub fn is_forwarded(bytes: &[u8]) -> bool {

@@ -27,7 +27,7 @@ const TRIALS_KEPT: usize = 64;
 const SLACK: Duration = Duration::from_millis(4);
 
 /// A proof is forgotten after one to two times this many seconds' worth of bytes have met a
-/// queue. Idleness forgets nothing.
+/// queue that is the line's own. The rate then falls by half at most. Idleness forgets nothing.
 const QUEUED_SECONDS: f64 = 4.0;
 
 /// The pace on an empty line, as a multiple of the rate. The excess finds a faster line.
@@ -44,7 +44,7 @@ const FULL: Duration = Duration::from_millis(15);
 /// A rate that has just grown by so much may be far from the line's. The multiple is then this,
 /// until that many seconds' worth of bytes have found the line full.
 const GROWTH: f64 = 1.15;
-const SEARCH_GAIN: f64 = 2.0;
+const SEARCH_GAIN: f64 = 1.6;
 const SEARCH_SECONDS: f64 = 0.15;
 
 /// The peers that must report a queue for it to be the line's own.
@@ -89,17 +89,22 @@ struct Trial {
 }
 
 /// The best rate with the peer that showed it, and the best that any other has shown.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Best {
     peer: Option<NodeId>,
     first: f64,
     second: f64,
 }
 
+impl Best {
+    fn of(rate: f64) -> Self {
+        Self { peer: None, first: rate, second: rate }
+    }
+}
+
 impl Default for Gauge {
     fn default() -> Self {
-        let assumed = Best { peer: None, first: FIRST, second: FIRST };
-        let best = [Best::default(), assumed];
+        let best = [FIRST / 2.0, FIRST].map(Best::of);
         let (trials, begun, queued_bytes, guess, searches, eased, echoes) = Default::default();
         Self { trials, begun, best, queued_bytes, guess, searches, eased, echoes }
     }
@@ -148,7 +153,7 @@ impl Gauge {
         queue: Queue,
         now: Duration,
     ) {
-        if flight.bytes <= SMALL {
+        if flight.bytes <= SMALL && !flight.on_side {
             self.echoes.retain(|(other, _)| *other != peer);
             self.echoes.push_front((peer, queue));
             self.echoes.truncate(ECHOES);
@@ -161,9 +166,10 @@ impl Gauge {
                 *search = Search { grown_to: rate, queued_bytes: 0 };
             }
         }
-        self.queued_bytes += queued;
+        self.queued_bytes += usize::from(self.queue(now) > FULL) * flight.bytes;
         if self.queued_bytes as f64 > QUEUED_SECONDS * self.rate(Some(peer)) {
-            (self.best, self.queued_bytes) = ([Best::default(), self.best[0]], 0);
+            let kept = self.rate(None) / 2.0;
+            (self.best, self.queued_bytes) = ([Best::of(kept), self.best[0]], 0);
         }
         let is_empty = self.echoes.iter().any(|(_, queue)| queue.len < SLACK);
         if self.queue(now) > OVERFULL && self.eased.is_none_or(|at| flight.sent > at) {
@@ -173,7 +179,7 @@ impl Gauge {
         let Some(trial) = self.trials.iter_mut().nth_back(age) else { return };
         trial.bytes += flight.bytes;
         trial.end = trial.end.max(flight.sent + delay);
-        if flight.bytes > SMALL {
+        if flight.bytes > SMALL && !flight.on_side {
             trial.peers.insert(peer);
             trial.least_queue = trial.least_queue.min(queue.len);
         }

@@ -24,6 +24,9 @@ const OVERDUE: Duration = Duration::from_millis(150);
 /// The least delays are forgotten at one part in this many, which is more than clocks drift.
 const DRIFT: u32 = 2000;
 
+/// While pieces take side connections, the main one measures the queue this often.
+const SOUNDING_GAP: Duration = Duration::from_millis(20);
+
 /// Small messages are followed by a probe this seldom.
 const PROBE_GAP: Duration = Duration::from_secs(1);
 
@@ -40,9 +43,11 @@ pub struct Echo(pub Probe, pub u64);
 
 #[derive(Default)]
 pub struct Path {
-    flying: VecDeque<Flight>,
+    /// Each with the bytes that were in flight once it had gone.
+    flying: VecDeque<(Flight, usize)>,
     flying_bytes: usize,
     probed: Option<Duration>,
+    sounded: Duration,
     least: Option<Least>,
     pub(crate) queue: Queue,
     /// Set while that is over [`QUEUE`]: the bytes in flight that would bring it down.
@@ -58,8 +63,8 @@ pub(crate) struct Flight {
     pub trial: u64,
     /// Whether the node had been sending nothing.
     pub after_pause: bool,
-    /// With those that were in flight before them.
-    pub all_bytes: usize,
+    /// A side connection may be holding its bytes back, so their delay says nothing of a queue.
+    pub on_side: bool,
 }
 
 /// The wait that a probe met on its way out.
@@ -95,8 +100,8 @@ impl Path {
         self.least.is_some_and(|least| least.round_trip < NEAR)
     }
 
-    pub(crate) fn is_idle(&self) -> bool {
-        self.flying.is_empty()
+    pub(crate) fn wants_sounding(&self, now: Duration) -> bool {
+        self.flying.is_empty() || now >= self.sounded + SOUNDING_GAP
     }
 
     pub(crate) fn wants_probe(&self, now: Duration) -> bool {
@@ -116,29 +121,23 @@ impl Path {
     }
 
     fn forget_lost(&mut self, now: Duration) {
-        while let Some(lost) = self.flying.pop_front_if(|one| now > one.sent + LOST) {
+        while let Some((lost, _)) = self.flying.pop_front_if(|(one, _)| now > one.sent + LOST) {
             self.flying_bytes -= lost.bytes;
         }
     }
 
     /// No echo will come for the bytes that are in flight.
     pub(crate) fn lose_all(&mut self) {
-        self.flying.retain(|one| one.bytes == 0);
+        self.flying.retain(|(one, _)| one.bytes == 0);
         self.flying_bytes = 0;
     }
 
-    pub(crate) fn launch(
-        &mut self,
-        probe: Probe,
-        bytes: usize,
-        (trial, after_pause): (u64, bool),
-        now: Duration,
-    ) {
-        self.forget_lost(now);
-        self.flying_bytes += bytes;
-        self.probed = Some(now);
-        let all_bytes = self.flying_bytes;
-        self.flying.push_back(Flight { probe, sent: now, bytes, trial, after_pause, all_bytes });
+    pub(crate) fn launch(&mut self, flight: Flight) {
+        self.forget_lost(flight.sent);
+        self.flying_bytes += flight.bytes;
+        self.probed = Some(flight.sent);
+        self.sounded = if flight.on_side { self.sounded } else { flight.sent };
+        self.flying.push_back((flight, self.flying_bytes));
     }
 
     /// Returns what the echo is for, and how much longer than on an empty path that took to arrive.
@@ -149,7 +148,8 @@ impl Path {
         rate: f64,
         now: Duration,
     ) -> Option<(Flight, Duration)> {
-        let flight = self.flying.remove(self.flying.iter().position(|one| one.probe == probe)?)?;
+        let (flight, all_bytes) =
+            self.flying.remove(self.flying.iter().position(|(one, _)| one.probe == probe)?)?;
         self.flying_bytes -= flight.bytes;
         let round_trip = now.saturating_sub(flight.sent);
         let one_way = i128::from(came) - flight.sent.as_micros() as i128;
@@ -166,11 +166,14 @@ impl Path {
         // The round trip alone would count the queue that the echo met on its way back.
         let out = Duration::from_micros(u64::try_from(one_way - least.one_way).unwrap_or(u64::MAX));
         let delay = out.min(round_trip - least.round_trip);
+        if flight.on_side {
+            return Some((flight, delay));
+        }
         let queue = delay.saturating_sub(Duration::from_secs_f64(flight.bytes as f64 / rate));
         self.queue = Queue { len: queue, stale_at: now + FRESH };
         self.window = (queue > QUEUE).then(|| {
             let part = (round_trip - queue + QUEUE).div_duration_f64(round_trip);
-            (flight.all_bytes as f64 * part) as usize
+            (all_bytes as f64 * part) as usize
         });
         Some((flight, delay))
     }

@@ -5,7 +5,7 @@
 //! been seen to carry them. The order is:
 //!
 //! 1. Small messages and small responses, at once.
-//! 2. The cascade's traffic, with the message that is nearest its end first.
+//! 2. The cascade's traffic, by its [`Urgency`], and then the message that is nearest its end.
 //! 3. The public, which has a quarter of the line while the cascade waits.
 //! 4. Answers to other servers' questions.
 //!
@@ -16,11 +16,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use lanternwire_machine::NodeId;
-use lanternwire_protocol::bulk::PIECE;
+use lanternwire_protocol::bulk::{PIECE, Urgency};
 
 use crate::freight::{Frame, LEAST_PIECE, Outgoing, Rank, SMALL};
 use crate::gauge::Gauge;
-use crate::path::{Echo, Probe};
+use crate::path::{Echo, Flight, Probe};
 
 /// A piece takes about this long on the line.
 const PIECE_TIME: f64 = 0.004;
@@ -55,9 +55,9 @@ pub struct Shaper {
 pub struct Sender<'a> {
     pub peer: NodeId,
     pub outgoing: &'a mut Outgoing,
-    /// Its open side connections.
-    pub sides: usize,
-    pub is_neighbour: bool,
+    /// Its open side connections, or `None` while the first is being dialled.
+    pub sides: Option<usize>,
+    pub is_mate: bool,
 }
 
 /// Frames to write at once, on a side connection or else the main one.
@@ -85,7 +85,7 @@ impl Shaper {
             let is_fair = self.turns % FAIR_TURN == FAIR_TURN - 1;
             let ranked = senders.iter_mut().filter_map(|one| Some((self.rank(one, now)?, one)));
             let ranked: Vec<_> = ranked.collect();
-            self.waiting = ranked.iter().map(|(rank, _)| !rank.is_aside).max();
+            self.waiting = ranked.iter().map(|(rank, _)| rank.urgency < Urgency::Aside).max();
             let first = ranked
                 .into_iter()
                 .min_by_key(|(rank, one)| (is_fair.then_some(one.outgoing.turn), *rank));
@@ -94,10 +94,12 @@ impl Shaper {
             };
             self.turns += 1;
             sender.outgoing.turn = self.turns;
-            self.busy_until = if rank.is_aside { self.busy_until } else { now + BUSY };
-            if sender.outgoing.path.is_idle() {
-                // Ahead of the bytes, it meets the line's queue and not their connection's.
-                let frame = Frame::Probe(self.probe(sender.outgoing, 0, now));
+            if rank.urgency < Urgency::Aside {
+                self.busy_until = now + BUSY;
+            }
+            if sender.outgoing.path.wants_sounding(now) {
+                // With no bytes ahead of it, it meets the line's queue and not their connection's.
+                let frame = Frame::Probe(self.probe(sender.outgoing, 0, false, now));
                 released.push(Release { peer: sender.peer, side: None, frame, probe: None });
             }
             released.push(self.take(sender, true, now));
@@ -113,7 +115,7 @@ impl Shaper {
     /// The probe for a new connection, which is empty and so shows the path as it is.
     pub fn greet(&mut self, outgoing: &mut Outgoing, now: Duration) -> Probe {
         outgoing.path = Default::default();
-        self.probe(outgoing, 0, now)
+        self.probe(outgoing, 0, false, now)
     }
 
     pub fn echoed(&mut self, peer: NodeId, outgoing: &mut Outgoing, echo: Echo, now: Duration) {
@@ -147,7 +149,7 @@ impl Shaper {
     }
 
     fn rank(&self, sender: &mut Sender, now: Duration) -> Option<Rank> {
-        let rank = sender.outgoing.rank(sender.sides, sender.is_neighbour)?;
+        let rank = sender.outgoing.rank(sender.sides, sender.is_mate)?;
         let rate = self.gauge.rate(Some(sender.peer));
         (rank.is_short() || sender.outgoing.path.has_room(rate, now)).then_some(rank)
     }
@@ -166,7 +168,7 @@ impl Shaper {
         let size = if is_paced { fits.clamp(LEAST_PIECE, PIECE) } else { PIECE };
         let (side, frame, len) = outgoing.next(sender.sides, size);
         let is_probed = is_paced || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
-        let probe = is_probed.then(|| self.probe(outgoing, len, now));
+        let probe = is_probed.then(|| self.probe(outgoing, len, side.is_some(), now));
         if is_paced {
             let queue = outgoing.path.queue.at(now).unwrap_or_else(|| self.gauge.queue(now));
             self.charge(Some(peer), queue, len, now);
@@ -186,13 +188,14 @@ impl Shaper {
         takes
     }
 
-    fn probe(&mut self, to: &mut Outgoing, len: usize, now: Duration) -> Probe {
+    fn probe(&mut self, to: &mut Outgoing, bytes: usize, on_side: bool, now: Duration) -> Probe {
         let mut hasher = DefaultHasher::new();
         self.probes += 1;
         (self.secret, self.probes).hash(&mut hasher);
         let probe = Probe(hasher.finish());
         let after_pause = self.free_at + CREDIT < now;
-        to.path.launch(probe, len, (self.gauge.trial(after_pause, now), after_pause), now);
+        let trial = self.gauge.trial(after_pause, now);
+        to.path.launch(Flight { probe, sent: now, bytes, on_side, trial, after_pause });
         probe
     }
 }

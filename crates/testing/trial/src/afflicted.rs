@@ -74,7 +74,9 @@ impl Afflictions {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } | Action::Invite { .. } => self.is_open_to_public(io.now),
             Action::Call { .. } | Action::GoOn { .. } => self.reaches(None, io.now),
-            Action::Admit(_) | Action::Reserve(_) | Action::HangUp(_) => true,
+            Action::Admit(_) | Action::Reserve(_) | Action::Expect { .. } | Action::HangUp(_) => {
+                true
+            }
         });
         io.actions.append(&mut actions);
         result

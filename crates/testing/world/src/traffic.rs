@@ -130,9 +130,16 @@ impl World {
             Action::Respond { request, bytes, last } => {
                 self.respond(node, request, bytes, if last { Then::Close } else { Then::Hold });
             }
+            Action::Expect { to, bytes } => {
+                let peer = self.node_of(to).filter(|peer| self.is_up(*peer));
+                if let (Some(from), Some(peer)) = (self.server(node).id, peer) {
+                    let (from, to) = ((node, from), (peer, to));
+                    self.order(node, Duration::ZERO, Order::Expect { from, to, bytes });
+                }
+            }
             Action::Reserve(peers) => {
                 if let Some(wires) = &mut self.wires {
-                    wires.set_neighbours(node, peers);
+                    wires.set_mates(node, peers);
                 }
             }
             Action::Invite { request, bytes } => self.respond(node, request, bytes, Then::Listen),

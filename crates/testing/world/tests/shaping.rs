@@ -155,3 +155,14 @@ fn a_peer_with_a_slow_line_holds_back_no_other() {
     let outcome = net.round(&other);
     assert!(outcome.took[0] < 1.15 * net.needs(12_000_000), "{:?}", outcome.took);
 }
+
+#[test]
+fn the_first_batch_on_a_link_that_expected_it_is_as_quick_as_any() {
+    let mut net = Net::new(5, 250.0);
+    net.usually(&[1, 2].map(|to| (to, batch(6_300_000, 0))));
+    let expect = Action::Expect { to: id(3), bytes: 6_300_000 };
+    net.world.with(net.nodes[0], |_, io| io.actions.push(expect));
+    net.world.run_for(4000 * MS);
+    let [expected, not] = [3, 4].map(|to| net.round(&[(to, batch(6_300_000, 0))]).last());
+    assert!(expected < net.needs(6_300_000) + 50.0 && not > 2.0 * expected, "{expected} {not}");
+}

@@ -32,6 +32,7 @@ const PIECE: u32 = 2;
 const GOT: u32 = 3;
 const PROBE: u32 = 4;
 const ECHO: u32 = 5;
+const PADDING: u32 = 6;
 
 pub struct Link {
     pub stream: TcpStream,
@@ -156,6 +157,7 @@ impl Link {
         match frame {
             Frame::Short(message) => self.outbox.push(ONLY, message),
             Frame::Got(Mark { run, at, len }) => self.outbox.push(GOT, encode(&[run, at, len])),
+            Frame::Padding(zeros) => self.outbox.push(PADDING, zeros),
             Frame::Probe(Probe(probe)) => self.outbox.push(PROBE, encode(&[probe])),
             Frame::Echo(Echo(Probe(probe), at)) => self.outbox.push(ECHO, encode(&[probe, at])),
             Frame::Piece(Mark { run, at, len }, piece) => {
@@ -232,6 +234,7 @@ impl Link {
                     (PLACE, None) => self.place = Some(mark()?),
                     (PIECE, Some(mark)) => self.inbox.push_back(Frame::Piece(mark, body)),
                     (GOT, None) => self.inbox.push_back(Frame::Got(mark()?)),
+                    (PADDING, None) => self.inbox.push_back(Frame::Padding(Bytes::new())),
                     (PROBE, None) => {
                         let [probe] = decode(&body)?;
                         self.inbox.push_back(Frame::Probe(Probe(probe)));

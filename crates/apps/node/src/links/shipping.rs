@@ -15,7 +15,7 @@ use super::link::{Broken, State};
 use super::peer::Admitted;
 use crate::net::Net;
 
-/// Side connections are closed once they have been idle for this many rounds.
+/// Side connections, but for a mate's, are closed once they have been idle for this many rounds.
 const IDLE_ROUNDS: u32 = 16;
 
 impl Links {
@@ -43,6 +43,13 @@ impl Links {
             let oldest = oldest.expect("queued bytes have a peer");
             let kept = oldest.messages().len() - 1;
             net.traffic.messages_dropped += oldest.keep(kept);
+        }
+    }
+
+    pub fn expect(&mut self, to: NodeId, bytes: usize, net: &Net) {
+        if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.sides.is_empty()) {
+            peer.outgoing.expect(bytes, net.now.awake);
+            self.shipping.insert(to);
         }
     }
 
@@ -74,8 +81,10 @@ impl Links {
             slots.insert(id, (main, sides));
         }
         let senders = self.peers.iter_mut().filter_map(|(id, peer)| {
-            let (sides, is_neighbour) = (slots.get(id)?.1.len(), self.reserved.contains(id));
-            Some(Sender { peer: *id, outgoing: &mut peer.outgoing, sides, is_neighbour })
+            let sides =
+                Some(slots.get(id)?.1.len()).filter(|open| *open > 0 || peer.sides.is_empty());
+            let is_mate = self.reserved.contains(id);
+            Some(Sender { peer: *id, outgoing: &mut peer.outgoing, sides, is_mate })
         });
         let (mut senders, now) = (Vec::from_iter(senders.take(slots.len())), net.line_time());
         for Release { peer, side, frame, probe } in net.shaper.release(&mut senders, now) {
@@ -85,7 +94,12 @@ impl Links {
             if let Frame::Short(message) = &frame {
                 link.in_doubt.push_back((net.now.awake, message.clone()));
             }
+            // In one TLS record with the bytes behind it, a probe would wait for them.
+            let goes_alone = matches!(frame, Frame::Probe(_));
             link.push(frame);
+            if goes_alone {
+                link.flush(net);
+            }
             probe.into_iter().for_each(|probe| link.push(Frame::Probe(probe)));
             self.list(slot);
         }
@@ -119,6 +133,7 @@ impl Links {
                     self.links[slot].push(Frame::Echo(probe.echo(came)));
                     echoed = true;
                 }
+                Frame::Padding(_) => {}
                 Frame::Echo(echo) => net.shaper.echoed(from, &mut peer.outgoing, echo, came),
                 Frame::Piece(mark, piece) => {
                     self.held -= peer.incoming.held();
@@ -183,14 +198,15 @@ impl Links {
     /// Gives up long messages that have stopped moving, and closes idle side connections.
     pub(super) fn sweep_long(&mut self, net: &mut Net) {
         let (now, patience, mut idle) = (net.now.awake, patience(net.options.round), Vec::new());
-        for peer in self.peers.values_mut() {
+        for (id, peer) in &mut self.peers {
             if now - peer.incoming.pace.moved > 2 * patience {
                 self.held -= peer.incoming.held();
                 peer.incoming.abandon();
             }
             let still = now - peer.outgoing.pace.moved;
             let stuck = peer.outgoing.is_stuck(now, net.options.round);
-            if stuck || still > patience.max(net.options.round * IDLE_ROUNDS) {
+            let is_idle = still > patience.max(net.options.round * IDLE_ROUNDS);
+            if stuck || is_idle && !self.reserved.contains(id) {
                 net.traffic.messages_dropped += peer.outgoing.keep(0);
                 idle.append(&mut peer.sides);
             }

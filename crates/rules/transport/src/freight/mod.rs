@@ -22,7 +22,7 @@ pub const SIDES: usize = 4;
 pub const STREAM_WINDOW: usize = 4 << 20;
 const WINDOW: usize = SIDES * STREAM_WINDOW;
 
-/// Only a message's last piece is shorter.
+/// Only a message's last two pieces are shorter.
 pub(crate) const LEAST_PIECE: usize = 8 << 10;
 
 /// A message of this size waits for no other peer's.
@@ -32,6 +32,7 @@ pub enum Frame {
     Short(Bytes),
     Piece(Mark, Bytes),
     Got(Mark),
+    Padding(Bytes),
     Probe(Probe),
     Echo(Echo),
 }

@@ -4,13 +4,21 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes};
-use lanternwire_protocol::bulk::{self, PIECE};
+use lanternwire_protocol::bulk::{PIECE, Urgency};
 
 use super::{Frame, Mark, Pace, SIDES, SMALL, STREAM_WINDOW, head};
 use crate::path::Path;
 
-/// A shorter message fits in one stream's window, and is not worth four handshakes.
-const WORTH_SIDES: usize = 2 << 20;
+/// A shorter message is not worth four handshakes.
+const WORTH_SIDES: usize = 1 << 20;
+
+/// A message's last piece takes the main connection, so that it overtakes no short message. It
+/// is so small that it passes whatever state that connection's window is in.
+const TAIL: usize = 256;
+
+/// The most padding for one peer, which is two round trips of a line of 300 Mbit/s.
+const MOST_PADDING: usize = 6 << 20;
+static ZEROS: [u8; PIECE] = [0; PIECE];
 
 /// How often one message is begun before it is given up.
 const TRIES: u8 = 3;
@@ -35,16 +43,17 @@ pub struct Outgoing {
     got: u64,
     pieces: usize,
     tries: u8,
+    /// The padding still to send, and whether it has yet to ask for side connections.
+    padding: usize,
+    asks_for_sides: bool,
 }
 
 /// The least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
-    pub is_aside: bool,
+    pub urgency: Urgency,
     /// What is left of a long message.
     left: usize,
-    /// Slices come fifty at a time, and mustn't hold up a signal.
-    is_slice: bool,
     since: Awake,
 }
 
@@ -72,7 +81,8 @@ impl Outgoing {
     }
 
     pub fn is_stuck(&self, now: Awake, round: Duration) -> bool {
-        now - self.pace.moved > crate::patience(round) && !self.long.is_empty()
+        now - self.pace.moved > crate::patience(round)
+            && (self.padding > 0 || !self.long.is_empty())
     }
 
     /// The long ones.
@@ -86,20 +96,30 @@ impl Outgoing {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.long.is_empty() && self.short.is_empty()
+        self.long.is_empty() && self.short.is_empty() && self.padding == 0
     }
 
     pub fn push_long(&mut self, message: Bytes, now: Awake) {
         if self.long.is_empty() {
             self.pace.moved = now;
         }
+        self.padding = 0;
         self.long.push_back((now, message));
+    }
+
+    /// A new TCP connection takes six round trips to reach a volunteer's rate. So before messages
+    /// of this size begin, new side connections make those trips with padding.
+    pub fn expect(&mut self, len: usize, now: Awake) {
+        if len > WORTH_SIDES && self.long.is_empty() && !self.path.is_near() {
+            (self.padding, self.asks_for_sides) = (len.min(MOST_PADDING), true);
+            self.pace.moved = now;
+        }
     }
 
     /// Returns whether it fits, beside the bytes that the peer's connection has yet to take.
     pub fn push_short(&mut self, message: Bytes, unsent: usize, limit: usize, now: Awake) -> bool {
         let fits = self.short_len + unsent + message.len() <= 2 * limit
-            && (self.short_len < ASKED || !bulk::is_aside(&message, true));
+            && (self.short_len < ASKED || Urgency::of(&message, true) != Urgency::Aside);
         if fits {
             self.short_len += message.len();
             self.short.push_back((now, message));
@@ -114,8 +134,11 @@ impl Outgoing {
     }
 
     /// Whether a message is about to begin that is worth side connections.
-    pub fn wants_sides(&self) -> bool {
-        self.unsent().is_some_and(|((_, message), at)| at == 0 && message.len() > WORTH_SIDES)
+    pub fn wants_sides(&mut self) -> bool {
+        std::mem::take(&mut self.asks_for_sides)
+            || self
+                .unsent()
+                .is_some_and(|((_, message), at)| at == 0 && message.len() > WORTH_SIDES)
     }
 
     /// The long message that goes on next, and how much of it has gone.
@@ -135,33 +158,47 @@ impl Outgoing {
     }
 
     /// `None` unless it has a frame that its connections have room for.
-    pub(crate) fn rank(&self, sides: usize, is_neighbour: bool) -> Option<Rank> {
-        let window = sides.clamp(1, SIDES) * STREAM_WINDOW;
+    pub(crate) fn rank(&self, sides: Option<usize>, is_mate: bool) -> Option<Rank> {
+        let window = sides.map_or(3 * PIECE, |sides| sides.clamp(1, SIDES) * STREAM_WINDOW);
         let ((since, message), left) = match (self.short.front(), self.unsent()) {
             (Some(short), _) => (short, 0),
             (None, Some((long, at))) if (self.sent - self.got) as usize + PIECE <= window => {
                 (long, long.1.len() - at)
             }
+            (None, _) if self.padding > 0 && sides == Some(SIDES) => {
+                return Some(Rank {
+                    urgency: Urgency::Aside,
+                    left: usize::MAX,
+                    since: self.pace.moved,
+                });
+            }
             (None, _) => return None,
         };
-        let (is_aside, is_slice) = (bulk::is_aside(message, is_neighbour), bulk::is_slice(message));
-        Some(Rank { is_aside, left, is_slice, since: *since })
+        Some(Rank { urgency: Urgency::of(message, is_mate), left, since: *since })
     }
 
-    /// The frame that has a rank, with its side connection and its length. A message's last piece
-    /// takes the main connection, so that a long message overtakes no short one.
-    pub(crate) fn next(&mut self, sides: usize, size: usize) -> (Option<usize>, Frame, usize) {
+    /// The frame that has a rank, with its side connection and its length.
+    pub(crate) fn next(
+        &mut self,
+        sides: Option<usize>,
+        size: usize,
+    ) -> (Option<usize>, Frame, usize) {
         if let Some((_, message)) = self.short.pop_front() {
             let len = message.len();
             self.short_len -= len;
             return (None, Frame::Short(message), len);
         }
-        let ((_, message), at) = self.unsent().expect("it has a rank");
-        let piece = message.slice(at..message.len().min(at + size));
-        let (len, mark) =
-            (piece.len(), Mark { run: self.run, at: self.sent, len: message.len() as u64 });
-        let side = self.pieces.checked_rem(sides).filter(|_| at + len < message.len());
-        (self.sent, self.pieces) = (self.sent + len as u64, self.pieces + 1);
+        self.pieces += 1;
+        let side = self.pieces.checked_rem(sides.unwrap_or(0));
+        let Some(((_, message), at)) = self.unsent() else {
+            self.padding = self.padding.saturating_sub(size);
+            return (side, Frame::Padding(Bytes::from_static(&ZEROS[..size])), size);
+        };
+        let left = message.len() - at;
+        let (side, len) = if left > TAIL { (side, size.min(left - TAIL)) } else { (None, left) };
+        let mark = Mark { run: self.run, at: self.sent, len: message.len() as u64 };
+        let piece = message.slice(at..at + len);
+        self.sent += len as u64;
         (side, Frame::Piece(mark, piece), len)
     }
 
@@ -198,6 +235,7 @@ impl Outgoing {
 
     /// Drops all but the first `count` long messages, and returns how many that was.
     pub fn keep(&mut self, count: usize) -> u64 {
+        self.padding = 0;
         let dropped = self.long.drain(count.min(self.long.len())..).count();
         let end = self.start + self.messages().map(|one| one.len() as u64).sum::<u64>();
         if self.long.is_empty() || self.sent > end {

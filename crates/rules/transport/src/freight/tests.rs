@@ -14,7 +14,7 @@ fn sending<const N: usize>(lens: [usize; N]) -> ([Bytes; N], Outgoing) {
 }
 
 fn pieces(out: &mut Outgoing) -> Vec<(Mark, Bytes)> {
-    let next = || match out.rank(SIDES, true).map(|_| out.next(SIDES, PIECE))? {
+    let next = || match out.rank(Some(SIDES), true).map(|_| out.next(Some(SIDES), PIECE))? {
         (_, Frame::Piece(mark, piece), _) => Some((mark, piece)),
         _ => None,
     };

@@ -22,7 +22,7 @@ const TICK: Duration = Duration::from_millis(1);
 /// One node's links.
 pub struct Links {
     pub shaper: Shaper,
-    pub neighbours: BTreeSet<NodeId>,
+    pub mates: BTreeSet<NodeId>,
     to: BTreeMap<Node, Link>,
     /// The earliest [`Event::Ship`] that is set.
     wakes_at: Option<Duration>,
@@ -41,8 +41,8 @@ struct Link {
 
 impl Default for Links {
     fn default() -> Self {
-        let (neighbours, to, wakes_at) = Default::default();
-        Self { shaper: Shaper::new(0), neighbours, to, wakes_at }
+        let (mates, to, wakes_at) = Default::default();
+        Self { shaper: Shaper::new(0), mates, to, wakes_at }
     }
 }
 
@@ -86,6 +86,15 @@ impl Wires {
         self.ship(from.0);
     }
 
+    pub(super) fn expect(&mut self, from: (Node, NodeId), to: (Node, NodeId), bytes: usize) {
+        let now = Awake(self.now);
+        let link = self.link(from, to);
+        if link.sides.is_empty() {
+            link.outgoing.expect(bytes, now);
+            self.ship(from.0);
+        }
+    }
+
     /// Sends what a node's shaper allows, and wakes when it will allow more.
     pub(super) fn ship(&mut self, from: Node) {
         let (now, mut links) = (self.now, std::mem::take(&mut self.end(from).links));
@@ -104,8 +113,13 @@ impl Wires {
             }
             let sides = Vec::from_iter(link.sides.iter().copied().filter(|id| self.is_open(*id)));
             let (peer, outgoing) = (link.ids.1, &mut link.outgoing);
-            let is_neighbour = links.neighbours.contains(&peer);
-            senders.push(Sender { peer, outgoing, sides: sides.len(), is_neighbour });
+            let open = Some(sides.len()).filter(|open| *open > 0 || link.sides.is_empty());
+            senders.push(Sender {
+                peer,
+                outgoing,
+                sides: open,
+                is_mate: links.mates.contains(&peer),
+            });
             flows.insert(peer, (link.main, sides));
         }
         let released = links.shaper.release(&mut senders, now);
@@ -133,7 +147,7 @@ impl Wires {
 
     fn queue_frame(&mut self, flow: FlowId, frame: Frame) {
         let len = match &frame {
-            Frame::Short(bytes) => bytes.len(),
+            Frame::Short(bytes) | Frame::Padding(bytes) => bytes.len(),
             Frame::Piece(_, piece) => MARK + piece.len(),
             Frame::Got(_) => MARK,
             Frame::Probe(_) => PROBE,
@@ -160,6 +174,7 @@ impl Wires {
                 taken.expect("the shipped sender keeps the rules");
                 reply = link.incoming.take_owed().map(Frame::Got);
             }
+            Frame::Padding(_) => {}
             Frame::Probe(probe) => reply = Some(Frame::Echo(probe.echo(now.0))),
             Frame::Got(mark) => {
                 let heads = self.link((to, own), (from, peer)).outgoing.got(mark, now, round);

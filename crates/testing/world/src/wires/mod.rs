@@ -80,6 +80,7 @@ enum Cargo {
 /// What a node asks of its driver.
 pub enum Order {
     Send { from: (Node, NodeId), to: (Node, NodeId), bytes: Bytes },
+    Expect { from: (Node, NodeId), to: (Node, NodeId), bytes: usize },
     Call(Request),
     Respond { server: Node, request: RequestId, bytes: Bytes, then: Then },
     HangUp(RequestId),
@@ -132,8 +133,8 @@ impl Wires {
         (end.up, end.down) = (line, line);
     }
 
-    pub fn set_neighbours(&mut self, node: Node, neighbours: Vec<NodeId>) {
-        self.end(node).links.neighbours = neighbours.into_iter().collect();
+    pub fn set_mates(&mut self, node: Node, mates: Vec<NodeId>) {
+        self.end(node).links.mates = mates.into_iter().collect();
     }
 
     /// The payload that a node has sent since this was last asked.
@@ -168,7 +169,9 @@ impl Wires {
         self.connections.retain(|_, one| !one.touches(node));
         self.events.retain(|_, event| match event {
             Event::Order(order) => match &**order {
-                Order::Send { from, to, .. } => from.0 != node && to.0 != node,
+                Order::Send { from, to, .. } | Order::Expect { from, to, .. } => {
+                    from.0 != node && to.0 != node
+                }
                 Order::Call(request) | Order::GoOn(request) => {
                     request.caller != node && request.server != node
                 }
@@ -192,6 +195,7 @@ impl Wires {
         match event {
             Event::Order(order) => match *order {
                 Order::Send { from, to, bytes } => self.send(from, to, bytes),
+                Order::Expect { from, to, bytes } => self.expect(from, to, bytes),
                 Order::Call(request) => self.call(request),
                 Order::Respond { server, request, bytes, then } => {
                     self.respond(server, request, bytes, then);
