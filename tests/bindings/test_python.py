@@ -4,8 +4,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from lanternwire import Draft, Progress, Source, SourceError, new_passphrase
+from lanternwire import Connection, Draft, Progress, Source, SourceError, new_passphrase
 
+from proxies import proxy
 from support import AWKWARD, ROOT, until
 from terminal import answer
 
@@ -94,3 +95,13 @@ def test_the_library_has_no_web_server():
     crates = subprocess.check_output([*tree.split(), "--prefix", "none"], cwd=ROOT, text=True)
     names = {line.split()[0] for line in crates.splitlines()}
     assert "mio" in names and not names & {"axum", "hyper", "tokio", "lanternwire-web"}
+
+
+def test_an_app_gives_a_proxy_and_the_phone_stops_when_that_does(demo, tmp_path):
+    genesis = Path(demo["genesis"]).read_bytes()
+    with pytest.raises(SourceError.Proxy, match="HOST:PORT"):
+        Source.open_through(str(tmp_path), genesis, "")
+    with proxy() as server:
+        source = Source.open_through(str(tmp_path), genesis, server.url("socks5h"))
+        until(lambda: source.status().answered >= 2)
+    until(lambda: source.status().connection == Connection.NO_PROXY)

@@ -18,7 +18,8 @@ use socket2::{Domain, SockRef, Socket, Type};
 use crate::Options;
 use crate::dial::Dial;
 use crate::names::Lookup;
-use crate::net::{Net, Source, delay_acknowledgements};
+use crate::net::{Net, Source, delay_acknowledgements, would_block};
+use crate::proxy::Tunnel;
 use crate::reach::{Failure, Reach};
 
 /// A call that would leave the process fewer descriptors than this, for its files, ends at once.
@@ -43,6 +44,8 @@ struct Line {
     dial: Option<Box<Dial>>,
     address: Option<SocketAddr>,
     stream: Option<TcpStream>,
+    /// Until the proxy, if there is one, has connected to the server.
+    tunnel: Option<Box<Tunnel>>,
     channel: Caller,
     /// A request that is to be sealed in the next turn, and for whom.
     unsealed: Option<(NodeId, Bytes)>,
@@ -177,7 +180,8 @@ impl Calls {
         if line.stream.is_none() {
             line.open(slot, net)?;
         }
-        let Some(stream) = &line.stream else { return Ok(Served::Partly) };
+        line.dig(net)?;
+        let (Some(stream), None) = (&line.stream, &line.tunnel) else { return Ok(Served::Partly) };
         net.write(stream, &mut line.channel.writer, false)?;
         if !line.has_unsent() {
             line.failure = line.failure.and(Some(Failure::NoAnswer));
@@ -210,7 +214,7 @@ impl Calls {
         self.calls.remove(&line.call);
         line.failure.into_iter().for_each(|failure| self.reach.note(failure));
         if let Some(address) = line.address.filter(|_| line.failure.is_some()) {
-            net.names.failed(&line.to, address);
+            net.names.failed(line.first_stop(&net.options), address);
         }
         line.call
     }
@@ -235,6 +239,7 @@ impl Line {
             dial: None,
             address: None,
             stream: None,
+            tunnel: None,
             channel,
             unsealed: None,
             failure: Some(Failure::NoName),
@@ -248,6 +253,43 @@ impl Line {
         !self.channel.writer.is_empty()
     }
 
+    /// The only place that it may look up and connect to.
+    fn first_stop<'a>(&'a self, options: &'a Options) -> &'a Address {
+        options.proxy.as_ref().map_or(&self.to, |proxy| &proxy.address)
+    }
+
+    /// Takes the next step towards having a tunnel through the proxy.
+    fn dig(&mut self, net: &mut Net) -> io::Result<()> {
+        let (Some(stream), Some(tunnel)) = (&self.stream, &mut self.tunnel) else {
+            return Ok(());
+        };
+        if self.readable {
+            let len = net.read(stream)?;
+            self.readable = len > 0;
+            let proxy = net.options.proxy.as_ref().expect("a tunnel goes through one");
+            match tunnel.hear(&net.scratch[..len], proxy, &self.to) {
+                Ok(false) => {}
+                Ok(true) => {
+                    self.tunnel = None;
+                    return Ok(());
+                }
+                Err(failure) => {
+                    self.failure = Some(failure);
+                    return Err(io::ErrorKind::ConnectionRefused.into());
+                }
+            }
+        }
+        while !tunnel.unsent.is_empty() {
+            match SockRef::from(stream).send_with_flags(&tunnel.unsent, nix::libc::MSG_NOSIGNAL) {
+                Ok(len) => drop(tunnel.unsent.drain(..len)),
+                Err(error) if would_block(&error) => break,
+                Err(error) => return Err(error),
+            }
+            self.failure = Some(tunnel.stalled());
+        }
+        Ok(())
+    }
+
     /// Takes the next step towards having a stream.
     fn open(&mut self, slot: usize, net: &mut Net) -> io::Result<()> {
         let start = |address, net: &Net| {
@@ -257,12 +299,20 @@ impl Line {
         let mut dial = match self.dial.take() {
             Some(dial) => dial,
             None => {
-                let addresses = match net.names.lookup(&self.to) {
+                let mut unreached = Failure::NoConnection;
+                if net.options.proxy.is_some() {
+                    (self.failure, unreached) = (Some(Failure::NoProxy), Failure::NoProxy);
+                }
+                let addresses = match net.names.lookup(self.first_stop(&net.options)) {
                     Lookup::Pending => return Ok(()),
                     Lookup::Missing => return Err(io::ErrorKind::NotFound.into()),
                     Lookup::Found(addresses) => addresses,
                 };
-                self.failure = Some(Failure::NoConnection);
+                self.failure = Some(unreached);
+                if let Some(proxy) = &net.options.proxy {
+                    let tunnel = Tunnel::new(proxy, &self.to).ok_or(io::ErrorKind::InvalidInput)?;
+                    self.tunnel = Some(Box::new(tunnel));
+                }
                 if let [only] = addresses[..] {
                     self.stream = Some(start(only, net)?);
                     return Ok(());
@@ -273,7 +323,7 @@ impl Line {
         match dial.advance(|address| start(address, net))? {
             None => self.dial = Some(dial),
             Some((address, stream)) => {
-                net.names.worked(&self.to, address);
+                net.names.worked(self.first_stop(&net.options), address);
                 // The events so far may have been about the attempts that lost.
                 (self.readable, self.hung_up) = (true, false);
                 (self.address, self.stream) = (Some(address), Some(stream));

@@ -26,6 +26,7 @@ mod net;
 mod node;
 mod options;
 mod ports;
+mod proxy;
 mod public;
 mod reach;
 
@@ -41,6 +42,7 @@ pub use net::{listen, listen_address, raise_descriptor_limit};
 pub use node::Node;
 pub use options::{Options, Origins};
 pub use ports::free_ports;
+pub use proxy::{BadProxy, BadVariable, Proxy};
 pub use reach::{Failure, Reach};
 
 use std::net::SocketAddr;

@@ -9,6 +9,7 @@ use lanternwire_machine::Origin;
 use lanternwire_protocol::{Network, Params};
 use lanternwire_transport::Limits;
 
+use crate::Proxy;
 use crate::names::{self, Resolver};
 
 /// How to run a node. The default suits a phone: it only makes calls.
@@ -28,6 +29,8 @@ pub struct Options {
     pub round: Duration,
     /// The most bytes to send in a second, averaged over two rounds.
     pub bandwidth: Option<u64>,
+    /// Carries every call. Links don't use it.
+    pub proxy: Option<Proxy>,
     /// Makes each call from one of this many addresses, from this one on, drawn at random. Those on
     /// loopback serve only for calls to loopback.
     pub spread_sources: Option<(Ipv4Addr, u32)>,
@@ -72,6 +75,7 @@ impl Options {
             metrics: None,
             round: params.round(),
             bandwidth: None,
+            proxy: None,
             spread_sources: None,
             origins: Origins::default(),
             resolver: names::resolve,

@@ -23,6 +23,12 @@ pub enum Failure {
     NoRoute,
     /// The connection was refused, or never opened.
     NoConnection,
+    /// The proxy can't be found or reached, or is no proxy of its kind.
+    NoProxy,
+    /// The proxy wants another user name or password.
+    ProxyLogin,
+    /// The proxy would not or could not connect to the server.
+    NoTunnel,
     /// It opened, and no answer came.
     NoAnswer,
     /// What came was in another protocol.

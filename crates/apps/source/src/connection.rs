@@ -30,6 +30,12 @@ pub enum Connection {
     Silent,
     /// Some server answers, and no packet has come back for a while.
     Outage,
+    /// The proxy can't be reached, or is no proxy of its kind.
+    NoProxy,
+    /// The proxy wants another user name or password.
+    ProxyLogin,
+    /// The proxy gives no connection to any server.
+    ProxyBlocked,
 }
 
 /// What a [`Connection`] is judged from, besides the driver's [`Reach`].
@@ -49,6 +55,9 @@ impl Connection {
         match reach.commonest_failure() {
             Some((Failure::NoRoute, run)) if cut_off || run >= RUN => Self::Offline,
             Some((Failure::Foreign, run)) if cut_off || run >= RUN => Self::Portal,
+            Some((Failure::ProxyLogin, _)) => Self::ProxyLogin,
+            Some((Failure::NoProxy, run)) if cut_off || run >= RUN => Self::NoProxy,
+            Some((Failure::NoTunnel, _)) if cut_off => Self::ProxyBlocked,
             Some((Failure::NoName, _)) if cut_off => Self::Nameless,
             Some((Failure::NoConnection, _)) if cut_off => Self::Blocked,
             Some((Failure::NoAnswer, _)) if cut_off => Self::Silent,
@@ -82,6 +91,18 @@ impl Connection {
             Self::Outage => {
                 "Lanternwire has an outage: its servers can be reached, but they are not carrying \
                  messages. Nothing is wrong with this device."
+            }
+            Self::NoProxy => {
+                "The proxy can't be reached, and nothing is sent without it. Check that it is \
+                 running, its address, and whether it is a SOCKS5 or an HTTP proxy."
+            }
+            Self::ProxyLogin => {
+                "The proxy wants another user name or password. Give them in its address, as in \
+                 http://NAME:PASSWORD@HOST:PORT."
+            }
+            Self::ProxyBlocked => {
+                "The proxy doesn't connect to Lanternwire's servers. It may allow only some ports, \
+                 or be offline itself, or Lanternwire may have an outage. Try Tor."
             }
         })
     }

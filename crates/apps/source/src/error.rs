@@ -33,6 +33,8 @@ pub enum SourceError {
     Damaged,
     #[error("the phone is NOT wiped: {0}")]
     NotWiped(std::io::Error),
+    #[error("{0}. Nothing is sent until that is put right")]
+    Proxy(String),
 }
 
 impl SourceError {

@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use lanternwire_client::ThreadId;
 use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
-use lanternwire_node::{Handle, Node, Options, Running};
+use lanternwire_node::{Handle, Node, Options, Proxy, Running};
 use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
 use lanternwire_store::FileDisk;
 use zeroize::Zeroizing;
@@ -26,15 +26,23 @@ pub struct Source {
 #[cfg_attr(feature = "bindings", uniffi::export)]
 impl Source {
     /// Starts the phone that lives in `folder`, locked. `genesis` is the file that the app ships.
+    /// If `ALL_PROXY` or `HTTPS_PROXY` is set, it connects only through that.
     #[cfg_attr(feature = "bindings", uniffi::constructor)]
     pub fn open(folder: String, genesis: Vec<u8>) -> Result<Self, SourceError> {
-        let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
-        let signed: SignedGenesis = codec::decode(&genesis).map_err(|cause| bad(&cause))?;
-        let network = signed.verify().map_err(|cause| bad(&cause))?;
-        let disk = FileDisk::open(folder).map_err(SourceError::system)?;
-        let own = network.clone();
-        let node = Node::spawn(Options::new(&network), disk, |io| Handset::open(own, io));
-        Ok(Self { network, node: node.map_err(SourceError::system)? })
+        let proxy = Proxy::from_environment().map_err(|why| SourceError::Proxy(why.to_string()))?;
+        Self::open_with(folder, &genesis, proxy)
+    }
+
+    /// Starts a phone that connects only through `proxy`, such as `socks5h://127.0.0.1:9050` or
+    /// `http://NAME:PASSWORD@HOST:PORT`.
+    #[cfg_attr(feature = "bindings", uniffi::constructor)]
+    pub fn open_through(
+        folder: String,
+        genesis: Vec<u8>,
+        proxy: String,
+    ) -> Result<Self, SourceError> {
+        let bad = |why| SourceError::Proxy(format!("the proxy's address can't be used: {why}"));
+        Self::open_with(folder, &genesis, Some(proxy.parse().map_err(bad)?))
     }
 
     pub fn status(&self) -> Result<Status, SourceError> {
@@ -159,6 +167,21 @@ impl Source {
 }
 
 impl Source {
+    /// Starts a phone with this proxy or none, whatever the environment says.
+    pub fn open_with(
+        folder: String,
+        genesis: &[u8],
+        proxy: Option<Proxy>,
+    ) -> Result<Self, SourceError> {
+        let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
+        let signed: SignedGenesis = codec::decode(genesis).map_err(|cause| bad(&cause))?;
+        let network = signed.verify().map_err(|cause| bad(&cause))?;
+        let disk = FileDisk::open(folder).map_err(SourceError::system)?;
+        let (options, own) = (Options { proxy, ..Options::new(&network) }, network.clone());
+        let node = Node::spawn(options, disk, |io| Handset::open(own, io));
+        Ok(Self { network, node: node.map_err(SourceError::system)? })
+    }
+
     /// For a program that does nothing else: on SIGINT or SIGTERM, writes the vault and exits.
     pub fn exit_on_signal(&self) -> Result<(), SourceError> {
         let exit = |node: &Handle<Handset>| {

@@ -117,7 +117,8 @@ impl Demo {
         let desk = Desk::start(&self.folder, &local.coalition, &mut self.fleet)?;
         self.start_page(&genesis)?;
         let phone = self.folder.join("phone");
-        let phone = Source::open(phone.display().to_string(), files::read(&genesis)?)?;
+        // No proxy elsewhere could reach servers on this machine's loopback.
+        let phone = Source::open_with(phone.display().to_string(), &files::read(&genesis)?, None)?;
         phone.create(new_passphrase())?;
 
         let newsroom = self.fleet.wait_for("the first epoch", |_| {

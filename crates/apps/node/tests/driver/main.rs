@@ -6,6 +6,7 @@ mod long;
 mod names;
 mod parked;
 mod path;
+mod proxy;
 mod public;
 
 use std::convert::Infallible;

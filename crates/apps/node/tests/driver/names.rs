@@ -32,7 +32,7 @@ fn assert_answered(phone: &Probe) {
 }
 
 /// A port that is held and not listened on, so that it refuses.
-fn bound() -> (Socket, SocketAddr) {
+pub fn bound() -> (Socket, SocketAddr) {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.bind(&any_port().unwrap().into()).unwrap();
     let address = socket.local_addr().unwrap().as_socket().unwrap();
