@@ -65,12 +65,17 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// A volume that can't be read has no pages, and nothing more is signed into it.
+    /// For answering questions: a volume that can't be read has no pages.
     pub fn page(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Page {
+        self.read(batch, disk).unwrap_or_default()
+    }
+
+    /// For signing: a volume that can't be read now may hold a receipt, and open a moment later.
+    pub(crate) fn read(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Result<Page, Error> {
         let number = batch.round.0 / self.span;
         let exists = self.on_disk.contains(&number) || self.open.contains_key(&number);
-        let volume = exists.then(|| self.volume(number, disk).ok()).flatten();
-        volume.and_then(|volume| volume.pages.get(batch).cloned()).unwrap_or_default()
+        let volume = exists.then(|| self.volume(number, disk)).transpose()?;
+        Ok(volume.and_then(|volume| volume.pages.get(batch).cloned()).unwrap_or_default())
     }
 
     /// Whether reading this batch's page costs no visit to the disk.

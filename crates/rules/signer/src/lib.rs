@@ -1,4 +1,4 @@
-//! The only holder of a relay's signing key, boot id, mix keys, shuffle and ledger.
+//! The only signer of a relay's statements, and holder of its boot id, mix keys, shuffle and ledger.
 //!
 //! # Why no honest relay is expelled
 //!
@@ -12,7 +12,19 @@
 //! | Garbling | A return's `answers_in` is hashed by an [`AnswerSet`] from the very bytes that are sealed. The sealing follows the shuffle of the receipt that the return names, since one [`Pending`] holds both |
 //! | Fork | The boot id is drawn at [`Signer::open`], so only this value can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`], which no disk holds. So no later process signs a return that names the same receipt |
 //!
-//! Its other statements have other labels, and the judge reads none of them.
+//! Its other statements have other labels, and the judge reads none of them. The driver also holds
+//! the key, for TLS, which signs only messages of over 64 bytes. A statement is signed as its
+//! 32-byte digest, which covers its signer and body but not its signature.
+//!
+//! The argument assumes the [`Honest`] mixer, sound memory and hashes, fresh randomness at each
+//! start, and that nobody copies a running process: the two copies would share a boot id.
+//!
+//! # What the ledger is for
+//!
+//! None of the above rests on it. It keeps a *later* process from signing a second receipt for a
+//! batch, which is no fork but gets the relay suspended, and shows its neighbours two mixes to
+//! compare. If the disk was lost or restored, only the relay's rule against signing for a round
+//! that began before it started prevents that, and that rule needs the right time.
 //!
 //! # What survives a crash
 //!
@@ -157,7 +169,7 @@ impl<M: Mixer + ?Sized> Signer<M> {
 
         let (boot, taken, made) = (self.boot, input.commitment(), output.commitment());
         let body = Receipt { batch, hop, boot, mix_key, mailboxes, input: taken, output: made };
-        let (receipt, pending) = match self.ledger.page(&batch, disk).receipt {
+        let (receipt, pending) = match self.ledger.read(&batch, disk)?.receipt {
             Some(earlier) if earlier.body == (Receipt { boot: earlier.body.boot, ..body }) => {
                 (earlier, None)
             }

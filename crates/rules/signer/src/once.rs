@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_protocol::{BatchId, Round};
+use lanternwire_protocol::{BatchId, Round, codec};
 
 /// Far more than a relay takes while a batch can still be in time.
 const REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub struct Once {
-    signed: BTreeSet<(Round, BatchId)>,
+    /// Each id as it is signed. Ids that are out of range can differ in memory and not to a judge.
+    signed: BTreeSet<(Round, Vec<u8>)>,
     /// The newest round of which a batch has been forgotten.
     forgotten: Option<Round>,
 }
@@ -17,7 +18,8 @@ pub struct Once {
 impl Once {
     /// True at most once for each batch.
     pub fn admit(&mut self, batch: BatchId) -> bool {
-        let new = Some(batch.round) > self.forgotten && self.signed.insert((batch.round, batch));
+        let new = Some(batch.round) > self.forgotten
+            && self.signed.insert((batch.round, codec::bare(&batch)));
         if self.signed.len() > REMEMBERED {
             self.forgotten = self.signed.pop_first().map(|(round, _)| round);
         }

@@ -1,7 +1,8 @@
 //! Each way in which the rest of a relay might try to make the signer lie.
 
+use lanternwire_evidence::{BadClaim, judge};
 use lanternwire_machine::{DiskChange, Now, WatchedDisk};
-use lanternwire_protocol::{BatchId, Hop};
+use lanternwire_protocol::{BatchId, Hop, Proof, codec};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
@@ -73,4 +74,55 @@ fn a_layer_that_names_another_key_gets_no_pile() {
     let (signer, layer) = open(&mut MemoryDisk::new(), 1);
     let mix_key = lanternwire_crypto::MixSecret::from_bytes([9; 32]).public();
     assert!(signer.pile(Layer { mix_key, ..layer }).is_none());
+}
+
+#[test]
+fn a_volume_that_fails_to_open_once_is_not_taken_for_an_empty_one() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer) = open(disk, 1);
+    // A start reads the newest two volumes, so the first is left for `mix` to open.
+    for round in [0, 1000, 2000].map(Round) {
+        mix(&mut signer, Layer { batch: BatchId { round, ..layer.batch }, ..layer }, &[1], disk)
+            .unwrap();
+    }
+    let (mut restarted, _) = open(disk, 2);
+    let mut failure = Some(std::io::Error::other("no"));
+    let fails_once = |_: &str, _| failure.take().map_or(Ok(()), Err);
+    let other = mix(&mut restarted, layer, &[2], &mut WatchedDisk::new(disk, fails_once));
+    assert!(matches!(other, Err(Unsigned::Disk(_))));
+    assert!(matches!(mix(&mut restarted, layer, &[2], disk), Err(Unsigned::Already)));
+}
+
+#[test]
+fn two_ids_that_are_written_alike_are_one_batch() {
+    let (part, cascade) = (8, BatchId::MAX_CASCADES as u16);
+    let first = BatchId { part: 1, ..BatchId::default() };
+    for alias in [BatchId { part: 1 + part, ..first }, BatchId { part: 0, cascade, ..first }] {
+        assert_eq!(codec::bare(&alias), codec::bare(&first));
+        let disk = &mut MemoryDisk::new();
+        let (mut signer, layer) = open(disk, 1);
+        mix(&mut signer, Layer { batch: first, ..layer }, &[1], disk).unwrap();
+        let second = mix(&mut signer, Layer { batch: alias, ..layer }, &[2], disk);
+        assert!(matches!(second, Err(Unsigned::Already)));
+    }
+}
+
+#[test]
+fn a_restored_disk_leads_to_a_second_receipt_but_to_no_conviction() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer) = open(disk, 1);
+    let first = mix(&mut signer, layer, &[1], disk).unwrap();
+    let ledger = disk.list().unwrap().into_iter().filter(|file| file != "mix-keys");
+    ledger.for_each(|file| disk.remove(&file).unwrap());
+    let (mut restored, _) = open(disk, 2);
+    let second = mix(&mut restored, layer, &[2], disk).unwrap();
+
+    let receipts = Box::new([first.receipt.clone(), second.receipt.clone()]);
+    let blank = AnswerSet::blank(1, answer_len(&Params::default(), 1));
+    let returns = [(signer, first), (restored, second)].map(|(mut signer, mixed)| {
+        signer.seal(mixed.pending.unwrap(), &blank, Default::default(), disk).unwrap().returned.0
+    });
+    for proof in [Proof::ReceiptFork(receipts), Proof::ReturnFork(Box::new(returns))] {
+        assert_eq!(judge(layer.batch.network, &proof), Err(BadClaim::Unrelated));
+    }
 }
