@@ -7,7 +7,7 @@ use lanternwire_machine::Disk;
 use lanternwire_protocol::{NewsroomCard, Params};
 use lanternwire_store::MemoryDisk;
 
-use office::rig::{MAILBOX, Rig, files};
+use lanternwire_rig::newsroom::{MAILBOX, Rig, files};
 use office::{DAY, Office, PASSPHRASE, office, on_disk};
 
 #[test]

@@ -1,16 +1,12 @@
 //! A whole desk on its own machine, beside the replicas of a [`Rig`].
 #![allow(dead_code, reason = "each test file uses its own part")]
 
-#[path = "../../../../roles/inbox/tests/rig/mod.rs"]
-pub mod rig;
-
 use lanternwire_desk::*;
 use lanternwire_machine::{Disk, Duration, Io, Now};
 use lanternwire_protocol::Params;
+use lanternwire_rig::newsroom::{Rig, files};
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Place};
-
-use rig::{Rig, files};
 
 pub const PASSPHRASE: &str = "lantern wire harbour heron";
 pub const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1");

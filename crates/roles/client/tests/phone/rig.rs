@@ -1,32 +1,26 @@
 //! A network whose phones and desk are in the test's hands, and whose servers can be made to lie
 //! to the public.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Instant;
 
 use lanternwire_adversary::relay::{HostileRelay, Plan};
 use lanternwire_client::{Config, Event, MessageId, PhoneId, Phones, State};
 use lanternwire_directory::Authority;
-use lanternwire_founding::{AuthorityKeys, Coalition, NewsroomKeys, Spec};
-use lanternwire_inbox::{Inbox, Shown};
-use lanternwire_machine::{Duration, Input, Io, Machine, Rng};
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{
-    Address, Endpoint, Identity, MailboxId, Network, NodeId, Params, Roster, codec,
-};
+use lanternwire_protocol::{MailboxId, NodeId, Params, Roster};
 use lanternwire_relay::Relay;
+use lanternwire_rig::{
+    Desk, Lies, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
+};
 use lanternwire_witness::Witness;
 use lanternwire_world::{Handle, Node, Place, World};
-use rand::SeedableRng;
 
 pub const ME: PhoneId = PhoneId(0);
 const START_MS: u64 = 1_800_000_000_000;
-
-/// Answers a public request in a server's place, or lets it through.
-type Lie = Rc<RefCell<Box<dyn FnMut(NodeId, &Request) -> Option<Response>>>>;
 
 pub struct Rig {
     pub world: World,
@@ -37,9 +31,8 @@ pub struct Rig {
     pub authorities: Vec<Node>,
     pub replicas: Vec<Node>,
     pub desks: Vec<Handle<Desk>>,
-    /// Each tip that a desk has shown as new, across its restarts.
-    pub shown: Rc<RefCell<Vec<Shown>>>,
-    lie: Lie,
+    pub shown: Tips,
+    lies: Lies,
 }
 
 pub struct Phone {
@@ -48,10 +41,6 @@ pub struct Phone {
     /// Real time spent in the phone's code.
     pub busy: Duration,
 }
-
-pub struct Desk(pub Inbox, Rc<RefCell<Vec<Shown>>>);
-
-struct Server(Box<dyn Machine>, NodeId, Lie);
 
 /// Short rounds, and no loops but the phones', so that any packet harmed is a phone's.
 pub fn params() -> Params {
@@ -72,89 +61,42 @@ impl Rig {
     }
 
     pub fn of(spec: Spec, mut hostile: BTreeMap<usize, Plan>) -> Self {
-        let spec = Spec { start_ms: START_MS, ..spec };
-        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
-        let mut rig = Self {
-            world: World::new(1, START_MS),
-            params: coalition.network.params,
-            coalition: coalition.clone(),
-            relays: Vec::new(),
-            witnesses: Vec::new(),
-            authorities: Vec::new(),
-            replicas: Vec::new(),
-            desks: Vec::new(),
-            shown: Rc::default(),
-            lie: Rc::new(RefCell::new(Box::new(|_, _| None))),
-        };
-        for (n, identity) in coalition.relays.iter().enumerate() {
-            rig.add_relay(n, identity, hostile.remove(&n));
-        }
-        for (keys, seat) in coalition.authorities.iter().zip(&coalition.network.seats) {
-            rig.add_seat(keys, seat.body.witness_address.public());
-        }
-        coalition.newsrooms.iter().for_each(|keys| rig.add_newsroom(keys));
-        rig
-    }
-
-    fn add_server(
-        &mut self,
-        identity: &Identity,
-        public: Option<Address>,
-        open: impl Fn(Network, Identity, &mut Io) -> Box<dyn Machine> + 'static,
-    ) -> Node {
-        let (network, identity) = (self.coalition.network.clone(), identity.clone());
-        let (id, lie) = (identity.id(), self.lie.clone());
-        let open = move |io: &mut Io| {
-            let machine = open(network.clone(), identity.clone(), io);
-            Ok::<_, String>(Server(machine, id, lie.clone()))
-        };
-        self.world.add(Place { id: Some(id), public }, open).0
-    }
-
-    fn add_relay(&mut self, n: usize, identity: &Identity, plan: Option<Plan>) {
-        let peers = Address { host: format!("relay-{n}"), port: 1 };
-        let endpoint = Endpoint { peers, public_port: 2 };
-        self.add_server(identity, Some(endpoint.public()), move |network, identity, io| {
-            let config =
-                lanternwire_relay::Config { network, identity, endpoint: endpoint.clone() };
-            match plan.clone() {
-                Some(plan) => Box::new(HostileRelay::open(config, plan, io).unwrap()),
-                None => Box::new(Relay::open(config, io).unwrap()),
+        let (mut world, coalition) = found(Spec { start_ms: START_MS, ..spec }, 1);
+        let (network, lies, shown) = (&coalition.network, Lies::default(), Tips::default());
+        let relays: Vec<_> = coalition.relays.iter().map(|one| one.id()).collect();
+        for (n, id) in relays.iter().enumerate() {
+            if let Some(plan) = hostile.remove(&n) {
+                let open = move |config, io: &mut Io| HostileRelay::open(config, plan.clone(), io);
+                add_relay(&mut world, &coalition, n, lies.wrap(*id, open));
+            } else {
+                add_relay(&mut world, &coalition, n, lies.wrap(*id, Relay::open));
             }
-        });
-        self.relays.push(identity.id());
-    }
-
-    fn add_seat(&mut self, keys: &AuthorityKeys, public: Address) {
-        self.add_server(&keys.witness, Some(public), |network, identity, io| {
-            Box::new(Witness::open(lanternwire_witness::Config { network, identity }, io).unwrap())
-        });
-        self.witnesses.push(keys.witness.id());
-        let beacon = keys.beacon.clone();
-        let authority = self.add_server(&keys.authority, None, move |network, identity, io| {
-            let config =
-                lanternwire_directory::Config { network, identity, beacon: beacon.clone() };
-            Box::new(Authority::open(config, io).unwrap())
-        });
-        self.authorities.push(authority);
-    }
-
-    fn add_newsroom(&mut self, keys: &NewsroomKeys) {
-        for identity in &keys.replicas {
-            let replica = self.add_server(identity, None, |network, identity, io| {
-                Box::new(
-                    Mailbox::open(lanternwire_mailbox::Config { network, identity }, io).unwrap(),
-                )
-            });
-            self.replicas.push(replica);
         }
-        let (network, root) = (self.coalition.network.clone(), keys.root.clone());
-        let shown = self.shown.clone();
-        self.desks.push(self.world.add(Place::server(root.id()), move |io| {
-            let usual = lanternwire_inbox::Config::new(network.clone(), root.clone()).unwrap();
-            let config = lanternwire_inbox::Config { work_bits: 4, ..usual };
-            Inbox::open(config, io).map(|inbox| Desk(inbox, shown.clone()))
-        }));
+        let (mut witnesses, mut authorities) = (Vec::new(), Vec::new());
+        for (seat, keys) in coalition.authorities.iter().enumerate() {
+            witnesses.push(keys.witness.id());
+            add_witness(&mut world, &coalition, seat, lies.wrap(keys.witness.id(), Witness::open));
+            authorities.push(add_authority(&mut world, network, keys, Authority::open).0);
+        }
+        let (mut replicas, mut desks) = (Vec::new(), Vec::new());
+        for keys in &coalition.newsrooms {
+            let add = |one| add_replica(&mut world, network, one, Mailbox::open).0;
+            replicas.extend(keys.replicas.iter().map(add));
+            desks.push(add_desk(&mut world, network, &keys.root, 4, &shown));
+        }
+        let params = network.params;
+        Self {
+            world,
+            coalition,
+            params,
+            relays,
+            witnesses,
+            authorities,
+            replicas,
+            desks,
+            shown,
+            lies,
+        }
     }
 
     pub fn node(&self, id: NodeId) -> Node {
@@ -162,7 +104,7 @@ impl Rig {
     }
 
     pub fn lie(&mut self, lie: impl FnMut(NodeId, &Request) -> Option<Response> + 'static) {
-        *self.lie.borrow_mut() = Box::new(lie);
+        self.lies.tell(lie);
     }
 
     pub fn newsroom(&self) -> MailboxId {
@@ -206,11 +148,8 @@ impl Rig {
 
     #[track_caller]
     pub fn until(&mut self, rounds: u64, what: &str, done: impl Fn(&Self) -> bool) {
-        let end = self.world.elapsed() + self.params.rounds(rounds);
-        while !done(self) {
-            assert!(self.world.elapsed() < end, "not within {rounds} rounds: {what}");
-            self.world.run_for(self.params.round() / 20);
-        }
+        let step = |rig: &mut Self| rig.world.run_for(rig.params.round() / 20);
+        assert!(until(self, 20 * rounds, step, done), "not within {rounds} rounds: {what}");
     }
 
     pub fn send(&mut self, phone: Handle<Phone>, text: &str) -> MessageId {
@@ -275,47 +214,5 @@ impl Machine for Phone {
 
     fn status(&self) -> serde_json::Value {
         self.phones.status()
-    }
-}
-
-impl Machine for Desk {
-    fn handle(&mut self, input: Input, io: &mut Io) {
-        self.0.handle(input, io);
-    }
-
-    fn poll(&mut self, io: &mut Io) -> Duration {
-        let wait = self.0.poll(io);
-        self.0.show(io, |events| {
-            self.1.borrow_mut().extend(events.iter().filter_map(|event| match event {
-                lanternwire_inbox::Event::Tip(tip) if tip.fresh => Some(tip.clone()),
-                _ => None,
-            }));
-            true
-        });
-        wait
-    }
-
-    fn status(&self) -> serde_json::Value {
-        self.0.status()
-    }
-}
-
-impl Machine for Server {
-    fn handle(&mut self, input: Input, io: &mut Io) {
-        if let Input::Request { request, bytes, .. } = &input
-            && let Ok(asked) = codec::decode(bytes)
-            && let Some(lie) = self.2.borrow_mut()(self.1, &asked)
-        {
-            return io.finish(*request, codec::encode(&lie));
-        }
-        self.0.handle(input, io);
-    }
-
-    fn poll(&mut self, io: &mut Io) -> Duration {
-        self.0.poll(io)
-    }
-
-    fn status(&self) -> serde_json::Value {
-        self.0.status()
     }
 }

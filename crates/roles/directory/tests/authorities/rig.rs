@@ -4,21 +4,22 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::{Behaviour, HostileAuthority, Plan};
+use lanternwire_crypto::MixKey;
 use lanternwire_crypto::merkle::Commitment;
-use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_directory::talk::{Talk, Vote};
-use lanternwire_directory::{BadChange, Conduct, Config, Document, Lapse, Liaison};
+use lanternwire_directory::{BadChange, Conduct, Document, Lapse, Liaison};
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::*;
+use lanternwire_rig::{add_authority, found, until};
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node, Place, World};
-use rand::SeedableRng;
 
 pub const ROUND: Duration = Duration::from_millis(300);
 pub const EPOCH_ROUNDS: u32 = 15;
 pub const EPOCH: Duration = ROUND.saturating_mul(EPOCH_ROUNDS);
+const STEP: Duration = Duration::from_millis(20);
 
 pub struct Rig {
     pub world: World,
@@ -64,8 +65,8 @@ impl Rig {
     }
 
     pub fn new(seed: u64, spec: Spec, liars: &[(usize, Behaviour)]) -> Self {
-        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(seed)).unwrap();
-        Self::of(World::new(seed, 0), coalition, liars)
+        let (world, coalition) = found(spec, seed);
+        Self::of(world, coalition, liars)
     }
 
     /// Every authority and witness starts in `round`, on a copy of `disk`.
@@ -97,18 +98,15 @@ impl Rig {
 
     pub fn add_seat(&mut self, keys: AuthorityKeys, lie: Option<Behaviour>) {
         let network = self.coalition.network.clone();
-        let config =
-            Config { network: network.clone(), identity: keys.authority, beacon: keys.beacon };
         let plan = Plan {
             behaviour: lie.unwrap_or(Behaviour::Silent),
             rounds: Round(0)..Round(lie.map_or(0, |_| u64::MAX)),
             witness: keys.witness.clone(),
-            root: keys.root,
+            root: keys.root.clone(),
             colluders: BTreeSet::new(),
         };
-        let place = Place::server(config.identity.id());
-        let open = move |io: &mut Io| HostileAuthority::open(config.clone(), plan.clone(), io);
-        self.authorities.push(self.world.add(place, open));
+        let open = move |config, io: &mut Io| HostileAuthority::open(config, plan.clone(), io);
+        self.authorities.push(add_authority(&mut self.world, &network, &keys, open));
         let (id, relays) = (keys.witness.id(), self.relays.clone());
         self.witnesses.push(self.world.add(Place::server(id), move |io| {
             let liaison = Liaison::open(&network, id, io)?;
@@ -140,7 +138,7 @@ impl Rig {
     pub fn run(&mut self, time: Duration) {
         let end = self.world.elapsed() + time;
         while self.world.elapsed() < end {
-            self.world.run_for(Duration::from_millis(20).min(end - self.world.elapsed()));
+            self.world.run_for(STEP.min(end - self.world.elapsed()));
             let authorities = self.authorities.iter().filter_map(|one| self.world.get(*one));
             let witnesses = self.witnesses.iter().filter_map(|one| self.world.get(*one));
             let ledgers = authorities.map(|one| one.honest().ledger());
@@ -158,11 +156,9 @@ impl Rig {
     /// Runs until there is one more document, for at most this many epochs' time.
     pub fn next_within(&mut self, epochs: u32) -> Arc<Document> {
         self.run(Duration::from_millis(1));
-        let (last, end) = (self.latest().epoch(), self.world.elapsed() + EPOCH * epochs);
-        while self.latest().epoch() == last {
-            assert!(self.world.elapsed() < end, "stuck after epoch {last}: {:#?}", self.states());
-            self.run(Duration::from_millis(20));
-        }
+        let (last, steps) = (self.latest().epoch(), (EPOCH * epochs).div_duration_f64(STEP) as u64);
+        let moved = until(self, steps, |rig| rig.run(STEP), |rig| rig.latest().epoch() != last);
+        assert!(moved, "stuck after epoch {last}: {:#?}", self.states());
         self.latest()
     }
 

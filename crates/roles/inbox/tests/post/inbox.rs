@@ -3,9 +3,9 @@ use lanternwire_mailbox::talk::Talk;
 use lanternwire_message::{MAX_TEXT, Payload};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{NewsroomCard, Params, codec};
+use lanternwire_rig::newsroom::MAILBOX;
 use lanternwire_world::{Fate, Passing};
 
-use crate::rig::MAILBOX;
 use crate::{newsroom, newsroom_with};
 
 const DAY: Duration = Duration::from_secs(86_400);

@@ -8,9 +8,9 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, Evidence, HOPS, MailboxId, Params, Proof, Signed, codec, packet,
 };
+use lanternwire_rig::newsroom::{MAILBOX, Rig, files};
 use lanternwire_world::Fate;
 
-use crate::rig::{MAILBOX, Rig, files};
 use crate::{newsroom, newsroom_with};
 
 #[test]
@@ -272,7 +272,7 @@ fn only_its_peers_and_its_desk_can_list_a_mailbox() {
 fn keys_roll_without_the_desk_and_used_ones_are_erased() {
     let (mut rig, desk) = newsroom_with(Params { key_rounds: 30, ..Params::default() });
     let first = codec::bare(rig.keys().key(MAILBOX, 0).unwrap());
-    let holds = |rig: &mut crate::rig::Rig| {
+    let holds = |rig: &mut Rig| {
         let disk = rig.world.disk(rig.replicas[1]);
         let len = disk.size("dated-keys").unwrap().unwrap() as usize;
         disk.read("dated-keys", 0, len).unwrap().windows(first.len()).any(|one| one == first)

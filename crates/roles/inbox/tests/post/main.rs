@@ -2,8 +2,6 @@
 
 mod inbox;
 mod mailbox;
-#[path = "../rig/mod.rs"]
-mod rig;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -14,7 +12,7 @@ use lanternwire_message::MessageId;
 use lanternwire_protocol::Params;
 use lanternwire_world::{Handle, Place};
 
-use rig::Rig;
+use lanternwire_rig::newsroom::Rig;
 
 /// An inbox whose events go where no fault reaches, like a journalist's memory.
 struct Reader {

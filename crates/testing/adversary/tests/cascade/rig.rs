@@ -9,16 +9,15 @@ use lanternwire_adversary::relay::{Behaviour, HostileRelay, Plan, Score};
 use lanternwire_client::{Ending, Event, Phones};
 use lanternwire_directory::{Authority, Document};
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_inbox::Inbox;
-use lanternwire_machine::{Duration, Io, Rng};
+use lanternwire_machine::{Duration, Io};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{
-    Address, Endpoint, HOPS, Identity, Network, NodeId, Params, Roster, Round,
+use lanternwire_protocol::{HOPS, Identity, Network, NodeId, Params, Roster, Round};
+use lanternwire_rig::{
+    Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
 };
 use lanternwire_witness::Witness;
 use lanternwire_world::{Fate, Handle, Node, Passing, Place, World};
-use rand::SeedableRng;
 
 use crate::tap::Tap;
 
@@ -71,9 +70,8 @@ impl Rig {
     }
 
     pub fn with(seed: u64, params: Params, relays: usize, phones: u32) -> Self {
-        let spec = Spec::named(params, 4, relays, 1);
-        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(seed)).unwrap();
-        let (mut world, network) = (World::new(seed, 0), coalition.network.clone());
+        let (mut world, coalition) = found(Spec::named(params, 4, relays, 1), seed);
+        let network = coalition.network.clone();
         let tap = Rc::new(RefCell::new(Tap::default()));
         let watcher = tap.clone();
         world.watch(move |passing| watcher.borrow_mut().see(passing));
@@ -100,8 +98,7 @@ impl Rig {
             network,
             tap,
         };
-        rig.add_relays(&coalition);
-        rig.add_others(&coalition);
+        rig.add_servers(&coalition);
         rig.run_until(30, |rig| rig.document().directory().cascades.len() == relays / HOPS);
         rig.roster = rig.document().verify(&rig.network).unwrap();
         rig.run_until(30, |rig| rig.tally.confirmed > 0);
@@ -110,49 +107,21 @@ impl Rig {
         rig
     }
 
-    fn add_relays(&mut self, coalition: &Coalition) {
-        for (index, identity) in coalition.relays.iter().cloned().enumerate() {
-            let peers = Address { host: format!("relay-{index}"), port: 1 };
-            let (id, endpoint) = (identity.id(), Endpoint { peers, public_port: 2 });
-            let place = Place::public(id, endpoint.public());
-            let config =
-                lanternwire_relay::Config { network: self.network.clone(), identity, endpoint };
-            let open = move |io: &mut Io| HostileRelay::open(config.clone(), Plan::dormant(), io);
-            self.relays.insert(id, self.world.add(place, open));
-        }
-    }
-
-    fn add_others(&mut self, coalition: &Coalition) {
+    fn add_servers(&mut self, coalition: &Coalition) {
         let (world, network) = (&mut self.world, &self.network);
-        for (keys, seat) in coalition.authorities.iter().zip(&network.seats) {
-            let config = lanternwire_witness::Config {
-                network: network.clone(),
-                identity: keys.witness.clone(),
-            };
-            let place = Place::public(keys.witness.id(), seat.body.witness_address.public());
-            self.witnesses.push(world.add(place, move |io| Witness::open(config.clone(), io)));
-            let (network, keys) = (network.clone(), keys.clone());
-            let place = Place::server(keys.authority.id());
-            let open = move |io: &mut Io| {
-                let (network, identity, beacon) =
-                    (network.clone(), keys.authority.clone(), keys.beacon.clone());
-                Authority::open(lanternwire_directory::Config { network, identity, beacon }, io)
-            };
-            self.authorities.push(world.add(place, open).into());
+        for (n, identity) in coalition.relays.iter().enumerate() {
+            let open = |config, io: &mut Io| HostileRelay::open(config, Plan::dormant(), io);
+            self.relays.insert(identity.id(), add_relay(world, coalition, n, open));
+        }
+        for (seat, keys) in coalition.authorities.iter().enumerate() {
+            self.witnesses.push(add_witness(world, coalition, seat, Witness::open));
+            self.authorities.push(add_authority(world, network, keys, Authority::open).0);
         }
         let newsroom = &coalition.newsrooms[0];
-        for identity in newsroom.replicas.clone() {
-            let (place, network) = (Place::server(identity.id()), network.clone());
-            let open = move |io: &mut Io| {
-                let (network, identity) = (network.clone(), identity.clone());
-                Mailbox::open(lanternwire_mailbox::Config { network, identity }, io)
-            };
-            self.mailboxes.push(world.add(place, open).into());
+        for identity in &newsroom.replicas {
+            self.mailboxes.push(add_replica(world, network, identity, Mailbox::open).0);
         }
-        let (network, root) = (network.clone(), newsroom.root.clone());
-        world.add(Place::server(root.id()), move |io| {
-            Inbox::open(lanternwire_inbox::Config::new(network.clone(), root.clone()).unwrap(), io)
-        });
+        add_desk(world, network, &newsroom.root, 0, &Tips::default());
     }
 
     pub fn id(&self, hop: usize) -> NodeId {
@@ -230,13 +199,8 @@ impl Rig {
 
     #[track_caller]
     pub fn run_until(&mut self, most_rounds: u32, done: impl Fn(&Self) -> bool) {
-        for _ in 0..4 * most_rounds {
-            if done(self) {
-                return;
-            }
-            self.run_for(ROUND / 4);
-        }
-        assert!(done(self), "it didn't happen in {most_rounds} rounds: {:?}", self.tally);
+        let happened = until(self, (4 * most_rounds).into(), |rig| rig.run_for(ROUND / 4), done);
+        assert!(happened, "it didn't happen in {most_rounds} rounds: {:?}", self.tally);
     }
 
     /// Runs until the next document is agreed.

@@ -7,16 +7,15 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use lanternwire_directory::Authority;
-use lanternwire_founding::{Coalition, Spec};
-use lanternwire_inbox::Inbox;
-use lanternwire_machine::{Address, Duration, Input, Io, Machine, Rng};
+use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
+use lanternwire_machine::Io;
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Endpoint, HOPS, MailboxId, Params, Round, bulk};
+use lanternwire_protocol::{HOPS, MailboxId, Params, Round, bulk};
 use lanternwire_relay::Relay;
+use lanternwire_rig::{Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found};
 use lanternwire_witness::Witness;
 use lanternwire_world::{Fate, Handle, Node, Passing, Place, Via, World};
-use rand::SeedableRng;
 
 use super::broken::Server;
 use super::phone::{Flaw, Phone};
@@ -56,12 +55,16 @@ impl Net {
     pub fn start(setup: &Setup, seed: u64) -> Self {
         let mut spec = Spec::named(setup.params, setup.authorities, HOPS, setup.newsrooms);
         spec.newsrooms.iter_mut().for_each(|one| one.replicas.truncate(setup.replicas));
-        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(seed));
-        let coalition = coalition.expect("the setup makes a valid genesis");
-        let (mut world, relays) = (World::new(seed, 0), Rc::default());
+        let ((mut world, coalition), relays) =
+            (found(spec, seed), Rc::<RefCell<Shared>>::default());
         let witnesses = add_seats(&mut world, &coalition);
         let (replicas, desk) = add_newsrooms(&mut world, &coalition).swap_remove(0);
-        add_relays(&mut world, &coalition, &relays);
+        for n in 0..HOPS {
+            let shared = relays.clone();
+            let open =
+                move |config, io: &mut Io| Relay::with_mixer(config, Spy(shared.clone()), io);
+            add_relay(&mut world, &coalition, n, open);
+        }
         world.run_for(setup.params.rounds(12));
         let add_phone = |_| {
             let (network, flaw) = (coalition.network.clone(), setup.flaw);
@@ -114,77 +117,26 @@ impl Net {
 }
 
 fn add_seats(world: &mut World, coalition: &Coalition) -> Vec<Handle<Server>> {
-    let add =
-        |(keys, seat): (&lanternwire_founding::AuthorityKeys, &lanternwire_protocol::Seat)| {
-            let (network, own) = (coalition.network.clone(), keys.clone());
-            world.add(Place::server(seat.authority), move |io| {
-                let (identity, beacon) = (own.authority.clone(), own.beacon.clone());
-                let network = network.clone();
-                Authority::open(lanternwire_directory::Config { network, identity, beacon }, io)
-            });
-            let (network, identity) = (coalition.network.clone(), keys.witness.clone());
-            world.add(Place::public(seat.witness, seat.witness_address.public()), move |io| {
-                let config = lanternwire_witness::Config {
-                    network: network.clone(),
-                    identity: identity.clone(),
-                };
-                Witness::open(config, io).map(|honest| Server::new(honest, &network, &identity))
-            })
-        };
-    let seats = coalition.network.seats.iter().map(|seat| &seat.body);
-    coalition.authorities.iter().zip(seats).map(add).collect()
+    let add = |(seat, keys)| {
+        add_authority(world, &coalition.network, keys, Authority::open);
+        add_witness(world, coalition, seat, |config, io| {
+            let honest = Witness::open(config.clone(), io);
+            honest.map(|honest| Server::new(honest, &config.network, &config.identity))
+        })
+    };
+    coalition.authorities.iter().enumerate().map(add).collect()
 }
 
 fn add_newsrooms(world: &mut World, coalition: &Coalition) -> Vec<(Vec<Handle<Server>>, Node)> {
-    let add = |keys: &lanternwire_founding::NewsroomKeys| {
-        let replicas = keys.replicas.iter().cloned().map(|identity| {
-            let network = coalition.network.clone();
-            world.add(Place::server(identity.id()), move |io| {
-                let (own, network) = (identity.clone(), network.clone());
-                let config =
-                    lanternwire_mailbox::Config { network: network.clone(), identity: own };
+    let add = |keys: &NewsroomKeys| {
+        let replicas = keys.replicas.iter().map(|identity| {
+            add_replica(world, &coalition.network, identity, |config, io| {
+                let (network, identity) = (config.network.clone(), config.identity.clone());
                 Mailbox::open(config, io).map(|honest| Server::new(honest, &network, &identity))
             })
         });
         let replicas = replicas.collect();
-        let (network, root) = (coalition.network.clone(), keys.root.clone());
-        let desk = world.add(Place::server(root.id()), move |io| {
-            let config = lanternwire_inbox::Config::new(network.clone(), root.clone());
-            let config = config.expect("the genesis lists it");
-            Inbox::open(lanternwire_inbox::Config { work_bits: 0, ..config }, io).map(Desk)
-        });
-        (replicas, desk.into())
+        (replicas, add_desk(world, &coalition.network, &keys.root, 0, &Tips::default()).0)
     };
     coalition.newsrooms.iter().map(add).collect()
-}
-
-fn add_relays(world: &mut World, coalition: &Coalition, shared: &Rc<RefCell<Shared>>) {
-    for (index, identity) in coalition.relays.iter().enumerate() {
-        let peers = Address { host: format!("relay-{index}"), port: 1 };
-        let endpoint = Endpoint { peers, public_port: 2 };
-        let place = Place::public(identity.id(), endpoint.public());
-        let (network, identity) = (coalition.network.clone(), identity.clone());
-        let (config, shared) =
-            (lanternwire_relay::Config { network, identity, endpoint }, shared.clone());
-        world.add(place, move |io| Relay::with_mixer(config.clone(), Spy(shared.clone()), io));
-    }
-}
-
-/// A desk that shows each tip as it comes, and never replies.
-struct Desk(Inbox);
-
-impl Machine for Desk {
-    fn handle(&mut self, input: Input, io: &mut Io) {
-        self.0.handle(input, io);
-    }
-
-    fn poll(&mut self, io: &mut Io) -> Duration {
-        let wait = self.0.poll(io);
-        self.0.show(io, |_| true);
-        wait
-    }
-
-    fn status(&self) -> serde_json::Value {
-        self.0.status()
-    }
 }

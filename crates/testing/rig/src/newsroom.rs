@@ -1,6 +1,5 @@
 //! One newsroom in a simulated world: three real replicas and a desk, with stand-ins for the
 //! witness and the relays, so that a test decides each slice and who is offered it.
-#![allow(dead_code, reason = "each test file uses its own part")]
 
 use std::convert::Infallible;
 
@@ -9,7 +8,7 @@ use lanternwire_crypto::{MixKey, Rng, Secret};
 use lanternwire_follower::Follower;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
 use lanternwire_machine::{Bytes, Duration, Input, Io, Machine};
-use lanternwire_mailbox::{self as mailbox, Mailbox};
+use lanternwire_mailbox::Mailbox;
 use lanternwire_message::{Answer, Conversation, Letter, Payload, Polled, SealedTip};
 use lanternwire_protocol::packet::{self, Route, Sent};
 use lanternwire_protocol::wire::Message;
@@ -17,6 +16,8 @@ use lanternwire_protocol::*;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node, Place, World};
 use rand::{Rng as _, SeedableRng};
+
+use crate::add_replica;
 
 pub const MAILBOX: MailboxId = MailboxId(1);
 
@@ -93,13 +94,6 @@ fn certify(coalition: &Coalition, directory: Directory) -> Roster {
     Certified { directory, signatures }.verify(&coalition.network).unwrap()
 }
 
-fn add_replica(world: &mut World, network: &Network, identity: &Identity) -> Handle<Mailbox> {
-    let (network, identity) = (network.clone(), identity.clone());
-    world.add(Place::server(identity.id()), move |io| {
-        Mailbox::open(mailbox::Config { network: network.clone(), identity: identity.clone() }, io)
-    })
-}
-
 impl Rig {
     pub fn new(params: Params) -> Self {
         let mut rng = Rng::seed_from_u64(1);
@@ -122,7 +116,8 @@ impl Rig {
                     Ok::<_, Infallible>(StandIn { follower, heard: Vec::new() })
                 })
             });
-        let replica = |identity| add_replica(&mut world, &coalition.network, identity);
+        let replica =
+            |identity| add_replica(&mut world, &coalition.network, identity, Mailbox::open);
         let replicas = coalition.newsrooms[0].replicas.iter().map(replica).collect();
         let relays = [exit, relays[0], relays[1]];
         Self {
@@ -149,7 +144,8 @@ impl Rig {
         for node in [self.witness, self.exit] {
             self.world.with(node, |one, io| one.follower.adopt(self.roster.clone(), io));
         }
-        self.replicas[place] = add_replica(&mut self.world, &self.coalition.network, &identity);
+        self.replicas[place] =
+            add_replica(&mut self.world, &self.coalition.network, &identity, Mailbox::open);
         self.coalition.newsrooms[0].replicas[place] = identity;
     }
 

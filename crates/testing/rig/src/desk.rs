@@ -1,0 +1,51 @@
+//! The least that a newsroom needs for tips to arrive.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use lanternwire_inbox::{Config, Event, Inbox, Shown};
+use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_protocol::{Identity, Network};
+use lanternwire_world::{Handle, Place, World};
+
+/// Each tip that a desk has shown as new, across its restarts.
+pub type Tips = Rc<RefCell<Vec<Shown>>>;
+
+/// An inbox that shows each tip as it comes.
+pub struct Desk(pub Inbox, Tips);
+
+pub fn add_desk(
+    world: &mut World,
+    network: &Network,
+    root: &Identity,
+    work_bits: u8,
+    shown: &Tips,
+) -> Handle<Desk> {
+    let (network, root, shown) = (network.clone(), root.clone(), shown.clone());
+    world.add(Place::server(root.id()), move |io| {
+        let usual = Config::new(network.clone(), root.clone()).expect("the genesis lists it");
+        Inbox::open(Config { work_bits, ..usual }, io).map(|inbox| Desk(inbox, shown.clone()))
+    })
+}
+
+impl Machine for Desk {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        self.0.handle(input, io);
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let wait = self.0.poll(io);
+        self.0.show(io, |events| {
+            self.1.borrow_mut().extend(events.iter().filter_map(|event| match event {
+                Event::Tip(tip) if tip.fresh => Some(tip.clone()),
+                _ => None,
+            }));
+            true
+        });
+        wait
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.0.status()
+    }
+}
