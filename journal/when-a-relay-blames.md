@@ -14,7 +14,7 @@ more for each hop further from the stall. Writing adversaries against that rule 
 | A witness asks for a batch that never existed | The obvious answer, a refusal, would let one hostile witness cut any link | A question earns no signature, except about a round from before a restart |
 | A neighbour floods forged signatures | Checking them makes the relay late for its honest side | Each server has a share of each round, and 16 bad messages use it up |
 
-These were found by reading the code as an attacker would, and each has a test in `crates/adversary/tests/cascade`.
+These were found by reading the code as an attacker would, and each has a test in `crates/roles/relay/tests/cascade`.
 The first one's figures come from taking its fix out again.
 
 A timer also starts at the call after the one that queued the message. A call's clock is read before its work, so
