@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternwire_machine::{Io, Now, Steady};
+use lanternwire_machine::{Allowance, Io, Now, Steady};
 use lanternwire_protocol::{Epoch, Network, NodeId, Params};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
@@ -21,7 +21,7 @@ const DOCUMENTS_A_REQUEST: u64 = 8;
 
 /// What each peer may spend in a tick, so that a liar can't keep us from the others. A message
 /// costs 1, and 1 more for each `COST_BYTES`. Past the allowance, messages are dropped unread.
-const ALLOWANCE: usize = 256;
+const ALLOWANCE: u64 = 256;
 const COST_BYTES: usize = 64 << 10;
 
 pub(crate) struct Clerk {
@@ -31,7 +31,7 @@ pub(crate) struct Clerk {
     pub archive: Archive,
     pub boot: u64,
     contacts: BTreeMap<NodeId, Contact>,
-    spent: BTreeMap<NodeId, usize>,
+    pub allowance: Allowance<NodeId>,
     /// The pool's items before this number have been sent to everyone once.
     pushed: u64,
     next_push: Steady,
@@ -80,7 +80,7 @@ impl Clerk {
             archive: Archive::default(),
             boot: io.rng.random_range(1..=u64::MAX),
             contacts: BTreeMap::new(),
-            spent: BTreeMap::new(),
+            allowance: Allowance::new(ALLOWANCE),
             pushed: 0,
             next_push: io.now.steady,
             asked: None,
@@ -94,17 +94,7 @@ impl Clerk {
 
     /// Charges a message to its sender. Returns whether it is to be read.
     pub fn hears(&mut self, from: NodeId, message: &[u8]) -> bool {
-        let allowed = self.spent.get(&from).is_none_or(|spent| *spent < ALLOWANCE);
-        self.charge(from, 1 + message.len() / COST_BYTES);
-        allowed
-    }
-
-    pub fn charge(&mut self, peer: NodeId, cost: usize) {
-        *self.spent.entry(peer).or_default() += cost;
-    }
-
-    pub fn renew_allowances(&mut self) {
-        self.spent.clear();
+        self.allowance.take(from, 1 + (message.len() / COST_BYTES) as u64)
     }
 
     /// The peer, if it has been heard lately.
@@ -217,7 +207,7 @@ impl Clerk {
             return false;
         }
         self.source = Some(from);
-        self.spent.remove(&from);
+        self.allowance.forgive(&from);
         self.archive.push(document);
         self.pool.review(&self.ledger);
         let seats = &self.ledger.roster().seats;

@@ -77,7 +77,7 @@ impl Liaison {
         self.clerk.catch_up(io);
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
-            self.clerk.renew_allowances();
+            self.clerk.allowance.renew();
             let own = self.own_authority();
             for to in self.clerk.ledger.authorities() {
                 if Some(to) == own || self.ticks.is_multiple_of(2) {

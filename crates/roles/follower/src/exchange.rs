@@ -12,7 +12,7 @@ use crate::{Follower, Heard};
 
 /// Directories and key rings that one peer may send or ask for between two pings. The rest are
 /// dropped, and an honest peer asks again.
-const ALLOWANCE: u8 = 8;
+pub const ALLOWANCE: u64 = 8;
 /// The longest gap between pings while a server has no time or no cascades.
 const EAGER: Duration = Duration::from_millis(500);
 
@@ -23,12 +23,14 @@ impl Follower {
             Message::Pong(pong) => self.take_pong(from, pong, io),
             Message::Directory(certified) => self.take_directory(from, *certified, io),
             Message::WantDirectory(epoch) => {
-                if let Some(roster) = self.roster(epoch).cloned().filter(|_| self.allow(from)) {
+                if let Some(roster) =
+                    self.roster(epoch).cloned().filter(|_| self.allowance.take(from, 1))
+                {
                     send_directory(&roster, [from], io);
                 }
             }
             Message::Keys(bundle) => {
-                if self.newest().place_of(from).is_none() && self.allow(from) {
+                if self.newest().place_of(from).is_none() && self.allowance.take(from, 1) {
                     self.keys.merge(bundle, self.shelf.newest(), self.clock.round(io.now));
                     if let Some(heard) = self.heard.get_mut(&from) {
                         heard.fetched = Some(heard.pong.keys);
@@ -36,7 +38,7 @@ impl Follower {
                 }
             }
             Message::WantKeys => {
-                if self.allow(from) {
+                if self.allowance.take(from, 1) {
                     io.send(from, self.keys.message());
                 }
             }
@@ -58,16 +60,10 @@ impl Follower {
         }
     }
 
-    fn allow(&mut self, peer: NodeId) -> bool {
-        let spent = self.spent.entry(peer).or_default();
-        *spent = spent.saturating_add(1);
-        *spent <= ALLOWANCE
-    }
-
     fn take_directory(&mut self, from: NodeId, certified: Certified, io: &mut Io) {
         let epoch = certified.directory.epoch;
         if self.shelf.lacks(epoch)
-            && self.allow(from)
+            && self.allowance.take(from, 1)
             && certified.verify(&self.network).is_ok_and(|roster| self.adopt(roster, io))
         {
             self.ask_for_older(from, io);
@@ -101,7 +97,7 @@ impl Follower {
         let starting = !self.clock.is_locked() || self.newest().cascades.is_empty();
         let gap = if starting { params.round().min(EAGER) } else { params.round() };
         self.next_ping = now.steady + gap;
-        self.spent.clear();
+        self.allowance.renew();
         if std::mem::replace(&mut self.period, params.key_period(round)) != self.period {
             self.merge_published(now);
         }

@@ -14,7 +14,7 @@ mod wall;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Action, Bytes, Duration, Io, NodeId, Now, Peer, Steady};
+use lanternwire_machine::{Action, Allowance, Bytes, Duration, Io, NodeId, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
     BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Signed, Standing,
@@ -53,7 +53,7 @@ pub struct Follower {
     heard: BTreeMap<NodeId, Heard>,
     bulletins: bulletins::Selection,
     /// Costly messages taken from each peer since the last ping.
-    spent: BTreeMap<NodeId, u8>,
+    allowance: Allowance<NodeId>,
     next_ping: Steady,
     next_key_fetch: Steady,
     /// When a witness first spoke of an epoch that is still not held.
@@ -90,7 +90,7 @@ impl Follower {
             others: Vec::new(),
             heard: BTreeMap::new(),
             bulletins: Default::default(),
-            spent: BTreeMap::new(),
+            allowance: Allowance::new(exchange::ALLOWANCE),
             next_ping: io.now.steady,
             next_key_fetch: io.now.steady,
             behind_since: None,

@@ -223,7 +223,7 @@ impl Machine for Authority {
         self.now = io.now;
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
-            self.clerk.renew_allowances();
+            self.clerk.allowance.renew();
             self.asked.clear();
             self.greet_all();
         }

@@ -9,7 +9,7 @@ use crate::Item;
 use crate::talk::{Hello, Talk};
 
 /// What a report, a basis or a request for one takes from its sender's allowance.
-const HEAVY: usize = 16;
+const HEAVY: u64 = 16;
 
 impl Authority {
     pub(super) fn receive(&mut self, from: NodeId, bytes: &[u8], io: &mut Io) {
@@ -67,7 +67,7 @@ impl Authority {
 
     fn take_from_authority(&mut self, from: NodeId, seat: u8, talk: Talk, io: &mut Io) {
         if !matches!(talk, Talk::Ballot(_)) {
-            self.clerk.charge(from, HEAVY);
+            self.clerk.allowance.charge(from, HEAVY);
         }
         let ledger = &self.clerk.ledger;
         match talk {
