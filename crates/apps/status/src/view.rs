@@ -105,7 +105,7 @@ impl View {
             (Some((Cause::Drain, hop)), []) => {
                 state("warn", &format!("Closed: hop {hop} is stopping"), &[hop])
             }
-            (Some((Cause::Notice | Cause::Refusal, hop)), []) => {
+            (Some((Cause::Notice | Cause::Refusal | Cause::Lapse, hop)), []) => {
                 state("warn", &format!("Closed: a link of hop {hop} failed"), &[])
             }
             (None, []) if is_new => state("good", "Opening", &[]),

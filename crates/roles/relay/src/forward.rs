@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::{BadTrail, Chain, List, accused};
-use lanternwire_machine::{Bytes, Duration, NodeId};
+use lanternwire_machine::{Bytes, Duration};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -25,7 +25,6 @@ pub struct Arrival {
     /// The earlier hops' receipts. Empty at the entry.
     pub chain: Chain,
     pub input: Input,
-    pub escort: Option<NodeId>,
     /// The packets as they came. The output is a little shorter, and takes their memory.
     pub spent: Bytes,
 }
@@ -56,7 +55,8 @@ impl Placement {
             (None, Some(refusal)) => return cx.show(from, Evidence::Refusal(refusal.clone())),
             (None, None) => {}
         }
-        let neighbour = self.place.previous() == Some(from.hand());
+        let neighbour =
+            self.place.previous() == Some(from.hand()) && self.escort_of(round).is_none();
         let (roster, len) = (&self.place.roster, packet_len(&self.place.roster.params, link));
         let mut input = self.early.finish(id, &batch).or_else(|| {
             let mut pile = cx.node.signer.pile(self.place.layer(id))?;
@@ -77,6 +77,7 @@ impl Placement {
         let chain = match checked {
             Ok(chain) => chain,
             // A refusal cuts the link to the previous hop, so only that hop can earn one with junk.
+            // An escort wouldn't have seen the junk, and would take the refusal for a false one.
             Err(bad) if !neighbour => return self.report(Err(bad), cx),
             Err(BadTrail::TooLarge(_)) => return self.refuse(id, Reason::TooLarge, cx),
             Err(_) => return self.refuse(id, Reason::Invalid, cx),
@@ -93,11 +94,10 @@ impl Placement {
         let (None, Some(input)) = (reason, input.take()) else {
             return self.refuse(id, reason.unwrap_or(Reason::NoMixKey), cx);
         };
-        let escort = from.through.map(|through| through.server).filter(|id| cx.is_witness(*id));
         drop((batch.receipts, batch.lists));
         // An exit's slices each need memory of their own.
         let spent = self.place.next().and(Some(batch.packets)).unwrap_or_default();
-        if let Err(reason) = self.pass_on(Arrival { chain, input, escort, spent }, cx) {
+        if let Err(reason) = self.pass_on(Arrival { chain, input, spent }, cx) {
             self.refuse(id, reason, cx);
         }
     }
@@ -122,7 +122,7 @@ impl Placement {
             (cx.node.began_before_start(round), Reason::Restarted),
             (!self.is_in_time(round, cx), Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
-            (self.rounds_in_flight() > most, Reason::Busy),
+            (self.rounds_in_flight() > most && self.escort_of(round).is_none(), Reason::Busy),
             (defied, Reason::Invalid),
         ];
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
@@ -149,8 +149,9 @@ impl Placement {
     /// Mixes a batch, makes its receipt durable, and sends both on.
     /// Gives the tree of its input.
     pub fn pass_on(&mut self, arrival: Arrival, cx: &mut Cx) -> Result<Tree, Reason> {
-        let Arrival { mut chain, input, escort, spent } = arrival;
+        let Arrival { mut chain, input, spent } = arrival;
         let (place, batch, hop) = (&self.place, *chain.batch(), self.place.hop);
+        let escort = self.escort_of(batch.round);
         let (node, mut loops) = (&mut *cx.node, Loops::default());
         let add = |rng: &mut _| {
             let added;

@@ -13,6 +13,7 @@ mod bridge;
 mod door;
 mod early;
 mod entry;
+mod escort;
 mod exit;
 mod expected;
 mod files;
@@ -38,11 +39,12 @@ use lanternwire_evidence::{accused, batch_of};
 use lanternwire_machine::{Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
-    BatchId, Endpoint, Epoch, Evidence, Forwarded, Identity, Network, Params, Round, Schedule,
+    BatchId, Endpoint, Epoch, Evidence, Forwarded, Hop, Identity, Network, Params, Round, Schedule,
     bulk, codec,
 };
 
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
+pub use pace::least_room;
 pub use status::{CascadeState, CascadeStatus, Status, Totals};
 
 use crate::bridge::{Through, Way};
@@ -82,8 +84,8 @@ pub struct Relay<M = Honest> {
     placements: BTreeMap<Epoch, Placement>,
     queries: Queries,
     /// How much of its share of this round each server has used. What it only forwards is counted
-    /// apart, since it doesn't read that.
-    allowance: Allowance<(NodeId, bool)>,
+    /// apart for each source, so that none can use up another's.
+    allowance: Allowance<(NodeId, Option<(Hop, bool)>)>,
     /// The epoch for which a descriptor is on offer, and whether a repair could then still come.
     offered: Option<(Epoch, bool)>,
     /// The round of the last chores. `None` until the clock has settled.
@@ -160,7 +162,7 @@ impl<M: Mixer + 'static> Relay<M> {
     /// Gives each server a share of this relay's time in each round. Otherwise a hostile one could
     /// keep it checking signatures until an honest neighbour blamed it for being late.
     fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
-        let sender = (from, bulk::is_forwarded(&bytes));
+        let sender = (from, bulk::source(&bytes));
         if !self.allowance.has_room(&sender) {
             self.node.totals.ignored_messages += 1;
             return;
@@ -188,7 +190,12 @@ impl<M: Mixer + 'static> Relay<M> {
             return cx.node.follower.ask(server, batch.epoch, cx.io);
         };
         let place = &placement.place;
-        if !place.carries(&batch) || from.index().abs_diff(to.index()) != 1 || from == place.hop {
+        let is_signal = bulk::source(&whole).is_some_and(|(_, is_signal)| is_signal);
+        let fits = match is_signal {
+            true => Some(server) == placement.escort_of(place.roster.starts) && to == place.hop,
+            false => from.index().abs_diff(to.index()) == 1,
+        };
+        if !place.carries(&batch) || !fits || from == place.hop {
             cx.node.totals.bad_messages += 1;
         } else if to != place.hop {
             if server == place.relay(from) {
@@ -353,7 +360,8 @@ impl<M: Mixer + 'static> Relay<M> {
     }
 }
 
-fn share(params: &Params) -> u64 {
+/// The messages that a relay reads from one server in a round.
+pub fn share(params: &Params) -> u64 {
     params.round_ms.max(LEAST_MESSAGES)
 }
 

@@ -149,9 +149,14 @@ impl Experience {
     /// The packets that a round may take.
     pub fn room(&self, params: &Params) -> usize {
         let most = params.max_packets(0);
-        let least = (most / FLOOR).max(most.min(64));
-        self.room.unwrap_or(most / GUESS).clamp(least, most)
+        self.room.unwrap_or(most / GUESS).clamp(least_room(params), most)
     }
+}
+
+/// An entry lets this many packets into a round, however slow its links seem.
+pub fn least_room(params: &Params) -> usize {
+    let most = params.max_packets(0);
+    (most / FLOOR).max(most.min(64))
 }
 
 #[cfg(test)]

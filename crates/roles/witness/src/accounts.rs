@@ -19,6 +19,7 @@ pub enum Spending {
     Proofs,
     Slices,
     Statements,
+    Votes,
 }
 
 pub struct Accounts {

@@ -100,7 +100,7 @@ impl Witness {
         let (wait, signs) =
             self.loops.poll(&self.station.follower, &self.charges.closures, most, io);
         for sign in signs {
-            self.cases.read_sign(sign, &self.station, &mut self.events, io);
+            self.read_sign(sign, io);
         }
         wait
     }

@@ -105,7 +105,7 @@ impl Freight {
     }
 }
 
-fn largest(params: &Params) -> usize {
+pub fn largest(params: &Params) -> usize {
     params.max_packets(0) * packet_len(params, 0)
 }
 

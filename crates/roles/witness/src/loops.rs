@@ -11,8 +11,8 @@ use lanternwire_machine::{Bytes, CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Decline, Request, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Digest, GROUPS, HOPS, Hop, MailboxId, Receipt, Return, Roster, Round,
-    Says, Schedule, Signed, codec,
+    Acceptance, BatchId, Digest, GROUPS, HOPS, Hop, MailboxId, Placard, Receipt, Return, Roster,
+    Round, Says, Schedule, Signed, codec,
 };
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
@@ -79,12 +79,28 @@ struct Loop {
 
 /// What a loop shows.
 pub enum Sign {
+    /// This many doors were asked to take a loop, and a loop with this digest was given to one.
+    Greeted(BatchId, u16),
+    Sent(BatchId, Digest),
+    /// What a door showed, unchecked.
+    Placard(Box<Signed<Placard>>),
     /// All five relays sealed its answer, so its batch went the whole way and back. With the
     /// loop's digest, and the loop itself if its slice failed.
     Returned(Box<(Signed<Receipt>, Signed<Return>)>, Digest, Option<Box<Sent>>),
     Damaged(Box<Sent>, Bytes),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
+}
+
+impl Sign {
+    pub fn batch(&self) -> &BatchId {
+        match self {
+            Self::Greeted(batch, _) | Self::Sent(batch, _) => batch,
+            Self::Placard(one) => &one.body.batch,
+            Self::Returned(pair, ..) => &pair.0.body.batch,
+            Self::Damaged(sent, _) | Self::Missing(sent, _) => &sent.batch,
+        }
+    }
 }
 
 impl Loops {
@@ -110,7 +126,7 @@ impl Loops {
             self.shunned.retain(|_, until| *until > round);
             signs = self.review(io);
         }
-        self.send(follower, io);
+        self.send(follower, &mut signs, io);
         for _ in 0..CASCADES_A_POLL {
             let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
             let count = match closures.closing(roster.epoch, cascade) {
@@ -119,6 +135,7 @@ impl Loops {
                 Some(_) => roster.params.witness_loops.min(1),
             };
             self.greet(roster, roster.batch(cascade, round), count.min(most), io);
+            signs.push(Sign::Greeted(roster.batch(cascade, round), count.min(most)));
         }
         (self.plan.last().map_or(Duration::MAX, |(due, _)| due.saturating_sub(time)), signs)
     }
@@ -146,7 +163,7 @@ impl Loops {
     }
 
     /// Builds the loops that doors are waiting for.
-    fn send(&mut self, follower: &Follower, io: &mut Io) {
+    fn send(&mut self, follower: &Follower, signs: &mut Vec<Sign>, io: &mut Io) {
         let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
         for (call, batch, door, due) in std::mem::take(&mut self.welcomed) {
             let route = follower.roster_of(&batch).and_then(|roster| {
@@ -175,6 +192,7 @@ impl Loops {
                 codec::encode(&submit),
             );
             let roster = roster.clone();
+            signs.push(Sign::Sent(sent.batch, sent.digest(0)));
             self.flying.insert(
                 call,
                 Loop { sent, roster, acceptance: None, door, visits: 0, due, overdue: false },
@@ -225,8 +243,13 @@ impl Loops {
 
     pub fn reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Sign> {
         if self.greeting.contains_key(&call) {
-            self.hear_door(call, codec::decode(bytes).ok(), io);
-            return None;
+            let response = codec::decode(bytes).ok();
+            self.hear_door(call, response.as_ref(), io);
+            return if let Response::Placard(one) = response? {
+                Some(Sign::Placard(one))
+            } else {
+                None
+            };
         }
         let call = CallId(call.0 >> VISIT_BITS << VISIT_BITS);
         let one = self.flying.get_mut(&call)?;
@@ -238,6 +261,7 @@ impl Loops {
             }
             Ok(Response::Answered(answered)) if one.is_answered_by(&answered) => Some(answered),
             Ok(Response::Verdict(_)) => None,
+            Ok(Response::Placard(one)) => return Some(Sign::Placard(one)),
             // Anything else is only the door's word, and the next door will be asked.
             _ => return None,
         };
@@ -275,7 +299,7 @@ impl Loops {
         self.doors = [BTreeMap::new(), std::mem::take(&mut self.doors[0])];
     }
 
-    fn hear_door(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+    fn hear_door(&mut self, call: CallId, response: Option<&Response>, io: &mut Io) {
         if matches!(response, Some(Response::Bulletins(_))) {
             return;
         }

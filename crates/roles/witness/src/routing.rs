@@ -11,10 +11,11 @@ use crate::accounts::Spending;
 use crate::cases::{Grounds, Heard};
 use crate::event::Event;
 use crate::examiner::Job;
+use crate::loops::Sign;
 
 impl Witness {
     pub(crate) fn take_message(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
-        let Self { station, accounts, cases, charges, freight, events, .. } = self;
+        let Self { station, accounts, cases, charges, escorts, freight, events, .. } = self;
         // No strike for one that doesn't decode: it may come from a newer version.
         let Some(Ok(message)) = accounts.is_read(from).then(|| bulk::decode(&bytes)) else {
             return;
@@ -66,6 +67,15 @@ impl Witness {
             Message::Carried(batch, hop, owed) => {
                 cases.note_carrier(from, &batch, (hop, owed), station);
             }
+            Message::Forwarded(forwarded) => {
+                events.extend(escorts.carry(from, (*forwarded, bytes), station, io));
+            }
+            Message::Summons(shown) if accounts.allow(from, Spending::Votes, station) => {
+                escorts.take_votes(&shown, station, io);
+            }
+            Message::Evidence(evidence) if escorts.hear(&evidence, io).is_err() => {
+                accounts.strike(from)
+            }
             Message::Evidence(evidence) => {
                 let is_weighty = match cases.hear(&evidence) {
                     Heard::Forged => return accounts.strike(from),
@@ -80,7 +90,7 @@ impl Witness {
             }
             Message::Unaccounted(report) => events.extend(cases.hear_unaccounted(from, report)),
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
-                charges.closures.hear_drain(&drain, station, io.now);
+                charges.closures.hear_drain(from, &drain, station, io.now);
                 station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain));
             }
             // Its statements count at once. Its lists are checked when their turn comes.
@@ -94,6 +104,11 @@ impl Witness {
             }
             _ => {}
         }
+    }
+
+    pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {
+        self.escorts.read_sign(&sign, &self.station);
+        self.cases.read_sign(sign, &self.station, &mut self.events, io);
     }
 
     /// Serves a request whose turn has come. `None` if the response will come later.

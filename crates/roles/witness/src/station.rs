@@ -1,7 +1,7 @@
 //! The witness's place in the network: its clock, its directories, its authority, and who is
 //! running.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_directory::Liaison;
 use lanternwire_follower::Follower;
@@ -45,10 +45,12 @@ pub struct Station {
     /// The round in which each server sent the last ping that has been read. Short messages keep
     /// their order, so every statement that it sent before then has been read too.
     pinged: BTreeMap<NodeId, Round>,
-    /// Those whose pings were read over half a round late in this round.
-    late: BTreeSet<NodeId>,
-    /// Whether most of the running cascades' relays were among them in the last.
+    /// How late each ping was read in this round.
+    late: BTreeMap<NodeId, Duration>,
+    /// Whether most of the running cascades' relays' were over half a round late in the last, and
+    /// over an eighth.
     pub hears_late: bool,
+    pub hears_slowly: bool,
     answered: Answers,
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
@@ -85,8 +87,9 @@ impl Station {
             settled: false,
             reached_quorum: false,
             pinged: BTreeMap::new(),
-            late: BTreeSet::new(),
+            late: BTreeMap::new(),
             hears_late: false,
+            hears_slowly: false,
             answered: BTreeMap::new(),
             hears_relays: false,
             announced: follower.newest().epoch,
@@ -115,8 +118,11 @@ impl Station {
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
         let late = std::mem::take(&mut self.late);
-        self.hears_late =
-            2 * placed.iter().filter(|relay| late.contains(&relay.id)).count() > placed.len();
+        let round = self.follower.network().params.round();
+        [self.hears_late, self.hears_slowly] = [round / 2, round / 8].map(|most| {
+            2 * placed.iter().filter(|relay| late.get(&relay.id) > Some(&most)).count()
+                > placed.len()
+        });
     }
 
     /// `closed` lists the running cascades that carry nothing. It goes in the bulletin with the rest.
@@ -158,8 +164,8 @@ impl Station {
         };
         let sent = time.map_or(read, told).min(read);
         self.pinged.insert(from, Round(sent.as_millis() as u64 / network.params.round_ms));
-        let late = read - sent > network.params.round() / 2;
-        self.late.extend(late.then_some(from));
+        let late = self.late.entry(from).or_default();
+        *late = (read - sent).max(*late);
     }
 
     pub fn note_answer(&mut self, relay: NodeId, trail: &Trail) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Params, Receipt, Signed};
+use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Hop, Params, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
 const DIRECTORY: u8 = 3;
@@ -63,6 +63,12 @@ impl Urgency {
 
 pub fn is_forwarded(bytes: &[u8]) -> bool {
     matches!(bytes, [VERSION, FORWARDED, ..])
+}
+
+/// The hop that a forwarded message claims to come from, and whether it is a private one.
+pub fn source(bytes: &[u8]) -> Option<(Hop, bool)> {
+    let from = bytes.get(WRAPPING - 6).filter(|_| is_forwarded(bytes))?;
+    Some((Hop::new((*from).into())?, matches!(unwrapped(bytes), [VERSION, PRIVATE, ..])))
 }
 
 fn unwrapped(bytes: &[u8]) -> &[u8] {
@@ -179,6 +185,8 @@ mod tests {
             Message::Forwarded(Box::new(Forwarded { batch: BatchId::default(), from, to, message }))
         };
         assert_eq!(unwrapped(&codec::encode(&forwarded("abc".into()))), b"abc");
+        let private = codec::encode(&Message::Private("abc".into()));
+        assert_eq!(source(&codec::encode(&forwarded(private))), Some((from, true)));
         for make in [&batch as &dyn Fn(Bytes) -> Message, &answers, &forwarded, &Message::Private] {
             let (whole, bytes) =
                 (make("abcde".into()), encode(&make(Bytes::new()), &["ab", "cde"]));

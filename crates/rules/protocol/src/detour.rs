@@ -32,8 +32,8 @@ pub struct Escalation {
     pub level: u16,
 }
 
-/// From an escort to an entry: "send your batches through me up to this one's round, and an empty
-/// one if you have none." From an entry to an escort, it shows that a later level has begun.
+/// From an escort to each of the five: "send your traffic through me up to this batch's round."
+/// To a witness, it only shows the votes that its sender has for a level.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Summons {
     pub batch: BatchId,

@@ -28,7 +28,7 @@ behaviours! {
     Silent = "silent",
     /// Tells half of the servers the wrong time, a closed network and a false standing.
     Equivocate = "equivocate",
-    /// Hides evidence, fobs off complaints, and reports honest relays as silent.
+    /// Hides evidence, fobs off complaints, escorts nothing, and reports honest relays as silent.
     Censor = "censor",
     /// Censors, and also tries to make honest relays refuse batches: it asks for ones that never
     /// were, and offers altered and stale ones.
@@ -95,7 +95,12 @@ impl HostileWitness {
                 Ok(message @ (Message::Batch(_) | Message::Answers(_))) if framing => {
                     self.tamper(message, bytes, io);
                 }
-                Ok(Message::Evidence(_) | Message::Trail(_) | Message::Batch(_)) => {}
+                Ok(
+                    Message::Evidence(_)
+                    | Message::Trail(_)
+                    | Message::Batch(_)
+                    | Message::Summons(_),
+                ) => {}
                 _ => return false,
             },
             Input::Request { request, bytes, .. } => match codec::decode(bytes) {

@@ -12,20 +12,21 @@ mod rounds;
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Allowance, Duration, NodeId, Steady};
+use lanternwire_machine::{Allowance, Duration, Steady};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Decline, Message, Response};
-use lanternwire_protocol::{BatchId, HOPS, Hop, Placard, Round, Says, Summons};
+use lanternwire_protocol::wire::{Decline, Response};
+use lanternwire_protocol::{BatchId, HOPS, Hop, Placard, Round, Says};
 
 pub use self::audience::{Audience, Ending};
 use self::intake::{Intake, News};
 pub use self::opening::Opening;
-pub use self::responses::Outbox;
 use self::responses::Waiter;
+pub use self::responses::{Doorway, Outbox};
 use crate::door::most_collects;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::signal::{Body, Requests, Signal};
+use crate::timers::Watch;
 
 /// The doubts that may prove needless in one placement. After that it raises none, or a hop that is
 /// slow now and then on purpose could have every phone upload twice.
@@ -40,9 +41,9 @@ pub struct Entry {
     doors: u32,
     /// When to peel what has come.
     peel_at: Option<Steady>,
-    collects: Allowance<Hop>,
-    /// The highest level of escort that it has been shown, and the last round summoned.
-    summons: Option<Summons>,
+    collects: Allowance<Doorway>,
+    /// The wait, at the end of a summoned round, for what the escort has already passed on.
+    closing: Watch,
     false_alarms: u8,
     /// Witnesses count a cascade as open again when they see a batch return.
     pub tell_witnesses: bool,
@@ -57,7 +58,7 @@ impl Entry {
             doors: HOPS as u32,
             peel_at: None,
             collects: Allowance::new(0),
-            summons: None,
+            closing: Watch::default(),
             false_alarms: 0,
             tell_witnesses: restarted,
         }
@@ -73,14 +74,10 @@ impl Entry {
     pub fn was_wrong(&mut self) {
         self.false_alarms = self.false_alarms.saturating_add(1);
     }
-
-    fn is_summoned(&self, round: Round) -> Option<&Summons> {
-        self.summons.as_ref().filter(|summons| round <= summons.batch.round)
-    }
 }
 
 impl Placement {
-    pub fn take_requests(&mut self, door: Hop, requests: Requests, cx: &mut Cx) {
+    pub fn take_requests(&mut self, door: Doorway, requests: Requests, cx: &mut Cx) {
         let Position::Entry(entry) = &mut self.position else { return };
         let Requests { submits, collects, mut packets } = requests;
         let params = &self.place.roster.params;
@@ -142,12 +139,13 @@ impl Placement {
 
     fn dispatch(&mut self, out: Outbox, cx: &mut Cx) {
         for (door, responses) in out.0 {
-            if door == Hop::ENTRY {
+            if door.hop == Hop::ENTRY {
                 self.door.hand_over(responses, &self.place, cx);
             } else {
                 let batch = self.place.batch(cx.round.max(self.place.roster.starts));
-                let signal = Signal { batch, body: Body::Responses(responses) };
-                self.place.carry(self.place.relay(door), signal.encode(), cx);
+                let (way, signal) =
+                    self.signal(door.hop, batch, Body::Responses(responses), door.escorted);
+                self.place.carry(way, signal, cx);
             }
         }
     }
@@ -167,32 +165,15 @@ impl Placement {
         }
     }
 
-    /// Only the escort of a level can keep it going. An escort whose level is over is shown so.
-    pub fn take_summons(&mut self, from: NodeId, mut summons: Summons, cx: &mut Cx) {
-        let (Position::Entry(entry), roster) = (&mut self.position, &self.place.roster) else {
-            return;
-        };
-        let is_escort = from == roster.escort(self.place.cascade, summons.level);
-        let last = if is_escort { roster.starts.max(cx.round) + 2 } else { roster.starts };
-        summons.batch.round = summons.batch.round.min(last);
-        match &mut entry.summons {
-            Some(held) if held.level > summons.level => {
-                cx.send(from, &Message::Summons(Box::new(held.clone())));
-            }
-            Some(held) if held.level == summons.level => {
-                held.batch.round = held.batch.round.max(summons.batch.round);
-            }
-            _ if summons.is_warranted(cx.node.follower.network(), roster) => {
-                entry.summons = Some(summons);
-            }
-            _ => cx.node.totals.bad_messages += 1,
-        }
-    }
-
-    /// The witness that escorts a round's batches.
-    fn escort_of(&self, round: Round) -> Option<NodeId> {
-        let Position::Entry(entry) = &self.position else { return None };
-        Some(self.place.roster.escort(self.place.cascade, entry.is_summoned(round)?.level))
+    /// Has responses go direct to the requests that came through the last escort. The next would
+    /// take them for responses to those that it has passed on.
+    pub fn leave_escort(&mut self) {
+        let Position::Entry(entry) = &mut self.position else { return };
+        let audiences = self.batches.values_mut().filter_map(|held| held.audience.as_mut());
+        let gathered = entry.intakes.values_mut().flat_map(Intake::waiters);
+        gathered
+            .chain(audiences.flat_map(Audience::waiters))
+            .for_each(|one| one.door.escorted = false);
     }
 
     pub fn renew_entry(&mut self) {

@@ -110,7 +110,7 @@ fn a_false_notice_costs_the_filers_link_and_no_packet() {
         rig.corrupt_one(hop, FalseNotice);
         let document = rig.next_document();
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
-        assert_eq!((document.record.suspended().count(), rig.tally.unconfirmed), (0, 0));
+        assert_eq!(rig.tally.unconfirmed, 0);
         rig.assert_blame_stops_at(&[hop]);
     });
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Now;
-use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Round, Signed};
+use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, NodeId, Round, Signed};
 use serde::Serialize;
 
 use crate::station::Station;
@@ -33,6 +33,9 @@ struct State {
     /// Batches up to this round may have been under way when it closed.
     under_way: Round,
     reopened: Round,
+    /// The newest round for which one of its relays answers for a lapse, or worse.
+    lapsed: Option<Round>,
+    has_drained: bool,
 }
 
 /// One cascade, as a witness sees it.
@@ -71,6 +74,8 @@ pub struct Closed {
 pub enum Cause {
     Notice,
     Refusal,
+    /// A refusal for a restart, a key or a disk.
+    Lapse,
     Drain,
     Doubled,
     Proof,
@@ -81,6 +86,11 @@ impl Closures {
     pub fn close(&mut self, at: (Epoch, u16), closing: Closing, round: Round, now: Now) -> bool {
         let state = self.cascades.entry(at).or_default();
         state.under_way = state.under_way.max(closing.round);
+        state.lapsed = state.lapsed.max(match closing.cause {
+            Cause::Notice | Cause::Refusal => None,
+            Cause::Lapse | Cause::Drain | Cause::Doubled => Some(closing.round),
+            Cause::Proof => Some(Round(u64::MAX)),
+        });
         let news = match (closing.cause, &state.closed) {
             (_, Some(Closing { cause: Cause::Proof, .. })) => false,
             (Cause::Proof, _) => true,
@@ -106,14 +116,22 @@ impl Closures {
         news
     }
 
-    pub fn hear_drain(&mut self, drain: &Signed<Drain>, station: &Station, now: Now) {
+    /// A relay repeats its drain for as long as it means it.
+    pub fn hear_drain(&mut self, from: NodeId, drain: &Signed<Drain>, station: &Station, now: Now) {
         let (Drain { batch, hop }, round) = (drain.body.clone(), station.round);
-        if (round - 1..=round + DRAIN_LEAD_ROUNDS).contains(&batch.round)
-            && station.follower.roster_of(&batch).is_some_and(|roster| roster.check(drain).is_ok())
+        let roster = station.follower.roster_of(&batch);
+        if batch.round > round + DRAIN_LEAD_ROUNDS
+            || roster.is_none_or(|one| one.check(drain).is_err())
         {
-            let closing = Closing { cause: Cause::Drain, hop, round: batch.round };
-            self.close((batch.epoch, batch.cascade), closing, round, now);
+            return;
         }
+        let at = (batch.epoch, batch.cascade);
+        if batch.round + 1 >= round {
+            self.close(at, Closing { cause: Cause::Drain, hop, round: batch.round }, round, now);
+        }
+        let state = self.cascades.entry(at).or_default();
+        state.lapsed = state.lapsed.max((from == drain.signer).then_some(round));
+        state.has_drained = true;
     }
 
     /// Takes the entry's checked return for `batch`.
@@ -128,6 +146,16 @@ impl Closures {
 
     pub fn closing(&self, epoch: Epoch, cascade: u16) -> Option<Closing> {
         self.cascades.get(&(epoch, cascade))?.closed
+    }
+
+    /// Whether a relay has signed for a fault of its own in this round or a later one. That is
+    /// charged, and accounts for whatever else went wrong.
+    pub fn has_lapsed(&self, at: (Epoch, u16), since: Round) -> bool {
+        self.cascades.get(&at).is_some_and(|state| state.lapsed >= Some(since))
+    }
+
+    pub fn has_drained(&self, at: (Epoch, u16)) -> bool {
+        self.cascades.get(&at).is_some_and(|state| state.has_drained)
     }
 
     pub fn forget_before(&mut self, epoch: Epoch) {

@@ -177,8 +177,10 @@ impl Charges {
                 ((one.signer, blame), (Cause::Notice, one.body.hop))
             }
             (Fact::Cut(blame), Evidence::Refusal(one)) => {
-                station.liaison.note_lapse(Lapse::Refusal(one.clone()));
-                ((one.signer, blame), (Cause::Refusal, one.body.hop))
+                let lapse = Lapse::Refusal(one.clone());
+                let cause = lapse.offence().map_or(Cause::Refusal, |_| Cause::Lapse);
+                station.liaison.note_lapse(lapse);
+                ((one.signer, blame), (cause, one.body.hop))
             }
             (_, Evidence::Return(one)) if one.body.hop == Hop::ENTRY => {
                 return Some(Event::Returned(batch));

@@ -200,6 +200,10 @@ impl HostileRelay {
         };
         let taken = own.map(|receipt| receipt.body.input.count as usize);
         let acknowledges = |one: &Progress| one.receipts[0].0.body.hop == out.hop;
+        if let Some(wait) = self.dawdles(&batch, &message).filter(|_| self.pick(&batch, 0)) {
+            self.hold(out, wait, io);
+            return false;
+        }
         match (self.relay.mixer().plan.behaviour, message) {
             (Withhold, Message::Progress(one)) if acknowledges(&one) => true,
             (Withhold, _) if taken.is_some() => !self.pick(&batch, taken.unwrap_or(0)),

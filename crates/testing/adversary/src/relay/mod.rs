@@ -3,6 +3,7 @@
 //! Every hostile relay shields its colluders: it adds no loops that would test them, and neither
 //! takes nor passes on a proof against them.
 
+mod evade;
 mod forge;
 mod links;
 mod mixer;
@@ -12,8 +13,8 @@ mod plan;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady};
-use lanternwire_protocol::{BatchId, Identity, Receipt, Round, Signed};
+use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, NodeId, RequestId, Steady};
+use lanternwire_protocol::{BatchId, Epoch, Identity, Receipt, Round, Signed};
 use lanternwire_relay::{Config, Error, Relay};
 pub use links::unwrapped;
 use mixer::Cheat;
@@ -36,6 +37,10 @@ pub struct HostileRelay {
     witness_requests: BTreeSet<RequestId>,
     /// The last round in which it saw to its drains.
     drained: Option<Round>,
+    /// For each epoch, the highest level that has summoned it: the seat, and the last round.
+    summoned: BTreeMap<Epoch, (u16, NodeId, Round)>,
+    /// The epochs in which it has drained.
+    lapses: BTreeSet<Epoch>,
 }
 
 impl HostileRelay {
@@ -50,6 +55,8 @@ impl HostileRelay {
             stalled: (Duration::ZERO, io.now.awake),
             witness_requests: BTreeSet::new(),
             drained: None,
+            summoned: BTreeMap::new(),
+            lapses: BTreeSet::new(),
         })
     }
 
@@ -90,7 +97,9 @@ impl HostileRelay {
         }
         let (behind, last) = &mut self.stalled;
         let passed = io.now.awake - std::mem::replace(last, io.now.awake);
-        if self.relay.mixer().plan.behaviour == Behaviour::LateForward && !self.held.is_empty() {
+        let behaviour = self.relay.mixer().plan.behaviour;
+        if matches!(behaviour, Behaviour::LateForward | Behaviour::Dawdle) && !self.held.is_empty()
+        {
             *behind += passed;
         }
         let mut now = io.now;

@@ -1,39 +1,37 @@
 //! Obstruction: keeping sources from being heard, without signing a lie.
 
+use lanternwire_directory::Conduct;
 use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Drain, Evidence, HOPS, Hop, Reason, Refusal, Roster, Says, Schedule, Signed, Slice,
-    codec,
+    BatchId, Drain, Evidence, Forwarded, HOPS, Hop, Placard, Reason, Refusal, Says, Schedule,
+    Signed, Slice, codec,
 };
-use lanternwire_relay::signal::Body;
+use lanternwire_relay::signal::{Body, Responses, Signal};
 use lanternwire_relay::subject;
 
 use super::Behaviour::*;
-use super::links::signal;
+use super::links::{signal, unwrapped};
 use super::{Behaviour, HostileRelay};
 
 /// How far ahead its false time is.
 const LIE_MS: u64 = 10 * 86_400_000;
 
 impl HostileRelay {
-    /// What it does in an epoch. The colluders of one cascade come to the same choice.
-    fn tactic(&self, roster: &Roster) -> Behaviour {
-        let plan = &self.relay.mixer().plan;
-        let place = roster.place_of(self.identity.id()).filter(|_| plan.behaviour == Obstruct);
-        let Some((cascade, _)) = place else { return plan.behaviour };
-        let entry = roster.cascades[usize::from(cascade)][0].id;
-        if plan.colluders.contains(&entry) { KeepAnswers } else { DrainAndStay }
-    }
-
-    /// `obstruct` treats witnesses as phones, since nothing comes of keeping their answers either.
-    fn spares(&self, caller: &Origin) -> bool {
-        !self.does(Obstruct) && self.relay.mixer().plan.witnesses.contains(caller)
-    }
-
+    /// What it does about a batch. `None` is to behave.
     fn tactic_for(&self, batch: &BatchId) -> Option<Behaviour> {
-        Some(self.tactic(self.relay.follower().roster_of(batch)?))
+        let may_drain =
+            self.lapses.contains(&batch.epoch) || (self.lapses.len() as u64) < Conduct::ALLOWANCE;
+        match self.relay.mixer().plan.behaviour {
+            Obstruct if may_drain => Some(DrainAndStay),
+            Obstruct | Evade => self.evasion(batch),
+            other => Some(other),
+        }
+    }
+
+    fn spares(&self, caller: &Origin) -> bool {
+        self.relay.mixer().plan.witnesses.contains(caller)
     }
 
     /// Whether an input is kept from the honest relay.
@@ -45,7 +43,12 @@ impl HostileRelay {
             }
             Input::Request { request, bytes, .. } => self.bars_phone(*request, bytes, io),
             Input::Peer { from, bytes } => {
-                let Ok(message) = codec::decode(bytes) else { return false };
+                let Some((message, _)) = unwrapped(bytes) else { return false };
+                match &message {
+                    Message::Summons(summons) => self.note_summons(*from, summons),
+                    Message::Batch(_) if self.is_deaf_to(&message) => return true,
+                    _ => {}
+                }
                 self.shuns(*from, &message)
             }
             _ => false,
@@ -53,15 +56,17 @@ impl HostileRelay {
     }
 
     /// What it does in place of an action of the honest relay.
-    pub(super) fn twist(&mut self, mut action: Action, io: &Io) -> Option<Action> {
+    pub(super) fn twist(&mut self, mut action: Action, io: &mut Io) -> Option<Action> {
+        self.cry_wolf(&action, io);
         match &mut action {
             Action::Respond { request, last: true, .. }
                 if self.witness_requests.remove(request) => {}
             Action::Respond { request, bytes, .. } if !self.witness_requests.contains(request) => {
                 *bytes = codec::encode(&self.tell_phone(*request, codec::decode(bytes).ok()?, io));
             }
-            Action::Send { to, bytes } => match codec::decode(bytes).ok()? {
+            Action::Send { to, bytes } => match unwrapped(bytes)?.0 {
                 message if self.shuns(*to, &message) || self.keeps_back(&message) => return None,
+                message @ Message::Batch(_) if self.is_deaf_to(&message) => return None,
                 Message::Slice(slice) => *bytes = self.send_slice(*to, &slice, bytes)?,
                 _ => {}
             },
@@ -80,17 +85,19 @@ impl HostileRelay {
         }
         let running = follower.running(round).epoch;
         let rosters = follower.rosters().filter(|one| one.epoch >= running);
-        let drains: Vec<Drain> = (rosters.filter(|one| self.tactic(one) == DrainAndStay))
+        let drains: Vec<Drain> = rosters
             .filter_map(|roster| {
                 let (cascade, hop) = roster.place_of(me)?;
                 let from = roster.starts.max(round + Schedule::DRAIN_ROUNDS);
                 Some(Drain { batch: roster.batch(cascade, from), hop })
             })
+            .filter(|drain| self.tactic_for(&drain.batch) == Some(DrainAndStay))
             .collect();
         let mut own = Vec::new();
         for drain in drains {
             let place = self.place(&drain.batch).filter(|_| self.pick(&drain.batch, 0));
             let Some((_, relays)) = place else { continue };
+            self.lapses.insert(drain.batch.epoch);
             let message = Message::Drain(Box::new(Signed::new(drain, &self.identity)));
             let (bytes, mates) =
                 (codec::encode(&message), relays.iter().filter(|one| one.id != me));
@@ -109,13 +116,43 @@ impl HostileRelay {
             (Some(DrainAndStay), Body::Placard(one)) => {
                 one.body.says != Says::Closed && self.relay.mixer().picks_batch(&batch)
             }
-            (Some(KeepAnswers), Body::Responses(all)) => {
-                let len = all.tickets.first().map_or(0, |(_, len)| usize::from(*len));
-                let first = codec::decode(&[&all.head, &all.tails[..len]].concat());
-                matches!(first, Ok(Response::Answered(_))) && self.pick(&batch, all.tickets.len())
+            (_, Body::Responses(all)) => {
+                let Some(Response::Answered(one)) = first(&all) else { return false };
+                let batch = one.returned.body.batch;
+                self.tactic_for(&batch) == Some(KeepAnswers) && self.pick(&batch, all.tickets.len())
             }
             _ => false,
         }
+    }
+
+    fn is_deaf_to(&mut self, message: &Message) -> bool {
+        subject(message)
+            .is_some_and(|batch| self.tactic_for(&batch) == Some(Deaf) && self.pick(&batch, 0))
+    }
+
+    /// Sends the word that a batch is stalling after each acceptance that goes to another door.
+    fn cry_wolf(&mut self, action: &Action, io: &mut Io) -> Option<()> {
+        let (Action::Send { to, bytes }, true) = (action, self.does(CryWolf)) else { return None };
+        let (message, wrapping) = unwrapped(bytes)?;
+        let (Body::Responses(all), named) = signal(&message).zip(subject(&message))? else {
+            return None;
+        };
+        let Response::Accepted(accepted) = first(&all)? else { return None };
+        let batch = Some(accepted.receipt.body.batch).filter(|batch| self.pick(batch, 0))?;
+        let placard = Signed::new(Placard { batch, says: Says::Stalling }, &self.identity);
+        let head = codec::encode(&Response::Placard(Box::new(placard)));
+        let tickets = all.tickets.iter().map(|(ticket, _)| (*ticket, 0)).collect();
+        let body = Body::Responses(Responses { head, last: false, tickets, tails: Bytes::new() });
+        let message = Signal { batch: named, body }.encode();
+        let wrap = |outer| {
+            codec::encode(&Message::Forwarded(Box::new(Forwarded {
+                message: message.clone(),
+                ..outer
+            })))
+        };
+        let bytes = wrapping.map_or(message.clone(), wrap);
+        self.held.entry(io.now.steady).or_default().push(Action::Send { to: *to, bytes });
+        Some(())
     }
 
     /// Whether it refuses to deal with another relay, in either direction.
@@ -144,12 +181,13 @@ impl HostileRelay {
     }
 
     fn bars_phone(&mut self, request: RequestId, bytes: &Bytes, io: &mut Io) -> bool {
-        let follower = self.relay.follower();
-        let tactic = self.tactic(follower.running(follower.round(io.now)));
+        let tactic = self.relay.mixer().plan.behaviour;
         let bars = matches!(
             (tactic, codec::decode(bytes)),
-            (ShutDoor | DrainAndStay, Ok(Request::Hello { .. } | Request::Submit { .. }))
-                | (Swallow, Ok(Request::Submit { .. }))
+            (
+                ShutDoor | DrainAndStay | Evade | Obstruct,
+                Ok(Request::Hello { .. } | Request::Submit { .. })
+            ) | (Swallow, Ok(Request::Submit { .. }))
         ) && self.pick_request(request, 0, io);
         if bars && tactic != Swallow {
             io.finish(request, self.relay.follower().decline(Decline::Closed, io.now));
@@ -185,4 +223,9 @@ impl HostileRelay {
         }
         picks
     }
+}
+
+fn first(all: &Responses) -> Option<Response> {
+    let len = all.tickets.first().map_or(0, |(_, len)| usize::from(*len));
+    codec::decode(&[&all.head, &all.tails[..len]].concat()).ok()
 }

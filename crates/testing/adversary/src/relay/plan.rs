@@ -102,8 +102,16 @@ behaviours! {
     RefuseSlice = "refuse_slice",
     /// Tells phones a false time.
     LieAboutTime = "lie_about_time",
-    /// The most damaging mix that is known. It lies about the time, keeps all answers where a
-    /// colluder is the entry, and drains anywhere else.
+    /// Is as slow as it can be without a notice or a report.
+    Dawdle = "dawdle",
+    /// As an entry, tells every batch's phones that it is stalling, so that they upload twice.
+    CryWolf = "cry_wolf",
+    /// Ignores batches, from escorts too, and answers every question. As an entry it sends none.
+    Deaf = "deaf",
+    /// Shuts its door, and fails its cascade unless an escort is watching whose report it can't afford.
+    Evade = "evade",
+    /// The most damaging mix that is known. It lies about the time, drains while that is free, and
+    /// then evades.
     Obstruct = "obstruct",
 }
 

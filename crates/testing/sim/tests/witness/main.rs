@@ -2,6 +2,7 @@
 
 mod carrying;
 mod complaints;
+mod escorts;
 mod lost_trail;
 mod network;
 mod overload;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_evidence::{Outcome, check_verdict};
-use lanternwire_machine::{Action, Duration, Input, Machine, NodeId, Origin, RequestId};
+use lanternwire_machine::{Action, Bytes, Duration, Input, Machine, NodeId, Origin, RequestId};
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{BatchId, HOPS, Identity, Roster, Round, codec};
 use lanternwire_sim::Simulation;
@@ -43,7 +43,11 @@ pub struct Net {
 impl Net {
     /// Runs to the middle of the first epoch's fourth round, when no batch is under way.
     pub fn start(more: &str) -> Self {
-        let mut sim = Simulation::of(&scenario(1, 200, more));
+        Self::of(&scenario(1, 200, more))
+    }
+
+    pub fn of(scenario: &str) -> Self {
+        let mut sim = Simulation::of(scenario);
         sim.run_to(7 * ROUND / 2);
         let certified = sim
             .stage
@@ -142,6 +146,15 @@ impl Net {
             let input = Input::Peer { from, bytes: codec::encode(message) };
             self.sim.world.with(self.sim.node(witness), |machine, io| machine.handle(input, io));
         }
+    }
+
+    pub fn tell(&mut self, from: NodeId, to: NodeId, bytes: Bytes) {
+        let to = self.sim.node(self.sim.cast().node(to).unwrap());
+        self.sim.world.with(to, |machine, io| machine.handle(Input::Peer { from, bytes }, io));
+    }
+
+    pub fn has_returned(&mut self, batch: BatchId) -> bool {
+        matches!(self.outcome(&Request::Verdict(batch), 1), Some(Outcome::Returned { .. }))
     }
 
     /// A witness's immediate response.

@@ -12,6 +12,7 @@ pub struct Carriage {
     pub uploads_per_packet: f64,
     pub batch_packets: Company,
     pub carrying_cascades: f64,
+    pub cascades_answering_phones: f64,
     /// `None` if no real phone wrote a tip.
     pub tip_slots: Option<TipSlots>,
 }
@@ -42,8 +43,9 @@ impl Run<'_> {
         let answered =
             batches.filter(|(_, tries)| tries.delivered > tries.untimed).map(|one| one.0);
         let returned = record.returned.iter().filter(|batch| loaded.contains(&batch.round));
-        let carried =
-            BTreeSet::from_iter(answered.chain(returned).map(|one| (one.round, one.cascade)));
+        let answered = BTreeSet::from_iter(answered.map(|one| (one.round, one.cascade)));
+        let carried = &answered | &returned.map(|one| (one.round, one.cascade)).collect();
+        let rounds = (loaded.end.0 - loaded.start.0).max(1) as f64;
         let [p50, p99] = [0.5, 0.99].map(|at| {
             let slots = record.tip_slots.quantile(at, record.real_tips);
             slots.map_or(NEVER, |hundredths| f64::from(hundredths) / 100.0)
@@ -52,7 +54,8 @@ impl Run<'_> {
             // Each packet of the settling is let off one upload.
             uploads_per_packet: record.uploads.saturating_sub(later) as f64 / offered.max(1) as f64,
             batch_packets: Company { p5: by_packet(&sizes, 5), p50: by_packet(&sizes, 50) },
-            carrying_cascades: carried.len() as f64 / (loaded.end.0 - loaded.start.0).max(1) as f64,
+            carrying_cascades: carried.len() as f64 / rounds,
+            cascades_answering_phones: answered.len() as f64 / rounds,
             tip_slots: (record.real_tips > 0).then_some(TipSlots { p50, p99 }),
         }
     }
