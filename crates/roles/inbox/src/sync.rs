@@ -5,8 +5,7 @@ use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_mailbox::record::{Body, Key, Record};
 use lanternwire_mailbox::talk::{Listing, Talk, copies};
 use lanternwire_message::{Assembly, Era, Fragment, MessageId, Tip};
-use lanternwire_protocol::Round;
-use lanternwire_protocol::Schedule;
+use lanternwire_protocol::{Round, Schedule};
 
 use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;

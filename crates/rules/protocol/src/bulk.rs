@@ -1,14 +1,12 @@
 //! The same bytes as [`codec`], for the messages that end in megabytes of packets or answers,
 //! without copying that tail.
 
-use std::time::Duration;
-
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Hop, Params, Receipt, Signed};
+use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Hop, Receipt, Signed};
 
 /// The positions of these among [`Message`]'s variants.
 const DIRECTORY: u8 = 3;
@@ -89,11 +87,6 @@ pub fn batch_of(head: &[u8]) -> Option<BatchId> {
 pub fn last_receipt(head: &[u8]) -> Option<Receipt> {
     let mut receipts = head.strip_prefix(&[VERSION, BATCH])?;
     Some(codec::at_most::<HOPS, Signed<Receipt>, _>(&mut receipts).ok()?.pop()?.body)
-}
-
-/// The longest that this many bytes may take to cross a link, beyond the usual patience.
-pub fn transit(params: &Params, bytes: usize) -> Duration {
-    params.schedule().transit(bytes)
 }
 
 /// A batch without its packets.

@@ -85,9 +85,6 @@ pub struct BadParam {
 }
 
 impl Params {
-    /// An accepted packet reaches its mailbox within this many rounds, or a verdict names a link.
-    pub const DELIVERY_ROUNDS: u64 = Schedule::DELIVERY_ROUNDS;
-
     /// The shortest epoch, whether a draw or a repair began it.
     pub const LEAST_EPOCH_ROUNDS: u64 = 10;
 
@@ -109,7 +106,7 @@ impl Params {
             ("relay_loops", self.relay_loops.into(), 0, 256),
             ("witness_loops", self.witness_loops.into(), 0, 256),
             ("key_rounds", self.key_rounds, 30, 100_000_000),
-            ("list_rounds", self.list_rounds, 3 * Self::DELIVERY_ROUNDS, 100_000_000),
+            ("list_rounds", self.list_rounds, 3 * Schedule::DELIVERY_ROUNDS, 100_000_000),
             ("keep_rounds", self.keep_rounds, self.list_rounds, 100_000_000),
         ];
         match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {
@@ -128,12 +125,6 @@ impl Params {
 
     pub fn schedule(&self) -> Schedule {
         Schedule::new(self.round())
-    }
-
-    /// The last round in which the receiver on `link` takes the batch of `round`. Each link gets
-    /// one more than the link before, so what one honest hop took in time is in time for the next.
-    pub fn last_round(&self, round: Round, link: usize) -> Round {
-        Schedule::last_round(round, link)
     }
 
     /// The most packets that may cross `link` in one batch.

@@ -21,7 +21,8 @@ impl Schedule {
     pub const HOLD_ROUNDS: u64 = 16;
     /// A relay takes notices and questions about a batch at once for this many rounds.
     pub const RECENT_ROUNDS: u64 = 2 * Self::HOLD_ROUNDS;
-    /// A mailbox takes a slice that is up to this many rounds from its own time.
+    /// A mailbox takes a slice that is up to this many rounds from its own time. A late one does no
+    /// harm there, and a refused one costs a link.
     pub const SLICE_ROUNDS: u64 = 2 * Self::DELIVERY_ROUNDS;
     /// A drain takes effect this many rounds after the one in which it is signed.
     pub const DRAIN_ROUNDS: u64 = 2;

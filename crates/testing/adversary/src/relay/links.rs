@@ -5,8 +5,8 @@ use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId};
 use lanternwire_protocol::packet::packet_digest;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Cascade, Evidence, Forwarded, Hop, Notice, Owed, Progress, Receipt, Says, Signed,
-    Stall, Verdict, bulk, codec,
+    BatchId, Cascade, Evidence, Forwarded, Hop, Notice, Owed, Progress, Receipt, Says, Schedule,
+    Signed, Stall, Verdict, bulk, codec,
 };
 use lanternwire_relay::signal::{Body, Responses, Signal};
 use lanternwire_relay::subject;
@@ -256,7 +256,7 @@ impl HostileRelay {
         }
         let follower = self.relay.follower();
         let params = follower.network().params;
-        let last = params.last_round(out.batch.round, out.hop.index() + 1);
+        let last = Schedule::last_round(out.batch.round, out.hop.index() + 1);
         let deadlines =
             [params.round(), params.rounds(2), follower.clock().until(last + 1, io.now)];
         let rng = &mut self.relay.mixer_mut().rng;
