@@ -1,9 +1,9 @@
 //! Running a server of any role, and looking after it.
 
-mod allowance;
 mod doctor;
 mod init;
 mod process;
+mod ration;
 mod run;
 mod status;
 

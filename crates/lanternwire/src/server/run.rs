@@ -13,7 +13,7 @@ use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 
 use super::Process;
-use super::allowance::{Allowance, Spent};
+use super::ration::{Ration, Spent};
 use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
@@ -100,8 +100,8 @@ fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
     if let Some(gb) = home.settings.max_gb_per_month {
         let (relay, leaving, id) = (relay.clone(), leaving.clone(), home.identity.id());
         std::thread::spawn(move || {
-            let allowance = relay.with(move |_, io| Allowance::open(gb, id, io.disk))?;
-            keep_within(allowance, &relay, &leaving, &params)
+            let ration = relay.with(move |_, io| Ration::open(gb, id, io.disk))?;
+            keep_within(ration, &relay, &leaving, &params)
         });
     }
     Ok(relay.stop_on_signal(move |relay| {
@@ -117,9 +117,9 @@ fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
     })?)
 }
 
-/// Keeps the relay out while its allowance is spent. Ends only when the node does.
+/// Keeps the relay out while its ration is spent. Ends only when the node does.
 fn keep_within(
-    mut allowance: Allowance,
+    mut ration: Ration,
     relay: &Handle<Relay>,
     leaving: &Arc<AtomicBool>,
     params: &Params,
@@ -127,8 +127,8 @@ fn keep_within(
     let mut before = Spent::No;
     loop {
         let (sent, leaving) = (relay.traffic()?.bytes_sent(), leaving.clone());
-        (allowance, before) = relay.with(move |relay, io| {
-            let spent = allowance.spent(sent, io.now.wall, io.disk);
+        (ration, before) = relay.with(move |relay, io| {
+            let spent = ration.spent(sent, io.now.wall, io.disk);
             match spent {
                 _ if spent == before || leaving.load(Ordering::SeqCst) => {}
                 Spent::No => {
@@ -147,7 +147,7 @@ fn keep_within(
                     relay.drain();
                 }
             }
-            (allowance, spent)
+            (ration, spent)
         })?;
         std::thread::sleep(params.round());
     }

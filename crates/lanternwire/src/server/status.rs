@@ -200,12 +200,13 @@ impl Status {
     }
 }
 
-fn print_cascade(post: &Value) {
+fn print_cascade(placement: &Value) {
     let [cascade, hop, epoch, state] =
-        ["cascade", "hop", "epoch", "state"].map(|n| plain(&post[n]));
-    let why = post["why"].as_str().map(|why| format!(": {why}")).unwrap_or_default();
+        ["cascade", "hop", "epoch", "state"].map(|n| plain(&placement[n]));
+    let why = placement["why"].as_str().map(|why| format!(": {why}")).unwrap_or_default();
     row("cascade", format!("{cascade} of epoch {epoch}, as hop {hop} of 5; {state}{why}"));
-    let end = |name, or: &str| post[name].as_str().map_or(or.into(), |id| format!("relay {id:.8}"));
+    let end =
+        |name, or: &str| placement[name].as_str().map_or(or.into(), |id| format!("relay {id:.8}"));
     row("links", format!("from {} to {}", end("previous", "phones"), end("next", "the mailboxes")));
 }
 

@@ -16,10 +16,10 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::Signal;
 use nix::sys::time::TimeValLike as _;
 
-use crate::setup::{Bulletin, Folder, Setup};
+use crate::setup::{Folder, Roundup, Setup};
 use crate::{now_ms, tape};
 
-/// How often a process looks at the bulletin while it may hold news, in milliseconds.
+/// How often a process looks at the roundup while it may hold news, in milliseconds.
 const EAGER_MS: u64 = 50;
 
 /// The seconds between two statuses in a node's log.
@@ -48,9 +48,8 @@ impl Args {
         lanternwire_node::logs::init("info");
         share_cores(node.role);
         let folder = Folder(self.folder);
-        let (setup, bulletin): (Setup, Bulletin) =
-            (folder.read("setup")?, folder.read("bulletin")?);
-        let cast = setup.cast(bulletin.start_ms)?;
+        let (setup, roundup): (Setup, Roundup) = (folder.read("setup")?, folder.read("roundup")?);
+        let cast = setup.cast(roundup.start_ms)?;
         // Only with several hosts can the power fail under a desk while the run goes on.
         let synced = node.role == Role::Desk && setup.layout.hosts.len() > 1;
         let recorder = tape::recorder(&folder.tapes(), &node.to_string(), synced)?;
@@ -59,7 +58,7 @@ impl Args {
         let witnesses = witnesses.flat_map(|witness| setup.layout.callers(witness));
         let witnesses = Arc::new(witnesses.map(|caller| options.origins.of(caller)).collect());
         let stage = Stage { cast: cast.clone(), cue: Cue::default(), recorder, witnesses };
-        follow(&stage.cue, &bulletin);
+        follow(&stage.cue, &roundup);
 
         let disk = FileDisk::open(folder.disk(node))?;
         let driver = if cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Restart) {
@@ -119,23 +118,23 @@ fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
     }
 }
 
-fn follow(cue: &Cue, bulletin: &Bulletin) {
-    if let Some(zero_ms) = bulletin.zero_ms {
+fn follow(cue: &Cue, roundup: &Roundup) {
+    if let Some(zero_ms) = roundup.zero_ms {
         cue.start_at(Wall(Duration::from_millis(zero_ms)));
     }
-    if bulletin.phase >= Phase::Closing {
+    if roundup.phase >= Phase::Closing {
         cue.close();
     }
 }
 
-/// Follows the bulletin and writes the tape. A server wakes once a second, so that this adds
+/// Follows the roundup and writes the tape. A server wakes once a second, so that this adds
 /// little to the time that it is charged.
 fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) -> Result<()> {
     let drains = stage.cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Drain);
     let is_load = matches!(node.role, Role::Phones | Role::Observer);
     let (mut second, mut before) = (0, Usage::default());
     loop {
-        follow(&stage.cue, &folder.read("bulletin")?);
+        follow(&stage.cue, &folder.read("roundup")?);
         let is_new_second = second != now_ms() / 1000;
         if is_new_second {
             let bytes_sent = handle.traffic()?.bytes_sent();

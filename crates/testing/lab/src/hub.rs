@@ -1,4 +1,4 @@
-//! Host 0's merged record. Hosts send it frames of their tapes, and get the bulletin in return.
+//! Host 0's merged record. Hosts send it frames of their tapes, and get the roundup in return.
 //! Nothing that it sends or takes is ever run.
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use lanternwire_trial::{Cast, Conductor, FaultKind, Phase, Record, Role, Run};
 
 use crate::now_ms;
 use crate::progress::Progress;
-use crate::setup::{Bulletin, Setup};
+use crate::setup::{Roundup, Setup};
 use crate::tape::{Frame, read_frame, write_frame};
 
 /// A connection that is silent for this long is dropped. Its host dials again.
@@ -35,7 +35,7 @@ pub struct Upload {
 }
 
 /// `None` if the two hosts were not given the same run.
-pub type Receipt = Option<Bulletin>;
+pub type Acknowledgement = Option<Roundup>;
 
 pub struct Hub {
     cast: Arc<Cast>,
@@ -48,7 +48,7 @@ pub struct Hub {
 struct State {
     record: Record,
     conductor: Conductor,
-    bulletin: Bulletin,
+    roundup: Roundup,
     /// The offset of the last frame taken from each host's tapes.
     taken: BTreeMap<(usize, String), u64>,
     hosts: BTreeMap<usize, Heard>,
@@ -64,12 +64,12 @@ struct Heard {
 
 impl Hub {
     pub fn start(setup: Setup, conductor: Conductor, listener: TcpListener) -> Result<Arc<Self>> {
-        let bulletin = Bulletin { start_ms: now_ms(), ..Bulletin::default() };
+        let roundup = Roundup { start_ms: now_ms(), ..Roundup::default() };
         let hub = Arc::new(Self {
-            cast: setup.cast(bulletin.start_ms)?,
+            cast: setup.cast(roundup.start_ms)?,
             digest: setup.digest(),
             setup,
-            state: Mutex::new(State { bulletin, conductor, ..State::default() }),
+            state: Mutex::new(State { roundup, conductor, ..State::default() }),
         });
         let serving = hub.clone();
         std::thread::spawn(move || {
@@ -95,14 +95,14 @@ impl Hub {
             let upload: Upload = codec::decode(&read_frame(stream)?)?;
             let is_ours =
                 upload.setup == self.digest && upload.host < self.setup.layout.hosts.len();
-            let receipt: Receipt = is_ours.then(|| self.take(upload));
+            let receipt: Acknowledgement = is_ours.then(|| self.take(upload));
             write_frame(stream, &receipt)?;
         }
     }
 
-    fn take(&self, Upload { host, began_ms, frames, .. }: Upload) -> Bulletin {
+    fn take(&self, Upload { host, began_ms, frames, .. }: Upload) -> Roundup {
         let state = &mut *self.state();
-        let heard = Heard { began_ms, at_ms: now_ms(), told: state.bulletin.phase };
+        let heard = Heard { began_ms, at_ms: now_ms(), told: state.roundup.phase };
         if let Some(last) = state.hosts.insert(host, heard).filter(|last| last.began_ms != began_ms)
         {
             for node in self.setup.layout.nodes_on(host) {
@@ -120,14 +120,14 @@ impl Hub {
                 }
             }
         }
-        state.bulletin
+        state.roundup
     }
 
     /// Moves the run on as far as the record allows.
-    pub fn conduct(&self) -> Result<Bulletin> {
+    pub fn conduct(&self) -> Result<Roundup> {
         let state = &mut *self.state();
-        if state.bulletin.phase == Phase::Over {
-            return Ok(state.bulletin);
+        if state.roundup.phase == Phase::Over {
+            return Ok(state.roundup);
         }
         let (plan, record, now_ms) = (&self.cast.plan, &state.record, now_ms());
         let mut awaited = plan.nodes().filter(|node| !node.role.starts_late());
@@ -138,15 +138,15 @@ impl Hub {
         if missing.is_none() {
             let waited_ms = now_ms - *state.all_up_ms.get_or_insert(now_ms);
             let has_keys = record.backlog.contains_key(&Role::Observer.node(0));
-            state.bulletin.assembled |= has_keys || waited_ms > KEY_ROUNDS * plan.params.round_ms;
+            state.roundup.assembled |= has_keys || waited_ms > KEY_ROUNDS * plan.params.round_ms;
         }
-        state.bulletin.phase = state.conductor.step(&self.cast, record, now_ms);
-        state.bulletin.zero_ms = state.conductor.zero_ms();
-        if state.bulletin.phase == Phase::Starting {
+        state.roundup.phase = state.conductor.step(&self.cast, record, now_ms);
+        state.roundup.zero_ms = state.conductor.zero_ms();
+        if state.roundup.phase == Phase::Starting {
             if let Some((node, _, how)) = record.crashes.first() {
                 bail!("{node} ended before the run began ({how})");
             }
-            let since_ms = state.all_up_ms.unwrap_or(state.bulletin.start_ms);
+            let since_ms = state.all_up_ms.unwrap_or(state.roundup.start_ms);
             let rounds = KEY_ROUNDS + 2 * plan.params.epoch_rounds;
             match missing {
                 Some(node) if now_ms > since_ms + STARTING_MS => {
@@ -158,12 +158,12 @@ impl Hub {
                 _ => {}
             }
         }
-        Ok(state.bulletin)
+        Ok(state.roundup)
     }
 
     /// Ends the run, waits a little for every host to hear so, and gives up the record.
     pub fn finish(&self) -> Record {
-        self.state().bulletin.phase = Phase::Over;
+        self.state().roundup.phase = Phase::Over;
         let deadline_ms = now_ms() + 3000;
         let all_told = || self.state().hosts.values().all(|heard| heard.told == Phase::Over);
         while now_ms() < deadline_ms && !all_told() {
@@ -178,8 +178,8 @@ impl Hub {
 
     /// A few lines on how the run goes, if they are due.
     pub fn progress(&self, progress: &mut Progress) -> Option<String> {
-        let State { record, bulletin, .. } = &*self.state();
-        let zero_ms = bulletin.zero_ms.filter(|_| bulletin.phase != Phase::Over)?;
-        progress.report(&Run::new(&self.cast, record, zero_ms), bulletin.phase, now_ms())
+        let State { record, roundup, .. } = &*self.state();
+        let zero_ms = roundup.zero_ms.filter(|_| roundup.phase != Phase::Over)?;
+        progress.report(&Run::new(&self.cast, record, zero_ms), roundup.phase, now_ms())
     }
 }

@@ -12,7 +12,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::hub::Hub;
 use crate::progress::{PERIOD_MS, Progress};
-use crate::setup::{Bulletin, Folder, Setup, make_folder, remove_folder};
+use crate::setup::{Folder, Roundup, Setup, make_folder, remove_folder};
 use crate::supervisor::Supervisor;
 use crate::uplink::Uplink;
 use crate::{hosts, output, tape, wires};
@@ -51,7 +51,7 @@ pub struct Args {
 }
 
 /// What the other threads tell the one that owns the processes.
-type News = Result<Bulletin>;
+type News = Result<Roundup>;
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
@@ -80,22 +80,22 @@ impl Args {
         output::announce(&plan, setup.layout.hosts.len(), settling_ms);
         let hosted = self.host(&setup, Some(&hub));
         let record = hub.finish();
-        let (cast, bulletin) = hosted?;
-        self.report(&setup, &cast, record, &bulletin, hub.is_cut_short())
+        let (cast, roundup) = hosted?;
+        self.report(&setup, &cast, record, &roundup, hub.is_cut_short())
     }
 
     /// Runs this host's nodes until the run is over, or this host is interrupted.
-    fn host(&self, setup: &Setup, hub: Option<&Arc<Hub>>) -> Result<(Arc<Cast>, Bulletin)> {
+    fn host(&self, setup: &Setup, hub: Option<&Arc<Hub>>) -> Result<(Arc<Cast>, Roundup)> {
         let index = self.hosts.index();
         let mut uplink = Uplink::new(setup, index);
-        let mut bulletin = uplink.exchange(Vec::new())?;
-        let cast = setup.cast(bulletin.start_ms)?;
+        let mut roundup = uplink.exchange(Vec::new())?;
+        let cast = setup.cast(roundup.start_ms)?;
         // Written first, so that real phones can join the run.
         lanternwire_node::files::write_genesis(&self.out.join("genesis"), cast.network())?;
         let data = self.data.clone().unwrap_or_else(|| self.out.join("data"));
-        let folder = Folder::create(&data, setup, bulletin.start_ms, index)?;
+        let folder = Folder::create(&data, setup, roundup.start_ms, index)?;
         folder.write("setup", setup)?;
-        folder.write("bulletin", &bulletin)?;
+        folder.write("roundup", &roundup)?;
 
         let (tell, news) = mpsc::channel::<News>();
         if let Some(hub) = hub.cloned() {
@@ -113,11 +113,11 @@ impl Args {
         let (nodes, logs) = (setup.layout.nodes_on(index), self.out.join("logs"));
         let mut supervisor = Supervisor::new(cast.clone(), nodes, folder.clone(), logs)?;
         let mut supervise = || {
-            while bulletin.phase != Phase::Over && !interrupted.load(Ordering::Relaxed) {
-                supervisor.step(&bulletin)?;
+            while roundup.phase != Phase::Over && !interrupted.load(Ordering::Relaxed) {
+                supervisor.step(&roundup)?;
                 if let Ok(news) = news.recv_timeout(TICK) {
-                    bulletin = news?;
-                    folder.write("bulletin", &bulletin)?;
+                    roundup = news?;
+                    folder.write("roundup", &roundup)?;
                 }
             }
             anyhow::Ok(())
@@ -125,13 +125,13 @@ impl Args {
         let done = supervise();
         drop(supervisor);
         // A host that stops while the run goes on may come back for its disks.
-        if !self.keep_data && (bulletin.phase == Phase::Over || hub.is_some()) {
+        if !self.keep_data && (roundup.phase == Phase::Over || hub.is_some()) {
             remove_folder(&folder.0)?;
             if self.data.is_none() {
                 std::fs::remove_dir(data).ok();
             }
         }
-        done.map(|()| (cast, bulletin))
+        done.map(|()| (cast, roundup))
     }
 
     fn report(
@@ -139,10 +139,10 @@ impl Args {
         setup: &Setup,
         cast: &Cast,
         mut record: Record,
-        bulletin: &Bulletin,
+        roundup: &Roundup,
         is_cut_short: bool,
     ) -> Result<ExitCode> {
-        let zero_ms = bulletin.zero_ms.context(INTERRUPTED)?;
+        let zero_ms = roundup.zero_ms.context(INTERRUPTED)?;
         for fault in &self.hosts.outside_faults {
             let (from_ms, to_ms) = fault.span(zero_ms);
             for node in fault.hosts.0.iter().flat_map(|host| setup.layout.nodes_on(*host)) {
@@ -155,34 +155,34 @@ impl Args {
         if is_cut_short {
             report.notes.push(lanternwire_trial::CUT_SHORT.to_owned());
         }
-        if bulletin.phase != Phase::Over {
+        if roundup.phase != Phase::Over {
             report.broken.insert(0, format!("{INTERRUPTED}, so unfinished work counts as lost"));
         }
         output::write(&self.out, &run, &report)?;
         output::summarise(&self.out, &report);
-        ensure!(bulletin.phase == Phase::Over, INTERRUPTED);
+        ensure!(roundup.phase == Phase::Over, INTERRUPTED);
         Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn pause(bulletin: &Bulletin) {
-    std::thread::sleep(if bulletin.zero_ms.is_none() { EAGER } else { LEISURELY });
+fn pause(roundup: &Roundup) {
+    std::thread::sleep(if roundup.zero_ms.is_none() { EAGER } else { LEISURELY });
 }
 
-/// Sends this host's tapes to the hub, and passes on each change in the bulletin.
+/// Sends this host's tapes to the hub, and passes on each change in the roundup.
 fn ship(mut uplink: Uplink, mut tapes: tape::Reader, tell: &mpsc::Sender<News>) {
     let mut last = None;
     loop {
         let frames = tapes.read().context("can't read the nodes' records");
-        let bulletin = match frames.and_then(|frames| uplink.exchange(frames)) {
-            Ok(bulletin) => bulletin,
+        let roundup = match frames.and_then(|frames| uplink.exchange(frames)) {
+            Ok(roundup) => roundup,
             Err(error) => return drop(tell.send(Err(error))),
         };
-        let is_news = last.replace(bulletin) != Some(bulletin);
-        if is_news && tell.send(Ok(bulletin)).is_err() || bulletin.phase == Phase::Over {
+        let is_news = last.replace(roundup) != Some(roundup);
+        if is_news && tell.send(Ok(roundup)).is_err() || roundup.phase == Phase::Over {
             return;
         }
-        pause(&bulletin);
+        pause(&roundup);
     }
 }
 
@@ -190,15 +190,15 @@ fn ship(mut uplink: Uplink, mut tapes: tape::Reader, tell: &mpsc::Sender<News>) 
 fn conduct(hub: &Hub) -> Result<()> {
     let (mut phase, mut progress) = (Phase::Starting, Progress::every(PERIOD_MS));
     while phase != Phase::Over {
-        let bulletin = hub.conduct()?;
-        if let Some(zero_ms) = bulletin.zero_ms.filter(|_| phase == Phase::Starting) {
+        let roundup = hub.conduct()?;
+        if let Some(zero_ms) = roundup.zero_ms.filter(|_| phase == Phase::Starting) {
             eprintln!("time 0 is {:.3} (seconds since 1970)", zero_ms as f64 / 1000.0);
         }
         if let Some(lines) = hub.progress(&mut progress) {
             eprintln!("{lines}");
         }
-        phase = bulletin.phase;
-        pause(&bulletin);
+        phase = roundup.phase;
+        pause(&roundup);
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ pub struct Setup {
 
 /// What host 0 has found so far. It holds facts, and each host decides what follows from them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Bulletin {
+pub struct Roundup {
     /// When round 0 began. It also names the run.
     pub start_ms: u64,
     /// Every host has reported, and so has every node but those that start late.

@@ -13,7 +13,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::now_ms;
-use crate::setup::{Bulletin, Folder, make_folder, remove_folder};
+use crate::setup::{Folder, Roundup, make_folder, remove_folder};
 use crate::wires::Wires;
 
 /// How long nodes get to log their last status.
@@ -73,8 +73,8 @@ impl Supervisor {
     }
 
     /// Does all that is due. Children die with the thread that calls this.
-    pub fn step(&mut self, bulletin: &Bulletin) -> Result<()> {
-        while let Some(zero_ms) = bulletin.zero_ms
+    pub fn step(&mut self, roundup: &Roundup) -> Result<()> {
+        while let Some(zero_ms) = roundup.zero_ms
             && let Some((time, step, index, node)) = self.steps.front().copied()
             && let due_ms = zero_ms + time.as_millis() as u64
             && due_ms <= now_ms()
@@ -85,7 +85,7 @@ impl Supervisor {
         let nodes: Vec<_> = self.processes.keys().copied().collect();
         for node in nodes {
             self.reap(node)?;
-            if !node.role.starts_late() || bulletin.assembled {
+            if !node.role.starts_late() || roundup.assembled {
                 self.start(node)?;
             }
             let process = self.process(node);

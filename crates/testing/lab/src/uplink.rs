@@ -7,9 +7,9 @@ use anyhow::{Context as _, Result, bail};
 use lanternwire_protocol::{Address, codec};
 use lanternwire_trial::Phase;
 
-use crate::hub::{Receipt, Upload};
+use crate::hub::{Acknowledgement, Upload};
 use crate::now_ms;
-use crate::setup::{Bulletin, Setup};
+use crate::setup::{Roundup, Setup};
 use crate::tape::{Frame, read_frame, write_frame};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,7 +23,7 @@ pub struct Uplink {
     hub: Address,
     stream: Option<TcpStream>,
     upload: Upload,
-    last: Option<Bulletin>,
+    last: Option<Roundup>,
 }
 
 impl Uplink {
@@ -32,7 +32,7 @@ impl Uplink {
         Self { hub: setup.layout.hub(), stream: None, upload, last: None }
     }
 
-    pub fn exchange(&mut self, frames: Vec<Frame>) -> Result<Bulletin> {
+    pub fn exchange(&mut self, frames: Vec<Frame>) -> Result<Roundup> {
         self.upload.frames = frames;
         let is_closing = self.last.is_some_and(|last| last.phase == Phase::Closing);
         let deadline_ms = now_ms() + if is_closing { CLOSING_PATIENCE_MS } else { PATIENCE_MS };
@@ -46,14 +46,14 @@ impl Uplink {
             }
         };
         let advice = "host 0 runs something else; give every host the same scenario and options";
-        let bulletin = receipt.context(advice)?;
-        if self.last.replace(bulletin).is_some_and(|last| last.start_ms != bulletin.start_ms) {
+        let roundup = receipt.context(advice)?;
+        if self.last.replace(roundup).is_some_and(|last| last.start_ms != roundup.start_ms) {
             bail!("host 0 has begun another run; start this host again");
         }
-        Ok(bulletin)
+        Ok(roundup)
     }
 
-    fn try_once(&mut self) -> Result<Receipt> {
+    fn try_once(&mut self) -> Result<Acknowledgement> {
         let stream = match self.stream.take() {
             Some(stream) => stream,
             None => lanternwire_node::connect(&self.hub, TIMEOUT)?,

@@ -17,7 +17,7 @@ const DAY: u64 = 24 * 60 * 60;
 /// A crash forgets less than this fraction of a day's part.
 const SAVES_A_DAY: u64 = 200;
 
-pub struct Allowance {
+pub struct Ration {
     daily: u64,
     offset: Duration,
     day: u64,
@@ -35,7 +35,7 @@ pub enum Spent {
     Days,
 }
 
-impl Allowance {
+impl Ration {
     pub fn open(gb_per_month: NonZeroU32, relay: NodeId, disk: &mut dyn Disk) -> Self {
         let stored = snapshot::load(disk, FILE, 1).inspect_err(|error| tracing::warn!("{error}"));
         let (day, spent) = stored.ok().flatten().unwrap_or_default();
@@ -75,7 +75,7 @@ mod tests {
         const GB: u64 = 1_000_000_000;
         let disk = &mut lanternwire_store::MemoryDisk::default();
         let open =
-            |disk: &mut dyn Disk| Allowance::open(62.try_into().unwrap(), NodeId([0; 32]), disk);
+            |disk: &mut dyn Disk| Ration::open(62.try_into().unwrap(), NodeId([0; 32]), disk);
         let hour = |n: u64| Wall(Duration::from_secs(n * 3600));
         assert_eq!(open(disk).spent(GB, hour(1), disk), Spent::No);
         let mut restarted = open(disk);
