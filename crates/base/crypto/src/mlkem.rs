@@ -43,21 +43,6 @@ impl KeyPair {
     }
 }
 
-/// A server's allocator wipes nothing, and an erased key must not outlive its erasure.
-impl Drop for KeyPair {
-    fn drop(&mut self) {
-        fn wipe<T: Default>(pair: &mut T) {
-            *pair = T::default();
-            zeroize::optimization_barrier(pair);
-        }
-        match self {
-            #[cfg(target_arch = "x86_64")]
-            Self::Avx2(pair) => wipe(&mut **pair),
-            Self::Portable(pair) => wipe(&mut **pair),
-        }
-    }
-}
-
 impl PublicKey {
     pub fn unpack(packed: &MlKem768PublicKey) -> Self {
         #[cfg(target_arch = "x86_64")]
