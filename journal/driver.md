@@ -12,8 +12,9 @@ compare. The reason was control over order: links before the public, a bound on 
 turn, and reading before timers after a pause.
 
 New public connections gather for a 200th of a round, at most 20 ms. By then a request has usually
-arrived, so its connection is never registered with the poller. That leaves accept, read, two writes
-and close, and the last write shares a segment with the close.
+arrived, so its connection is never registered with the poller. That left accept, read, two writes
+and close, and the last write shares a segment with the close. [the-seal.md](the-seal.md) has the
+longer exchange with a door.
 
 ## What it costs
 

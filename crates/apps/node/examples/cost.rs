@@ -4,7 +4,7 @@
 //!
 //! The machines here move bytes of the right sizes at the right times, and compute nothing.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use lanternwire_crypto::Identity;
@@ -15,8 +15,8 @@ use lanternwire_store::MemoryDisk;
 use nix::time::ClockId;
 
 const ROUND: Duration = Duration::from_secs(4);
-/// Phones wait this long before they upload, as if they were far away.
-const ROUND_TRIP: Duration = Duration::from_millis(80);
+/// Phones wait this long before they upload, as if each were at its own distance.
+const ROUND_TRIP_MS: std::ops::Range<u64> = 40..120;
 const HELLO: usize = 18;
 const PLACARD: usize = 160;
 const REFUSAL: usize = 27;
@@ -84,7 +84,7 @@ struct Phones {
     door: (NodeId, Address),
     rate: f64,
     calls: u64,
-    welcomed: VecDeque<(Steady, CallId)>,
+    welcomed: BTreeSet<(Steady, CallId)>,
 }
 
 impl Machine for Phones {
@@ -92,7 +92,8 @@ impl Machine for Phones {
         if let Input::Reply { call, bytes } = input
             && bytes.len() == PLACARD
         {
-            self.welcomed.push_back((io.now.steady + ROUND_TRIP, call));
+            let round_trip = Duration::from_millis(rand::random_range(ROUND_TRIP_MS));
+            self.welcomed.insert((io.now.steady + round_trip, call));
         }
     }
 
@@ -101,7 +102,8 @@ impl Machine for Phones {
             self.calls += 1;
             io.call(CallId(self.calls), self.door.1.clone(), zeros(HELLO));
         }
-        while let Some((_, call)) = self.welcomed.pop_front_if(|one| one.0 <= io.now.steady) {
+        let later = self.welcomed.split_off(&(io.now.steady, CallId(0)));
+        for (_, call) in std::mem::replace(&mut self.welcomed, later) {
             io.go_on(call, self.door.0, zeros(PACKET));
         }
         Duration::from_millis(1)
@@ -154,7 +156,7 @@ fn main() {
         std::thread::sleep(ROUND / 2);
         let door = (keys[0].id(), address(server.listening.public).unwrap());
         let spread_sources = Some(([127, 1, 0, 0].into(), 1000));
-        let phones = Phones { door, rate: rate.into(), calls: 0, welcomed: VecDeque::new() };
+        let phones = Phones { door, rate: rate.into(), calls: 0, welcomed: BTreeSet::new() };
         let _phones = start(Options { spread_sources, ..Options::default() }, phones);
         measure(name, &server, rounds, || {});
     }
