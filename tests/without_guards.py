@@ -75,8 +75,8 @@ GUARDS = [
         [
             (
                 "rules/signer/src/keys.rs",
-                ".filter(|secret| secret.public() == listed).cloned()",
-                ".cloned().or(Some(MixSecret::from_bytes(listed.0)))",
+                ".find(|secret| secret.public() == listed).cloned()",
+                ".find(|key| key.public() == listed).cloned().or(Some(MixSecret::from_bytes(listed.0)))",
             ),
             (
                 "rules/protocol/src/packet/layer.rs",

@@ -216,6 +216,16 @@ fn a_node_that_ends_by_itself_fails_the_run() {
 }
 
 #[test]
+fn sanctions_that_leave_no_cascade_do_not_excuse_showing_no_message() {
+    let suspend_all = |record: &mut Record, cast: &Cast| {
+        record.shown.clear();
+        let relays = cast.plan.nodes_of(Role::Relay).filter_map(|node| cast.id(node));
+        last_document(record).suspended.extend(relays);
+    };
+    assert_broke(&check(suspend_all), "nothing arrived: no message was shown");
+}
+
+#[test]
 fn a_run_in_which_nothing_arrived_fails() {
     assert_broke(&check(|record, _| *record = Record::default()), "nothing arrived");
 }

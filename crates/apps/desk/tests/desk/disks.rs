@@ -34,9 +34,11 @@ fn a_reply_that_a_full_disk_refuses_is_never_sent_and_no_promise_is_made() {
     assert!(!error.to_string().contains("will be saved"), "{error}");
     office.set_full(false);
     office.with(|desk, ada, io| desk.reply(ada, thread, "again", io)).unwrap();
-    office.restart();
     office.rig.run(6);
     assert_eq!(office.rig.replies(0, &mut source), ["again"]);
+    office.restart();
+    office.rig.run(6);
+    assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
 }
 
 #[test]

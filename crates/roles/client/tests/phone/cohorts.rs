@@ -27,7 +27,9 @@ fn lanes_spread_evenly_and_never_start_on_one_cascade_twice_running() {
             for group in 0..GROUPS {
                 let tried: Vec<_> = (0..count).map(|step| now.cascade(5, group, step)).collect();
                 assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), count);
-                assert!(!tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(5, 0, 0)));
+                assert!(
+                    !tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(5, group, 0))
+                );
             }
         }
     }
@@ -44,7 +46,6 @@ fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
     for (cascade, hop) in [(0, 1), (1, 2), (2, 4), (3, 0)] {
         rig.world.kill(rig.node(roster.cascades[cascade][hop].id));
     }
-    rig.run(5);
     rig.run(5);
     rig.world.with(phones, |one, _| one.events.clear());
     rig.run(40);

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::{Behaviour, Plan};
-use lanternwire_client::{Ending, Event, State};
+use lanternwire_client::{Ending, Event, Order, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
 use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{Finding, Round, Verdict};
+use lanternwire_protocol::{Finding, Params, Round, Verdict};
 use lanternwire_world::{Fate, Handle, Node};
 
 use crate::rig::{Phone, Rig, params};
@@ -165,6 +165,32 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         assert!(differing(0, 1) <= 1 && differing(1, 2) <= 1, "relay {cheat}");
     }
     assert_eq!(complained, 5);
+}
+
+/// A fragment does ride these retries, which stay in their slot's round.
+#[test]
+fn a_complaint_does_not_ride_past_a_cascade_that_witnesses_list_as_closed() {
+    let params = Params { round_ms: 4000, ..params() };
+    let plan =
+        Plan { rounds: OFFENCE..Round(u64::MAX), once: true, ..Plan::new(Behaviour::Corrupt) };
+    let mut rig = Rig::of(Spec::named(params, 4, 10, 1), [(0, plan)].into());
+    let phone = rig.phones(1);
+    let roster = rig.roster(phone);
+    let closed = 1 - roster.place_of(rig.relays[0]).unwrap().0;
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    rig.world.kill(rig.node(roster.cascades[usize::from(closed)][3].id));
+    rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
+    rig.world.with(phone, |one, _| {
+        one.events.clear();
+        one.phones
+            .set_awake(move |slot, _| Order::new(&roster, slot.round).cascade(0, 0, 0) == closed);
+    });
+    rig.run(40);
+    let is_prompt_retry = |event: &Event| matches!(event, Event::Accepted { id, sent, .. } if id.number > 0 && sent.batch.round == id.slot.round);
+    assert!(rig.phone(phone).count(is_prompt_retry) >= 15);
+    assert_eq!(provers(&rig), 0);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
+    rig.until(30, "the complaint is heard", |rig| provers(rig) == rig.witnesses.len());
 }
 
 #[test]

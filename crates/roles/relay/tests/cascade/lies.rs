@@ -171,6 +171,7 @@ fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_lin
     let loaded: Vec<_> =
         refused.iter().filter(|round| tap.loaded.contains(&rig.roster.batch(0, **round))).collect();
     assert!(matches!(loaded[..], [round] if *round >= proved_in), "{loaded:?} of {refused:?}");
+    assert!(refused.iter().all(|round| *round >= proved_in), "{refused:?}");
     drop(tap);
     assert_eq!((rig.score(0).harmed, rig.tap().notices.len()), (1, 1));
     rig.assert_blame_stops_at(&[0]);

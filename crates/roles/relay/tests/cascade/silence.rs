@@ -300,6 +300,22 @@ fn a_flood_of_forgeries_from_one_neighbour_is_cut_short() {
 }
 
 #[test]
+fn an_entry_that_hides_a_batch_and_its_placard_from_the_second_hop_is_suspended() {
+    let mut rig = Rig::new(1);
+    let (link, hidden) = ((rig.at(0).0, rig.at(1).0), rig.roster.batch(0, rig.round() + 2));
+    let plan = Plan { rounds: hidden.round..hidden.round + 1, ..Plan::new(Withhold) };
+    rig.world.with(rig.at(0), |relay, _| relay.set_plan(plan));
+    rig.meddle(move |passing, message| {
+        let about = lanternwire_relay::subject(message) == Some(hidden);
+        if (passing.from, passing.to) == link && about { Fate::Lose } else { Fate::Pass }
+    });
+    assert_eq!(rig.next_document().record.suspended().collect::<Vec<_>>(), [rig.id(0)]);
+    assert!(rig.tap().notices.contains_key(&(hidden, Hop::new(1).unwrap(), Owed::Batch)));
+    assert!(rig.tally.batch_failed > 0, "the batch held phones' packets");
+    rig.assert_blame_stops_at(&[0]);
+}
+
+#[test]
 fn an_entry_cant_skip_one_batch_by_sending_the_next() {
     let mut rig = Rig::new(1);
     // Phones would pass on the notice that its honest half files.

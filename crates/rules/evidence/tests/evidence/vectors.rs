@@ -39,11 +39,11 @@ fn unhex<T: borsh::BorshDeserialize>(text: &Value) -> T {
 
 #[test]
 fn stored_exhibits_are_judged_as_they_were() {
-    for file in [RELEASED, PROOFS] {
+    for (file, least) in [(RELEASED, 14), (PROOFS, 5)] {
         let stored: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
         let network = unhex::<SignedGenesis>(&stored["genesis"]).verify().unwrap();
         let exhibits = stored["exhibits"].as_array().unwrap();
-        assert!(exhibits.len() >= 5);
+        assert!(exhibits.len() >= least);
         for case in exhibits {
             let judged = json!(result(&network, unhex(&case["bytes"])));
             assert_eq!(judged, case["result"], "{}", case["name"]);

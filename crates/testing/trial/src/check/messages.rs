@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{Findings, Run, share};
 use crate::load::ERASED;
-use crate::{MessageId, Role};
+use crate::{Fault, FaultKind, MessageId, Node, Role};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Messages {
@@ -36,6 +36,17 @@ impl Run<'_> {
         left.filter(|node| !self.cast.id(*node).is_some_and(out)).count() < HOPS
     }
 
+    /// Whether the scenario kills too many relays for good before any phone's second slot. The
+    /// shortest tip takes two. Sanctions are no excuse, since the network chose them.
+    fn dies_before_any_tip(&self) -> bool {
+        let plan = &self.cast.plan;
+        let is_fatal = |fault: &Fault| {
+            fault.kind == FaultKind::Kill && fault.end.is_none() && fault.start < plan.slot_period()
+        };
+        let lives = |node: &Node| !plan.faults_of(*node).any(is_fatal);
+        plan.nodes_of(Role::Relay).filter(lives).count() < HOPS
+    }
+
     /// Messages whose senders were told that they are stored, and that nobody has seen. A reply
     /// counts only while its phone has a way to fetch it.
     pub fn unshown(&self) -> Vec<MessageId> {
@@ -56,8 +67,7 @@ impl Run<'_> {
         let erased = self.record.counts.get(ERASED).map(u64::to_string);
         findings.broke(ERASED, erased);
         let left = sent.iter().filter(|(id, one)| one.left || shown.contains_key(id)).count();
-        // A tip takes several slots, and a network that dies for good may not have lasted for them.
-        if left > 0 && shown.is_empty() && !self.is_cut_off() {
+        if left > 0 && shown.is_empty() && !self.dies_before_any_tip() {
             findings.broken.push("nothing arrived: no message was shown".to_owned());
         }
         if self.is_cut_off() {
