@@ -294,7 +294,7 @@ impl<M: Mixer + 'static> Relay<M> {
                 let before = self.placements.get(&(roster.epoch - 1));
                 let before = before.filter(|before| ids(&before.place) == ids(&place));
                 let bridges = before.map(|before| before.bridges.clone()).unwrap_or_default();
-                place.expect(cx);
+                place.expect(self.placements.is_empty(), cx);
                 self.placements.insert(roster.epoch, Placement::new(place, bridges, cx));
             }
             if let (Some(placement), Some(ends)) = (self.placements.get_mut(&roster.epoch), ends) {

@@ -5,8 +5,8 @@ use lanternwire_machine::{Action, Bytes, Disk, Io, NodeId, RequestId};
 use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    BatchId, Cascade, Endpoint, Evidence, Hop, Params, Reason, Refusal, RelayEntry, Roster, Round,
-    Schedule, Signed, bulk, codec,
+    BatchId, Cascade, Endpoint, Evidence, HOPS, Hop, Params, Reason, Refusal, RelayEntry, Roster,
+    Round, Schedule, Signed, bulk, codec,
 };
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
@@ -226,14 +226,22 @@ impl Place {
     }
 
     /// Readies the links to both neighbours for as many packets as the last placement had.
-    pub fn expect(&self, cx: &mut Cx) {
+    ///
+    /// A process's first placement guesses, and counts the entry and the exit as neighbours. So
+    /// its driver learns its line before that matters, from the two peers that it needs for it.
+    pub fn expect(&self, is_first: bool, cx: &mut Cx) {
         let (params, link) = (&self.roster.params, self.hop.index());
-        let sizes = [packet::answer_len(params, link), packet::packet_len(params, link)];
-        for (to, size) in [self.previous(), self.next()].into_iter().zip(sizes) {
-            let bytes = size * cx.node.experience.load;
-            cx.io
-                .actions
-                .extend(to.filter(|_| bytes > bulk::PIECE).map(|to| Action::Expect { to, bytes }));
+        let [answer, packet] =
+            [packet::answer_len, packet::packet_len].map(|len| len(params, link));
+        let expected = if is_first {
+            let guess = PART_PACKETS.min(cx.node.experience.room(params) / 4);
+            [HOPS - 1, 1].map(|on| (Some(self.relays()[(link + on) % HOPS].id), packet * guess))
+        } else {
+            let load = cx.node.experience.load;
+            [(self.previous(), answer * load), (self.next(), packet * load)]
+        };
+        for (to, bytes) in expected.into_iter().filter(|(_, bytes)| *bytes > bulk::PIECE) {
+            cx.io.actions.extend(to.map(|to| Action::Expect { to, bytes }));
         }
     }
 

@@ -39,7 +39,7 @@ const EASING: f64 = 6.0;
 const LEAST_GAIN: f64 = 0.7;
 
 /// With more of a queue than this, the line is full.
-const FULL: Duration = Duration::from_millis(15);
+pub const FULL: Duration = Duration::from_millis(15);
 
 /// A rate that has just grown by so much may be far from the line's. The multiple is then this,
 /// until that many seconds' worth of bytes have found the line full.

@@ -45,7 +45,7 @@ pub struct Echo(pub Probe, pub u64);
 pub struct Path {
     /// Each with the bytes that were in flight once it had gone.
     flying: VecDeque<(Flight, usize)>,
-    flying_bytes: usize,
+    pub(crate) flying_bytes: usize,
     probed: Option<Duration>,
     sounded: Duration,
     least: Option<Least>,

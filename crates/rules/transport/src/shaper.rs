@@ -12,6 +12,7 @@
 //! One turn in sixteen goes to the peer that has waited longest, so that none starves. Times here
 //! are those of any steady clock, read afresh.
 
+use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -59,6 +60,9 @@ pub struct Sender<'a> {
     pub sides: Option<usize>,
     pub is_mate: bool,
 }
+
+/// Responses that wait for the line. Long ones, such as directories, go after all the others.
+pub struct Held<T>([VecDeque<(usize, T)>; 2]);
 
 /// Frames to write at once, on a side connection or else the main one.
 pub struct Release {
@@ -119,10 +123,11 @@ impl Shaper {
     }
 
     pub fn echoed(&mut self, peer: NodeId, outgoing: &mut Outgoing, echo: Echo, now: Duration) {
-        let path = &mut outgoing.path;
-        let landed = path.land(echo, self.gauge.rate(Some(peer)), now);
-        if let Some((flight, delay)) = landed.filter(|_| !path.is_near()) {
-            self.gauge.arrived(peer, flight, delay, path.queue, now);
+        let landed = outgoing.path.land(echo, self.gauge.rate(Some(peer)), now);
+        if outgoing.path.is_near() {
+            outgoing.padding.left = 0;
+        } else if let Some((flight, delay)) = landed {
+            self.gauge.arrived(peer, flight, delay, outgoing.path.queue, now);
         }
     }
 
@@ -133,12 +138,12 @@ impl Shaper {
     }
 
     /// When the first held response may be written.
-    pub fn answers_at(&self) -> Duration {
+    fn answers_at(&self) -> Duration {
         self.public_at.min(self.busy_until)
     }
 
     /// Takes the turn for a held response, if it has come.
-    pub fn answer(&mut self, len: usize, now: Duration) -> bool {
+    fn answer(&mut self, len: usize, now: Duration) -> bool {
         let is_due = now >= self.answers_at();
         if is_due && now < self.busy_until {
             let takes = self.charge(None, self.gauge.queue(now), len, now);
@@ -151,7 +156,9 @@ impl Shaper {
     fn rank(&self, sender: &mut Sender, now: Duration) -> Option<Rank> {
         let rank = sender.outgoing.rank(sender.sides, sender.is_mate)?;
         let rate = self.gauge.rate(Some(sender.peer));
-        (rank.is_short() || sender.outgoing.path.has_room(rate, now)).then_some(rank)
+        let Outgoing { path, padding, .. } = sender.outgoing;
+        let has_room = rank.is_short() || path.has_room(rate, now);
+        (has_room && (!rank.is_padding() || padding.may_go(path, now))).then_some(rank)
     }
 
     fn release_unpaced(&mut self, sender: &mut Sender, now: Duration, to: &mut Vec<Release>) {
@@ -197,5 +204,35 @@ impl Shaper {
         let trial = self.gauge.trial(after_pause, now);
         to.path.launch(Flight { probe, sent: now, bytes, on_side, trial, after_pause });
         probe
+    }
+}
+
+impl<T> Default for Held<T> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
+
+impl<T> Held<T> {
+    pub fn push(&mut self, len: usize, response: T) {
+        self.0[usize::from(len > SMALL)].push_back((len, response));
+    }
+
+    /// The next one whose turn has come. Those that are no longer wanted take no turn.
+    pub fn pop(
+        &mut self,
+        is_wanted: impl Fn(&T) -> bool,
+        shaper: &mut Shaper,
+        now: Duration,
+    ) -> Option<T> {
+        for queue in &mut self.0 {
+            while queue.pop_front_if(|(_, one)| !is_wanted(one)).is_some() {}
+        }
+        let queue = self.0.iter_mut().find(|queue| !queue.is_empty())?;
+        queue.pop_front_if(|(len, _)| shaper.answer(*len, now)).map(|(_, response)| response)
+    }
+
+    pub fn wakes_at(&self, shaper: &Shaper) -> Option<Duration> {
+        self.0.iter().any(|queue| !queue.is_empty()).then(|| shaper.answers_at())
     }
 }

@@ -8,7 +8,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Batch, bulk};
 use lanternwire_transport::freight::{Frame, Incoming, Outgoing, SIDES};
 use lanternwire_transport::path::{Echo, Probe};
-use lanternwire_transport::shaper::{Release, Sender, Shaper};
+use lanternwire_transport::shaper::{Held, Release, Sender, Shaper};
 
 const MS: Duration = Duration::from_millis(1);
 const ROUND: Duration = Duration::from_secs(4);
@@ -169,19 +169,18 @@ fn the_public_has_a_quarter_of_the_line_while_a_batch_waits_and_no_limit_after()
     let mut net = Net::new(|_, came| (came, came));
     net.links[0].0.push_long(batch(10 * BATCH), Awake(net.now));
     let answer_for_a_second = |net: &mut Net| {
-        let mut bytes = 0;
+        let (mut held, mut bytes) = (Held::default(), 0);
+        held.push(1_000_000, 1_000_000);
         for _ in 0..1000 {
             net.tick();
-            for _ in 0..100 {
-                if net.shaper.answer(1000, net.now) {
-                    bytes += 1000;
-                }
-            }
+            (0..100).for_each(|_| held.push(1000, 1000));
+            bytes +=
+                std::iter::from_fn(|| held.pop(|_| true, &mut net.shaper, net.now)).sum::<u32>();
         }
         f64::from(bytes) / BYTES_A_SECOND
     };
     let share = answer_for_a_second(&mut net);
-    assert!((0.2..0.35).contains(&share), "{share}");
+    assert!((0.2..0.35).contains(&share), "{share}, and the directory waits");
     net.links[0].0.keep(0);
     answer_for_a_second(&mut net);
     assert!(answer_for_a_second(&mut net) > 8.0);

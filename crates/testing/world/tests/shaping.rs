@@ -166,3 +166,15 @@ fn the_first_batch_on_a_link_that_expected_it_is_as_quick_as_any() {
     let [expected, not] = [3, 4].map(|to| net.round(&[(to, batch(6_300_000, 0))]).last());
     assert!(expected < net.needs(6_300_000) + 50.0 && not > 2.0 * expected, "{expected} {not}");
 }
+
+#[test]
+fn padding_loses_no_ping_on_a_line_far_slower_than_is_guessed() {
+    let mut net = Net::new(4, 8.0);
+    net.round(&[]);
+    for to in [1, 2].map(id) {
+        net.world
+            .with(net.nodes[0], |_, io| io.actions.push(Action::Expect { to, bytes: 6_300_000 }));
+    }
+    let slowest = net.round(&[]).slowest_ping;
+    assert!(slowest < ONE_WAY_MS + 120.0, "{slowest}");
+}

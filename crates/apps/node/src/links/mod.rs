@@ -351,14 +351,13 @@ impl Links {
             let probe = net.shaper.greet(&mut peer.outgoing, net.line_time());
             self.links[slot].push(Frame::Probe(probe));
         }
-        let waited = peer.reached(slot);
+        peer.reached(slot).for_each(|message| self.links[slot].push(Frame::Short(message)));
         if let Some(lost) = lost {
             self.start_over(id, net);
             for (_, message) in std::mem::take(&mut self.links[lost].in_doubt) {
                 self.queue_ahead(id, message, net);
             }
         }
-        waited.for_each(|message| self.send(id, message, net));
         if let Some(&oldest) = self.peer(id).links.get(MAX_LINKS) {
             self.close(oldest, &Broken::Other("it has newer connections"), net);
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lanternwire_machine::{Input, NodeId};
-use lanternwire_transport::freight::{BadPiece, Frame, SIDES};
+use lanternwire_transport::freight::{BadPiece, Frame, SIDES, STREAM_WINDOW};
 use lanternwire_transport::patience;
 use lanternwire_transport::shaper::{Release, Sender};
 
@@ -128,7 +128,7 @@ impl Links {
                         .extend(peer.outgoing.got(mark, now, round).into_iter().map(underway));
                 }
                 // A peer that sends probes and reads nothing is owed no more echoes.
-                Frame::Probe(_) if self.links[slot].outbox.len() > 2 * limit => {}
+                Frame::Probe(_) if self.links[slot].outbox.len() > STREAM_WINDOW => {}
                 Frame::Probe(probe) => {
                     self.links[slot].push(Frame::Echo(probe.echo(came)));
                     echoed = true;

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use lanternwire_machine::{Input, RequestId, Steady};
 use lanternwire_transport::channel::{self, Arrival, BadFrame, Envelope, open_all};
 use lanternwire_transport::kept_descriptors;
-use lanternwire_transport::shaper::Shaper;
+use lanternwire_transport::shaper::{Held, Shaper};
 use lanternwire_transport::share::{Holder, Load, to_shed};
 use mio::Interest;
 use mio::event::Event;
@@ -59,8 +59,8 @@ pub struct Public {
     clients: Slab<Client>,
     /// Connections with work to do.
     ready: VecDeque<usize>,
-    /// Connections whose responses wait for the shaper, each with that length.
-    held: VecDeque<(usize, usize)>,
+    /// Connections whose responses wait for the shaper.
+    held: Held<usize>,
     /// Unwatched connections that owe a request, and when to look at them.
     expected: Vec<usize>,
     look_at: Option<Steady>,
@@ -91,7 +91,7 @@ impl Public {
             accept_at: Some(Steady::default()),
             clients: Slab::new(),
             ready: VecDeque::new(),
-            held: VecDeque::new(),
+            held: Held::default(),
             expected: Vec::new(),
             look_at: None,
             sealed: Default::default(),
@@ -117,9 +117,10 @@ impl Public {
 
     /// How long until it has work that no event will announce.
     pub fn idle_for(&self, net: &Net) -> Duration {
-        let held =
-            self.held.front().map(|_| net.shaper.answers_at().saturating_sub(net.line_time()));
-        let held = held.map(|wait| net.now.steady + wait);
+        let held = self
+            .held
+            .wakes_at(&net.shaper)
+            .map(|at| net.now.steady + at.saturating_sub(net.line_time()));
         match self.accept_at.into_iter().chain(self.look_at).chain(held).min() {
             _ if !net.may_send() => Duration::MAX,
             _ if !self.ready.is_empty() => Duration::ZERO,
@@ -169,10 +170,8 @@ impl Public {
         client.stage = stage;
         self.load += client.load();
         let len = client.channel.writer.len() - before;
-        if Shaper::holds(len, stage == Stage::Closing)
-            && !(self.held.is_empty() && net.shaper.answer(len, net.line_time()))
-        {
-            return self.held.push_back((slot, len));
+        if Shaper::holds(len, stage == Stage::Closing) {
+            return self.held.push(len, slot);
         }
         let is_prompt = request.0 >> SLOT_BITS > self.earlier;
         if is_prompt && !std::mem::replace(&mut client.listed, true) {
@@ -187,13 +186,7 @@ impl Public {
         if self.look_at.take_if(|at| *at <= net.now.steady).is_some() {
             self.look();
         }
-        let now = net.line_time();
-        while let Some((slot, _)) = self.held.pop_front_if(|(_, len)| net.shaper.answer(*len, now))
-        {
-            if self.clients.contains(slot) {
-                self.list(slot);
-            }
-        }
+        self.release(net);
         self.serve_ready(net);
         self.closer.flush();
         self.unseal(net);
@@ -202,6 +195,17 @@ impl Public {
         }
         if self.load.is_over(&self.limit) {
             self.shed(net);
+        }
+    }
+
+    fn release(&mut self, net: &mut Net) {
+        let now = net.line_time();
+        while let Some(slot) = self.held.pop(
+            |slot| self.clients.get(*slot).is_some_and(Client::has_unsent),
+            &mut net.shaper,
+            now,
+        ) {
+            self.list(slot);
         }
     }
 

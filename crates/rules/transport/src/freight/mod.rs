@@ -6,6 +6,7 @@
 
 mod incoming;
 mod outgoing;
+mod padding;
 
 use std::time::Duration;
 

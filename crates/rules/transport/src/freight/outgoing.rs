@@ -6,6 +6,7 @@ use std::time::Duration;
 use lanternwire_machine::{Awake, Bytes};
 use lanternwire_protocol::bulk::{PIECE, Urgency};
 
+use super::padding::Padding;
 use super::{Frame, Mark, Pace, SIDES, SMALL, STREAM_WINDOW, head};
 use crate::path::Path;
 
@@ -15,10 +16,6 @@ const WORTH_SIDES: usize = 1 << 20;
 /// A message's last piece takes the main connection, so that it overtakes no short message. It
 /// is so small that it passes whatever state that connection's window is in.
 const TAIL: usize = 256;
-
-/// The most padding for one peer, which is two round trips of a line of 300 Mbit/s.
-const MOST_PADDING: usize = 6 << 20;
-static ZEROS: [u8; PIECE] = [0; PIECE];
 
 /// How often one message is begun before it is given up.
 const TRIES: u8 = 3;
@@ -43,9 +40,7 @@ pub struct Outgoing {
     got: u64,
     pieces: usize,
     tries: u8,
-    /// The padding still to send, and whether it has yet to ask for side connections.
-    padding: usize,
-    asks_for_sides: bool,
+    pub(crate) padding: Padding,
 }
 
 /// The least goes first.
@@ -60,6 +55,10 @@ pub(crate) struct Rank {
 impl Rank {
     pub fn is_short(&self) -> bool {
         self.left == 0
+    }
+
+    pub fn is_padding(&self) -> bool {
+        self.left == usize::MAX
     }
 }
 
@@ -82,7 +81,7 @@ impl Outgoing {
 
     pub fn is_stuck(&self, now: Awake, round: Duration) -> bool {
         now - self.pace.moved > crate::patience(round)
-            && (self.padding > 0 || !self.long.is_empty())
+            && (self.padding.left > 0 || !self.long.is_empty())
     }
 
     /// The long ones.
@@ -96,22 +95,21 @@ impl Outgoing {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.long.is_empty() && self.short.is_empty() && self.padding == 0
+        self.long.is_empty() && self.short.is_empty() && self.padding.left == 0
     }
 
     pub fn push_long(&mut self, message: Bytes, now: Awake) {
         if self.long.is_empty() {
             self.pace.moved = now;
         }
-        self.padding = 0;
+        self.padding.left = 0;
         self.long.push_back((now, message));
     }
 
-    /// A new TCP connection takes six round trips to reach a volunteer's rate. So before messages
-    /// of this size begin, new side connections make those trips with padding.
+    /// Messages of this size will soon come, for a peer that has no side connections yet.
     pub fn expect(&mut self, len: usize, now: Awake) {
         if len > WORTH_SIDES && self.long.is_empty() && !self.path.is_near() {
-            (self.padding, self.asks_for_sides) = (len.min(MOST_PADDING), true);
+            self.padding = Padding::new(len);
             self.pace.moved = now;
         }
     }
@@ -135,7 +133,7 @@ impl Outgoing {
 
     /// Whether a message is about to begin that is worth side connections.
     pub fn wants_sides(&mut self) -> bool {
-        std::mem::take(&mut self.asks_for_sides)
+        std::mem::take(&mut self.padding.asks_for_sides)
             || self
                 .unsent()
                 .is_some_and(|((_, message), at)| at == 0 && message.len() > WORTH_SIDES)
@@ -165,7 +163,7 @@ impl Outgoing {
             (None, Some((long, at))) if (self.sent - self.got) as usize + PIECE <= window => {
                 (long, long.1.len() - at)
             }
-            (None, _) if self.padding > 0 && sides == Some(SIDES) => {
+            (None, _) if self.padding.left > 0 && sides == Some(SIDES) => {
                 return Some(Rank {
                     urgency: Urgency::Aside,
                     left: usize::MAX,
@@ -191,8 +189,7 @@ impl Outgoing {
         self.pieces += 1;
         let side = self.pieces.checked_rem(sides.unwrap_or(0));
         let Some(((_, message), at)) = self.unsent() else {
-            self.padding = self.padding.saturating_sub(size);
-            return (side, Frame::Padding(Bytes::from_static(&ZEROS[..size])), size);
+            return (side, Frame::Padding(self.padding.take(size)), size);
         };
         let left = message.len() - at;
         let (side, len) = if left > TAIL { (side, size.min(left - TAIL)) } else { (None, left) };
@@ -235,7 +232,7 @@ impl Outgoing {
 
     /// Drops all but the first `count` long messages, and returns how many that was.
     pub fn keep(&mut self, count: usize) -> u64 {
-        self.padding = 0;
+        self.padding.left = 0;
         let dropped = self.long.drain(count.min(self.long.len())..).count();
         let end = self.start + self.messages().map(|one| one.len() as u64).sum::<u64>();
         if self.long.is_empty() || self.sent > end {

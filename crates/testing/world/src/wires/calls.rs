@@ -44,8 +44,8 @@ pub struct Connection {
     /// `None` until the request has arrived.
     back: Option<FlowId>,
     has_responded: bool,
-    /// Its responses that wait for the shaper.
-    held: usize,
+    /// Its responses that wait for the shaper, each with its length.
+    unsent: Vec<(usize, Cargo)>,
     is_hung_up: bool,
     /// Whether it has had one request only. A server that is reading for a second sees it close.
     is_greeting: bool,
@@ -78,7 +78,7 @@ impl Wires {
             out,
             back: None,
             has_responded: false,
-            held: 0,
+            unsent: Vec::new(),
             is_hung_up: false,
             is_greeting: true,
         };
@@ -136,13 +136,14 @@ impl Wires {
         };
         let is_first = !std::mem::replace(&mut connection.has_responded, true);
         let len = response_len(bytes.len(), is_first, then == Then::Listen);
-        let cargo = Cargo::Response { bytes, last };
-        if connection.held == 0 && !Shaper::holds(len, last) {
-            return self.write(request, len, cargo);
+        connection.unsent.push((len, Cargo::Response { bytes, last }));
+        if !Shaper::holds(len, last) {
+            return self.write(request);
         }
-        connection.held += 1;
-        self.end(server).held.push_back((request, len, cargo));
-        if self.end(server).held.len() == 1 {
+        let End { held, links, .. } = self.end(server);
+        let is_first = held.wakes_at(&links.shaper).is_none();
+        held.push(len, request);
+        if is_first {
             self.ship(server);
         }
     }
@@ -150,20 +151,22 @@ impl Wires {
     /// Writes the held responses that the shaper allows. Returns when it will allow the next.
     pub(super) fn answer(&mut self, server: Node) -> Option<Duration> {
         loop {
-            let (now, End { held, links, .. }) = (self.now, self.end(server));
-            let Some((request, len, cargo)) =
-                held.pop_front_if(|one| links.shaper.answer(one.1, now))
-            else {
-                return held.front().map(|_| links.shaper.answers_at());
-            };
-            self.connections.entry(request).and_modify(|one| one.held -= 1);
-            self.write(request, len, cargo);
+            let End { held, links, .. } = &mut self.ends[server.0];
+            let is_wanted =
+                |id: &_| self.connections.get(id).is_some_and(|one| !one.unsent.is_empty());
+            match held.pop(is_wanted, &mut links.shaper, self.now) {
+                Some(request) => self.write(request),
+                None => return held.wakes_at(&links.shaper),
+            }
         }
     }
 
-    fn write(&mut self, request: RequestId, len: usize, cargo: Cargo) {
-        if let Some(back) = self.connections.get(&request).and_then(|one| one.back) {
-            self.push(back, len, cargo);
+    fn write(&mut self, request: RequestId) {
+        if let Some(Connection { back: Some(back), unsent, .. }) =
+            self.connections.get_mut(&request)
+        {
+            let (back, unsent) = (*back, std::mem::take(unsent));
+            unsent.into_iter().for_each(|(len, cargo)| self.push(back, len, cargo));
         }
     }
 

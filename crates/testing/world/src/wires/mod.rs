@@ -5,11 +5,12 @@ mod calls;
 mod links;
 mod stream;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 
 use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId};
 use lanternwire_protocol::Params;
 use lanternwire_transport::freight::Frame;
+use lanternwire_transport::shaper::Held;
 
 use self::calls::{Connection, Port};
 pub use self::calls::{Request, Then};
@@ -53,8 +54,7 @@ struct End {
     down: Line,
     port: Port,
     links: Links,
-    /// Responses that wait for the shaper, each with its length.
-    held: VecDeque<(RequestId, usize, Cargo)>,
+    held: Held<RequestId>,
     sent: u64,
 }
 

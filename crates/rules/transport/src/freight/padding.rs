@@ -1,0 +1,52 @@
+//! A new TCP connection takes six round trips to reach a volunteer's rate. So before long messages
+//! begin, new side connections make those trips with padding.
+//!
+//! Nobody is waiting for it, so it stops short of anything that could delay a message.
+
+use std::time::Duration;
+
+use lanternwire_machine::Bytes;
+use lanternwire_protocol::bulk::PIECE;
+
+use crate::gauge::FULL;
+use crate::path::Path;
+
+/// Two round trips of a line of 300 Mbit/s.
+const MOST: usize = 6 << 20;
+
+/// What has not gone in this time is dropped.
+const LIFE: Duration = Duration::from_secs(3);
+
+static ZEROS: [u8; PIECE] = [0; PIECE];
+
+#[derive(Default)]
+pub(crate) struct Padding {
+    pub left: usize,
+    pub asks_for_sides: bool,
+    /// Since the line last had a queue.
+    sent: usize,
+    ends: Option<Duration>,
+}
+
+impl Padding {
+    pub fn new(len: usize) -> Self {
+        Self { left: len.min(MOST), asks_for_sides: true, ..Self::default() }
+    }
+
+    pub fn may_go(&mut self, path: &Path, now: Duration) -> bool {
+        if now > *self.ends.get_or_insert(now + LIFE) {
+            self.left = 0;
+        }
+        if path.queue.at(now).is_some_and(|queue| queue > FULL) {
+            self.sent = 0;
+            return false;
+        }
+        // So it grows by half in each round trip. Doubling would overflow the line before an echo came.
+        self.left > 0 && path.flying_bytes <= self.sent / 3
+    }
+
+    pub fn take(&mut self, size: usize) -> Bytes {
+        (self.left, self.sent) = (self.left.saturating_sub(size), self.sent + size);
+        Bytes::from_static(&ZEROS[..size])
+    }
+}
