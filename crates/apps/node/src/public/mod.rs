@@ -1,4 +1,4 @@
-//! The public port: a [channel](lanternwire_transport::channel) from anyone.
+//! The public port: a [channel] from anyone.
 //!
 //! The port works in steps, a few hundredths of a second apart. At each it accepts what has
 //! gathered, and looks at the connections that owe a request. So the poller never hears of most
