@@ -110,6 +110,22 @@ impl Counter {
         if let [Response::Declined(why, _)] = self.told(call)[..] { Some(why) } else { None }
     }
 
+    /// One address sends a door `count` packets, and then 15 others one each. Gives how many of
+    /// each kind were accepted.
+    fn flood(&mut self, count: usize) -> [usize; 2] {
+        let round = self.rig.round();
+        let mut send = |caller| {
+            let packet = self.packet(round).take_packet().into();
+            let call = self.submit(caller, 2, round, packet);
+            self.rig.run_for(ROUND / 1000);
+            call
+        };
+        let flood: Vec<_> = (0..count).map(|_| send(0)).collect();
+        let phones: Vec<_> = (1..=15).map(&mut send).collect();
+        self.rig.run_into_round(ROUND / 4);
+        [flood, phones].map(|calls| calls.iter().filter(|call| self.is_accepted(**call)).count())
+    }
+
     /// Puts a request to the entry with no poll after it.
     fn ask(&mut self, origin: u64, crowded: bool, request: &Request) -> RequestId {
         let id = RequestId(u64::MAX - self.responses.len() as u64);
@@ -208,22 +224,19 @@ fn a_hello_is_turned_away_with_the_entrys_signature_when_closed_and_as_busy_when
 #[test]
 fn a_flood_from_one_address_crowds_out_only_itself_after_its_first_round() {
     let mut counter = Counter::new(300);
-    let mut round_of_flood = || {
-        let round = counter.rig.round();
-        let mut send = |caller| {
-            let packet = counter.packet(round).take_packet().into();
-            let call = counter.submit(caller, 2, round, packet);
-            counter.rig.run_for(ROUND / 1000);
-            call
-        };
-        let flood: Vec<_> = (0..200).map(|_| send(0)).collect();
-        let phones: Vec<_> = (1..=15).map(&mut send).collect();
-        counter.rig.run_into_round(ROUND / 4);
-        [flood, phones].map(|calls| calls.iter().filter(|call| counter.is_accepted(**call)).count())
-    };
-    let [[first, _], [flood, phones]] = [round_of_flood(), round_of_flood()];
+    let [[first, _], [flood, phones]] = [counter.flood(200), counter.flood(200)];
     assert!(first <= 300 / 4 && flood <= first, "{first} {flood}");
     assert_eq!(phones, 15);
+}
+
+#[test]
+fn a_flood_gains_nothing_by_pausing() {
+    let mut counter = Counter::new(300);
+    counter.flood(200);
+    for pause in [1, 1, 20] {
+        (0..pause).for_each(|_| assert_eq!(counter.flood(0), [0, 15]));
+        assert_eq!(counter.flood(200)[1], 15, "after {pause} rounds");
+    }
 }
 
 #[test]
