@@ -102,12 +102,10 @@ impl Placement {
         cx.node.signer.sign(Drain { batch: self.place.batch(from), hop: self.place.hop })
     }
 
-    /// Takes a message about one of this cascade's batches. Witnesses may stand in for either
-    /// neighbour.
+    /// Takes a message about one of this cascade's batches.
     pub fn take(&mut self, from: Way, message: Message, cx: &mut Cx) {
-        let courier = cx.is_witness(from.peer);
-        let upstream = courier || self.place.previous() == Some(from.peer);
-        let downstream = courier || self.place.next() == Some(from.peer);
+        let upstream = self.place.previous() == Some(from.peer);
+        let downstream = self.place.next() == Some(from.peer);
         match message {
             _ if !lists_fit(&message, &self.place.roster.params) => {
                 cx.node.totals.bad_messages += 1
@@ -130,7 +128,9 @@ impl Placement {
             Message::Slice(slice) => self.pass_slice(from.peer, slice, cx),
             Message::Delivery(one, answers) => self.take_delivery(from.peer, *one, answers, cx),
             Message::Drain(drain) => self.take_drain(from.peer, *drain, cx),
-            Message::Summons(summons) if courier => self.take_summons(from.peer, *summons, cx),
+            Message::Summons(summons) if cx.is_witness(from.peer) => {
+                self.take_summons(from.peer, *summons, cx)
+            }
             _ => cx.node.totals.bad_messages += 1,
         }
     }
@@ -248,10 +248,8 @@ impl Placement {
         let quiet = round > stops && (has_passed || self.place.hop == Hop::ENTRY)
             || round > Schedule::last_round(last, self.place.hop.index())
             || round < last && stops == roster.starts;
-        // Witnesses may ask for a stalled batch or a failed slice for as long as it is held.
-        let is_done = |held: &HeldBatch| {
-            held.is_settled() && held.onward.is_none() && held.parcels.is_empty()
-        };
+        // Witnesses may ask for a failed slice for as long as it is held.
+        let is_done = |held: &HeldBatch| held.is_settled() && held.parcels.is_empty();
         quiet && self.batches.values().all(is_done)
     }
 

@@ -103,10 +103,8 @@ fn produce_recorded(
     };
     cx.show(from, Evidence::Receipt(Box::new(receipt)));
     let Some(returned) = page.returned.clone() else {
-        // A notice accounts for the batch, but a witness may want its packets while they are held.
         let is_accounted_for = page.stalls().any(|(hop, _)| hop >= place.hop);
-        let wanted = witness && !cx.node.began_before_start(Schedule::last_held(batch.round) + 1);
-        return if forgotten && (wanted || !is_accounted_for) { Err(Lost) } else { Ok(()) };
+        return if forgotten && !is_accounted_for { Err(Lost) } else { Ok(()) };
     };
     // The return was synced. A restart then took its answers or a failed slice, or a restart or a
     // full disk took the trail that shows the next hop's receipt. A witness reports a relay that
@@ -157,7 +155,7 @@ impl Placement {
             return;
         }
         let Some(held) = self.batches.get_mut(&batch) else { return };
-        if matches!(owed, Owed::Receipt | Owed::Return) {
+        if matches!(owed, Owed::Receipt | Owed::Return) && !witness {
             // Answers can't be checked without every receipt, and each new one restarts a watch.
             let known = held.chain.receipts().len();
             if held.may_resend(to.hand(), Owed::Receipt, known, cx) {
@@ -168,11 +166,7 @@ impl Placement {
         let chain = &held.chain;
         let receipt = |hop| chain.receipt(hop).map(|one| Evidence::Receipt(Box::new(one.clone())));
         let (goods, word) = match owed {
-            // A witness has no use for a batch that has crossed the link.
-            Owed::Batch => match hop.next().and_then(receipt) {
-                Some(word) if witness => (None, Some(word)),
-                word => (held.onward.clone(), word),
-            },
+            Owed::Batch => (held.onward.clone(), hop.next().and_then(receipt)),
             Owed::Receipt => (None, receipt(hop)),
             Owed::Return => {
                 let returned =
@@ -186,7 +180,8 @@ impl Placement {
                 (parcel.map(|parcel| parcel.message.clone()), signed)
             }
         };
-        match (goods, word) {
+        // A witness carries only slices.
+        match (goods.filter(|_| !witness || matches!(owed, Owed::Slice(_))), word) {
             (Some(goods), _) if held.may_resend(to.hand(), owed, 0, cx) => {
                 if let Some(bytes) = goods.fetch(&batch, cx) {
                     place.carry(to, bytes, cx);

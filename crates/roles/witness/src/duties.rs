@@ -54,11 +54,11 @@ impl Witness {
     }
 
     fn pursue(&mut self, io: &mut Io) -> Duration {
-        let behind = self.is_behind(io);
+        let load = (self.is_behind(io), self.loops.is_crowded);
         for _ in 0..TICKS_A_POLL {
             let Self { station, cases, freight, events, .. } = self;
             let Some(batch) = cases.next_due(io.now.awake) else { break };
-            cases.tick(&batch, behind, freight, station, events, io);
+            cases.tick(&batch, load, freight, station, events, io);
             self.route(io);
         }
         self.cases.wait(io.now.awake)
@@ -86,7 +86,9 @@ impl Witness {
             self.examiner.work(purpose, &mut self.events, io.now);
             self.route(io);
             let Self { station, examiner, cases, freight, strain, .. } = self;
-            examiner.fetch(purpose, strain.thrift(), (cases, freight), station, io);
+            if purpose != Purpose::Doubts || !self.loops.is_crowded {
+                examiner.fetch(purpose, strain.thrift(), (cases, freight), station, io);
+            }
         }
         self.examiner.wait(io.now.awake)
     }

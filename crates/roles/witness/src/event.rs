@@ -1,10 +1,10 @@
 //! What one part of the witness has found that is another's business.
 
-use lanternwire_evidence::{Chain, Conviction};
+use lanternwire_evidence::Conviction;
 use lanternwire_machine::{Bytes, NodeId, RequestId};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::wire::Decline;
-use lanternwire_protocol::{Answers, BatchId, Digest, Evidence, Finding, Hop, MailboxId};
+use lanternwire_protocol::{BatchId, Digest, Evidence, Finding, MailboxId};
 
 use crate::examiner::Job;
 
@@ -27,8 +27,6 @@ pub enum Event {
     LoopBack(BatchId, Digest),
     /// A mailbox signed for a junk answer to a loop.
     Junk(MailboxId),
-    /// Carried answers from this hop, and the chain that they fit.
-    Fitted(Box<Chain>, Hop, Answers),
     /// The end of a complaint.
     Found(MessageId, Finding),
     /// The end of a visitor's request for a trail.

@@ -1,13 +1,13 @@
 //! The long messages that a witness has asked of each relay, and whether they are moving.
 //!
-//! A link carries one long message at a time, and a batch can be 70 MB. So the witness asks a relay
+//! A link carries one long message at a time, and a slice can be megabytes. So the witness asks a relay
 //! for little at once, and holds no wait against a relay whose messages are still arriving.
 
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Rate};
-use lanternwire_protocol::packet::{answer_len, packet_len};
-use lanternwire_protocol::{Digest, HOPS, Owed, Params};
+use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::{Digest, HOPS, Params, Roster};
 
 use crate::BURST;
 
@@ -18,26 +18,23 @@ const CROSSING_ROUNDS: u32 = 16;
 const OWED_SHARE: usize = 8;
 /// What has not moved for this many rounds is taken not to be coming.
 const STILL_ROUNDS: u64 = 2;
-/// The witness carries one largest batch a round, and this fraction of that in failed slices.
+/// The witness carries this fraction of the largest batch a round, in failed slices.
 const SLICE_SHARE: u64 = 4;
 
 pub struct Freight {
     params: Params,
     /// The bytes that each relay owes, and when it was last asked or seen to send.
     owed: BTreeMap<NodeId, (usize, Awake)>,
-    /// When a long message last moved, from each relay and to it.
+    /// When a long message last moved from each relay.
     arriving: BTreeMap<NodeId, Awake>,
-    leaving: BTreeMap<NodeId, Awake>,
-    batches: Rate,
     slices: Rate,
 }
 
 impl Freight {
     pub fn new(params: Params) -> Self {
         let rate = largest(&params) as u64 * 1000 / params.round_ms;
-        let (batches, slices) = (Rate::new(rate, BURST), Rate::new(rate / SLICE_SHARE, BURST));
-        let (owed, arriving, leaving) = Default::default();
-        Self { params, owed, arriving, leaving, batches, slices }
+        let (owed, arriving) = Default::default();
+        Self { params, owed, arriving, slices: Rate::new(rate / SLICE_SHARE, BURST) }
     }
 
     /// The longest that so many bytes take to cross a link.
@@ -55,16 +52,11 @@ impl Freight {
         self.owed(relay, now) <= largest(&self.params) / OWED_SHARE
     }
 
-    /// Whether something large may be fetched now `from` one relay, for another or for a mailbox.
-    /// If so, it is counted as on its way.
-    pub fn book(&mut self, from: NodeId, to: Option<NodeId>, bytes: usize, now: Now) -> bool {
-        let takes =
-            |to| self.leaving.get(&to).is_none_or(|at| now.awake - *at > self.params.round() / 2);
-        let room = self.has_room(from, now.awake) && to.is_none_or(takes);
-        let rate = if to.is_some() { &mut self.batches } else { &mut self.slices };
-        let booked = room && rate.has_room(now.steady);
+    /// Whether a slice may be fetched from this exit now. If so, it is counted as on its way.
+    pub fn book(&mut self, from: NodeId, bytes: usize, now: Now) -> bool {
+        let booked = self.has_room(from, now.awake) && self.slices.has_room(now.steady);
         if booked {
-            rate.spend(bytes, now.steady);
+            self.slices.spend(bytes, now.steady);
             self.expect(from, bytes, now.awake);
         }
         booked
@@ -78,18 +70,15 @@ impl Freight {
         self.owed.entry(from).and_modify(|(owed, _)| *owed = owed.saturating_sub(bytes));
     }
 
-    pub fn moved(&mut self, peer: NodeId, leaving: bool, now: Awake) {
-        if leaving {
-            self.leaving.insert(peer, now);
-        } else {
-            self.arriving.insert(peer, now);
-            // A relay that only trickles must not keep its cascade's trails from being fetched, so
-            // its debt shrinks as if the link were as slow as a link may be.
-            let Some((bytes, at)) = self.owed.get_mut(&peer) else { return };
-            let slowest = self.params.round() * CROSSING_ROUNDS;
-            let share = (now - std::mem::replace(at, now)).div_duration_f64(slowest);
-            *bytes = bytes.saturating_sub((largest(&self.params) as f64 * share) as usize);
-        }
+    /// A long message from this relay has moved.
+    pub fn moved(&mut self, peer: NodeId, now: Awake) {
+        self.arriving.insert(peer, now);
+        // A relay that only trickles must not keep its cascade's trails from being fetched, so its
+        // debt shrinks as if the link were as slow as a link may be.
+        let Some((bytes, at)) = self.owed.get_mut(&peer) else { return };
+        let slowest = self.params.round() * CROSSING_ROUNDS;
+        let share = (now - std::mem::replace(at, now)).div_duration_f64(slowest);
+        *bytes = bytes.saturating_sub((largest(&self.params) as f64 * share) as usize);
     }
 
     /// Whether a long message is on its way in from this relay.
@@ -101,7 +90,6 @@ impl Freight {
         let recent = |at: Awake| now - at <= self.params.rounds(STILL_ROUNDS);
         self.owed.retain(|_, (_, at)| recent(*at));
         self.arriving.retain(|_, at| recent(*at));
-        self.leaving.retain(|_, at| recent(*at));
     }
 }
 
@@ -109,20 +97,17 @@ pub fn largest(params: &Params) -> usize {
     params.max_packets(0) * packet_len(params, 0)
 }
 
-/// About how many bytes a relay sends to settle a debt, for a batch of so many packets.
-pub fn goods_bytes(params: &Params, owed: Owed, packets: u32, mailboxes: u16) -> usize {
-    let each = match owed {
-        Owed::Batch => packet_len(params, 0),
-        Owed::Return => answer_len(params, 0),
-        Owed::Slice(_) => packet_len(params, HOPS) / usize::from(mailboxes.max(1)),
-        Owed::Receipt => 0,
-    };
-    each * params.max_packets(HOPS).min(packets as usize)
+/// About how large one mailbox's slice is, of a batch of so many packets.
+pub fn slice_bytes(roster: &Roster, packets: u32) -> usize {
+    let packets = roster.params.max_packets(HOPS).min(packets as usize);
+    packets * packet_len(&roster.params, HOPS) / usize::from(roster.mailbox_count().max(1))
 }
 
 /// The rounds that relays add to their patience for a batch of so many packets.
 pub fn transit_rounds(params: &Params, packets: u32) -> u32 {
-    let transit = params.schedule().transit(goods_bytes(params, Owed::Batch, packets, 0));
+    let transit = params
+        .schedule()
+        .transit(params.max_packets(0).min(packets as usize) * packet_len(params, 0));
     transit.div_duration_f64(params.round()).round() as u32
 }
 

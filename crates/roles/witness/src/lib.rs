@@ -93,7 +93,7 @@ impl Witness {
             port: Port::new(),
             mailbox: Mailbox::new(network.params, identity),
             loops: Loops::default(),
-            examiner: Examiner::new(),
+            examiner: Examiner::new(&network.params),
             cases: Cases::open(&network.params, io.disk)?,
             charges: Charges::open(&network, io.disk)?,
             escorts: Escorts::default(),
@@ -176,7 +176,9 @@ impl Machine for Witness {
             }
             Input::Underway { peer, leaving, .. } => {
                 self.escorts.moved(peer, io);
-                self.freight.moved(peer, leaving, io.now.awake)
+                if !leaving {
+                    self.freight.moved(peer, io.now.awake);
+                }
             }
             Input::Piece { .. } | Input::Ended { .. } => {}
         }

@@ -284,10 +284,6 @@ impl Loops {
         Some(Sign::Returned(pair, sent.digest(0), failed.then(|| Box::new(sent))))
     }
 
-    pub fn flying_in(&self, batch: &BatchId) -> impl Iterator<Item = &Sent> {
-        self.flying.values().map(|one| &one.sent).filter(move |sent| sent.batch == *batch)
-    }
-
     fn sum_up_doors(&mut self) {
         let all = || self.doors.iter().flat_map(BTreeMap::values);
         let full = all().filter(|doors| doors.full > doors.open).count();

@@ -50,22 +50,14 @@ impl Witness {
             Message::Slice(slice) => {
                 events.extend(cases.carry_slice(from, (&slice, bytes), freight, station, io));
             }
-            Message::Batch(batch) => {
-                events.extend(cases.carry_batch(from, (&batch, bytes), freight, station, io));
-            }
-            Message::Answers(answers) => {
-                events.extend(cases.carry_answers(from, (answers, bytes.len()), freight));
-            }
             Message::Delivery(delivery, _) | Message::Evidence(Evidence::Delivery(delivery)) => {
-                let debt = (Hop::EXIT, Owed::Slice(delivery.body.mailbox));
-                if cases.awaiting(&delivery.body.batch, from, debt).is_some()
-                    || accounts.allow(from, Spending::Slices, station)
-                {
+                let awaited = cases.awaiting(&delivery.body.batch, from, delivery.body.mailbox);
+                if awaited.is_some() || accounts.allow(from, Spending::Slices, station) {
                     cases.take_delivery(from, delivery, station, io);
                 }
             }
-            Message::Carried(batch, hop, owed) => {
-                cases.note_carrier(from, &batch, (hop, owed), station);
+            Message::Carried(batch, Hop::EXIT, Owed::Slice(mailbox)) => {
+                cases.note_carrier(from, &batch, mailbox, station);
             }
             Message::Forwarded(forwarded) => {
                 events.extend(escorts.carry(from, (*forwarded, bytes), station, io));
@@ -107,6 +99,9 @@ impl Witness {
     }
 
     pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {
+        if let Sign::Placard(placard) = &sign {
+            self.charges.closures.read_placard(placard, &self.station);
+        }
         self.escorts.read_sign(&sign, &self.station);
         self.cases.read_sign(sign, &self.station, &mut self.events, io);
     }
@@ -169,13 +164,6 @@ impl Witness {
                 Event::Wanted(batch, job) => events.extend(examiner.want(batch, job)),
                 Event::LoopBack(batch, digest) => examiner.withdraw(&batch, digest),
                 Event::Junk(mailbox) => self.loops.shun(mailbox),
-                Event::Fitted(chain, sender, answers) => {
-                    let flying = self.loops.flying_in(chain.batch());
-                    if let Some(conviction) = cases.guilt_in(&chain, (sender, &answers), flying) {
-                        charges.convict(conviction, station, io);
-                    }
-                    cases.pass_answers(&chain, (sender, answers), station, io);
-                }
                 Event::Found(name, finding) => self.mailbox.settle(name, &finding),
                 Event::Read(id, trail) => self.port.send_trail(id, trail, station, io),
             }

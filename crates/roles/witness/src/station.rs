@@ -69,6 +69,7 @@ pub struct Outlook<'a> {
     pub in_touch: bool,
     /// Whether its own work has had to wait.
     pub behind: bool,
+    pub is_crowded: bool,
     pinged: &'a BTreeMap<NodeId, Round>,
     answered: &'a Answers,
 }
@@ -232,6 +233,7 @@ impl Station {
             round,
             in_touch,
             behind: false,
+            is_crowded: false,
             pinged,
             answered,
         }

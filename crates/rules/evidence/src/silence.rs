@@ -19,7 +19,7 @@ pub struct Watch {
     pub has_waited: bool,
     /// One of the witness's own loops has come back from the batch.
     pub came_back: bool,
-    /// What was asked for while its holder had to have it, and never came.
+    /// The failed slices that were asked for while the exit had to have them, and never came.
     pub unproduced: Vec<Debt>,
     /// From the entry on.
     pub relays: Vec<Conduct>,
@@ -47,10 +47,10 @@ pub struct Conduct {
     pub has_filed: bool,
     /// One of its notices says that the next hop gave no receipt.
     pub misses_receipt: bool,
-    /// One that has lost the packets signs a refusal only when it is asked for them.
-    pub was_asked_for_batch: bool,
     /// The witness's question can't still be waiting in its queue.
     pub has_had_its_say: bool,
+    /// It has answered no question about this batch, and has no queue of others.
+    pub ignores_it: bool,
     /// It has answered no question about any batch.
     pub is_mute: bool,
 }
@@ -61,28 +61,25 @@ impl Watch {
         if self.now <= Schedule::last_wait(self.batch) || !self.is_answerable {
             return Vec::new();
         }
-        let is_reportable = |(_, owed): &Debt| match owed {
-            Owed::Batch => !self.came_back,
-            Owed::Slice(_) => true,
-            Owed::Receipt | Owed::Return => false,
-        };
-        self.unproduced.iter().copied().filter(is_reportable).chain(self.unexplained()).collect()
+        self.unproduced.iter().copied().chain(self.unexplained()).collect()
     }
 
     /// A holder that has signed nothing to say why the batch stopped with it, or a receiver that
     /// is accused by a notice and answers nothing.
     fn unexplained(&self) -> Option<Debt> {
         let of = |hop: Hop| &self.relays[hop.index()];
-        // A notice or refusal from further on counts, because it stops the timers before it.
+        // A notice or refusal from further on counts, because it stops the timers before it. But
+        // a holder must still answer for the batch.
         let is_excused = |hop: Hop| self.relays[hop.index()..].iter().any(|one| one.has_filed);
         match self.position {
             _ if !self.has_waited || self.came_back => None,
             // A receiver that reads slowly can keep an honest holder waiting until its last timer,
             // and the notice that it then files would void no report.
-            Position::Outward(hop) if !is_excused(hop) => {
+            Position::Outward(hop)
+                if !is_excused(hop) || !of(hop).has_filed && of(hop).ignores_it =>
+            {
                 let is_overdue = self.now > Schedule::last_notice(self.batch, hop);
-                (is_overdue && of(hop).was_asked_for_batch && of(hop).has_had_its_say)
-                    .then_some((hop, Owed::Batch))
+                (is_overdue && of(hop).has_had_its_say).then_some((hop, Owed::Batch))
             }
             Position::Outward(hop) if of(hop).misses_receipt => {
                 hop.next().filter(|to| of(*to).is_mute).map(|to| (to, Owed::Receipt))

@@ -9,8 +9,8 @@ use lanternwire_mailbox::intake::Intake;
 use lanternwire_message::Docket;
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Finding, Hop, Identity, Owed, Roster, Round, Signed, Silence, Slice,
-    Standing, codec,
+    BatchId, Epoch, Evidence, Finding, Forwarded, Hop, Identity, Owed, Roster, Round, Signed,
+    Silence, Slice, Standing, codec,
 };
 use lanternwire_witness::{Config, Witness};
 use rand::Rng as _;
@@ -31,7 +31,7 @@ behaviours! {
     /// Hides evidence, fobs off complaints, escorts nothing, and reports honest relays as silent.
     Censor = "censor",
     /// Censors, and also tries to make honest relays refuse batches: it asks for ones that never
-    /// were, and offers altered and stale ones.
+    /// were, and as an escort offers altered and stale ones.
     Frame = "frame",
 }
 
@@ -92,15 +92,9 @@ impl HostileWitness {
         match input {
             Input::Peer { from, bytes } => match codec::decode(bytes) {
                 Ok(Message::Slice(slice)) => self.fob_off(*from, &slice, io),
-                Ok(message @ (Message::Batch(_) | Message::Answers(_))) if framing => {
-                    self.tamper(message, bytes, io);
-                }
-                Ok(
-                    Message::Evidence(_)
-                    | Message::Trail(_)
-                    | Message::Batch(_)
-                    | Message::Summons(_),
-                ) => {}
+                Ok(Message::Forwarded(outer)) if framing => self.tamper(&outer, bytes, io),
+                Ok(Message::Summons(_)) if !framing => {}
+                Ok(Message::Evidence(_) | Message::Trail(_)) => {}
                 _ => return false,
             },
             Input::Request { request, bytes, .. } => match codec::decode(bytes) {
@@ -128,29 +122,16 @@ impl HostileWitness {
         }
     }
 
-    /// Passes on what a relay produced with one byte changed, and keeps it to offer again later.
-    fn tamper(&mut self, mut message: Message, original: &Bytes, io: &mut Io) {
-        let (place, body) = match &mut message {
-            Message::Batch(one) => (
-                one.receipts.last().map(|last| (last.body.batch, last.body.hop.next())),
-                &mut one.packets,
-            ),
-            Message::Answers(one) => {
-                let last = one.back.returns.last();
-                (last.map(|last| (last.body.batch, last.body.hop.previous())), &mut one.answers)
-            }
-            _ => return,
-        };
-        let Some((batch, Some(hop))) = place else { return };
-        let roster = self.witness.follower().roster_of(&batch);
-        let Some(to) = roster.and_then(|roster| Some(roster.relay(&batch, hop).ok()?.id)) else {
+    /// Passes on what it escorts with one byte changed, and keeps it to offer again later.
+    fn tamper(&mut self, outer: &Forwarded, original: &Bytes, io: &mut Io) {
+        let roster = self.witness.follower().roster_of(&outer.batch);
+        let Some(Ok(to)) = roster.map(|roster| roster.relay(&outer.batch, outer.to)) else {
             return;
         };
-        let mut altered = body.to_vec();
-        altered.first_mut().into_iter().for_each(|byte| *byte ^= 1);
-        *body = altered.into();
-        io.send(to, codec::encode(&message));
-        self.stale.push_back((self.round + REPLAY_ROUNDS, to, original.clone()));
+        let mut altered = original.to_vec();
+        altered.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+        io.send(to.id, altered.into());
+        self.stale.push_back((self.round + REPLAY_ROUNDS, to.id, original.clone()));
     }
 
     /// Every hostile witness picks the same victims, so that their reports add up.

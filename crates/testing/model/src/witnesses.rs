@@ -17,8 +17,8 @@ pub fn silent(state: &State) -> Vec<u8> {
     let conduct = |hop: u8| Conduct {
         has_filed: state.said(hop).any(|said| matches!(said, Said::Notice(_) | Said::Refusal)),
         misses_receipt: state.said(hop).any(|said| said == Said::Notice(hop + 1)),
-        was_asked_for_batch: true,
         has_had_its_say: true,
+        ignores_it: state.relay(hop).hostile || state.relay(hop).dead,
         is_mute: state.relay(hop).hostile || state.relay(hop).dead,
     };
     let watch = Watch {

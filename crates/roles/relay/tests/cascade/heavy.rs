@@ -71,13 +71,12 @@ fn ignoring_a_large_batch_costs_the_link_a_round_after_its_last_byte_while_the_n
 }
 
 #[test]
-fn reading_slowly_gains_little_time_and_the_batch_waits_on_the_disk_for_witnesses() {
+fn reading_slowly_gains_little_time_and_the_batch_waits_on_the_disk() {
     let mut rig = heavy();
     let round = crawl(&mut rig, 1, ROUND * 20, 8);
     assert!(waited(&rig, round) < 2 * ROUND);
     let files = rig.world.with(rig.at(1), |_, io| io.disk.list().unwrap()).unwrap();
     assert!(files.iter().any(|name| name.starts_with(&format!("cargo-{round}-"))), "{files:?}");
-    assert!(rig.tap().returns.contains_key(&(rig.id(2), rig.roster.batch(0, round))));
     rig.assert_blame_stops_at(&[2]);
 }
 

@@ -1,9 +1,8 @@
-//! The pursuit of one batch that is in doubt: asking its relays, and carrying what is stuck.
+//! The pursuit of one batch that is in doubt: asking its relays until it is accounted for.
 //! `docs/isolation.md` gives the rules.
 //!
 //! Time is counted in ticks of the awake clock. Patience starts again whenever the batch moves, or
-//! this witness is out of touch. It stands still while the witness is behind, or while a long
-//! message is arriving from either end of the link.
+//! this witness is out of touch. It stands still while the witness is behind.
 
 mod dossier;
 mod errands;
@@ -12,12 +11,12 @@ mod silence;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_evidence::{BadClaim, Debt, Position};
-use lanternwire_machine::{Bytes, Duration, Io};
+use lanternwire_machine::{Duration, Io};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, HOPS, Hop, Network, NodeId, Owed, Roster, Round, Schedule, Signed,
-    Silence, Verdict, codec,
+    BatchId, Epoch, Evidence, HOPS, Hop, MailboxId, Network, NodeId, Owed, Roster, Round, Schedule,
+    Signed, Silence, Verdict, codec,
 };
 
 use crate::freight::Freight;
@@ -42,7 +41,7 @@ pub struct Case {
     pub dossier: Dossier,
     pub roster: Roster,
     pub verdict: Option<Verdict>,
-    /// This witness's loops that got no answer, to be traced if the batch turns out to be back.
+    /// This witness's loops that got no answer, to be traced again if the batch turns out to be back.
     pub lost_loops: Vec<Sent>,
     /// Whether the dossier has grown since the verdict was drawn.
     changed: bool,
@@ -56,7 +55,7 @@ pub struct Case {
     stayed: u32,
     /// The relays that have answered since the batch last moved.
     heard: [bool; HOPS],
-    errands: BTreeMap<Debt, Errand>,
+    errands: BTreeMap<MailboxId, Errand>,
     cleared: BTreeSet<Debt>,
     reported: bool,
     /// The round, and the newest epoch, when the batch last moved.
@@ -175,7 +174,8 @@ impl Case {
                 self.waited = 0;
                 self.errands.values_mut().for_each(Errand::forget_request);
             }
-            let stay = self.must_stay(outlook, freight, io.now.awake);
+            // Others can put a witness behind, so that lasts only so long.
+            let stay = outlook.behind && self.stayed < ASKING;
             if !stay && let Some(report) = self.report(outlook) {
                 self.show_receipt(outlook, io);
                 news.push(News::Silence(report));
@@ -219,12 +219,25 @@ impl Case {
         }
         let history = outlook.round > self.dossier.batch.round + u64::from(ASKING);
         match self.position {
-            Position::Returned => self.debts(outlook).iter().any(|debt| !self.is_done(debt)),
+            _ if !self.wanted_slices(outlook).is_empty() => true,
+            Position::Returned => false,
             Position::Unseen if !self.entry_is_accused() => self.age < REPLY,
             Position::Outward(hop) if hop.next().is_some_and(|to| self.dossier.has_refusal(to)) => {
                 false
             }
+            _ if self.is_explained() && self.heard == [true; HOPS] => false,
             _ => !(history && self.verdict.is_some() && !self.reported && self.age >= REPLY),
+        }
+    }
+
+    /// Whether the batch is accounted for, so that each relay need answer only once.
+    fn is_explained(&self) -> bool {
+        match self.position {
+            Position::Outward(hop) | Position::Homeward(hop) => {
+                self.dossier.excuses(hop) && self.verdict.is_some() && !self.reported
+            }
+            Position::Returned => !self.reported,
+            Position::Unseen => false,
         }
     }
 
@@ -235,17 +248,21 @@ impl Case {
     fn ask(&self, outlook: &Outlook, io: &mut Io) {
         let batch = self.dossier.batch;
         let question = codec::encode(&Message::WantStatements(batch));
-        // A relay may have to read a whole trail to answer, and by now its answer seldom changes.
-        let resting =
-            self.verdict.is_some() && self.age > PATIENCE && !self.age.is_multiple_of(REPLY);
-        let asked = Hop::all().filter(|hop| !(resting && self.heard[hop.index()]));
-        asked.for_each(|hop| io.send(self.relay(hop), question.clone()));
-        if let Position::Homeward(hop) = self.position
-            && !self.dossier.excuses(hop)
-            && self.age % REPLY == REPLY - 1
+        // A relay may have to read a whole trail to answer, and its answer seldom changes.
+        let is_due = |hop: &Hop| match self.heard[hop.index()] {
+            true => !self.is_explained() && self.age.is_multiple_of(REPLY),
+            false => self.age.is_multiple_of(TICKS_A_ROUND),
+        };
+        Hop::all().filter(is_due).for_each(|hop| io.send(self.relay(hop), question.clone()));
+        let debt = match self.position {
+            Position::Outward(hop) => Some((hop, Owed::Batch)),
+            Position::Homeward(hop) => Some((hop, Owed::Return)),
+            Position::Unseen | Position::Returned => None,
+        };
+        if let Some(debt) =
+            debt.filter(|(hop, _)| !self.dossier.excuses(*hop) && self.age % REPLY == REPLY - 1)
         {
-            self.own_receipt(hop).into_iter().for_each(|own| io.send(self.relay(hop), own));
-            io.send(self.relay(hop), self.demand(Owed::Return));
+            self.demand(debt, io);
         }
         // The second hop can't miss a batch that it doesn't know of.
         if self.position == Position::Outward(Hop::ENTRY)
@@ -271,12 +288,13 @@ impl Case {
         }
     }
 
-    fn own_receipt(&self, hop: Hop) -> Option<Bytes> {
-        let receipt = Box::new(self.dossier.receipt(hop)?.clone());
-        Some(codec::encode(&Message::Evidence(Evidence::Receipt(receipt))))
-    }
-
-    fn demand(&self, owed: Owed) -> Bytes {
-        codec::encode(&Message::Produce(self.dossier.batch, owed))
+    /// A relay that has lost its disk refuses only a batch that it is shown it took, and asked for.
+    fn demand(&self, (hop, owed): Debt, io: &mut Io) {
+        let own = self.dossier.receipt(hop).cloned().map(Box::new).map(Evidence::Receipt);
+        let messages = own
+            .map(Message::Evidence)
+            .into_iter()
+            .chain([Message::Produce(self.dossier.batch, owed)]);
+        messages.for_each(|message| io.send(self.relay(hop), codec::encode(&message)));
     }
 }

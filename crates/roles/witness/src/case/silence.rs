@@ -1,15 +1,13 @@
 //! What a case has seen of each relay, for the rule that says [who is silent](Watch::silent).
 
 use lanternwire_directory::Term;
-use lanternwire_evidence::{Conduct, Position, Watch};
-use lanternwire_machine::Awake;
+use lanternwire_evidence::{Conduct, Watch};
 use lanternwire_protocol::{
     BatchId, Epoch, Hop, Owed, Round, Schedule, Signed, Silence, Unaccounted,
 };
 
 use super::errands::Errand;
-use super::{ASKING, Case, PATIENCE};
-use crate::freight::Freight;
+use super::{Case, PATIENCE};
 use crate::station::Outlook;
 
 /// A relay that has lost its disk fetches the directories of up to 16 terms. Half of them leaves
@@ -24,19 +22,6 @@ fn is_remembered(batch: BatchId, (round, newest): (Round, Epoch), term_rounds: u
 }
 
 impl Case {
-    /// Whether this tick must not count against anyone, because the fault may be the witness's own.
-    /// Others can bring that about, so it lasts only so long. A statement never waits behind
-    /// slices or long messages, and a witness that reads most pings rounds late is out of touch.
-    pub(super) fn must_stay(&self, outlook: &Outlook, freight: &Freight, now: Awake) -> bool {
-        let ends = match self.position {
-            Position::Outward(hop) | Position::Homeward(hop) => [Some(hop), hop.next()],
-            Position::Unseen | Position::Returned => [None; 2],
-        };
-        let blocked =
-            ends.into_iter().flatten().any(|hop| freight.is_arriving(self.relay(hop), now));
-        self.stayed < ASKING && (outlook.behind || blocked)
-    }
-
     /// Signs at most one report a tick.
     pub(super) fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
         let mut silent = self.watch(outlook).silent().into_iter();
@@ -49,14 +34,14 @@ impl Case {
         let conduct = |hop: Hop| Conduct {
             has_filed: self.dossier.has_filed(hop),
             misses_receipt: self.dossier.has_notice((hop, Owed::Receipt)),
-            was_asked_for_batch: self.errands.get(&(hop, Owed::Batch)).is_some_and(Errand::was_put),
             has_had_its_say: self.has_had_its_say(hop, outlook),
+            ignores_it: !self.heard[hop.index()] && !outlook.is_backlogged(self.relay(hop)),
             // A flood of false complaints can put this witness's question at the back of a long
             // queue of its own others. A relay that answers any of those is not mute.
             is_mute: !self.heard[hop.index()] && outlook.is_mute(self.relay(hop)),
         };
-        let mut unproduced = self.debts(outlook);
-        unproduced.retain(|debt| self.errands.get(debt).is_some_and(Errand::is_overdue));
+        let mut slices = self.wanted_slices(outlook);
+        slices.retain(|mailbox| self.errands.get(mailbox).is_some_and(Errand::is_overdue));
         Watch {
             batch: self.dossier.batch.round,
             now: outlook.round,
@@ -64,7 +49,7 @@ impl Case {
             is_answerable: self.is_answerable(outlook),
             has_waited: self.waited >= PATIENCE,
             came_back: self.came_back,
-            unproduced,
+            unproduced: slices.into_iter().map(|one| (Hop::EXIT, Owed::Slice(one))).collect(),
             relays: Hop::all().map(conduct).collect(),
         }
     }

@@ -1,7 +1,7 @@
 //! What servers say, and what the witness's own loops show, as it bears on cases.
 
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::{Bytes, Io, NodeId};
+use lanternwire_machine::{Io, NodeId};
 use lanternwire_protocol::{Evidence, Signed, Trail, Unaccounted, Verdict};
 
 use super::Cases;
@@ -80,7 +80,7 @@ impl Cases {
                     case.lost_loops.push((*sent).clone());
                 }
                 // The batch may never come back, and a stall must not hide a drop before it.
-                events.push_back(Event::Wanted(sent.batch, Job::Loop(sent, Bytes::new())));
+                events.push_back(Event::Wanted(sent.batch, Job::Missing(sent)));
             }
         }
     }

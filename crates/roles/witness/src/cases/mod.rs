@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_evidence::batch_of;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Allowance, Awake, Bytes, Disk, Duration, Io, Now};
+use lanternwire_machine::{Allowance, Awake, Disk, Duration, Io, Now};
 use lanternwire_protocol::{BatchId, Evidence, Hop, NodeId, Params, Round, Schedule, Verdict};
 
 use crate::case::{Case, News};
@@ -136,7 +136,7 @@ impl Cases {
     pub fn tick(
         &mut self,
         batch: &BatchId,
-        behind: bool,
+        (behind, is_crowded): (bool, bool),
         freight: &mut Freight,
         station: &mut Station,
         events: &mut Events,
@@ -146,7 +146,7 @@ impl Cases {
         let Some(case) = self.take_turn(batch, station.round) else { return };
         case.came_back = came_back;
         let mut outlook = station.outlook(io.now);
-        outlook.behind = behind;
+        (outlook.behind, outlook.is_crowded) = (behind, is_crowded);
         for news in case.tick(&outlook, freight, io) {
             match news {
                 News::Silence(report) => {
@@ -179,7 +179,7 @@ impl Cases {
         if let Some(conflict) = case.dossier.conflict() {
             events.push_back(Event::Conflict(conflict.clone()));
         } else if let Verdict::Returned(_) = verdict {
-            let traced = |sent| Event::Wanted(*batch, Job::Loop(Box::new(sent), Bytes::new()));
+            let traced = |sent| Event::Wanted(*batch, Job::Missing(Box::new(sent)));
             events.extend(case.lost_loops.drain(..).map(traced));
         }
         self.record(batch, verdict, station, events, io);

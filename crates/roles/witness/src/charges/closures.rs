@@ -1,13 +1,13 @@
 //! Which cascades are closed, as this witness sees them, and since when.
 //!
-//! A cascade closes on checked evidence. It is open again once its entry has signed a return for
-//! a round that began after the entry must have heard, unless one of its relays is convicted.
-//! Evidence about a round before that return is stale, and closes nothing.
+//! It follows the rule that the relays do: a cascade is closed by checked evidence about a batch
+//! that is no older than its last return, and open again when a later round's batch is back, unless
+//! one of its relays is convicted. Bulletins are made from this.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Now;
-use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, NodeId, Round, Signed};
+use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, NodeId, Placard, Round, Says, Signed};
 use serde::Serialize;
 
 use crate::station::Station;
@@ -30,9 +30,10 @@ struct State {
     closed: Option<Closing>,
     /// The newest round for which the entry signed a return.
     returned: Option<Round>,
-    /// Batches up to this round may have been under way when it closed.
-    under_way: Round,
-    reopened: Round,
+    /// The newest round of which a batch has failed.
+    failed: Round,
+    /// The round of the entry's last placard, if that was a closed one.
+    shut: Option<Round>,
     /// The newest round for which one of its relays answers for a lapse, or worse.
     lapsed: Option<Round>,
     has_drained: bool,
@@ -85,7 +86,11 @@ impl Closures {
     /// Returns whether this is news: the cascade was open, or is now closed for good.
     pub fn close(&mut self, at: (Epoch, u16), closing: Closing, round: Round, now: Now) -> bool {
         let state = self.cascades.entry(at).or_default();
-        state.under_way = state.under_way.max(closing.round);
+        // A word against a batch that can't have left yet stops nothing.
+        if matches!(closing.cause, Cause::Notice | Cause::Refusal) && closing.round > round {
+            return false;
+        }
+        state.failed = state.failed.max(closing.round);
         state.lapsed = state.lapsed.max(match closing.cause {
             Cause::Notice | Cause::Refusal => None,
             Cause::Lapse | Cause::Drain | Cause::Doubled => Some(closing.round),
@@ -95,11 +100,10 @@ impl Closures {
             (_, Some(Closing { cause: Cause::Proof, .. })) => false,
             (Cause::Proof, _) => true,
             (_, Some(_)) => false,
-            (_, None) => closing.round >= state.reopened,
+            (_, None) => Some(closing.round) >= state.returned,
         };
         if news {
             state.closed = Some(closing);
-            state.under_way = state.under_way.max(round + 1);
             if self.history.len() == HISTORY {
                 self.history.pop_front();
             }
@@ -138,9 +142,18 @@ impl Closures {
     pub fn returned(&mut self, batch: &BatchId) {
         let state = self.cascades.entry((batch.epoch, batch.cascade)).or_default();
         state.returned = state.returned.max(Some(batch.round));
-        let fresh = batch.round > state.under_way;
-        if state.closed.take_if(|held| fresh && held.cause != Cause::Proof).is_some() {
-            state.reopened = batch.round;
+        state.closed.take_if(|held| batch.round > state.failed && held.cause != Cause::Proof);
+    }
+
+    /// An entry closes its cascade before any notice, or while it waits for a relay.
+    pub fn read_placard(&mut self, placard: &Signed<Placard>, station: &Station) {
+        let Placard { batch, says } = placard.body;
+        let Some(roster) = station.follower.roster_of(&batch) else { return };
+        let state = self.cascades.entry((batch.epoch, batch.cascade)).or_default();
+        let shut = (says == Says::Closed).then_some(batch.round);
+        let is_news = batch.round == station.round && says != Says::Stalling && state.shut != shut;
+        if is_news && state.shut < Some(batch.round) && roster.check(placard).is_ok() {
+            state.shut = shut;
         }
     }
 
@@ -176,7 +189,10 @@ impl Closures {
         let is_closed = |cascade: &u16| {
             let Health { closed, returned } = self.health(roster.epoch, *cascade);
             let idle = returned.unwrap_or(since).max(since) + IDLE_ROUNDS < *round;
-            closed.is_some() || idle && roster.params.witness_loops > 0
+            // A placard is posted before the last round's probe is back.
+            let shut = self.cascades.get(&(roster.epoch, *cascade)).and_then(|state| state.shut);
+            let is_shut = shut.is_some_and(|shut| shut + 1 >= *round && returned < Some(shut - 1));
+            closed.is_some() || is_shut || idle && roster.params.witness_loops > 0
         };
         (0..roster.cascades.len() as u16).filter(is_closed).collect()
     }

@@ -3,7 +3,7 @@
 mod fetch;
 mod trails;
 
-use lanternwire_evidence::{Chain, Examined, examine_with};
+use lanternwire_evidence::{Examined, examine_with};
 use lanternwire_machine::{Awake, Duration, Io, NodeId, Now};
 use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
 use lanternwire_protocol::wire::Decline;
@@ -25,6 +25,8 @@ const JOBS_A_POLL: usize = 16;
 /// How soon jobs that wait for a trail or a budget are looked at again.
 const RETRY: Duration = Duration::from_millis(20);
 
+/// The lists that one cascade is asked for in a round, on a mere doubt.
+const DOUBT_BYTES: u64 = 48 << 10;
 /// However strained, a witness fetches trails for evidence at this fraction of its usual rate.
 const EVIDENCE_THRIFT: usize = 8;
 
@@ -42,50 +44,55 @@ pub enum Purpose {
     Own,
     Complaints,
     Readers,
-    /// While any mailbox is down, every batch may have one of these.
-    Blanks,
+    /// Loops that are late, or whose slices failed. A slow line or a dead mailbox makes one in every
+    /// batch, so of large batches only a few are traced.
+    Doubts,
 }
 
 impl Purpose {
-    pub const ALL: [Self; 4] = [Self::Own, Self::Complaints, Self::Readers, Self::Blanks];
+    pub const ALL: [Self; 4] = [Self::Own, Self::Complaints, Self::Readers, Self::Doubts];
 
-    fn limits(self) -> Limits {
+    fn limits(self, params: &Params) -> Limits {
         let (jobs, bytes_a_second, cascade_bytes_a_second, kept_bytes) = match self {
             Self::Own => (4096, 16 << 20, Params::ANSWER_RATE, 16 << 20),
             Self::Complaints => (16_384, 32 << 20, 512 << 10, 128 << 20),
             Self::Readers => (512, 8 << 20, 512 << 10, 16 << 20),
-            Self::Blanks => (256, 2 << 20, 256 << 10, 0),
+            Self::Doubts => (1024, 8 << 20, DOUBT_BYTES * 1000 / params.round_ms, 0),
         };
         Limits { jobs, bytes_a_second, cascade_bytes_a_second, kept_bytes }
     }
 }
 
 impl Examiner {
-    pub fn new() -> Self {
-        Self { trails: Purpose::ALL.map(|one| Trails::new(one.limits())), examined: 0, shed: 0 }
+    pub fn new(params: &Params) -> Self {
+        Self {
+            trails: Purpose::ALL.map(|one| Trails::new(one.limits(params))),
+            examined: 0,
+            shed: 0,
+        }
     }
 
     /// Queues a job. If another had to be dropped for it, gives that one's end.
     pub fn want(&mut self, batch: BatchId, job: Job) -> Option<Event> {
         let purpose = match job {
-            Job::Loop(..) | Job::Answers(_) => Purpose::Own,
+            Job::Loop(..) => Purpose::Own,
             Job::Complaint(..) => Purpose::Complaints,
             Job::Reader(_) => Purpose::Readers,
-            Job::Blank(_) => Purpose::Blanks,
+            Job::Missing(_) | Job::Blank(_) => Purpose::Doubts,
         };
         let dropped = self.trails[purpose as usize].push(batch, job)?;
-        self.shed += u64::from(purpose != Purpose::Blanks);
+        self.shed += u64::from(purpose != Purpose::Doubts);
         match dropped {
             Job::Complaint(name, _) => Some(Event::Found(name, Finding::NoRecord)),
             Job::Reader(request) => Some(Event::Read(request, Err(Decline::Busy))),
-            Job::Loop(..) | Job::Blank(_) | Job::Answers(_) => None,
+            Job::Loop(..) | Job::Missing(_) | Job::Blank(_) => None,
         }
     }
 
     /// Under load a loop is often overdue, and then comes back before its turn to be traced.
     pub fn withdraw(&mut self, batch: &BatchId, digest: Digest) {
-        let is_other = |job: &Job| !matches!(job, Job::Loop(sent, _) if sent.digest(0) == digest);
-        self.trails[Purpose::Own as usize].retain(batch, is_other);
+        let is_other = |job: &Job| !matches!(job, Job::Missing(sent) if sent.digest(0) == digest);
+        self.trails[Purpose::Doubts as usize].retain(batch, is_other);
     }
 
     pub fn take_trail(&mut self, from: NodeId, trail: Trail) {
@@ -104,7 +111,7 @@ impl Examiner {
         events.extend(trails.check(now.steady).into_iter().map(Event::Conflict));
         for _ in 0..JOBS_A_POLL {
             let Some((job, fetch)) = trails.pop(now.awake) else { break };
-            self.examined += u64::from(!matches!(job, Job::Reader(_) | Job::Answers(_)));
+            self.examined += u64::from(!matches!(job, Job::Reader(_)));
             do_job(job, fetch, events);
             // A batch that never came back is a matter for a case, whoever mentioned it.
             let unfinished = fetch.chains.iter().filter(|_| !fetch.is_whole());
@@ -123,7 +130,7 @@ impl Examiner {
     ) {
         let thrift = match purpose {
             Purpose::Own | Purpose::Complaints => thrift.min(EVIDENCE_THRIFT),
-            Purpose::Readers | Purpose::Blanks => thrift,
+            Purpose::Readers | Purpose::Doubts => thrift,
         };
         let means = Means { follower: &station.follower, freight, thrift };
         self.trails[purpose as usize].advance(means, |batch, io| cases.packets(batch, io.disk), io);
@@ -176,12 +183,7 @@ fn do_job(job: Job, fetch: &mut Fetch, events: &mut Events) {
             let finding = finding(examine_all(fetch, &complaint), events);
             events.push_back(Event::Found(name, finding));
         }
-        Job::Answers(answers) => {
-            let fits = |mut chain: Chain| Some((chain.take_answers(&answers).ok()?, chain));
-            if let Some((sender, chain)) = fetch.chains.iter().cloned().find_map(fits) {
-                events.push_back(Event::Fitted(Box::new(chain), sender, answers));
-            }
-        }
+        Job::Missing(sent) => _ = finding(trace_loop(fetch, &sent, &[]), events),
         Job::Blank(sent) => {
             finding(examine_all(fetch, &sent.complaint(Hop::EXIT, &[])), events);
         }

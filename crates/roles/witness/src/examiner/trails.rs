@@ -1,16 +1,15 @@
 //! Sharing one fetch of a batch's trail among all who wait on it, within a budget of bytes.
 //!
 //! Cascades take turns in the budget, so a flood aimed at one harms no other, and each has a limit
-//! of its own, so that the flood doesn't make witnesses fill its relays' links. Answers that the
-//! witness carries wait for no turn, since it fetches only so many of those.
+//! of its own, so that the flood doesn't make witnesses fill its relays' links.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Bytes, Io, Rate, RequestId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Answers, BatchId, Complaint, Evidence, NodeId, Schedule, Trail};
+use lanternwire_protocol::{BatchId, Complaint, Evidence, NodeId, Schedule, Trail};
 
 use super::fetch::Fetch;
 use crate::BURST;
@@ -51,21 +50,21 @@ pub enum Job {
     Loop(Box<Sent>, Bytes),
     /// One of its loops in a failed slice, whose blank answer would hide a change by the exit.
     Blank(Box<Sent>),
-    /// To be checked, and carried across a cut link.
-    Answers(Answers),
+    /// One of its loops that has had no answer.
+    Missing(Box<Sent>),
     Reader(RequestId),
 }
 
 pub struct Trails {
     limits: Limits,
     lanes: BTreeMap<u16, Lane>,
-    urgent: BTreeSet<BatchId>,
     jobs: usize,
     /// The cascade whose turn is next.
     turn: u16,
     fetches: BTreeMap<BatchId, Fetch>,
     /// The least recently used first.
     kept: VecDeque<Fetch>,
+    next_sweep: Awake,
     bytes: Rate,
     pub fetched: u64,
 }
@@ -81,9 +80,9 @@ struct Lane {
 
 impl Trails {
     pub fn new(limits: Limits) -> Self {
-        let (lanes, urgent, fetches, kept) = Default::default();
+        let (lanes, fetches, kept, next_sweep) = Default::default();
         let bytes = Rate::new(limits.bytes_a_second, BURST);
-        Self { limits, lanes, urgent, jobs: 0, turn: 0, fetches, kept, bytes, fetched: 0 }
+        Self { limits, lanes, jobs: 0, turn: 0, fetches, kept, next_sweep, bytes, fetched: 0 }
     }
 
     /// Queues a job for a batch that is in a held directory. Returns one that had to be dropped.
@@ -95,7 +94,6 @@ impl Trails {
         if let Some(fetch) = self.fetches.get_mut(&batch) {
             fetch.jobs.push_back(job);
         } else {
-            self.urgent.extend(matches!(job, Job::Answers(_)).then_some(batch));
             self.lane(&batch).push(batch, job);
         }
         if self.jobs <= self.limits.jobs {
@@ -145,9 +143,7 @@ impl Trails {
         let Means { follower, freight, thrift } = means;
         self.retire(io.now.awake);
         self.fetches.values_mut().for_each(|fetch| fetch.widen(freight, io));
-        while let Some(batch) =
-            self.urgent.pop_first().or_else(|| self.next_in_turn(follower, freight, io))
-        {
+        while let Some(batch) = self.next_in_turn(follower, freight, io) {
             let jobs = self.lane(&batch).take(&batch);
             // If its directory has since been dropped, nobody is asked and its time runs out.
             let roster = follower.roster_of(&batch).unwrap_or(follower.newest()).clone();
@@ -223,7 +219,10 @@ impl Trails {
     }
 
     fn retire(&mut self, now: Awake) {
-        self.kept.retain(|fetch| fetch.is_worth_keeping(now));
+        if now >= self.next_sweep {
+            self.kept.retain(|fetch| fetch.is_worth_keeping(now));
+            self.next_sweep = now + BURST;
+        }
         let over = |_: &BatchId, one: &mut Fetch| {
             one.jobs.is_empty() && !one.has_unchecked() && one.is_ready(now)
         };

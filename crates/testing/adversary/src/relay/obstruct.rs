@@ -25,6 +25,7 @@ impl HostileRelay {
             self.lapses.contains(&batch.epoch) || (self.lapses.len() as u64) < Conduct::ALLOWANCE;
         match self.relay.mixer().plan.behaviour {
             Obstruct if may_drain => Some(DrainAndStay),
+            Obstruct if self.place(batch)?.0 != Hop::ENTRY => Some(Deaf),
             Obstruct | Evade => self.evasion(batch),
             other => Some(other),
         }

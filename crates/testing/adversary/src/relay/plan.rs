@@ -111,7 +111,7 @@ behaviours! {
     /// Shuts its door, and fails its cascade unless an escort is watching whose report it can't afford.
     Evade = "evade",
     /// The most damaging mix that is known. It lies about the time, drains while that is free, and
-    /// then evades.
+    /// then evades as an entry and is deaf anywhere else.
     Obstruct = "obstruct",
 }
 

@@ -1,4 +1,4 @@
-//! A notice is no way to drop traffic.
+//! What witnesses do about a broken link or a failed slice.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -9,41 +9,25 @@ use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_trial::Role;
 use lanternwire_world::Fate;
 
-use crate::network::{Net, ROUND, adversary};
+use crate::network::{Net, ROUND};
 
 #[test]
-fn a_batch_crosses_any_broken_link_and_neither_end_is_sanctioned() {
+fn a_batch_on_any_broken_link_gets_its_verdict_and_neither_end_is_sanctioned() {
     for sender in 0..4 {
         let mut net = Net::start("");
         let batch = net.batch();
         net.sever(vec![net.relay(sender)], vec![net.relay(sender + 1)]);
-        net.run(12);
+        net.run(6);
         let outcome = net.outcome(&Request::Verdict(batch), 1);
-        assert!(matches!(outcome, Some(Outcome::Returned { .. })), "{sender}: {outcome:?}");
+        assert!(
+            matches!(outcome, Some(Outcome::Stalled { .. } | Outcome::Returned { .. })),
+            "{sender}: {outcome:?}"
+        );
+        let later = net.batch();
+        net.run(3);
+        assert!(net.has_returned(later), "{sender}");
         net.run_to_next_epoch();
         assert_eq!((net.total("silences"), net.sanctioned().len()), (0, 0), "{sender}");
-    }
-}
-
-#[test]
-fn garbled_answers_convict_though_only_their_carriers_see_them() {
-    for (share, garbles) in [("share = 1.0", true), ("share = 0.0", false)] {
-        let mut net = Net::start(&adversary("relay", "garble_answer", 1, share));
-        let cast = net.sim.cast();
-        let garbler = cast.id(*cast.plan.hostile.keys().next().unwrap()).unwrap();
-        let (cascade, hop) = net.roster.place_of(garbler).unwrap();
-        let before = hop.previous().expect("the garbler is no entry").index();
-        let deaf = net.sim.world.node_of(net.roster.cascades[usize::from(cascade)][before].id);
-        net.run(1);
-        // A relay soon drops one batch's answers if later batches come.
-        let round = net.round();
-        net.lose(move |_, to, message| match message {
-            Message::Answers(_) => Some(to) == deaf,
-            Message::Batch(batch) => batch.receipts[0].body.batch.round > round,
-            _ => false,
-        });
-        net.run(12);
-        assert_eq!(net.total("proofs") > 0, garbles);
     }
 }
 
@@ -58,48 +42,36 @@ fn a_whole_cascade_needs_no_carrying() {
 }
 
 #[test]
-fn a_deaf_receiver_cannot_make_every_witness_pull_the_batch() {
+fn a_stalled_batch_costs_its_relays_a_few_questions_and_no_copy() {
     let mut net = Net::start("");
-    let (batch, sender, deaf, pulls) =
-        (net.batch(), net.relay(1), net.relay(2), Rc::new(Cell::new(0)));
-    let (counter, witnesses) = (pulls.clone(), net.all(Role::Witness));
-    net.lose(move |from, to, message| {
-        let Message::Batch(sent) = message else { return false };
-        let pulled =
-            from == sender && witnesses.contains(&to) && sent.receipts[0].body.batch == batch;
-        counter.set(counter.get() + usize::from(pulled));
-        to == deaf
+    let (batch, deaf, witnesses) = (net.batch(), net.relay(2), net.all(Role::Witness));
+    let counts = Rc::new(Cell::new((0, 0)));
+    let counter = counts.clone();
+    net.lose(move |_, to, message| {
+        let is_batch =
+            matches!(message, Message::Batch(one) if one.receipts[0].body.batch == batch);
+        let (questions, copies) = counter.get();
+        counter.set((
+            questions + usize::from(*message == Message::WantStatements(batch)),
+            copies + usize::from(is_batch && witnesses.contains(&to)),
+        ));
+        is_batch && to == deaf
     });
-    net.run_to_next_epoch();
-    assert!((3..=4).contains(&pulls.get()), "{} pulls", pulls.get());
-    assert_eq!(net.total("silences"), 0);
+    net.run(30);
+    let (questions, copies) = counts.get();
+    assert!((1..=9 * 5 * 3).contains(&questions) && copies == 0, "{questions}, {copies}");
 }
 
 #[test]
-fn answers_are_carried_only_if_they_are_the_ones_that_were_signed_for() {
-    for altered in [false, true] {
-        let mut net = Net::start("");
-        let (batch, sender, witnesses) = (net.batch(), net.relay(2), net.all(Role::Witness));
-        let (caught, carried) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
-        let (catch, carry) = (caught.clone(), carried.clone());
-        net.lose(move |from, to, message| {
-            let Message::Answers(answers) = message else { return false };
-            carry.set(carry.get() || witnesses.contains(&from));
-            if witnesses.contains(&to) && answers.back.returns[0].body.batch == batch {
-                catch.set(Some(answers.clone()));
-            }
-            from == sender
-        });
-        net.sever(vec![net.relay(1)], vec![sender]);
-        net.run(4);
-        let mut answers = caught.take().expect("a witness has asked for them");
-        let mut bytes = answers.answers.to_vec();
-        bytes[0] ^= u8::from(altered);
-        answers.answers = bytes.into();
-        net.tell_witnesses(net.id(2), &Message::Answers(answers));
+fn a_cascade_is_listed_as_closed_from_its_notice_until_its_probe_is_back() {
+    let mut net = Net::start("");
+    net.sever(vec![net.relay(1)], vec![net.relay(2)]);
+    let mut listed = Vec::new();
+    for _ in 0..6 {
         net.run(1);
-        assert_eq!(carried.get(), !altered);
+        listed.push(net.total("closed_cascades"));
     }
+    assert_eq!(listed, [0, 9, 0, 0, 0, 0]);
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! A witness that is behind does its duties in order, and blames nobody for its own slowness.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_machine::{Action, Bytes, Input, Machine, NodeId};
 use lanternwire_protocol::wire::{Message, Ping, Request, Response};
-use lanternwire_protocol::{Evidence, Owed, codec};
+use lanternwire_protocol::{Evidence, codec};
 use lanternwire_trial::Role;
 use lanternwire_world::Fate;
 
@@ -22,12 +22,6 @@ fn sent(actions: &mut Vec<Action>) -> Vec<Message> {
         _ => None,
     };
     actions.drain(..).filter_map(message).collect()
-}
-
-/// Cuts the link after hop 1, and keeps that hop's batches from reaching any witness.
-fn strand_batches(net: &mut Net) {
-    let holder = net.relay(1);
-    net.lose(move |from, _, message| from == holder && matches!(message, Message::Batch(_)));
 }
 
 #[test]
@@ -57,24 +51,6 @@ fn a_ping_is_answered_ahead_of_waiting_slices_and_those_take_several_turns() {
         let turns: Vec<usize> = turns.collect();
         assert!(turns[0] < count && turns.iter().sum::<usize>() == count, "{turns:?}");
     });
-}
-
-#[test]
-fn a_holder_is_reported_for_a_batch_that_never_comes_but_not_while_one_is_arriving() {
-    for arriving in [false, true] {
-        let mut net = Net::start("");
-        strand_batches(&mut net);
-        for _ in 0..60 {
-            net.run(1);
-            for witness in net.sim.cast().plan.nodes_of(Role::Witness).filter(|_| arriving) {
-                let input = Input::Underway { peer: net.id(1), leaving: false, head: Bytes::new() };
-                net.sim.world.with(net.sim.node(witness), |machine, io| machine.handle(input, io));
-            }
-        }
-        assert_eq!(net.total("silences") == 0, arriving);
-        // Escorts know that these batches are too short to be still arriving.
-        assert_eq!(net.sanctioned(), [net.id(1)].into());
-    }
 }
 
 #[test]
@@ -108,36 +84,20 @@ fn witnesses_that_read_every_relay_twenty_rounds_late_report_nobody() {
 }
 
 #[test]
-fn a_witness_asks_a_relay_for_one_full_batch_at_a_time() {
-    let mut net = Net::start(FULL_BATCHES);
-    let (holder, witnesses) = (net.relay(1), net.all(Role::Witness));
-    let asked = Rc::new(RefCell::new(BTreeMap::<_, BTreeSet<_>>::new()));
-    let (note, mut probes) = (asked.clone(), BTreeSet::new());
-    net.lose(move |from, to, message| {
-        if let Message::Batch(batch) = message
-            && batch.receipts[0].body.input.count == 0
-        {
-            probes.insert(batch.receipts[0].body.batch);
-        }
-        if let Message::Produce(batch, Owed::Batch) = message
-            && !probes.contains(batch)
-            && to == holder
-            && witnesses.contains(&from)
-        {
-            note.borrow_mut().entry(from).or_default().insert(*batch);
-        }
-        false
+fn while_every_answer_is_late_few_large_trails_are_fetched() {
+    let mut net = Net::start("[params]\nwitness_loops = 64");
+    let witnesses = net.all(Role::Witness);
+    net.sim.watch(move |passing| match codec::decode(passing.bytes) {
+        Ok(Response::Answered(_)) if witnesses.contains(&passing.to) => Fate::Delay(5 * ROUND),
+        _ => Fate::Pass,
     });
-    strand_batches(&mut net);
-    let mut most = 0;
-    for _ in 0..8 {
-        let before = asked.borrow().clone();
-        net.run(2);
-        for (witness, batches) in &*asked.borrow() {
-            most = most.max(batches.len() - before.get(witness).map_or(0, BTreeSet::len));
-        }
-    }
-    assert_eq!(most, 1);
+    net.run(10);
+    // Each of nine witnesses has had late loops in six rounds of both cascades.
+    assert!(
+        (1..=9 * 2 * 2).contains(&net.total("trails_fetched")),
+        "{}",
+        net.total("trails_fetched")
+    );
 }
 
 #[test]
