@@ -47,7 +47,7 @@ other nodes had five cores, and other work shared all six. One run each, and the
 | `abb40e4` | 69.8% | 101,570 | 5,974 | 0 |
 | `19a27a5` | 99.3% | 0 | 3,846 | 0 |
 
-Neither run reported a sound relay, so only the simulated tests in `crates/sim/tests/witness/overload.rs` show that part.
+Neither run reported a sound relay, so only the simulated tests in `crates/roles/witness/tests/witness/overload.rs` show that part.
 
 ## A newsroom with 70% of the tips
 

@@ -3,8 +3,10 @@
 mod carrying;
 mod complaints;
 mod escorts;
+mod late_verdicts;
 mod lost_trail;
 mod network;
 mod overload;
+mod queries;
 mod silence;
 mod verdicts;

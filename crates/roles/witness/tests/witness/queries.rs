@@ -1,15 +1,11 @@
 //! A relay's public port under more questions than it may answer.
 
-#[allow(dead_code)]
-#[path = "witness/network.rs"]
-mod network;
-
 use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, codec};
 use lanternwire_trial::Node;
 
-use network::{Net, ROUND};
+use crate::network::{Net, ROUND};
 
 /// More trails than a relay's allowance covers in several rounds.
 const FLOOD: u64 = 4000;

@@ -1,9 +1,5 @@
 //! Verdicts that are asked for late, or that a second fault could misdirect.
 
-#[allow(dead_code)]
-#[path = "witness/network.rs"]
-mod network;
-
 use lanternwire_evidence::{Blame, Outcome, batch_of};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::{Message, Request, Response};
@@ -12,7 +8,7 @@ use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
 
-use network::Net;
+use crate::network::Net;
 
 /// A batch that only the entry and one phone know of, with that phone's inquiry.
 fn secret_batch(net: &mut Net) -> (BatchId, Request) {
