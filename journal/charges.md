@@ -44,3 +44,16 @@ the three free lapses. The rest we argued on paper, and then tested:
   time would let an obstructor wait them out while suspended.
 - **A relay within its allowance keeps its place,** if it is live. Leaving it out would break a working cascade for every quick restart.
   So a relay that drains and stays takes four repairs to remove, once, and one repair each time after that.
+
+## What it gave
+
+These are single simulated runs of the first 24 of `obstruction.toml`'s 72 draws, at `4495604`, made lighter: one newsroom, 24 phones
+and none of them real, one loop from each witness and none from relays. No honest relay was charged, and no link was cut.
+
+| Hostile relays | Cascades carrying, mean | The honest alone make | Suspensions of each hostile relay | Largest hostile share of places |
+| --- | --- | --- | --- | --- |
+| 60 | 42.8 | 48 | 4.9 | 20%, in the first draw |
+| 100 | 32.4 | 40 | 4.9 | 33%, in the first draw |
+
+Those draws hold the free lapses and the short suspensions, so they are the worst. The other 48 leave room for only two or three more
+suspensions each, which suggests means of about 45.5 and 36.5 over all 72. That is arithmetic, and not a run.
