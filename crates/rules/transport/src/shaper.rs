@@ -23,8 +23,8 @@ use crate::freight::{Frame, LEAST_PIECE, Outgoing, Rank, SMALL};
 use crate::gauge::Gauge;
 use crate::path::{Echo, Flight, Probe};
 
-/// A piece takes about this long on the line.
-const PIECE_TIME: f64 = 0.004;
+/// A piece takes about this long on the line. Each costs both ends a waking.
+const PIECE_TIME: f64 = 0.008;
 
 /// A sender that wakes late may make up this much time, and one message owes no more than that.
 const CREDIT: Duration = Duration::from_millis(8);

@@ -27,7 +27,7 @@ use mio::net::{TcpListener, TcpStream};
 use slab::Slab;
 
 use self::link::{Broken, Link, State};
-use self::peer::Admitted;
+use self::peer::{Admitted, Try};
 use self::tls::Tls;
 use crate::Error;
 use crate::names::Lookup;
@@ -153,28 +153,26 @@ impl Links {
             net.traffic.messages_dropped += 1;
         } else if bulk::is_long(&bytes) {
             self.queue_long(to, bytes, net);
-        } else if let Some(&slot) = self.peers[&to].links.first() {
-            let unsent = self.links[slot].outbox.len();
-            let fits = self.peer(to).outgoing.push_short(bytes, unsent, limit, net.now.awake);
-            net.traffic.messages_dropped += u64::from(!fits);
-            self.shipping.insert(to);
         } else {
-            self.queue_ahead(to, bytes, net);
+            self.queue_short(to, bytes, Try::First, net);
         }
     }
 
-    /// Queues a short message ahead of those that wait for the shaper.
-    fn queue_ahead(&mut self, to: NodeId, bytes: Bytes, net: &mut Net) {
-        let (limit, Some(peer)) = (net.options.limits.message, self.peers.get_mut(&to)) else {
-            return;
-        };
-        match peer.links.first().copied() {
-            Some(slot) if self.links[slot].outbox.len() + bytes.len() <= 2 * limit => {
+    fn queue_short(&mut self, to: NodeId, bytes: Bytes, which: Try, net: &mut Net) {
+        let (limit, now) = (net.options.limits.message, net.now.awake);
+        let Some(peer) = self.peers.get_mut(&to) else { return };
+        match peer.links.first().map(|slot| (*slot, self.links[*slot].outbox.len())) {
+            Some((_, unsent)) if which == Try::First => {
+                let fits = peer.outgoing.push_short(bytes, unsent, limit, now);
+                net.traffic.messages_dropped += u64::from(!fits);
+                self.shipping.insert(to);
+            }
+            Some((slot, unsent)) if unsent + bytes.len() <= 2 * limit => {
                 self.links[slot].push(Frame::Short(bytes));
                 self.list(slot);
             }
             None if peer.address.is_some() && peer.waiting_len + bytes.len() <= 2 * limit => {
-                peer.wait(bytes, net.now.awake);
+                peer.wait(bytes, which, now);
                 self.to_dial.insert(to);
             }
             _ => net.traffic.messages_dropped += 1,
@@ -351,11 +349,11 @@ impl Links {
             let probe = net.shaper.greet(&mut peer.outgoing, net.line_time());
             self.links[slot].push(Frame::Probe(probe));
         }
-        peer.reached(slot).for_each(|message| self.links[slot].push(Frame::Short(message)));
+        peer.reached(slot).for_each(|(message, which)| self.queue_short(id, message, which, net));
         if let Some(lost) = lost {
             self.start_over(id, net);
             for (_, message) in std::mem::take(&mut self.links[lost].in_doubt) {
-                self.queue_ahead(id, message, net);
+                self.queue_short(id, message, Try::Second, net);
             }
         }
         if let Some(&oldest) = self.peer(id).links.get(MAX_LINKS) {
@@ -400,11 +398,11 @@ impl Links {
                     self.start_over(id, net);
                 }
                 for (_, message) in link.in_doubt.into_iter().filter(|_| why.is_abrupt()) {
-                    self.queue_ahead(id, message, net);
+                    self.queue_short(id, message, Try::Second, net);
                 }
                 if self.peer(id).links.is_empty() {
                     let waiting = self.peer(id).outgoing.take_short();
-                    waiting.for_each(|message| self.queue_ahead(id, message, net));
+                    waiting.for_each(|message| self.queue_short(id, message, Try::First, net));
                 }
             }
         }

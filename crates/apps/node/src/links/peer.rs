@@ -29,8 +29,15 @@ pub struct Admitted {
     pub incoming: Incoming,
     pub dial_at: Awake,
     failures: u32,
-    waiting: VecDeque<(Awake, Bytes)>,
+    waiting: VecDeque<(Awake, Bytes, Try)>,
     pub waiting_len: usize,
+}
+
+/// A message that may have been lost with its connection goes once more, ahead of the shaper's.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Try {
+    First,
+    Second,
 }
 
 impl Admitted {
@@ -38,9 +45,9 @@ impl Admitted {
         Self { outgoing: Outgoing::new(rand::random()), ..Self::default() }
     }
 
-    pub fn wait(&mut self, message: Bytes, now: Awake) {
+    pub fn wait(&mut self, message: Bytes, which: Try, now: Awake) {
         self.waiting_len += HEADER + message.len();
-        self.waiting.push_back((now, message));
+        self.waiting.push_back((now, message, which));
     }
 
     pub fn needs_dialling(&self) -> bool {
@@ -55,10 +62,10 @@ impl Admitted {
     }
 
     /// A connection has opened. Returns the messages that were waiting for it.
-    pub fn reached(&mut self, slot: usize) -> impl Iterator<Item = Bytes> + use<> {
+    pub fn reached(&mut self, slot: usize) -> impl Iterator<Item = (Bytes, Try)> + use<> {
         self.dialling.take_if(|dialling| *dialling == slot);
         (self.failures, self.waiting_len) = (0, 0);
-        std::mem::take(&mut self.waiting).into_iter().map(|(_, message)| message)
+        std::mem::take(&mut self.waiting).into_iter().map(|(_, message, which)| (message, which))
     }
 
     /// A peer that only dials in is answered on the connection that it last used.
@@ -83,7 +90,8 @@ impl Admitted {
         if self.links.is_empty() && now - self.outgoing.pace.moved > round {
             net.traffic.messages_dropped += self.outgoing.keep(0);
         }
-        while let Some((_, message)) = self.waiting.pop_front_if(|(since, _)| now - *since > round)
+        while let Some((_, message, _)) =
+            self.waiting.pop_front_if(|(since, ..)| now - *since > round)
         {
             self.waiting_len -= HEADER + message.len();
             net.traffic.messages_dropped += 1;

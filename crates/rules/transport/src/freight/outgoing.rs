@@ -189,7 +189,8 @@ impl Outgoing {
         self.pieces += 1;
         let side = self.pieces.checked_rem(sides.unwrap_or(0));
         let Some(((_, message), at)) = self.unsent() else {
-            return (side, Frame::Padding(self.padding.take(size)), size);
+            let zeros = self.padding.take(size);
+            return (side, Frame::Padding(zeros.clone()), zeros.len());
         };
         let left = message.len() - at;
         let (side, len) = if left > TAIL { (side, size.min(left - TAIL)) } else { (None, left) };

@@ -8,6 +8,7 @@ use std::time::Duration;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::bulk::PIECE;
 
+use super::LEAST_PIECE;
 use crate::gauge::FULL;
 use crate::path::Path;
 
@@ -45,7 +46,8 @@ impl Padding {
         self.left > 0 && path.flying_bytes <= self.sent / 3
     }
 
-    pub fn take(&mut self, size: usize) -> Bytes {
+    pub fn take(&mut self, most: usize) -> Bytes {
+        let size = most.min(LEAST_PIECE + self.sent / 8);
         (self.left, self.sent) = (self.left.saturating_sub(size), self.sent + size);
         Bytes::from_static(&ZEROS[..size])
     }
