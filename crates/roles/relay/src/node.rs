@@ -6,7 +6,7 @@ use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
     BatchId, Cascade, Endpoint, Evidence, HOPS, Hop, Params, Reason, Refusal, RelayEntry, Roster,
-    Round, Schedule, Signed, bulk, codec,
+    Round, Schedule, Signed, codec,
 };
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
@@ -22,6 +22,9 @@ const ROOM: (&str, usize) = ("room", 64 << 10);
 
 /// Enough that a batch still has 2,500 phones, besides witnesses' loops.
 const PART_PACKETS: usize = 2600;
+
+/// With fewer bytes a round than this, a new link is little slower than an old one.
+const WORTH_EXPECTING: usize = 1 << 20;
 
 pub struct Node<M: ?Sized = dyn Mixer> {
     pub endpoint: Endpoint,
@@ -225,22 +228,31 @@ impl Place {
         Some(self.relay(self.hop.next()?))
     }
 
-    /// Readies the links to both neighbours for as many packets as the last placement had.
+    /// Readies the links to its neighbours, and an exit's to the mailboxes, for as many packets as
+    /// the last placement had.
     ///
     /// A process's first placement guesses, and counts the entry and the exit as neighbours. So
     /// its driver learns its line before that matters, from the two peers that it needs for it.
     pub fn expect(&self, is_first: bool, cx: &mut Cx) {
-        let (params, link) = (&self.roster.params, self.hop.index());
-        let [answer, packet] =
-            [packet::answer_len, packet::packet_len].map(|len| len(params, link));
-        let expected = if is_first {
-            let guess = PART_PACKETS.min(cx.node.experience.room(params) / 4);
-            [HOPS - 1, 1].map(|on| (Some(self.relays()[(link + on) % HOPS].id), packet * guess))
+        let (params, link, known) = (&self.roster.params, self.hop.index(), cx.node.experience);
+        let load = if is_first { PART_PACKETS.min(known.room(params) / 4) } else { known.load };
+        let [answers, batch] =
+            [packet::answer_len, packet::packet_len].map(|len| len(params, link) * load);
+        let ring = [HOPS - 1, 1].map(|on| (Some(self.relays()[(link + on) % HOPS].id), batch));
+        let mut expected = Vec::from(if is_first {
+            ring
         } else {
-            let load = cx.node.experience.load;
-            [(self.previous(), answer * load), (self.next(), packet * load)]
-        };
-        for (to, bytes) in expected.into_iter().filter(|(_, bytes)| *bytes > bulk::PIECE) {
+            [(self.previous(), answers), (self.next(), batch)]
+        });
+        if self.hop == Hop::EXIT {
+            let slice = batch / usize::from(self.roster.mailbox_count());
+            let first = |mailbox| {
+                let mut replicas = self.roster.replicas(mailbox).into_iter().cycle();
+                (replicas.nth(self.cascade.into()).map(|one| one.id), slice)
+            };
+            expected.extend(self.roster.mailbox_ids().map(first));
+        }
+        for (to, bytes) in expected.into_iter().filter(|_| batch > WORTH_EXPECTING) {
             cx.io.actions.extend(to.map(|to| Action::Expect { to, bytes }));
         }
     }

@@ -108,8 +108,8 @@ impl Outgoing {
 
     /// Messages of this size will soon come, for a peer that has no side connections yet.
     pub fn expect(&mut self, len: usize, now: Awake) {
-        if len > WORTH_SIDES && self.long.is_empty() && !self.path.is_near() {
-            self.padding = Padding::new(len);
+        if self.long.is_empty() && !self.path.is_near() {
+            self.padding = Padding::new(len, len > WORTH_SIDES);
             self.pace.moved = now;
         }
     }
@@ -163,7 +163,9 @@ impl Outgoing {
             (None, Some((long, at))) if (self.sent - self.got) as usize + PIECE <= window => {
                 (long, long.1.len() - at)
             }
-            (None, _) if self.padding.left > 0 && sides == Some(SIDES) => {
+            (None, _)
+                if self.padding.left > 0 && (sides == Some(SIDES) || !self.padding.takes_sides) =>
+            {
                 return Some(Rank {
                     urgency: Urgency::Aside,
                     left: usize::MAX,

@@ -1,5 +1,5 @@
 //! A new TCP connection takes six round trips to reach a volunteer's rate. So before long messages
-//! begin, new side connections make those trips with padding.
+//! begin, new connections make those trips with padding.
 //!
 //! Nobody is waiting for it, so it stops short of anything that could delay a message.
 
@@ -23,6 +23,7 @@ static ZEROS: [u8; PIECE] = [0; PIECE];
 #[derive(Default)]
 pub(crate) struct Padding {
     pub left: usize,
+    pub takes_sides: bool,
     pub asks_for_sides: bool,
     /// Since the line last had a queue.
     sent: usize,
@@ -30,8 +31,8 @@ pub(crate) struct Padding {
 }
 
 impl Padding {
-    pub fn new(len: usize) -> Self {
-        Self { left: len.min(MOST), asks_for_sides: true, ..Self::default() }
+    pub fn new(len: usize, takes_sides: bool) -> Self {
+        Self { left: len.min(MOST), takes_sides, asks_for_sides: takes_sides, ..Self::default() }
     }
 
     pub fn may_go(&mut self, path: &Path, now: Duration) -> bool {
