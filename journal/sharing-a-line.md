@@ -67,3 +67,5 @@ nor a driver that stops while its machine computes.
 - Only the sender's line is ordered. Two peers that send to one relay at once each back off on their own.
 - A peer that lies about its delay can have its own messages sent unpaced. TCP then limits them, as it did before.
 - A line much slower than the first guess of 40 Mbit/s is held by windows, with some loss, until its rate has decayed.
+- A new exit's first slices and their answers take 1.0 s in the simulator, against 0.5 later, even with padding to each mailbox.
+  The padding assumes equal slices, and nothing warms the way back.
