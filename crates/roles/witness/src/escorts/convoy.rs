@@ -249,8 +249,10 @@ impl Convoy {
         io: &mut Io,
     ) -> (Duration, Option<Loss>) {
         let (now, round) = (io.now, station.round);
-        let is_over = station.follower.running(round).epoch > self.roster.epoch;
-        if !self.is_on_duty() || is_over {
+        if station.follower.running(round).epoch > self.roster.epoch {
+            self.stand_down();
+        }
+        if !self.is_on_duty() {
             return (Duration::MAX, None);
         }
         if now.awake < self.next_tick.0 {

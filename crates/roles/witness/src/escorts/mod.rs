@@ -11,10 +11,10 @@ mod ladder;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternwire_directory::Late;
+use lanternwire_directory::{Conduct, Late, Offence};
 use lanternwire_machine::{Bytes, Duration, Io, NodeId};
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Forwarded, Hop, Roster, Round, Schedule, Signed, Summons,
+    BatchId, Cascade, Epoch, Evidence, Forwarded, Hop, Roster, Round, Schedule, Signed, Summons,
 };
 
 use crate::charges::closures::Closures;
@@ -156,6 +156,7 @@ impl Escorts {
             self.lagged = round;
         }
         self.report(closures, station);
+        self.take_directory(station, io);
         let roster = station.follower.running(round);
         let recent = station.follower.running(round - Schedule::DELIVERY_ROUNDS).epoch;
         self.ladders = self.ladders.split_off(&(roster.epoch, 0));
@@ -194,26 +195,46 @@ impl Escorts {
         }
     }
 
-    /// Gives a repair's cascades the levels of those that they were made from.
+    /// Votes for the level at which each of a new directory's cascades should begin.
     pub fn take_directory(&mut self, station: &Station, io: &mut Io) {
-        let roster = station.follower.newest();
-        let is_new = std::mem::replace(&mut self.epoch, roster.epoch) < roster.epoch;
-        let is_repair = station.liaison.latest().record.term.is_repair(roster.epoch);
-        let Some(old) = station.follower.roster(roster.epoch - 1).filter(|_| is_new && is_repair)
-        else {
+        let (roster, document) = (station.follower.newest(), station.liaison.latest());
+        if document.epoch() != roster.epoch
+            || std::mem::replace(&mut self.epoch, roster.epoch) == roster.epoch
+        {
             return;
-        };
-        for (cascade, relays) in (0..).zip(&roster.cascades) {
-            let before: Vec<_> =
-                relays.iter().filter_map(|one| Some(old.place_of(one.id)?.0)).collect();
-            let kept = before
-                .iter()
-                .find(|one| before.iter().filter(|other| other == one).count() >= KEPT_RELAYS);
-            if let Some(level) = kept.and_then(|was| self.ladders.get(&(old.epoch, *was))?.level())
-            {
-                self.vote(roster, (cascade, level), station, io);
-            }
         }
+        let is_repair = document.record.term.is_repair(roster.epoch);
+        let old = station.follower.roster(roster.epoch - 1).filter(|_| is_repair);
+        let seats = roster.seats.len() as u16;
+        for (cascade, relays) in (0..).zip(&roster.cascades) {
+            // Two seats alone can't make a relay a suspect.
+            let is_suspect = |one: &&Conduct| {
+                one.last == Some(Offence::Late)
+                    || one.late.len() >= station.follower.network().some_honest()
+            };
+            let conduct = relays.iter().filter_map(|relay| document.record.conduct_of(relay.id));
+            let suspects: Vec<_> = conduct.filter(is_suspect).collect();
+            let kept = old.and_then(|old| self.kept_level(old, relays));
+            let Some(first) = kept.or((!suspects.is_empty()).then_some(1)) else { continue };
+            // A suspect has nothing to fear from a seat that has reported it already.
+            let is_feared = |level: &u16| {
+                let has_reported = |(seat, _): &(u8, Epoch)| {
+                    roster.witnesses().nth((*seat).into()) == Some(roster.escort(cascade, *level))
+                };
+                !suspects.iter().flat_map(|one| &one.late).any(has_reported)
+            };
+            let level = (first..first.saturating_add(seats)).find(is_feared).unwrap_or(first);
+            self.vote(roster, (cascade, level), station, io);
+        }
+    }
+
+    /// The level of the cascade that most of these relays were in.
+    fn kept_level(&self, old: &Roster, relays: &Cascade) -> Option<u16> {
+        let before: Vec<_> =
+            relays.iter().filter_map(|one| Some(old.place_of(one.id)?.0)).collect();
+        let is_kept =
+            |one: &&u16| before.iter().filter(|other| other == one).count() >= KEPT_RELAYS;
+        self.ladders.get(&(old.epoch, *before.iter().find(is_kept)?))?.level()
     }
 
     /// Summons, and times each turn. Returns the time until it must again.

@@ -10,7 +10,7 @@ use lanternwire_protocol::{
     codec,
 };
 use lanternwire_relay::signal::{Body, Signal};
-use lanternwire_trial::Role;
+use lanternwire_trial::{Record, Role};
 use lanternwire_world::Fate;
 
 use crate::network::{Net, ROUND, adversary};
@@ -195,4 +195,21 @@ fn a_relay_that_ignores_escorts_too_is_suspended() {
     let mut net = start(&(adversary("relay", "deaf", 1, "") + ONE_LOOP));
     net.run(72);
     assert_eq!(net.sanctioned(), [hostile(&net)].into());
+}
+
+#[test]
+fn a_relay_that_is_back_from_its_suspension_is_escorted_from_the_first_round() {
+    let mut net = start(&(adversary("relay", "deaf", 1, "") + ONE_LOOP));
+    let cheat = hostile(&net);
+    let is_placed = |net: &Net| {
+        let newest = |record: &mut Record| {
+            record.epochs().pop_last().unwrap().1.certified.directory.place_of(cheat)
+        };
+        net.sim.stage.recorder.with(newest).is_some()
+    };
+    while net.sanctioned().is_empty() || !is_placed(&net) {
+        assert!(net.round().0 < 220, "it never came back");
+        net.run(1);
+    }
+    assert_eq!(net.total("escorting"), 1);
 }
