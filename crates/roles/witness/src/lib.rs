@@ -175,7 +175,7 @@ impl Machine for Witness {
                 }
             }
             Input::Underway { peer, leaving, .. } => {
-                self.escorts.moved(peer, io);
+                self.escorts.moved((peer, leaving), &self.station, io);
                 if !leaving {
                     self.freight.moved(peer, io.now.awake);
                 }

@@ -1,7 +1,7 @@
 //! The witness's place in the network: its clock, its directories, its authority, and who is
 //! running.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_directory::Liaison;
 use lanternwire_follower::Follower;
@@ -17,6 +17,8 @@ use crate::freight::trail_bytes;
 const BULLETINS_A_ROUND: u64 = 4;
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
+/// The rounds for which one slow ping marks its relay's line as full.
+const SLOW_ROUNDS: u64 = 16;
 /// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
 /// witness's patience, it answers at least this many others meanwhile, or fewer whose lists come to
 /// this fraction of what it reads for one server in that time.
@@ -45,11 +47,13 @@ pub struct Station {
     /// The round in which each server sent the last ping that has been read. Short messages keep
     /// their order, so every statement that it sent before then has been read too.
     pinged: BTreeMap<NodeId, Round>,
-    /// How late each ping was read in this round.
-    late: BTreeMap<NodeId, Duration>,
-    /// Whether most of the running cascades' relays' were over half a round late in the last, and
-    /// over an eighth.
+    /// Those whose pings were read over half a round late in this round.
+    late: BTreeSet<NodeId>,
+    /// Whether most of the running cascades' relays were among them in the last.
     pub hears_late: bool,
+    /// When each last had a ping an eighth of a round late, and whether most have lately had one.
+    /// A full line delays only some, and hostile relays alone can't bring this about.
+    slow: BTreeMap<NodeId, Round>,
     pub hears_slowly: bool,
     answered: Answers,
     /// Whether at least half of the running cascades' relays were pinging as this round began.
@@ -88,7 +92,8 @@ impl Station {
             settled: false,
             reached_quorum: false,
             pinged: BTreeMap::new(),
-            late: BTreeMap::new(),
+            late: BTreeSet::new(),
+            slow: BTreeMap::new(),
             hears_late: false,
             hears_slowly: false,
             answered: BTreeMap::new(),
@@ -119,11 +124,11 @@ impl Station {
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
         let late = std::mem::take(&mut self.late);
-        let round = self.follower.network().params.round();
-        [self.hears_late, self.hears_slowly] = [round / 2, round / 8].map(|most| {
-            2 * placed.iter().filter(|relay| late.get(&relay.id) > Some(&most)).count()
-                > placed.len()
-        });
+        self.slow.retain(|_, at| *at + SLOW_ROUNDS >= self.round);
+        let is_most = |count: usize| 2 * count > placed.len();
+        self.hears_late = is_most(placed.iter().filter(|one| late.contains(&one.id)).count());
+        let is_slow = |id| self.slow.contains_key(id) || !self.pinged.contains_key(id);
+        self.hears_slowly = is_most(placed.iter().filter(|one| is_slow(&one.id)).count());
     }
 
     /// `closed` lists the running cascades that carry nothing. It goes in the bulletin with the rest.
@@ -165,8 +170,9 @@ impl Station {
         };
         let sent = time.map_or(read, told).min(read);
         self.pinged.insert(from, Round(sent.as_millis() as u64 / network.params.round_ms));
-        let late = self.late.entry(from).or_default();
-        *late = (read - sent).max(*late);
+        let is_late = |share| read - sent > network.params.round() / share;
+        self.late.extend(is_late(2).then_some(from));
+        self.slow.extend(is_late(8).then_some((from, self.round)));
     }
 
     pub fn note_answer(&mut self, relay: NodeId, trail: &Trail) {

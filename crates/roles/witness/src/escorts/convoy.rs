@@ -287,12 +287,20 @@ impl Convoy {
         let judged = self.journeys.iter_mut().filter(|(batch, _)| first <= batch.round);
         for (batch, journey) in judged {
             if journey.is_lost(now) {
-                return Some(Loss { batch: *batch, culprit: journey.culprit() });
+                return Some(Loss {
+                    batch: *batch,
+                    culprit: journey.culprit(),
+                    may_be_slow: journey.may_be_long(),
+                });
             }
         }
         let judged: Vec<_> =
             self.journeys.iter().filter(|(batch, _)| first <= batch.round).collect();
         let round = self.doorman.find_fault(&judged, drained, station, now)?;
-        Some(Loss { batch: BatchId { round, ..self.summons.batch }, culprit: Some(Hop::ENTRY) })
+        Some(Loss {
+            batch: BatchId { round, ..self.summons.batch },
+            culprit: Some(Hop::ENTRY),
+            may_be_slow: false,
+        })
     }
 }

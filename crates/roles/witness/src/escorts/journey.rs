@@ -151,9 +151,13 @@ impl Journey {
         }
     }
 
+    pub fn may_be_long(&self) -> bool {
+        self.step == 0 || self.ahead + self.bytes() > PIECE / 2
+    }
+
     /// The count starts again while something long moves, unless this batch is known to be short.
     pub fn moved(&mut self, now: Now) {
-        let may_be_long = self.step == 0 || self.ahead + self.bytes() > PIECE / 2;
+        let may_be_long = self.may_be_long();
         if let Some((_, since)) = self.clock.as_mut().filter(|_| may_be_long) {
             *since = now.awake;
         }

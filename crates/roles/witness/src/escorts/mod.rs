@@ -39,7 +39,7 @@ pub struct Escorts {
     ladders: BTreeMap<Key, Ladder>,
     convoys: BTreeMap<Key, Convoy>,
     /// Each with the round in which it was found.
-    findings: Vec<(Round, Late)>,
+    findings: Vec<(Round, Loss)>,
     /// The last round in which this witness was slow or paused, and how long it has slept in all.
     lagged: Round,
     slept: Duration,
@@ -55,6 +55,8 @@ pub struct Escorts {
 struct Loss {
     batch: BatchId,
     culprit: Option<Hop>,
+    /// What was owed may have been a long message, on a line too slow for any of it to have come.
+    may_be_slow: bool,
 }
 
 fn key(batch: &BatchId) -> Key {
@@ -136,7 +138,16 @@ impl Escorts {
     }
 
     /// A long message is on its way to or from a relay.
-    pub fn moved(&mut self, peer: NodeId, io: &Io) {
+    pub fn moved(&mut self, (peer, leaving): (NodeId, bool), station: &Station, io: &Io) {
+        let is_sender = |Loss { batch, culprit, .. }: &Loss| {
+            let relay = station
+                .follower
+                .roster_of(batch)
+                .zip(*culprit)
+                .map(|(roster, hop)| roster.relay(batch, hop));
+            !leaving && relay.is_some_and(|relay| relay.is_ok_and(|relay| relay.id == peer))
+        };
+        self.findings.retain(|(_, loss)| !(loss.may_be_slow && is_sender(loss)));
         self.convoys.values_mut().for_each(|convoy| convoy.moved(peer, io.now));
     }
 
@@ -177,8 +188,9 @@ impl Escorts {
     }
 
     fn report(&mut self, closures: &Closures, station: &mut Station) {
-        let is_due = |(found, _): &mut (Round, Late)| *found + EXCUSE_ROUNDS <= station.round;
-        for (_, late) in self.findings.extract_if(.., is_due) {
+        let is_due = |(found, _): &mut (Round, Loss)| *found + EXCUSE_ROUNDS <= station.round;
+        for (_, Loss { batch, culprit, .. }) in self.findings.extract_if(.., is_due) {
+            let Some(late) = culprit.map(|hop| Late { batch, hop }) else { continue };
             let round = late.batch.round;
             // An entry that knows of the next epoch owes nothing for its rounds.
             let runs = station.follower.running(round + 1).epoch == late.batch.epoch;
@@ -245,8 +257,8 @@ impl Escorts {
             wait = wait.min(due);
             losses.extend(loss);
         }
-        for Loss { batch, culprit } in losses {
-            self.findings.extend(culprit.map(|hop| (station.round, Late { batch, hop })));
+        for loss @ Loss { batch, .. } in losses {
+            self.findings.push((station.round, loss));
             let level = self.ladders.get(&key(&batch)).map(Ladder::next_level);
             if let Some((roster, level)) = station.follower.roster_of(&batch).zip(level) {
                 self.vote(roster, (batch.cascade, level), station, io);

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternwire_machine::NodeId;
+use lanternwire_machine::{Duration, NodeId};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     Escalation, Evidence, Forwarded, Hop, Notice, Owed, Reason, Refusal, Signed, Summons, bulk,
@@ -26,14 +26,19 @@ fn start(more: &str) -> Net {
     )
 }
 
-/// Has three seats vote for the first cascade's first level, and waits until its escort is judging.
-fn escorted() -> Net {
-    let mut net = start(ONE_LOOP);
+/// Has three seats vote for the first cascade's first level.
+fn summon(net: &mut Net) {
     let cast = net.sim.cast();
     let vote = Escalation { directory: net.roster.digest(), cascade: 0, level: 1 };
     let sign = |seat| Signed::new(vote.clone(), cast.identity(Role::Witness.node(seat)).unwrap());
     let summons = Summons { batch: net.batch(), level: 1, votes: (0..3).map(sign).collect() };
     net.tell_witnesses(net.id(0), &Message::Summons(Box::new(summons)));
+}
+
+/// A network whose first cascade's escort has begun to judge it.
+fn escorted() -> Net {
+    let mut net = start(ONE_LOOP);
+    summon(&mut net);
     net.run(3);
     assert_eq!(net.total("escorting"), 1);
     net
@@ -212,4 +217,21 @@ fn a_relay_that_is_back_from_its_suspension_is_escorted_from_the_first_round() {
         net.run(1);
     }
     assert_eq!(net.total("escorting"), 1);
+}
+
+#[test]
+fn lines_that_are_far_too_thin_for_the_load_get_nobody_reported_or_escorted() {
+    for (seed, mbit_s) in [(11, 2), (12, 2), (13, 3)] {
+        let mut net = Net::of(&format!(
+            "name = 'thin'\nseed = {seed}\nduration_s = 160\n\
+             [network]\nrelays = 10\nauthorities = 4\nnewsrooms = 2\nround_ms = 4000\nepoch_rounds = 900\n\
+             [limits]\nrelay_mbit_s = {mbit_s}\nconnection_bytes = 4000\nrtt_ms = 80\n\
+             [traffic]\nphones = 4000\nrate = 40\n[params]\nwitness_loops = 2"
+        ));
+        net.sim.run_to(Duration::from_secs(20));
+        summon(&mut net);
+        net.sim.run_to(Duration::from_secs(160));
+        assert!(net.total("escorted_bytes") > 0 && net.total("cuts") > 0);
+        assert_eq!((net.total("late_reports"), net.total("escort_votes")), (0, 0), "seed {seed}");
+    }
 }

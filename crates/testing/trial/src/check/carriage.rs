@@ -12,7 +12,7 @@ pub struct Carriage {
     pub uploads_per_packet: f64,
     pub batch_packets: Company,
     pub carrying_cascades: f64,
-    pub cascades_answering_phones: f64,
+    pub cascades_carrying_phones: f64,
     /// `None` if no real phone wrote a tip.
     pub tip_slots: Option<TipSlots>,
 }
@@ -55,7 +55,7 @@ impl Run<'_> {
             uploads_per_packet: record.uploads.saturating_sub(later) as f64 / offered.max(1) as f64,
             batch_packets: Company { p5: by_packet(&sizes, 5), p50: by_packet(&sizes, 50) },
             carrying_cascades: carried.len() as f64 / rounds,
-            cascades_answering_phones: answered.len() as f64 / rounds,
+            cascades_carrying_phones: answered.len() as f64 / rounds,
             tip_slots: (record.real_tips > 0).then_some(TipSlots { p50, p99 }),
         }
     }
