@@ -21,7 +21,12 @@ use crate::{Slot, TryId};
 
 /// In percent of a round from the start of a try's own: when to try elsewhere if the entry has not
 /// signed. It outlasts a pause of half a round, and leaves time to join the round then open.
-const ACCEPTED_BY: u32 = 170;
+pub const RETRIED_BY: u32 = 170;
+
+/// The further doors that a packet asks in place of silent ones, until a whole try has been silent.
+const HEDGES: u8 = 2;
+/// A packet is given up after this many silent tries, and rests after each but the first.
+const SILENCES: u8 = 4;
 
 /// The cascades that may turn a packet away before its first rest, and between later ones. A full
 /// one counts twice at first. Past that most are closed or full, and more would only add to the load.
@@ -71,6 +76,7 @@ pub struct Flight {
     /// The refusals since the last rest, and the rests so far.
     refusals: u16,
     rests: u32,
+    silences: u8,
     /// The last try's.
     round: Round,
     /// The next try is not made before this, whatever earlier timers say.
@@ -122,6 +128,7 @@ impl Flights {
             unfinished: 0,
             refusals: 0,
             rests: 0,
+            silences: 0,
             round: slot.round,
             not_before: due,
         };
@@ -155,14 +162,16 @@ impl Flights {
         let Some(flight) = self.open.get_mut(&id.slot).filter(latest) else { return };
         flight.news = news.or(flight.news.take());
         flight.left_for = Some(why);
+        flight.silences += u8::from(why == Setback::Silent);
         flight.refusals += match why {
+            Setback::Silent if flight.silences > 1 => FIRST_REFUSALS,
             Setback::Busy if flight.rests == 0 => 2,
             Setback::Missed | Setback::NewEpoch if flight.restarts < RESTARTS => 0,
             _ => 1,
         };
         let at = match why {
             // Every phone that a full port left out learns of it at the same moment.
-            Setback::Missed => now.max(early_in(flight.round + 1, clock, io)),
+            Setback::Missed | Setback::Silent => now.max(early_in(flight.round + 1, clock, io)),
             _ => now,
         };
         self.retry_at(id.slot, at);
@@ -202,7 +211,7 @@ impl Flights {
             }
             let is_over =
                 round >= id.slot.round + Schedule::DELIVERY_ROUNDS || round + 2 < id.slot.round;
-            if is_over || flight.left_for == Some(Setback::Crowded) {
+            if is_over || flight.left_for == Some(Setback::Crowded) || flight.silences >= SILENCES {
                 flight.landed = true;
                 if flight.unfinished == 0 {
                     expired.extend(self.open.remove_entry(&id.slot));
@@ -261,8 +270,9 @@ impl Flights {
         (flight.step, flight.round, flight.left_for) = (step, round, None);
         flight.made += 1;
         flight.unfinished += 1;
-        tries.begin(id, (batch, group), &roster, clock, io);
-        Ok(clock.at(round, ACCEPTED_BY))
+        let hedges = if flight.silences == 0 { HEDGES } else { 0 };
+        tries.begin(id, (batch, group, hedges), &roster, clock, io);
+        Ok(clock.at(round, RETRIED_BY))
     }
 
     fn build(&mut self, view: &View, tries: &mut Tries, io: &mut Io) {

@@ -21,6 +21,7 @@ pub struct Placard {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Says {
+    /// The round's terms. Said again of a batch that was sent, it gives that one a longer journey.
     Open(Offer),
     /// Neither this batch nor a later part of its round will be sent.
     Closed,
@@ -61,7 +62,12 @@ pub struct Bulletin {
 impl Offer {
     /// When the answer should have come, in percent of a round from the start of the packet's own.
     pub fn answered_by(&self) -> u32 {
-        100 + u32::from(self.journey).min(100 * Schedule::JOURNEY_ROUNDS as u32) * 3 / 2 + 25
+        100 + self.journey() * 3 / 2 + 25
+    }
+
+    /// The journey that a phone allows for, whatever the entry says.
+    pub fn journey(&self) -> u32 {
+        u32::from(self.journey).min(100 * Schedule::JOURNEY_ROUNDS as u32)
     }
 
     /// The batch that takes a group's packets.

@@ -14,8 +14,6 @@ use crate::view::View;
 
 /// The doors that one try uploads to.
 const UPLOADS: u8 = 3;
-/// The doors that are asked at once after the first has failed.
-const AT_ONCE: usize = 2;
 /// A phone leaves a cascade once this many of its doors are full.
 const FULL_DOORS: u8 = 2;
 /// It leaves one that witnesses list as closed once this many have failed it. A bulletin alone may
@@ -26,6 +24,11 @@ const PLACARDS: usize = 4;
 
 #[derive(Default)]
 pub struct Knocking {
+    /// How many more doors it may ask because one is silent. Silence may come from a full line,
+    /// which every further connection fills more.
+    hedges: u8,
+    /// How many times it has done so. Each doubles its patience.
+    hedged: u32,
     /// The encoded request, once the packet is built.
     upload: Option<Bytes>,
     uploads: u8,
@@ -33,25 +36,35 @@ pub struct Knocking {
     late: u8,
 }
 
+impl Knocking {
+    pub fn new(hedges: u8) -> Self {
+        Self { hedges, ..Self::default() }
+    }
+}
+
 impl Try {
     fn count(&self, counts: impl Fn(Line) -> bool) -> usize {
         self.doors.iter().filter(|door| counts(door.line)).count()
     }
+
+    /// What its patience is multiplied by, for silent doors and a slow cascade.
+    fn slowness(&self) -> u32 {
+        let Stage::Knocking(knocking) = &self.stage else { return 1 };
+        self.offer.map_or(1, |offer| offer.journey().div_ceil(100).max(1)) << knocking.hedged
+    }
 }
 
 impl Tries {
-    /// Greets up to `count` more doors.
-    pub(super) fn knock(&mut self, key: Key, count: usize, clock: &Clock, io: &mut Io) {
-        let Some(one) = self.open.get_mut(&key) else { return };
+    /// Greets one more door.
+    pub(super) fn knock(&mut self, key: Key, clock: &Clock, io: &mut Io) {
+        let Some(one @ Try { stage: Stage::Knocking(_), .. }) = self.open.get_mut(&key) else {
+            return;
+        };
         let (BatchId { epoch, round, .. }, now) = (one.batch, io.now.steady);
-        let fresh = (0..HOPS).filter(|door| one.doors[*door].line == Line::Fresh).take(count);
-        let fresh: Vec<usize> = fresh.collect();
-        for door in fresh.iter().copied() {
+        if let Some(door) = one.doors.iter().position(|door| door.line == Line::Fresh) {
             one.doors[door].line =
                 Line::Greeting(one.call(door, &Request::Hello { epoch, round }, io), now);
-        }
-        let patience = one.roster.params.schedule().greeting();
-        if !fresh.is_empty() {
+            let patience = one.roster.params.schedule().greeting() * one.slowness();
             self.set_timer(key, now + patience);
         } else if one.count(|line| matches!(line, Line::Greeting(..))) == 0 {
             self.give_up(key, Setback::Private, clock, io);
@@ -63,33 +76,27 @@ impl Tries {
         let Some(one @ Try { stage: Stage::Knocking(knocking), .. }) = self.open.get(&key) else {
             return;
         };
-        let greeting = one.count(|line| matches!(line, Line::Greeting(..)));
         if one.is_listed() && one.count(|line| line == Line::Spent) >= CLOSED_DOORS {
             self.give_up(key, Setback::Public, clock, io);
         } else if one.count(|line| matches!(line, Line::Welcomed(..))) > 0 {
             // Another door is about to get the packet.
         } else if knocking.uploads >= UPLOADS {
             self.give_up(key, Setback::Private, clock, io);
-        } else if greeting == 0 {
-            let alone = knocking.uploads > 0 || knocking.full > 0;
-            self.knock(key, if alone { 1 } else { AT_ONCE }, clock, io);
+        } else {
+            self.knock(key, clock, io);
         }
     }
 
-    /// The doors that were asked last are slow. A phone whose own link is slow waits for them.
+    /// The door that was asked last is slow. Its call stays open, since the phone's own link may
+    /// be what is slow.
     pub(super) fn knock_late(&mut self, key: Key, clock: &Clock, io: &mut Io) {
-        let Some(one @ Try { stage: Stage::Knocking(knocking), .. }) = self.open.get(&key) else {
-            return;
-        };
-        let [fresh, spent] = [Line::Fresh, Line::Spent].map(|kind| one.count(|line| line == kind));
-        if one.count(|line| matches!(line, Line::Welcomed(..))) > 0 {
-            // Its own work is what is slow.
-        } else if knocking.uploads >= UPLOADS
-            || fresh == 0 && spent + usize::from(knocking.uploads) >= AT_ONCE
-        {
-            self.give_up(key, Setback::Private, clock, io);
-        } else {
-            self.knock(key, if knocking.uploads > 0 { 1 } else { AT_ONCE }, clock, io);
+        let Some(one) = self.open.get_mut(&key) else { return };
+        let is_building = one.count(|line| matches!(line, Line::Welcomed(..))) > 0;
+        let has_more = one.count(|line| line == Line::Fresh) > 0;
+        let Stage::Knocking(knocking) = &mut one.stage else { return };
+        if !is_building && has_more && knocking.hedges > 0 && knocking.uploads < UPLOADS {
+            (knocking.hedges, knocking.hedged) = (knocking.hedges - 1, knocking.hedged + 1);
+            self.knock(key, clock, io);
         }
     }
 
@@ -136,9 +143,13 @@ impl Tries {
             return;
         };
         let is_held = one.count(|line| matches!(line, Line::Open(_))) > 0;
+        let is_greeting = one.count(|line| matches!(line, Line::Greeting(..))) > 0;
         match why {
             // It left in time, so whether it was in time is for the entry to say.
             Setback::Missed if is_held => {}
+            Setback::Missed if knocking.hedges == 0 && is_greeting => {
+                self.setback(key, Setback::Silent)
+            }
             Setback::Private if usize::from(knocking.late) >= CLOSED_DOORS => {
                 self.setback(key, Setback::Missed)
             }
@@ -190,6 +201,9 @@ impl Tries {
                     one.roster.clone(),
                 ));
             }
+            (Says::Open(offer), Line::Open(_)) if batch == one.batch => {
+                self.delayed(key, offer.journey, clock, io)
+            }
             (Says::Closed, _) if batch.part <= one.batch.part && one.accepted.is_none() => {
                 let why = if one.is_listed() { Setback::Public } else { Setback::Private };
                 self.setback(key, why);
@@ -225,7 +239,7 @@ impl Tries {
         };
         io.go_on(call, server, upload.clone());
         (*uploads, one.doors[door].line) = (*uploads + 1, Line::Open(call));
-        let patience = one.roster.params.schedule().taking().max(took * 3);
+        let patience = (one.roster.params.schedule().taking() * one.slowness()).max(took * 3);
         self.set_timer(key, io.now.steady + patience);
     }
 

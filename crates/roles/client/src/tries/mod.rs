@@ -48,6 +48,8 @@ pub enum Setback {
     Public,
     /// It may be that only this phone was failed, or was told so.
     Private,
+    /// Doors said nothing until the round closed.
+    Silent,
     /// Doors had no room.
     Busy,
     /// A door had no room, and witnesses say that few have.
@@ -191,7 +193,7 @@ impl Tries {
     pub fn begin(
         &mut self,
         id: TryId,
-        (batch, group): (BatchId, u8),
+        (batch, group, hedges): (BatchId, u8, u8),
         roster: &Roster,
         clock: &Clock,
         io: &mut Io,
@@ -208,7 +210,7 @@ impl Tries {
             group,
             doors: std::array::from_fn(|at| Door { hop: hops[at], line: Line::Fresh }),
             connections: 0,
-            stage: Stage::Knocking(doors::Knocking::default()),
+            stage: Stage::Knocking(doors::Knocking::new(hedges)),
             due: Steady::default(),
             offer: None,
             sent: None,
@@ -217,7 +219,7 @@ impl Tries {
         };
         self.open.insert(key, one);
         self.timers.set(clock.at(batch.round + 1, 0), (key, Timer::Closed));
-        self.knock(key, 1, clock, io);
+        self.knock(key, clock, io);
     }
 
     /// Takes one response to a call, or `None` when the call has ended.
@@ -314,6 +316,9 @@ impl Tries {
                     self.give_up(key, Setback::Missed, clock, io)
                 }
                 (Timer::Closed, Stage::Waiting(_)) => {}
+                (Timer::Overdue, _) if clock.at(one.batch.round, one.overdue()) > now => {
+                    self.mind_overdue(key, clock, io)
+                }
                 (Timer::Overdue, _) => self.inquire(key, (view, clock), inquiries, io),
                 (Timer::LastCall, _) => self.last_call(key, io),
             }

@@ -11,11 +11,12 @@ use rand::Rng as _;
 
 use super::{Key, Line, Outcome, Report, Setback, Stage, Timer, Tries, Try};
 use crate::clock::Clock;
+use crate::flight::RETRIED_BY;
 use crate::inquiry::Inquiries;
 use crate::view::View;
 
 /// Connections that a try may make to collect its answer.
-const VISITS: u8 = 8;
+const VISITS: u8 = 6;
 /// Those of them that may be made before the entry has signed for the packet.
 const EARLY_VISITS: u8 = 2;
 
@@ -36,6 +37,15 @@ impl Try {
     fn expected(&self) -> u32 {
         self.offer.expect("a packet leaves only on an offer").answered_by()
     }
+
+    /// What a slow cascade adds to the wait for its acceptance, in percent of a round.
+    fn lag(&self) -> u32 {
+        self.offer.map_or(0, |offer| offer.journey().saturating_sub(100) / 2)
+    }
+
+    pub(super) fn overdue(&self) -> u32 {
+        (self.expected() + 100).max(INQUIRED_FROM)
+    }
 }
 
 impl Tries {
@@ -50,9 +60,28 @@ impl Tries {
         let visits = if hopeful { 0 } else { EARLY_VISITS };
         one.stage = Stage::Waiting(Waiting { visits, stalling: false, returned: None });
         let (round, length) = (one.batch.round, one.roster.params.round());
-        let overdue = clock.at(round, (one.expected() + 100).max(INQUIRED_FROM));
-        self.timers.set(overdue + soon(length, io) * 4, (key, Timer::Overdue));
-        self.set_timer(key, clock.at(round, ACCEPTED_BY) + soon(length, io) / 2);
+        let (id, visit) = (one.id, ACCEPTED_BY + one.lag());
+        if hopeful {
+            self.reports.push_back(Report::Promised(id, clock.at(round, RETRIED_BY + 2 * one.lag())));
+        }
+        self.mind_overdue(key, clock, io);
+        self.set_timer(key, clock.at(round, visit) + soon(length, io) / 2);
+    }
+
+    pub(super) fn mind_overdue(&mut self, key: Key, clock: &Clock, io: &mut Io) {
+        let Some(one) = self.open.get(&key) else { return };
+        let at = clock.at(one.batch.round, one.overdue()) + soon(one.roster.params.round(), io) * 4;
+        self.timers.set(at, (key, Timer::Overdue));
+    }
+
+    /// The entry has said that the batch is moving, but more slowly than it had offered.
+    pub(super) fn delayed(&mut self, key: Key, journey: u16, clock: &Clock, io: &mut Io) {
+        if let Some(Try { offer: Some(offer), accepted: Some(_), .. }) = self.open.get_mut(&key)
+            && journey > offer.journey
+        {
+            offer.journey = journey;
+            self.expect_answer(key, clock, io);
+        }
     }
 
     pub(super) fn expect_answer(&mut self, key: Key, clock: &Clock, io: &mut Io) {
@@ -99,9 +128,9 @@ impl Tries {
         };
         waiting.visits += 1;
         let pause = match (&one.accepted, &waiting.returned) {
-            (Some(_), None) if waiting.visits == 1 => one.roster.params.round(),
-            (Some(_), None) => one.roster.params.round() / 2,
-            _ => one.roster.params.round() / 5,
+            (Some(_), None) => one.roster.params.round() * u32::from(waiting.visits),
+            (Some(_), Some(_)) => one.roster.params.round() / 3,
+            (None, _) => one.roster.params.round() * (20 + one.lag()) / 100,
         };
         let request = Request::Collect { epoch, round, part, packet: sent.digest(0) };
         one.doors[door].line = Line::Open(one.call(door, &request, io));

@@ -91,6 +91,11 @@ impl Door {
         Some(&self.rounds.get(&round)?.placard)
     }
 
+    /// A round's terms, if it was ever open.
+    pub fn terms(&self, round: Round) -> Option<Offer> {
+        self.rounds.get(&round)?.offer
+    }
+
     /// How many batches the entry has said that a round has.
     pub fn parts(&self, round: Round) -> Option<u8> {
         let counter = self.rounds.get(&round)?;

@@ -3,7 +3,7 @@
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::{Answered, Response, Status};
-use lanternwire_protocol::{Acceptance, Digest, Placard, Receipt, Return, Signed, Verdict};
+use lanternwire_protocol::{Acceptance, Digest, Offer, Placard, Receipt, Return, Says, Signed, Verdict};
 
 use super::responses::{Outbox, Waiter};
 
@@ -15,6 +15,8 @@ pub struct Audience {
     ending: Option<Ending>,
     /// Whether its phones have been told that it is stalling.
     pub doubted: bool,
+    /// The last terms that they were told since it closed.
+    pub offer: Option<Offer>,
 }
 
 pub enum Ending {
@@ -25,7 +27,7 @@ pub enum Ending {
 
 impl Audience {
     pub fn new(receipt: Signed<Receipt>, inputs: Tree) -> Self {
-        Self { receipt, inputs, waiting: Vec::new(), ending: None, doubted: false }
+        Self { receipt, inputs, waiting: Vec::new(), ending: None, doubted: false, offer: None }
     }
 
     pub fn place_of(&self, packet: &Digest) -> Option<usize> {
@@ -45,10 +47,13 @@ impl Audience {
         self.serve(status, out);
     }
 
-    pub fn doubt(&mut self, placard: Signed<Placard>, out: &mut Outbox) {
+    pub fn show(&mut self, placard: Signed<Placard>, out: &mut Outbox) {
+        match placard.body.says {
+            Says::Open(offer) => self.offer = Some(offer),
+            Says::Closed | Says::Stalling => self.doubted = true,
+        }
         let waiters = self.waiting.iter().map(|(waiter, _)| *waiter);
         out.all(waiters, &Response::Placard(Box::new(placard)), false);
-        self.doubted = true;
     }
 
     pub fn end(&mut self, ending: Ending, status: Status, out: &mut Outbox) {

@@ -5,6 +5,7 @@
 //! because no earlier hop has a copy.
 
 mod audience;
+mod delay;
 mod intake;
 mod opening;
 mod responses;
@@ -190,7 +191,7 @@ impl Placement {
         }
         let wait = entry.peel_at.map_or(Duration::MAX, |at| at - now);
         self.tell_news(news, cx);
-        wait.min(self.mind_doubt(cx)).min(self.mind_rounds(cx))
+        wait.min(self.mind_doubt(cx)).min(self.mind_delay(cx)).min(self.mind_rounds(cx))
     }
 
     /// Tells a batch's phones that it has stopped, in time for them to join another cascade's next
@@ -210,7 +211,7 @@ impl Placement {
         }
         if wait.is_zero() {
             let placard = cx.node.signer.sign(Placard { batch, says: Says::Stalling });
-            self.tell(&batch, |audience, _, out| audience.doubt(placard, out), cx);
+            self.tell(&batch, |audience, _, out| audience.show(placard, out), cx);
             cx.node.totals.doubts += 1;
         }
         wait
