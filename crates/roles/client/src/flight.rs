@@ -15,7 +15,7 @@ use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
 use crate::cohort::{Cohort, Order};
 use crate::timers::Timers;
-use crate::tries::{Key, Setback, Tries};
+use crate::tries::{Effort, Key, Setback, Tries};
 use crate::view::View;
 use crate::{Slot, TryId};
 
@@ -23,14 +23,10 @@ use crate::{Slot, TryId};
 /// signed. It outlasts a pause of half a round, and leaves time to join the round then open.
 pub const RETRIED_BY: u32 = 170;
 
-/// The further doors that a packet asks in place of silent ones, until a whole try has been silent.
-const HEDGES: u8 = 2;
-/// A packet is given up after this many silent tries, and rests after each but the first.
-const SILENCES: u8 = 4;
 
-/// The cascades that may turn a packet away before its first rest, and between later ones. A full
-/// one counts twice at first. Past that most are closed or full, and more would only add to the load.
-const FIRST_REFUSALS: u16 = 8;
+/// The cascades that may turn a packet away before its first rest, and between later ones. A full or
+/// silent one counts as half the first. Past that, more would only add to the load.
+const FIRST_REFUSALS: u16 = 6;
 const LATER_REFUSALS: u16 = 2;
 /// Each rest is twice as long as the last, from one round up to this.
 const LONGEST_REST: u64 = 4;
@@ -76,7 +72,6 @@ pub struct Flight {
     /// The refusals since the last rest, and the rests so far.
     refusals: u16,
     rests: u32,
-    silences: u8,
     /// The last try's.
     round: Round,
     /// The next try is not made before this, whatever earlier timers say.
@@ -128,7 +123,6 @@ impl Flights {
             unfinished: 0,
             refusals: 0,
             rests: 0,
-            silences: 0,
             round: slot.round,
             not_before: due,
         };
@@ -162,11 +156,9 @@ impl Flights {
         let Some(flight) = self.open.get_mut(&id.slot).filter(latest) else { return };
         flight.news = news.or(flight.news.take());
         flight.left_for = Some(why);
-        flight.silences += u8::from(why == Setback::Silent);
         flight.refusals += match why {
-            Setback::Silent if flight.silences > 1 => FIRST_REFUSALS,
-            Setback::Busy if flight.rests == 0 => 2,
             Setback::Missed | Setback::NewEpoch if flight.restarts < RESTARTS => 0,
+            Setback::Busy | Setback::Silent | Setback::Missed => FIRST_REFUSALS / 2,
             _ => 1,
         };
         let at = match why {
@@ -211,7 +203,7 @@ impl Flights {
             }
             let is_over =
                 round >= id.slot.round + Schedule::DELIVERY_ROUNDS || round + 2 < id.slot.round;
-            if is_over || flight.left_for == Some(Setback::Crowded) || flight.silences >= SILENCES {
+            if is_over || flight.left_for == Some(Setback::Crowded) {
                 flight.landed = true;
                 if flight.unfinished == 0 {
                     expired.extend(self.open.remove_entry(&id.slot));
@@ -243,9 +235,8 @@ impl Flights {
         };
         let count = roster.cascades.len();
         let most = if flight.rests == 0 { FIRST_REFUSALS } else { LATER_REFUSALS };
-        let weight =
-            if flight.left_for == Some(Setback::Busy) && flight.rests == 0 { 2 } else { 1 };
-        if flight.refusals >= most.min(weight * count.min(most.into()) as u16) {
+        let has_tried_all = count == 1 && flight.refusals > 0;
+        if flight.refusals >= most || has_tried_all {
             return Err(flight.rest(round, clock, io));
         }
         let group = flight.cohort.group(&roster.params);
@@ -270,8 +261,12 @@ impl Flights {
         (flight.step, flight.round, flight.left_for) = (step, round, None);
         flight.made += 1;
         flight.unfinished += 1;
-        let hedges = if flight.silences == 0 { HEDGES } else { 0 };
-        tries.begin(id, (batch, group, hedges), &roster, clock, io);
+        let effort = match (flight.rests, step) {
+            (0, 0) => Effort::FIRST,
+            (0, _) => Effort::NEXT,
+            _ => Effort::LATE,
+        };
+        tries.begin(id, (batch, group, effort), &roster, clock, io);
         Ok(clock.at(round, RETRIED_BY))
     }
 

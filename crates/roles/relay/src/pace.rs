@@ -10,7 +10,7 @@ use lanternwire_protocol::{BatchId, HOPS, Params, Round};
 
 /// The part of a round, in percent, that its batches may take over their slowest link. Answers
 /// and phones' connections have the rest of the line.
-const TARGET_PERCENT: u128 = 70;
+const TARGET_PERCENT: u128 = 50;
 /// A slow or hostile hop can bring the room down to this fraction of `max_batch`, and no further.
 const FLOOR: usize = 64;
 /// With nothing measured, the room is this fraction of `max_batch`.
@@ -189,14 +189,14 @@ mod tests {
 
     #[test]
     fn the_slowest_link_sets_the_room_between_the_floor_and_the_largest_batch() {
-        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 7000);
-        assert_eq!(room_after(2500, &[[200, 200, 200, 200]; 2]), 32_000);
+        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 5000);
+        assert_eq!(room_after(2500, &[[200, 200, 200, 200]; 2]), 25_000);
         assert_eq!(room_after(100, &[[200, 3900, 200, 200]; 2]), 500);
     }
 
     #[test]
     fn one_slow_round_limits_nothing_and_nor_does_a_light_load() {
-        assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), 32_000);
+        assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), 25_000);
         assert_eq!(room_after(3, &[[90; 4]; 3]), 32_000 / GUESS);
     }
 }

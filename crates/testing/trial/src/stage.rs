@@ -196,7 +196,7 @@ impl Stage {
             Returns(witness, self.recorder.clone()),
             move |Returns(witness, _), stage, now, _| {
                 // Its wall clock may be one of the run's faults.
-                let time = witness.follower().clock().time(now);
+                let Some(time) = witness.follower().clock().agreed(now) else { return };
                 let at_ms = stage.cast.network().start_ms + time.as_millis() as u64;
                 let convicted =
                     witness.convictions().filter_map(|one| stage.cast.node(one.relay()));

@@ -14,21 +14,35 @@ use crate::view::View;
 
 /// The doors that one try uploads to.
 const UPLOADS: u8 = 3;
-/// A phone leaves a cascade once this many of its doors are full.
-const FULL_DOORS: u8 = 2;
-/// It leaves one that witnesses list as closed once this many have failed it. A bulletin alone may
+/// A phone leaves a cascade that witnesses list as closed once this many have failed it. A bulletin alone may
 /// be out of date, and a door could then split the phone from its cohort.
 const CLOSED_DOORS: usize = 3;
 /// The placards of one batch that are remembered as checked.
 const PLACARDS: usize = 4;
 
+/// How many connections a try may spend. Refusals and silence may come from full lines, which
+/// every further connection fills more.
+#[derive(Clone, Copy, Default)]
+pub struct Effort {
+    doors: usize,
+    /// Those of them that may be asked while another is silent.
+    hedges: u32,
+    /// It leaves the cascade once this many are full.
+    full: u8,
+}
+
+impl Effort {
+    /// In the cohort's own cascade, in another, and once the packet has had to rest.
+    pub const FIRST: Self = Self { doors: HOPS, hedges: 2, full: 2 };
+    pub const NEXT: Self = Self { doors: 3, hedges: 1, full: 1 };
+    pub const LATE: Self = Self { doors: 2, hedges: 0, full: 1 };
+}
+
 #[derive(Default)]
 pub struct Knocking {
-    /// How many more doors it may ask because one is silent. Silence may come from a full line,
-    /// which every further connection fills more.
-    hedges: u8,
-    /// How many times it has done so. Each doubles its patience.
-    hedged: u32,
+    effort: Effort,
+    /// The doors that it has asked because another was silent. Each doubles its patience.
+    hedges: u32,
     /// The encoded request, once the packet is built.
     upload: Option<Bytes>,
     uploads: u8,
@@ -37,8 +51,8 @@ pub struct Knocking {
 }
 
 impl Knocking {
-    pub fn new(hedges: u8) -> Self {
-        Self { hedges, ..Self::default() }
+    pub fn new(effort: Effort) -> Self {
+        Self { effort, ..Self::default() }
     }
 }
 
@@ -50,18 +64,20 @@ impl Try {
     /// What its patience is multiplied by, for silent doors and a slow cascade.
     fn slowness(&self) -> u32 {
         let Stage::Knocking(knocking) = &self.stage else { return 1 };
-        self.offer.map_or(1, |offer| offer.journey().div_ceil(100).max(1)) << knocking.hedged
+        self.offer.map_or(1, |offer| offer.journey().div_ceil(100).max(1)) << knocking.hedges
     }
 }
 
 impl Tries {
     /// Greets one more door.
     pub(super) fn knock(&mut self, key: Key, clock: &Clock, io: &mut Io) {
-        let Some(one @ Try { stage: Stage::Knocking(_), .. }) = self.open.get_mut(&key) else {
-            return;
-        };
+        let Some(one) = self.open.get_mut(&key) else { return };
+        let Stage::Knocking(Knocking { effort, .. }) = one.stage else { return };
         let (BatchId { epoch, round, .. }, now) = (one.batch, io.now.steady);
-        if let Some(door) = one.doors.iter().position(|door| door.line == Line::Fresh) {
+        let fresh = one.doors[..effort.doors].iter().position(|door| door.line == Line::Fresh);
+        if clock.round(now) > round {
+            self.give_up(key, Setback::Missed, clock, io);
+        } else if let Some(door) = fresh {
             one.doors[door].line =
                 Line::Greeting(one.call(door, &Request::Hello { epoch, round }, io), now);
             let patience = one.roster.params.schedule().greeting() * one.slowness();
@@ -92,10 +108,11 @@ impl Tries {
     pub(super) fn knock_late(&mut self, key: Key, clock: &Clock, io: &mut Io) {
         let Some(one) = self.open.get_mut(&key) else { return };
         let is_building = one.count(|line| matches!(line, Line::Welcomed(..))) > 0;
-        let has_more = one.count(|line| line == Line::Fresh) > 0;
         let Stage::Knocking(knocking) = &mut one.stage else { return };
-        if !is_building && has_more && knocking.hedges > 0 && knocking.uploads < UPLOADS {
-            (knocking.hedges, knocking.hedged) = (knocking.hedges - 1, knocking.hedged + 1);
+        let has_more = one.doors[..knocking.effort.doors].iter().any(|one| one.line == Line::Fresh);
+        let may = knocking.hedges < knocking.effort.hedges && knocking.uploads < UPLOADS;
+        if !is_building && has_more && may {
+            knocking.hedges += 1;
             self.knock(key, clock, io);
         }
     }
@@ -120,7 +137,7 @@ impl Tries {
                 Decline::Busy if one.news.as_ref().is_some_and(|news| news.is_crowded()) => {
                     Some(Setback::Crowded)
                 }
-                Decline::Busy if knocking.full >= FULL_DOORS => Some(Setback::Busy),
+                Decline::Busy if knocking.full >= knocking.effort.full => Some(Setback::Busy),
                 Decline::WrongEpoch if is_superseded => Some(Setback::NewEpoch),
                 _ => None,
             };
@@ -147,7 +164,7 @@ impl Tries {
         match why {
             // It left in time, so whether it was in time is for the entry to say.
             Setback::Missed if is_held => {}
-            Setback::Missed if knocking.hedges == 0 && is_greeting => {
+            Setback::Missed if knocking.hedges == knocking.effort.hedges && is_greeting => {
                 self.setback(key, Setback::Silent)
             }
             Setback::Private if usize::from(knocking.late) >= CLOSED_DOORS => {

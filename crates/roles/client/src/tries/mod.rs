@@ -21,6 +21,7 @@ use lanternwire_protocol::{
 use rand::seq::SliceRandom as _;
 
 use self::answers::Receipted;
+pub use self::doors::Effort;
 use crate::TryId;
 use crate::bulletins::Consensus;
 use crate::clock::Clock;
@@ -193,7 +194,7 @@ impl Tries {
     pub fn begin(
         &mut self,
         id: TryId,
-        (batch, group, hedges): (BatchId, u8, u8),
+        (batch, group, effort): (BatchId, u8, Effort),
         roster: &Roster,
         clock: &Clock,
         io: &mut Io,
@@ -210,7 +211,7 @@ impl Tries {
             group,
             doors: std::array::from_fn(|at| Door { hop: hops[at], line: Line::Fresh }),
             connections: 0,
-            stage: Stage::Knocking(doors::Knocking::new(hedges)),
+            stage: Stage::Knocking(doors::Knocking::new(effort)),
             due: Steady::default(),
             offer: None,
             sent: None,

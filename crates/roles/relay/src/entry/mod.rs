@@ -32,6 +32,8 @@ use crate::timers::Watch;
 /// The doubts that may prove needless in one placement. After that it raises none, or a hop that is
 /// slow now and then on purpose could have every phone upload twice.
 const FALSE_ALARMS: u8 = 2;
+/// It raises none either when batches take longer than this, in percent of a round.
+const SLOW_JOURNEY: u32 = 125;
 
 pub struct Entry {
     /// The oldest round whose batches are not all closed.
@@ -55,7 +57,7 @@ impl Entry {
         Self {
             next,
             intakes: BTreeMap::new(),
-            opening: Opening::new(next),
+            opening: Opening::new(next, restarted),
             doors: HOPS as u32,
             peel_at: None,
             collects: Allowance::new(0),
@@ -206,7 +208,9 @@ impl Placement {
         let due = params.rounds(batch.round.0 + 1) + params.schedule().doubt();
         let wait = due.saturating_sub(clock.time(cx.io.now));
         let wait = wait.max(self.pace.until_unusual(&params, &cx.node.experience, cx.io.now.awake));
-        if entry.false_alarms >= FALSE_ALARMS {
+        // Phones that left a cascade this slow would gain little, and add to the load that slows it.
+        let is_slow = self.door.terms(batch.round).is_some_and(|one| one.journey() > SLOW_JOURNEY);
+        if entry.false_alarms >= FALSE_ALARMS || is_slow {
             return Duration::MAX;
         }
         if wait.is_zero() {

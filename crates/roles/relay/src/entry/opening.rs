@@ -20,12 +20,14 @@ pub struct Opening {
     drains: [Option<(Signed<Drain>, Option<Round>)>; HOPS],
     next_probe: Round,
     probes: usize,
+    /// It may have forgotten why a hop is not ready, such as a drain or a proof.
+    restarted: bool,
 }
 
 impl Opening {
-    pub fn new(first: Round) -> Self {
+    pub fn new(first: Round, restarted: bool) -> Self {
         let (ready, drains) = Default::default();
-        Self { ready, drains, next_probe: first + (GRACE_ROUNDS - 1), probes: 0 }
+        Self { ready, drains, next_probe: first + (GRACE_ROUNDS - 1), probes: 0, restarted }
     }
 
     pub fn ready(&mut self, hop: Hop, round: Round) {
@@ -71,7 +73,8 @@ impl Opening {
 
     /// Whether this round has a probe. The grace is over once a batch has `failed`.
     pub fn probe(&mut self, round: Round, failed: bool) -> bool {
-        let is_due = round >= self.next_probe || failed && self.probes == 0;
+        let is_due = round >= self.next_probe && (failed || !self.restarted)
+            || failed && self.probes == 0;
         if is_due {
             self.next_probe = round + PROBE_GAPS[self.probes.min(PROBE_GAPS.len() - 1)];
             self.probes += 1;
@@ -91,11 +94,17 @@ mod tests {
 
     #[test]
     fn probes_thin_out_until_a_missing_hop_is_heard_again() {
-        let mut opening = Opening::new(Round(0));
+        let mut opening = Opening::new(Round(0), false);
         opening.ready(Hop::EXIT, Round(0));
         let probed: Vec<_> = (0..28).filter(|round| opening.probe(Round(*round), true)).collect();
         assert_eq!(probed, [0, 1, 2, 3, 5, 9, 17, 25]);
         opening.ready(Hop::EXIT, Round(28));
         assert!(opening.probe(Round(28), true));
+    }
+
+    #[test]
+    fn a_restarted_entry_leaves_a_hop_that_is_not_ready_to_the_witnesses() {
+        let probes = |restarted| Opening::new(Round(0), restarted).probe(Round(9), false);
+        assert_eq!([probes(false), probes(true)], [true, false]);
     }
 }

@@ -69,7 +69,9 @@ impl Sources {
             let draw = |rng: &mut _| {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
-                Cohort { lane: own_lane(lane, lanes, node.index, plan.phone_nodes), phase }
+                let own = own_lane(lane, lanes, node.index, plan.phone_nodes);
+                let group = Cohort::draw(rng).group(&plan.params);
+                Cohort { lane: own + lanes * u32::from(group), phase }
             };
             let part = Part::Crowd(Box::new(Tips::new(plan)), Fetches::default());
             (Phones::open_drawing(config, draw, io)?, part)
