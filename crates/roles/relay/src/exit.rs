@@ -1,9 +1,8 @@
 //! The exit: it cuts its output into slices, and gathers the mailboxes' answers.
 //!
 //! Every quarter of a round it tries another replica, or a mate that passes the slice on. It gives
-//! up after a round. It waits only a
-//! quarter for a mailbox that failed last time, so one that is down delays the others little.
-//! Those waits start once the slices have gone, and are longer for a large slice.
+//! up after a round. It waits only a quarter for a mailbox that failed last time, so one that is
+//! down delays the others little. Those waits are longer while many bytes are unanswered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -187,9 +186,11 @@ impl Placement {
         };
         let params = self.place.roster.params;
         let mut missing = held.parcels.iter().filter(|parcel| parcel.delivered.is_none());
-        // A mailbox's work grows with its slice, and a second copy would only add to it.
-        let largest = missing.clone().map(|one| one.message.in_memory().len()).max();
-        let work = params.schedule().slice_work(largest.unwrap_or(0));
+        // Slices may still be in line here, and a mailbox's work grows with its own. A second
+        // copy would only add to both.
+        let sizes = missing.clone().map(|one| one.message.in_memory().len());
+        let work = params.schedule().transit(sizes.clone().sum())
+            + params.schedule().slice_work(sizes.max().unwrap_or(0));
         let gap = params.schedule().nudge() + work;
         let patience = match missing.clone().next() {
             None => Duration::ZERO,
