@@ -23,7 +23,6 @@ use crate::{Slot, TryId};
 /// signed. It outlasts a pause of half a round, and leaves time to join the round then open.
 pub const RETRIED_BY: u32 = 170;
 
-
 /// The cascades that may turn a packet away before its first rest, and between later ones. A full or
 /// silent one counts as half the first. Past that, more would only add to the load.
 const FIRST_REFUSALS: u16 = 6;

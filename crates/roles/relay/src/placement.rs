@@ -352,6 +352,12 @@ impl Placement {
         if let Some(drain) = &self.drain {
             self.place.announce(&Message::Drain(Box::new(drain.clone())), cx);
         }
+        // A witness that lists the cascade for another reason may have missed the proof.
+        if let Some((_, proof)) = &self.gate.lie {
+            let seats = &self.place.roster.seats;
+            let turn = (cx.round.0 as usize + self.place.hop.index()) % seats.len();
+            cx.send(seats[turn].body.witness, proof);
+        }
         let Some(ground) = self.ground(cx.round) else { return };
         let listed = |closed: &(_, Vec<u16>)| {
             closed.0 != self.place.roster.epoch || closed.1.contains(&self.place.cascade)

@@ -62,7 +62,8 @@ impl Tries {
         let (round, length) = (one.batch.round, one.roster.params.round());
         let (id, visit) = (one.id, ACCEPTED_BY + one.lag());
         if hopeful {
-            self.reports.push_back(Report::Promised(id, clock.at(round, RETRIED_BY + 2 * one.lag())));
+            self.reports
+                .push_back(Report::Promised(id, clock.at(round, RETRIED_BY + 2 * one.lag())));
         }
         self.mind_overdue(key, clock, io);
         self.set_timer(key, clock.at(round, visit) + soon(length, io) / 2);

@@ -3,7 +3,9 @@
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::{Answered, Response, Status};
-use lanternwire_protocol::{Acceptance, Digest, Offer, Placard, Receipt, Return, Says, Signed, Verdict};
+use lanternwire_protocol::{
+    Acceptance, Digest, Offer, Placard, Receipt, Return, Says, Signed, Verdict,
+};
 
 use super::responses::{Outbox, Waiter};
 

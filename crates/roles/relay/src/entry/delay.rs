@@ -20,14 +20,15 @@ impl Placement {
         });
         for (batch, offer) in offers.collect::<Vec<_>>() {
             let most = 100 * Schedule::JOURNEY_ROUNDS as u32;
-            let due = params.rounds(batch.round.0) + params.round() * (offer.answered_by() - 25) / 100;
+            let due =
+                params.rounds(batch.round.0) + params.round() * (offer.answered_by() - 25) / 100;
             if offer.journey() >= most {
                 continue;
             } else if due > time {
                 wait = wait.min(due - time);
                 continue;
             }
-            let offer = Offer { journey: (offer.journey() * 3 / 2 + 25).min(most) as u16, ..offer };
+            let offer = Offer { journey: (offer.journey() * 2).clamp(100, most) as u16, ..offer };
             let placard = cx.node.signer.sign(Placard { batch, says: Says::Open(offer) });
             self.tell(&batch, |audience, _, out| audience.show(placard, out), cx);
             wait = Duration::ZERO;

@@ -73,8 +73,8 @@ impl Opening {
 
     /// Whether this round has a probe. The grace is over once a batch has `failed`.
     pub fn probe(&mut self, round: Round, failed: bool) -> bool {
-        let is_due = round >= self.next_probe && (failed || !self.restarted)
-            || failed && self.probes == 0;
+        let is_due =
+            round >= self.next_probe && (failed || !self.restarted) || failed && self.probes == 0;
         if is_due {
             self.next_probe = round + PROBE_GAPS[self.probes.min(PROBE_GAPS.len() - 1)];
             self.probes += 1;

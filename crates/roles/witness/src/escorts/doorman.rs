@@ -26,8 +26,8 @@ const OPENING_ROUNDS: u64 = 2;
 /// An honest entry stops saying that batches are stalling once two have come back all the same.
 /// It may have said so of two more by then.
 const FALSE_ALARMS: usize = 4;
-/// A token, an acceptance, a placard and an answer.
-const RESPONSES: u8 = 4;
+/// A token, an acceptance, three placards that ask for time, one that doubts, and an answer.
+const RESPONSES: u8 = 7;
 
 #[derive(Default)]
 pub struct Doorman {
