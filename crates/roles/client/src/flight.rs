@@ -234,7 +234,8 @@ impl Flights {
         };
         let count = roster.cascades.len();
         let most = if flight.rests == 0 { FIRST_REFUSALS } else { LATER_REFUSALS };
-        let has_tried_all = count == 1 && flight.refusals > 0;
+        let has_tried_all =
+            count == 1 && flight.refusals > 0 && flight.left_for != Some(Setback::Silent);
         if flight.refusals >= most || has_tried_all {
             return Err(flight.rest(round, clock, io));
         }

@@ -46,7 +46,7 @@ impl Schedule {
 
     /// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
     /// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
-    pub const SLOWEST_LINK: u64 = 2000;
+    pub const SLOWEST_LINK: u64 = 6000;
     pub const TRANSIT_ROUNDS: u64 = 3;
 
     pub(crate) fn new(round: Duration) -> Self {

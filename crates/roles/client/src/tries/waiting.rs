@@ -16,7 +16,7 @@ use crate::inquiry::Inquiries;
 use crate::view::View;
 
 /// Connections that a try may make to collect its answer.
-const VISITS: u8 = 6;
+const VISITS: u8 = 8;
 /// Those of them that may be made before the entry has signed for the packet.
 const EARLY_VISITS: u8 = 2;
 
@@ -129,8 +129,9 @@ impl Tries {
         };
         waiting.visits += 1;
         let pause = match (&one.accepted, &waiting.returned) {
-            (Some(_), None) => one.roster.params.round() * u32::from(waiting.visits),
-            (Some(_), Some(_)) => one.roster.params.round() / 3,
+            (Some(_), None) if waiting.visits == 1 => one.roster.params.round(),
+            (Some(_), None) => one.roster.params.round() / 2,
+            (Some(_), Some(_)) => one.roster.params.round() / 5,
             (None, _) => one.roster.params.round() * (20 + one.lag()) / 100,
         };
         let request = Request::Collect { epoch, round, part, packet: sent.digest(0) };

@@ -237,8 +237,8 @@ fn a_network_that_is_full_or_closed_is_asked_ever_less_and_still_at_the_end() {
         assert_eq!(calls.uploads, 1);
         calls.hellos.len()
     };
-    assert_eq!(calls(Decline::Busy), 2 * (4 + 2 + 2) + 1);
-    assert_eq!(calls(Decline::Closed), HOPS * (6 + 2 + 2) + 1);
+    assert_eq!(calls(Decline::Busy), 2 + 1 + (1 + 1) + 1);
+    assert_eq!(calls(Decline::Closed), HOPS + 5 * 3 + 2 * (2 + 2) + 1);
 }
 
 /// Whether a fragment is stored by the retry that follows its first cascade's failure.

@@ -6,6 +6,7 @@
 use lanternwire_machine::Duration;
 use lanternwire_protocol::{Offer, Placard, Says, Schedule};
 
+use crate::held::{BatchState, HeldBatch};
 use crate::node::Cx;
 use crate::placement::Placement;
 
@@ -14,7 +15,9 @@ impl Placement {
     pub(super) fn mind_delay(&mut self, cx: &mut Cx) -> Duration {
         let (params, mut wait) = (self.place.roster.params, Duration::MAX);
         let time = cx.node.follower.clock().time(cx.io.now);
-        let waiting = self.batches.iter().filter(|(_, one)| one.is_waiting() && !one.is_doubted());
+        // A small batch crosses any link quickly, so one that is late has stopped.
+        let is_large = |held: &HeldBatch| matches!(&held.state, BatchState::Forwarded(one) if !one.transit.is_zero());
+        let waiting = self.batches.iter().filter(|(_, one)| is_large(one) && !one.is_doubted());
         let offers = waiting.filter_map(|(batch, held)| {
             Some((*batch, held.audience.as_ref()?.offer.or(self.door.terms(batch.round))?))
         });

@@ -224,6 +224,7 @@ impl Doorman {
                 (Ok(Response::Placard(placard)), false) if placard.body.says == Says::Stalling => {
                     self.alarms.insert(one.batch.round);
                 }
+                (Ok(Response::Placard(placard)), false) if placard.body.says != Says::Closed => {}
                 (Ok(Response::Accepted(new)), false)
                     if check_acceptance(roster, digest, &new).is_ok() =>
                 {

@@ -70,7 +70,7 @@ impl Sources {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
                 let own = own_lane(lane, lanes, node.index, plan.phone_nodes);
-                let group = Cohort::draw(rng).group(&plan.params);
+                let group = Cohort { lane: phase.swap_bytes(), phase }.group(&plan.params);
                 Cohort { lane: own + lanes * u32::from(group), phase }
             };
             let part = Part::Crowd(Box::new(Tips::new(plan)), Fetches::default());
