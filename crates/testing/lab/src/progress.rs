@@ -108,7 +108,8 @@ fn waits(run: &Run, from: Round, to: Round) -> String {
 fn network(run: &Run, round: Round) -> Option<String> {
     let Run { cast, record, .. } = run;
     let (epoch, newest) = record.epochs().pop_last()?;
-    let open = record.batches.keys().filter(|batch| batch.round == round).count();
+    let open = record.batches.keys().filter(|batch| batch.round == round);
+    let open = open.map(|batch| batch.cascade).collect::<BTreeSet<_>>().len();
     let cascades = run.running(round).unwrap_or(newest).certified.directory.cascades.len();
     let tally = |ids: &BTreeSet<NodeId>| {
         let nodes = ids.iter().filter_map(|id| cast.node(*id));
