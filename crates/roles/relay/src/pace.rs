@@ -139,7 +139,10 @@ impl Pace {
     /// has never seen a batch come back can't tell.
     pub fn until_unusual(&self, params: &Params, known: &Experience, now: Awake) -> Duration {
         let recent = self.returns.iter().map(|(.., silence)| *silence).max();
-        let Some(usual) = recent.or(known.silence) else { return Duration::MAX };
+        // A placement's first batch crosses cold links, and other ones than the last placement's.
+        let Some(usual) = recent.or(known.silence.map(|last| last * 2)) else {
+            return Duration::MAX;
+        };
         let unusual = (usual.max(self.longest_silence) * 2).max(params.round() * 3 / 10);
         unusual.saturating_sub(now - self.last_news)
     }
