@@ -248,6 +248,7 @@ TRAIL = record(
     answers=many(many(DIGEST)),
 )
 STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
+BULLETINS = many(signed("bulletin", time_ms=U64, epoch=U64, closed=blob, crowded=U8, parts=U8))
 RESPONSE = choice(
     Status=STATUS,
     Directory=CERTIFIED,
@@ -265,7 +266,7 @@ RESPONSE = choice(
         batch=BATCH,
         says=choice(Open=record(parts=U8, share=U32, journey=U16), Closed=None, Stalling=None),
     ),
-    Bulletins=many(signed("bulletin", time_ms=U64, epoch=U64, closed=blob, crowded=U8, parts=U8)),
+    Bulletins=BULLETINS,
     Delta=record(
         base=U64,
         rest=CERTIFIED,
@@ -273,6 +274,7 @@ RESPONSE = choice(
             choice(Kept=record(first=U16, count=U8), Rekeyed=record(place=U16, key=KEY), New=RELAY)
         ),
     ),
+    Time=record(status=STATUS, bulletins=BULLETINS),
 )
 
 # The start of a document: all that comes before its reports.

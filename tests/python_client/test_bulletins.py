@@ -27,7 +27,9 @@ def believed(*shown):
         params=SimpleNamespace(round_ms=1000),
         newest=SimpleNamespace(seats=seats),
         now=lambda: ROUND + 0.5,
+        held=True,
     )
+    phone._checked = lambda shown: Network._checked(phone, shown)
     return Network.believe(phone, list(shown))
 
 

@@ -162,7 +162,10 @@ class Try:
         with suppress(*wire.FAILURES):
             async with wire.call(self.network.genesis.id, door.endpoint, request) as call:
                 while not (self._over or call.is_over):
-                    if offer := self._take(await call.receive(), door in self._greeted):
+                    response, is_greeting = await call.receive(), door in self._greeted
+                    if isinstance(response, wire.Declined):
+                        self.network.hear(response.status, began if is_greeting else 0)
+                    if offer := self._take(response, is_greeting):
                         call.go_on(door.id, self._upload(door, offer, self.network.now() - began))
                     await notify(self.changed)
         del self._lines[door]
@@ -174,6 +177,7 @@ class Try:
         self._greeted.remove(door)
         self._hang_up_greetings()
         if not self.sent:
+            self.network.greetings = [*self.network.greetings[-3:], took]
             self.batch = replace(self.batch, part=offer.part(self.group))
             self._expected = self.batch.round + offer.answered_by
             layers, cargo = self.directory.layers(self.batch), self.cargo
@@ -227,7 +231,6 @@ class Try:
         return None
 
     def _declined(self, why: wire.Why, status: wire.Status) -> None:
-        self.network.hear(status)
         if not (self._taken or self.setback):
             is_past = status.time_ms / self.directory.params.round_ms >= self.batch.round + 7 / 8
             running = self.network.running(self.batch.round) or self.certified
@@ -239,8 +242,6 @@ class Try:
                 self.setback = Setback.BUSY
             elif why == wire.Why.WRONG_EPOCH and running.directory.epoch > self.batch.epoch:
                 self.setback = Setback.NEW_EPOCH
-            elif why == wire.Why.WRONG_ROUND and len(self._spent) + 1 >= CLOSED_DOORS:
-                self.network.doubt_clock()
         raise Invalid("the door declined")
 
     def _accept(self, acceptance: Acceptance) -> None:

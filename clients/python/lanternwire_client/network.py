@@ -1,12 +1,12 @@
 """What a phone knows: the time, directories and keys (docs/spec/phones.md)."""
 
 import asyncio
-import statistics
 import time
 from contextlib import suppress
 from random import SystemRandom
 
 from . import wire
+from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
 from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing
 from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
@@ -14,7 +14,7 @@ from .signed import Signed
 
 random = SystemRandom()
 
-SILENT_ROUNDS = 8
+SURVEY_ROUNDS, SILENT_ROUNDS, CONTRARY = 250, 32, 4
 
 
 class Network:
@@ -23,15 +23,26 @@ class Network:
         self.round_seconds = genesis.params.round_ms / 1000
         self.held: list[Certified] = []
         self.ring = KeyRing()
-        self._round_zero = 0.0
-        self._survey_due = 0.0
-        self._survey_witnesses = True
+        self.greetings: list[float] = []
+        self._offset: float | None = None
+        self._asked_witnesses = self._wants_time = False
+        # By the device's monotonic clock: the last survey, and the earliest for the next.
+        self._surveyed = self._rested = 0.0
+        self._failures = self._idle = self._contrary = self._doubts = 0
         self._epoch_heard = 0
         self._silent_since: float | None = None
 
     def now(self) -> float:
         """The time in rounds, by the network's clock and never by this device's date."""
-        return (time.monotonic() - self._round_zero) / self.round_seconds
+        return self._steady() + (self._offset or 0)
+
+    def _steady(self) -> float:
+        return time.monotonic() / self.round_seconds
+
+    @property
+    def lead(self) -> float:
+        """How early a slow link makes it take its slots."""
+        return min(max(2 * min(self.greetings[-4:], default=0) - 0.2, 0), 0.75)
 
     def seconds_until(self, round: float) -> float:
         return max(0.0, round - self.now()) * self.round_seconds
@@ -43,17 +54,31 @@ class Network:
     def running(self, round: int) -> Certified | None:
         return next((each for each in self.held[::-1] if each.directory.starts <= round), None)
 
-    def hear(self, status: wire.Status) -> None:
-        """Notes a hint, which the next `refresh` follows up."""
-        self._silent_since = None
-        if status.time_ms / self.params.round_ms > self.now() + 0.1:
-            self.doubt_clock()
+    def hear(self, status: wire.Status, asked: float = 0) -> None:
+        """Notes a door's status. `asked` is when the hello left, if it answers one."""
+        self._silent_since, told = None, status.time_ms / self.params.round_ms
+        if asked - 2 * TOLERANCE <= told <= self.now() + 2 * TOLERANCE:
+            self._contrary = max(self._contrary - 2, 0)
+            self._doubts = self._doubts if self._contrary else 0
+        else:
+            self._contrary += 1
+
+    def _checked(self, shown: list[Signed[Bulletin]]) -> list[Signed[Bulletin]]:
+        """Those of enough seats to include an honest one, or none."""
+        shown, seats = (
+            shown[: self.genesis.liars + 1],
+            (self.newest if self.held else self.genesis).seats,
+        )
+        signers = {one.signer for one in shown if one.authentic}
+        return (
+            shown
+            if len(signers & {seat.body.witness for seat in seats}) > self.genesis.liars
+            else []
+        )
 
     def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
         """A door's bulletins, unless they are too few, forged or out of date."""
-        shown, seats = shown[: self.genesis.liars + 1], self.newest.seats
-        signers = {one.signer for one in shown if one.authentic}
-        if len(signers & {seat.body.witness for seat in seats}) <= self.genesis.liars:
+        if not (shown := self._checked(shown)):
             return None
         last = min(one.body.time_ms for one in shown) // self.params.round_ms + BULLETIN_ROUNDS
         return Bulletins([one.body for one in shown], last) if int(self.now()) <= last else None
@@ -65,15 +90,22 @@ class Network:
         """A phone to which no door says anything may have only dead addresses."""
         self._silent_since = self._silent_since or self.now()
         if self.now() - self._silent_since > SILENT_ROUNDS:
-            self._survey_due, self._silent_since = 0.0, None
+            self._wants_time, self._silent_since = True, None
 
     def doubt_clock(self) -> None:
-        self._survey_due = 0.0
+        self._wants_time = True
 
     async def refresh(self) -> None:
         """Fetches whatever is missing. It returns only with the time and a directory."""
-        while self.now() >= self._survey_due and not await self._survey():
-            await asyncio.sleep(self.round_seconds)
+        while self._offset is None:
+            await asyncio.sleep(
+                self._failures and self.round_seconds * 2 ** min(self._failures - 2, 2)
+            )
+            await self._survey()
+        if self._steady() > self._surveyed + SURVEY_ROUNDS:
+            self._wants_time, self._idle = True, 0
+        if (self._wants_time or self._contrary >= CONTRARY) and self._steady() >= self._rested:
+            await self._survey()
         while not self.held and not await self._fetch_directory():
             await asyncio.sleep(self.round_seconds)
         if self._epoch_heard > self.newest.epoch:
@@ -94,26 +126,38 @@ class Network:
     def _sources(self) -> list[Endpoint]:
         return self._relays(4) + self._witnesses()[: self.genesis.liars + 1]
 
-    async def _survey(self) -> bool:
-        async def read_clock(server: Endpoint) -> tuple[float, int] | None:
-            asked = time.monotonic()
-            status = await self._ask(wire.Status, server, wire.STATUS)
-            midway = (asked + time.monotonic()) / 2
-            return (midway - status.time_ms / 1000, status.epoch) if status else None
+    def _surveyed_servers(self) -> list[Endpoint]:
+        has_clock, relays = self._offset is not None, self._relays(7)
+        if self._contrary >= CONTRARY:
+            self._contrary, self._doubts = 0, self._doubts + 1
+        relays_failed = self._failures > has_clock or self._doubts > 1
+        self._asked_witnesses = not relays or (relays_failed and not self._asked_witnesses)
+        if not self._asked_witnesses:
+            return relays
+        asks_all = self._failures > bool(relays) and not has_clock
+        return self._witnesses()[: None if asks_all else 2 * self.genesis.liars + 1]
 
-        servers = ([] if self._survey_witnesses else self._relays(7)) or self._witnesses()
-        readings = [each for each in await asyncio.gather(*map(read_clock, servers)) if each]
-        zeros = [zero for zero, _ in readings]
-        agreed = (
-            2 * len(zeros) > len(servers) and max(zeros) - min(zeros) <= self.round_seconds / 10
-        )
-        if not agreed and len(zeros) < 3:
-            self._survey_witnesses = not self._survey_witnesses
-            return False
-        self._round_zero, self._survey_witnesses = statistics.median(zeros), False
-        self._survey_due = self.now() + 250
-        self._epoch_heard = max(self._epoch_heard, statistics.median_low(e for _, e in readings))
-        return True
+    async def _survey(self) -> None:
+        async def read_clock(server: Endpoint) -> None:
+            if told := await self._ask(wire.Time, server, wire.TIME):
+                news = [one.body for one in self._checked(told.bulletins)]
+                signed = min((one.time_ms / round_ms for one in news), default=None)
+                survey.note(told.status.time_ms / round_ms, signed, self._steady())
+                said = told.status.epoch if self._asked_witnesses else 0
+                epoch = min((one.epoch for one in news), default=said)
+                self._epoch_heard = max(self._epoch_heard, epoch)
+
+        survey, round_ms = Survey(self._steady()), self.params.round_ms
+        rest = random.uniform(1, 2) * (2 << min(self._idle, 6))
+        self._surveyed, self._rested, self._idle = survey.began, survey.began + rest, self._idle + 1
+        await asyncio.gather(*map(read_clock, self._surveyed_servers()))
+        witnesses = self.genesis.liars + 1 if self._asked_witnesses else None
+        if (offset := survey.believed(self._offset, witnesses, self._failures)) is None:
+            self._wants_time, self._failures = True, self._failures + 1
+            return
+        if not is_near(self._offset, offset):
+            self._idle = self._contrary = 0
+        self._offset, self._wants_time, self._failures = offset, False, 0
 
     async def _fetch_directory(self) -> bool:
         request = wire.directory_after_request(self.newest.epoch if self.held else 0)

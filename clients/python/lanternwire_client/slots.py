@@ -49,7 +49,7 @@ class Slots:
         """Sleeps until the next slot is due."""
         network = self.network
         await network.refresh()
-        moment = random.uniform(0.15, 0.75)
+        moment = random.uniform(0.15, 0.75) - network.lead
         earliest = max(int(network.now() - moment) + 1, self.round + 1)
         self.round = earliest + (self.phase - earliest) % network.params.slot_rounds
         await asyncio.sleep(network.seconds_until(self.round + moment))
@@ -85,7 +85,7 @@ class Flight:
 
     async def run(self) -> Carried | None:
         while not self._carried():
-            round = int(self.network.now() + 1 / 8)
+            round = max(int(self.network.now() + 1 / 8), self.round)
             if not (one := self._begin(round)):
                 await self._rest(round)
             elif await self._follow(one) == Setback.CROWDED:

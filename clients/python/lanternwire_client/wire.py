@@ -20,7 +20,7 @@ from .verdicts import Verdict
 # What a server that is down, slow or hostile can cause.
 FAILURES = (OSError, EOFError, Invalid, UnicodeError)
 
-STATUS, KEYS = b"\x00", b"\x02"
+KEYS, TIME = b"\x02", b"\x0f"
 
 
 def directory_after_request(epoch: int) -> bytes:
@@ -70,6 +70,12 @@ class Shown:
 
 
 @dataclass(frozen=True)
+class Time:
+    status: Status
+    bulletins: list[Signed[Bulletin]]
+
+
+@dataclass(frozen=True)
 class Judged:
     verdict: Verdict
 
@@ -85,7 +91,7 @@ class Declined:
 
 # Responses 7 to 9 answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown, 13: Delta}
+RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown, 13: Delta, 14: Time}
 
 
 def read_response(body: bytes) -> object:

@@ -45,6 +45,11 @@ impl Consensus {
         self.0.iter().map(|one| one.time_ms).min().unwrap_or(0)
     }
 
+    /// An epoch that has surely started.
+    pub fn epoch(&self) -> Epoch {
+        self.0.iter().map(|one| one.epoch).min().unwrap_or_default()
+    }
+
     pub fn is_closed(&self, epoch: Epoch, cascade: u16) -> bool {
         self.0.iter().all(|one| one.lists(epoch, cascade))
     }

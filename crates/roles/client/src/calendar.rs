@@ -2,12 +2,13 @@
 //!
 //! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. Slots fall on
 //! whole percents of a round, so that a host of many phones builds their packets together. A phone
-//! that was asleep misses its slots.
+//! that was asleep misses its slots. One on a slow link takes them early, since a packet that misses
+//! its round can carry only cover.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternwire_machine::{Rng, Steady};
-use lanternwire_protocol::{Round, Schedule};
+use lanternwire_machine::{Duration, Rng, Steady};
+use lanternwire_protocol::{Params, Round, Schedule};
 use rand::Rng as _;
 
 use crate::clock::Clock;
@@ -17,6 +18,9 @@ use crate::{PhoneId, Slot};
 /// A host that falls further behind than this many rounds has been asleep.
 const CATCH_UP: u64 = 2;
 
+/// The greetings by whose quickest a phone judges its link. Slow doors alone can't then move its slots.
+const GREETINGS: usize = 4;
+
 pub struct Calendar {
     cohorts: Vec<Cohort>,
     /// Phones that are given a slot in every round.
@@ -25,12 +29,23 @@ pub struct Calendar {
     by_phase: BTreeMap<u64, Vec<PhoneId>>,
     next_round: Option<Round>,
     due: VecDeque<(Steady, Slot)>,
+    greetings: VecDeque<Duration>,
+    /// How early slots are.
+    lead: Duration,
 }
 
 impl Calendar {
     pub fn new(cohorts: Vec<Cohort>) -> Self {
-        let (hurried, by_phase, due) = Default::default();
-        Self { cohorts, hurried, slot_rounds: 0, by_phase, next_round: None, due }
+        let (hurried, by_phase, due, greetings, lead) = Default::default();
+        Self { cohorts, hurried, slot_rounds: 0, by_phase, next_round: None, due, greetings, lead }
+    }
+
+    /// Takes the time from a hello to its welcome. An upload arrives within as long again.
+    pub fn greeted(&mut self, took: Duration, params: &Params) {
+        self.greetings.truncate(GREETINGS - 1);
+        self.greetings.push_front(took);
+        let quickest = self.greetings.iter().copied().fold(took, Duration::min);
+        self.lead = (2 * quickest).saturating_sub(params.round() / 5).min(params.round() * 3 / 4);
     }
 
     /// Lays out the slots of every round that has begun.
@@ -42,6 +57,7 @@ impl Calendar {
                 self.by_phase.entry(u64::from(cohort.phase) % slot_rounds).or_default().push(phone);
             }
         }
+        let clock = clock.ahead_by(self.lead);
         let current = clock.round(now);
         let mut round = match self.next_round {
             Some(next) if next.0.abs_diff(current.0) <= CATCH_UP => next,
@@ -82,7 +98,7 @@ impl Calendar {
     }
 
     pub fn wake(&self, clock: &Clock) -> Option<Steady> {
-        let next_round = self.next_round.map(|round| clock.at(round, 1));
+        let next_round = self.next_round.map(|round| clock.ahead_by(self.lead).at(round, 1));
         self.due.front().map(|(due, _)| *due).or(next_round)
     }
 }

@@ -1,16 +1,21 @@
-//! The network's time, as servers tell it.
+//! The network's time, and what a survey of servers shows of it.
 //!
-//! The phone's own date is never believed. The time is set only by a survey of several servers,
-//! and only to their median, so a lone liar moves it no further than some honest server's reading.
+//! The phone's own date is never believed. Witnesses' bulletins bound the time: none can come from
+//! the future, and one honest server among those asked brings some that are under two rounds old.
+//! Servers' readings only place it within those bounds.
+
+use std::ops::RangeInclusive;
 
 use lanternwire_machine::{Duration, Now, Steady};
 use lanternwire_protocol::{Params, Round};
 
+use crate::bulletins::LIFE_ROUNDS;
+
 /// Microseconds from the steady clock's zero back to the start of round 0.
 type Offset = i128;
 
-/// The fewest readings whose median one liar can't choose.
-const FEWEST: usize = 3;
+/// Honest servers' clocks are within a round divided by this of the network's time.
+const TOLERANCE: u32 = 16;
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -35,51 +40,100 @@ impl Clock {
         Steady(Duration::from_micros((time - self.offset).clamp(0, u64::MAX.into()) as u64))
     }
 
-    /// Whether a server's reading, which may have been slow to come, is from our future.
-    pub fn is_behind(&self, time_ms: u64, now: Steady) -> bool {
-        Duration::from_millis(time_ms) > self.time(now) + self.round / 10
+    /// Whether a time that was read somewhere after `asked` shows this clock or that one to be
+    /// wrong. No delay on the way can make it so.
+    pub fn is_contradicted(&self, time_ms: u64, asked: Option<Steady>, now: Steady) -> bool {
+        let (time, slack) = (Duration::from_millis(time_ms), 2 * self.round / TOLERANCE);
+        time > self.time(now) + slack || asked.is_some_and(|at| time + slack < self.time(at))
+    }
+
+    pub fn ahead_by(self, lead: Duration) -> Self {
+        Self { offset: self.offset + micros(lead), ..self }
+    }
+
+    pub fn is_near(&self, other: &Self) -> bool {
+        (self.offset - other.offset).abs() <= micros(2 * self.round / TOLERANCE)
     }
 }
 
 /// Readings asked of several servers at once.
 pub struct Survey {
     began: Steady,
-    asked: usize,
     waiting: usize,
-    readings: Vec<Offset>,
+    /// For each, the offsets that fit it, however long it took to come.
+    readings: Vec<RangeInclusive<Offset>>,
+    /// The offsets that fit the newest bulletins.
+    signed: Option<RangeInclusive<Offset>>,
     round: Duration,
+}
+
+/// The time that most readings agree on.
+pub struct Tally {
+    pub clock: Clock,
+    pub agreeing: usize,
+    /// The readings that were counted.
+    pub counted: usize,
 }
 
 impl Survey {
     pub fn new(asked: usize, params: &Params, now: Steady) -> Self {
-        Self { began: now, asked, waiting: asked, readings: Vec::new(), round: params.round() }
+        let round = params.round();
+        Self { began: now, waiting: asked, readings: Vec::new(), signed: None, round }
     }
 
-    /// Notes one server's time, or that it gave none.
-    pub fn note(&mut self, time_ms: Option<u64>, held: Option<Clock>, now: Steady) {
+    /// Notes one server's time and that of its checked bulletins, or that it gave none.
+    pub fn note(&mut self, time_ms: Option<u64>, signed_ms: Option<u64>, now: Steady) {
         self.waiting = self.waiting.saturating_sub(1);
-        let Some(time_ms) = time_ms else { return };
-        let time = i128::from(time_ms) * 1000;
-        let (least, most) = (time - micros(now.0), time + 1000 - micros(self.began.0));
-        // A slow reply says little, so a clock that agrees with it stays where it is.
-        let agreed = held.map(|clock| clock.offset).filter(|held| (least..=most).contains(held));
-        self.readings.push(agreed.unwrap_or(least.midpoint(most)));
-        self.readings.sort_unstable();
+        let offsets = |time_ms: u64, age: Duration| {
+            let time = i128::from(time_ms) * 1000;
+            time - micros(now.0)..=time + 1000 + micros(age) - micros(self.began.0)
+        };
+        self.readings.extend(time_ms.map(|time_ms| offsets(time_ms, Duration::ZERO)));
+        let signed = signed_ms.map(|time_ms| offsets(time_ms, self.round * LIFE_ROUNDS as u32));
+        let both = signed.into_iter().chain(self.signed.take());
+        self.signed = both.max_by_key(|offsets| *offsets.end());
     }
 
     pub fn is_over(&self) -> bool {
         self.waiting == 0
     }
 
-    /// The time, as soon as most of those asked agree, or once enough have answered and no more
-    /// will.
-    pub fn result(&self) -> Option<Clock> {
-        let majority = self.asked / 2 + 1;
-        let close = |run: &&[Offset]| run[majority - 1] - run[0] <= micros(self.round / 10);
-        let enough = self.is_over() && self.readings.len() >= FEWEST;
-        let agreed = self.readings.windows(majority).find(close);
-        let readings = agreed.or(enough.then_some(&self.readings))?;
-        Some(Clock { offset: readings[readings.len() / 2], round: self.round })
+    pub fn answers(&self) -> usize {
+        self.readings.len()
+    }
+
+    /// Counts the readings that lie within the witnesses' bounds.
+    pub fn tally(&self, held: Option<Clock>) -> Option<Tally> {
+        self.tally_within(self.signed.clone()?, held)
+    }
+
+    /// Counts all that are not too early. It is for a network whose witnesses have fallen silent.
+    pub fn tally_unbounded(&self, held: Option<Clock>) -> Option<Tally> {
+        let least = self.signed.as_ref().map_or(Offset::MIN / 2, |signed| *signed.start());
+        self.tally_within(least..=Offset::MAX / 2, held)
+    }
+
+    fn tally_within(&self, bounds: RangeInclusive<Offset>, held: Option<Clock>) -> Option<Tally> {
+        let slack = micros(self.round / TOLERANCE);
+        let widen = |one: &RangeInclusive<Offset>| one.start() - slack..=one.end() + slack;
+        let bounds = widen(&bounds);
+        let fits =
+            |one: &&RangeInclusive<_>| one.end() >= bounds.start() && one.start() <= bounds.end();
+        let counted: Vec<_> = self.readings.iter().filter(fits).collect();
+        let at = |point| Vec::from_iter(counted.iter().filter(|one| widen(one).contains(&point)));
+        let agreeing = counted.iter().map(|one| at(one.start() - slack)).max_by_key(Vec::len)?;
+        let least = agreeing.iter().map(|one| one.start() - slack).max()?;
+        let most = agreeing.iter().map(|one| one.end() + slack).min()?;
+        // A slow reply says little, so a clock that agrees with it stays where it is.
+        let value = |one: &&&RangeInclusive<Offset>| {
+            let agreed = held.map(|clock| clock.offset).filter(|held| one.contains(held));
+            agreed.unwrap_or(one.start().midpoint(*one.end()))
+        };
+        let mut values: Vec<_> = agreeing.iter().map(value).collect();
+        values.sort_unstable();
+        let offset = values[values.len() / 2].clamp(least, most);
+        let clock = Clock { offset, round: self.round };
+        Some(Tally { clock, agreeing: agreeing.len(), counted: counted.len() })
     }
 }
 
@@ -103,24 +157,33 @@ fn micros(time: Duration) -> Offset {
 mod tests {
     use super::*;
 
-    fn survey(asked: usize, times_ms: &[Option<u64>]) -> Option<Round> {
-        let now = Steady(Duration::from_secs(5));
-        let mut survey = Survey::new(asked, &Params::default(), now);
-        times_ms.iter().for_each(|time| survey.note(*time, None, now));
-        survey.result().map(|clock| clock.round(now))
+    /// Each reply has its delay, its reading and its bulletins' time, all in milliseconds.
+    fn tally(replies: &[(u64, u64, Option<u64>)]) -> Option<(Round, usize, usize)> {
+        let after = |delay| Steady(Duration::from_millis(5000 + delay));
+        let mut survey = Survey::new(replies.len(), &Params::default(), after(0));
+        for (delay, time, signed) in replies {
+            survey.note(Some(*time), *signed, after(*delay));
+        }
+        survey.tally(None).map(|one| (one.clock.round(after(0)), one.agreeing, one.counted))
     }
 
     #[test]
-    fn a_liar_who_answers_first_does_not_set_the_time() {
-        assert_eq!(survey(5, &[Some(u64::MAX)]), None);
-        let times = [u64::MAX, 402_000, 402_010, 402_020].map(Some);
-        assert_eq!(survey(5, &times), Some(Round(100)));
+    fn one_honest_server_outweighs_any_number_that_lie_by_days_or_replay_old_bulletins() {
+        let honest = (0, 402_000, Some(399_000));
+        for lie in [(0, u64::MAX, Some(399_000)), (0, 42_000, Some(41_000))] {
+            assert_eq!(tally(&[lie, lie, lie, honest, lie]), Some((Round(100), 1, 1)));
+        }
     }
 
     #[test]
-    fn three_scattered_readings_give_their_median_and_two_give_nothing() {
-        let three = [Some(0), None, Some(401_000), None, Some(403_000)];
-        assert_eq!(survey(5, &three), Some(Round(100)));
-        assert_eq!(survey(5, &[Some(0), None, None, None, Some(403_000)]), None);
+    fn readings_without_bulletins_give_no_time() {
+        assert_eq!(tally(&[(0, 402_000, None); 7]), None);
+    }
+
+    #[test]
+    fn slow_replies_agree_and_a_lie_of_one_round_does_not() {
+        let slow = [0, 900, 1900].map(|delay| (delay, 402_000 + delay, Some(399_000)));
+        assert_eq!(tally(&slow), Some((Round(100), 3, 3)));
+        assert_eq!(tally(&[&slow[..], &[(0, 406_000, None)]].concat()), Some((Round(100), 3, 4)));
     }
 }

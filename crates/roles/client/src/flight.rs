@@ -226,7 +226,8 @@ impl Flights {
         io: &mut Io,
     ) -> Result<Steady, Steady> {
         let now = io.now.steady;
-        let round = open_round(view, clock, now);
+        // A phone on a slow link begins before its slot's round does.
+        let round = open_round(view, clock, now).max(id.slot.round);
         let flight = self.open.get_mut(&id.slot).expect("the caller has just seen it");
         let running = view.directories.running_for(id.slot.phone, round);
         let Some(roster) = running.filter(|_| !view.reachable().is_empty()).cloned() else {

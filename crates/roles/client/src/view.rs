@@ -15,9 +15,10 @@ use lanternwire_store::snapshot;
 use rand::seq::{SliceRandom, index};
 
 use crate::bulletins::{Bulletins, Consensus, LIFE_ROUNDS};
-use crate::clock::{Clock, SleepWatch, Survey};
+use crate::clock::Clock;
 use crate::directories::Directories;
 use crate::errand::Errands;
+use crate::timekeeper::{Asked, Timekeeper};
 use crate::{PhoneId, Refused};
 
 const KEYS_FILE: &str = "keys";
@@ -27,11 +28,8 @@ const VERSION: u16 = 1;
 pub const SURVEYED: usize = 7;
 const FETCHED_FROM: usize = 4;
 
-/// A clock that drifts by 200 parts a million is a twentieth of a round out after this many.
-pub const SURVEY_ROUNDS: u64 = 250;
-
 /// A phone to which no door has said anything for this many rounds may have only dead addresses.
-const SILENT_ROUNDS: u64 = 8;
+const SILENT_ROUNDS: u64 = 32;
 
 /// The least time for which a server is waited for, however short the rounds are.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
@@ -39,7 +37,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 pub struct View {
     pub network: Network,
     pub clock: Option<Clock>,
-    /// The time to give anything up by, since the clock is only the word of a few relays: the
+    /// The time to give anything up by, since in the last resort the clock is only relays' word: the
     /// newest directory's date, and what has passed since it was taken.
     pub confirmed: Confirmed,
     directory_taken: Steady,
@@ -53,9 +51,7 @@ pub struct View {
     other_keys: u32,
     bulletins: Bulletins,
     errands: Errands<Need>,
-    survey: Option<Survey>,
-    sleep: SleepWatch,
-    time: Pace,
+    time: Timekeeper,
     directory: Pace,
     keys_pace: Pace,
     /// The first slot since a door last gave its status.
@@ -108,9 +104,7 @@ impl View {
             other_keys: 0,
             bulletins: Bulletins::default(),
             errands: Errands::new(first_call),
-            survey: None,
-            sleep: SleepWatch::default(),
-            time: Pace::default(),
+            time: Timekeeper::default(),
             directory: Pace::default(),
             keys_pace: Pace::default(),
             silent_since: None,
@@ -162,29 +156,30 @@ impl View {
     ) -> Option<Consensus> {
         let (roster, round) = (self.directories.newest(), self.clock?.round(now));
         let news = self.bulletins.check(shown, roster, self.network.some_honest())?;
+        self.time.hear_witnesses(news.time_ms(), now);
         (news.time_ms() / roster.params.round_ms + LIFE_ROUNDS >= round.0).then_some(news)
     }
 
-    /// Takes a server's status as a reason to ask others, and as nothing more.
-    pub fn hear(&mut self, status: &Status, io: &mut Io) {
-        self.time.wanted |= self.clock.is_some_and(|c| c.is_behind(status.time_ms, io.now.steady));
-        let differs = self.reachable.0.is_some() && status.keys != self.keys_digest;
-        self.other_keys = if differs { self.other_keys.saturating_add(1) } else { 0 };
+    /// Takes a door's status as a reason to ask others, and as nothing more. `asked` is when the
+    /// hello left, if it answers one.
+    pub fn hear(&mut self, status: &Status, asked: Option<Steady>, now: Steady) {
+        self.time.hear_door(status.time_ms, asked, now);
+        self.hear_of_keys(status);
         self.silent_since = None;
     }
 
-    /// Asks several servers for their status, which also shows whether a directory was missed.
-    pub fn doubt(&mut self) {
-        self.time.wanted = true;
+    fn hear_of_keys(&mut self, status: &Status) {
+        let differs = self.reachable.0.is_some() && status.keys != self.keys_digest;
+        self.other_keys = if differs { self.other_keys.saturating_add(1) } else { 0 };
     }
 
-    /// Notes that a slot has come. A phone that takes no slots asks nobody for the time.
+    /// Notes that a slot has come.
     pub fn freshen(&mut self, now: Steady) {
-        let stale = self.params().rounds(SURVEY_ROUNDS);
-        self.time.wanted |= self.time.last.is_none_or(|last| now - last > stale);
+        self.time.freshen(&self.network.params, now);
         self.directories.part_ways();
         if now - *self.silent_since.get_or_insert(now) > self.params().rounds(SILENT_ROUNDS) {
-            (self.time.wanted, self.silent_since) = (true, None);
+            self.silent_since = None;
+            self.time.want();
             self.directories.reunite();
         }
     }
@@ -194,12 +189,7 @@ impl View {
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {
             (Some(need @ Need::Time(_)), response) => {
                 self.errands.finish(need, io);
-                let Some(Response::Status(status)) = response else {
-                    return self.note_time(None, io);
-                };
-                self.note_time(Some(status.time_ms), io);
-                self.hear(&status, io);
-                self.directory.wanted |= status.epoch > self.newest().epoch;
+                self.note_time(response, io);
             }
             (Some(Need::Directory), Some(response)) => {
                 self.take_directory(response, None, io);
@@ -218,22 +208,22 @@ impl View {
         }
     }
 
-    fn note_time(&mut self, time_ms: Option<u64>, io: &mut Io) {
-        let Some(survey) = &mut self.survey else { return };
-        survey.note(time_ms, self.clock, io.now.steady);
-        let result = survey.result();
-        if result.is_some() {
-            self.clock = result;
-            self.time.misses = 0;
-            self.time.wanted = false;
-        } else if survey.is_over() {
-            self.time.wanted = true;
-        } else {
-            return;
+    fn note_time(&mut self, response: Option<Response>, io: &mut Io) {
+        let (mut reading, enough) = ((None, None), self.network.some_honest());
+        if let Some(Response::Time(status, shown)) = response {
+            let news = self.bulletins.check(shown, self.directories.newest(), enough);
+            reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
+            // Witnesses may sign with keys that only a newer directory lists.
+            let said = (self.time.asked != Asked::Relays).then_some(status.epoch);
+            let epoch = news.map(|news| news.epoch()).or(said);
+            self.directory.wanted |= epoch > Some(self.newest().epoch);
+            self.hear_of_keys(&status);
         }
-        self.survey = None;
-        let most = SURVEYED.max(self.network.seats.len());
-        (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
+        if self.time.note(reading, enough, io.now.steady) {
+            self.clock = self.time.trusted.or(self.clock);
+            let most = SURVEYED.max(self.network.seats.len());
+            (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
+        }
     }
 
     /// Takes a `Directory` or a `Delta`. Returns false if no honest server would have sent it.
@@ -279,7 +269,6 @@ impl View {
         let now = io.now.steady;
         let since = (now - self.directory_taken).as_millis() as u64 / params.round_ms;
         self.confirmed = Confirmed::by_directory(self.newest()).later(since);
-        self.time.wanted |= self.sleep.jumped(io.now, &params) || self.clock.is_none();
         self.survey_time(io);
         self.directory.wanted |= self.newest().cascades.is_empty();
         self.fetch_directory(io);
@@ -299,17 +288,18 @@ impl View {
     }
 
     fn survey_time(&mut self, io: &mut Io) {
-        // Relays and witnesses take turns while surveys fail.
-        let from_relays = self.time.misses.is_multiple_of(2) && !self.newest().cascades.is_empty();
-        let gap = if self.clock.is_some() { self.params().rounds(2) } else { self.patience() };
-        if self.survey.is_some() || !self.time.start(gap, 3, io.now.steady) {
-            return;
+        let (params, knows_relays) = (*self.params(), !self.newest().cascades.is_empty());
+        let Some(asked) = self.time.due(knows_relays, &params, self.patience(), io) else { return };
+        let mut servers = match asked {
+            Asked::Relays => self.relays(SURVEYED, io.rng),
+            Asked::SomeWitnesses | Asked::AllWitnesses => self.witnesses(io.rng),
+        };
+        if asked == Asked::SomeWitnesses {
+            servers.truncate(2 * self.network.liars() + 1);
         }
-        let servers =
-            if from_relays { self.relays(SURVEYED, io.rng) } else { self.witnesses(io.rng) };
-        self.survey = Some(Survey::new(servers.len(), self.params(), io.now.steady));
+        self.time.begin(asked, servers.len(), &params, io);
         for (index, server) in servers.into_iter().enumerate() {
-            self.errands.start(Need::Time(index), &Request::Status, vec![server], self.patience());
+            self.errands.start(Need::Time(index), &Request::Time, vec![server], self.patience());
         }
     }
 

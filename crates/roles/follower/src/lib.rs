@@ -273,8 +273,14 @@ impl Follower {
     /// The encoded response to a request for the time, a directory or keys, and `None` for any other.
     pub fn answer(&mut self, request: &Request, now: Now) -> Option<Bytes> {
         Some(match request {
-            Request::Status if !self.clock.is_settled(now) => self.decline(Decline::Busy, now),
+            Request::Status | Request::Time if !self.clock.is_settled(now) => {
+                self.decline(Decline::Busy, now)
+            }
             Request::Status => codec::encode(&Response::Status(self.status(now))),
+            Request::Time => codec::encode(&Response::Time(
+                self.status(now),
+                self.chosen_bulletins(now).to_vec(),
+            )),
             Request::Directory(epoch) => {
                 let held = self.shelf.response(epoch.unwrap_or(self.newest().epoch));
                 held.unwrap_or_else(|| self.decline(Decline::Unknown, now))

@@ -70,7 +70,7 @@ impl Queries {
         cx: &mut Cx,
     ) {
         let kind = match &request {
-            Request::Status => None,
+            Request::Status | Request::Time => None,
             Request::Verdict(batch) | Request::Statements(batch) => {
                 in_hand(placements, batch).is_none().then_some(STATEMENTS)
             }

@@ -150,6 +150,7 @@ impl Station {
                 Bulletin { time_ms, epoch, closed, crowded, parts },
                 &self.identity,
             ));
+            self.follower.post_bulletin(self.bulletin.clone());
         }
         let pong = Pong {
             closed: (epoch, closed),

@@ -129,6 +129,8 @@ pub enum Request {
     /// The directory that a holder of this epoch's needs: the running one, or else the next.
     /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.
     DirectoryAfter(Epoch),
+    /// Answered by [`Response::Time`].
+    Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -151,6 +153,8 @@ pub enum Response {
     Bulletins(Vec<Signed<Bulletin>>),
     /// A door also sends one unasked: in a phone's last slot of an epoch, and before `WrongEpoch`.
     Delta(Box<Delta>),
+    /// With recent bulletins of enough seats to include an honest one, or with none.
+    Time(Status, Vec<Signed<Bulletin>>),
 }
 
 /// A server's view of the present.

@@ -79,7 +79,7 @@ fn a_phone_of_the_crowd_causes_the_fetches_that_a_real_one_makes() {
     simulation.watch(move |passing| {
         if matches!(passing.via, Via::Request(_)) && phones.contains(&passing.from) {
             let kind = match codec::decode(passing.bytes).unwrap() {
-                Request::Status => "time",
+                Request::Time => "time",
                 _ => "other",
             };
             seen.borrow_mut().entry(kind).or_default()[usize::from(passing.from == crowd)] += 1.0;

@@ -231,6 +231,8 @@ words! {
         FailSlice,
         RefuseSlice,
         LieAboutTime,
+        ShiftTime,
+        ReplayTime,
         Dawdle,
         CryWolf,
         Deaf,

@@ -51,7 +51,8 @@ impl Phones {
         }
         while let Some(report) = self.tries.reports.pop_front() {
             match report {
-                Report::Welcomed(id, key, batch, roster) => {
+                Report::Welcomed(id, key, batch, roster, took) => {
+                    self.calendar.greeted(took, &roster.params);
                     self.flights.welcomed(id, key, batch, roster)
                 }
                 Report::Accepted(id, sent, acceptance) => {

@@ -141,11 +141,6 @@ impl Tries {
                 Decline::WrongEpoch if is_superseded => Some(Setback::NewEpoch),
                 _ => None,
             };
-            if why == Decline::WrongRound
-                && one.count(|line| line == Line::Spent) + 1 >= CLOSED_DOORS
-            {
-                view.doubt();
-            }
             if let Some(setback) = setback {
                 one.hang_up(door, Line::Spent, io);
                 return self.give_up(key, setback, &clock, io);
@@ -216,6 +211,7 @@ impl Tries {
                     key,
                     one.batch,
                     one.roster.clone(),
+                    io.now.steady - since,
                 ));
             }
             (Says::Open(offer), Line::Open(_)) if batch == one.batch => {

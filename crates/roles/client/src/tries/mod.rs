@@ -33,8 +33,9 @@ use crate::view::View;
 const CALL_BITS: u32 = 6;
 
 pub enum Report {
-    /// A door has shown the entry's terms, so the packet can be built for this batch.
-    Welcomed(TryId, Key, BatchId, Roster),
+    /// A door has shown the entry's terms, so the packet can be built for this batch. With how long
+    /// that took.
+    Welcomed(TryId, Key, BatchId, Roster, Duration),
     Accepted(TryId, Arc<Sent>, Box<Acceptance>),
     /// The packet shouldn't be tried again before this, unless there is a setback.
     Promised(TryId, Steady),
@@ -149,6 +150,10 @@ struct Checked {
 }
 
 impl Line {
+    fn greeted(self) -> Option<Steady> {
+        if let Self::Greeting(_, since) = self { Some(since) } else { None }
+    }
+
     fn call(self) -> Option<CallId> {
         match self {
             Self::Greeting(call, _) | Self::Welcomed(call, _) | Self::Open(call) => Some(call),
@@ -254,7 +259,7 @@ impl Tries {
             }
             Some(Response::Accepted(acceptance)) => self.accept(key, door, acceptance, &clock, io),
             Some(Response::Answered(answered)) => {
-                view.hear(&answered.status, io);
+                view.hear(&answered.status, None, io.now.steady);
                 self.answer(key, *answered, io);
             }
             Some(Response::Verdict(verdict)) if one.sent.is_some() => {
@@ -265,7 +270,7 @@ impl Tries {
                 }
             }
             Some(Response::Declined(decline, status)) => {
-                view.hear(&status, io);
+                view.hear(&status, one.doors[door].line.greeted(), io.now.steady);
                 self.declined(key, door, (decline, status), view, io);
             }
             _ => self.failed(key, door, &clock, io),

@@ -140,7 +140,7 @@ fn a_phone_whose_every_door_has_gone_finds_the_network_again() {
     rig.run(60);
     let before = rig.phone(phone).waits().len();
     set_awake(&mut rig, phone, true);
-    rig.until(30, "an answer", |rig| rig.phone(phone).waits().len() > before);
+    rig.until(80, "an answer", |rig| rig.phone(phone).waits().len() > before);
 }
 
 #[test]

@@ -8,4 +8,5 @@ mod doors;
 mod messages;
 mod rig;
 mod steering;
+mod time;
 mod view;

@@ -23,7 +23,8 @@ fn a_wrong_clock_and_a_lying_server_cost_no_packet() {
     let liars = [rig.witnesses[0], rig.relays[0]];
     rig.lie(move |node, request| {
         let lie = Status { time_ms: u64::MAX, epoch: Epoch(u64::MAX), keys: [9; 8] };
-        (liars.contains(&node) && *request == Request::Status).then_some(Response::Status(lie))
+        (liars.contains(&node) && *request == Request::Time)
+            .then_some(Response::Time(lie, Vec::new()))
     });
     let phone = rig.add_phones(1);
     rig.world.skew(phone, YEAR_MS);
@@ -156,16 +157,24 @@ fn a_clock_that_every_server_sets_back_stops_nothing() {
     let phone = rig.phones(1);
     // Without answers, each slot is still in flight when its round comes again.
     let lost = Rc::new(Cell::new(true));
-    let losing = lost.clone();
+    let (losing, told) = (lost.clone(), Rc::new(Cell::new(None)));
+    let telling = told.clone();
     rig.world.watch(move |passing| {
+        if let (Via::Response(_), Ok(Response::Time(status, shown))) =
+            (passing.via, codec::decode(passing.bytes))
+        {
+            telling.set(Some((status, shown)));
+        }
         let answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
         if losing.get() && passing.to == phone.0 && answer { Fate::Lose } else { Fate::Pass }
     });
-    rig.run(8);
-    let time_ms = (rig.world.elapsed() - rig.params.rounds(4)).as_millis() as u64;
-    let status = Status { time_ms, ..Status::default() };
-    rig.lie(move |_, request| (*request == Request::Status).then_some(Response::Status(status)));
+    rig.run(4);
     rig.world.skew(phone, YEAR_MS);
+    rig.run(4);
+    let (status, shown) = told.take().unwrap();
+    let (time_ms, replayed) = (status.time_ms, Response::Time(status, shown));
+    rig.lie(move |_, request| (*request == Request::Time).then(|| replayed.clone()));
+    rig.world.skew(phone, -YEAR_MS);
     rig.run(1);
     assert!(rig.phone(phone).phones.status()["round"].as_u64() < Some(time_ms / 400 + 2));
     rig.run(8);

@@ -10,11 +10,11 @@ mod mixer;
 mod obstruct;
 mod plan;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, NodeId, RequestId, Steady};
-use lanternwire_protocol::{BatchId, Epoch, Identity, Receipt, Round, Signed};
+use lanternwire_protocol::{BatchId, Bulletin, Epoch, Identity, Receipt, Round, Signed};
 use lanternwire_relay::{Config, Error, Relay};
 pub use links::unwrapped;
 use mixer::Cheat;
@@ -41,6 +41,8 @@ pub struct HostileRelay {
     summoned: BTreeMap<Epoch, (u16, NodeId, Round)>,
     /// The epochs in which it has drained.
     lapses: BTreeSet<Epoch>,
+    /// The bulletins of some past rounds, oldest first.
+    bulletins: VecDeque<(Round, Vec<Signed<Bulletin>>)>,
 }
 
 impl HostileRelay {
@@ -57,6 +59,7 @@ impl HostileRelay {
             drained: None,
             summoned: BTreeMap::new(),
             lapses: BTreeSet::new(),
+            bulletins: VecDeque::new(),
         })
     }
 
@@ -128,6 +131,7 @@ impl Machine for HostileRelay {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        self.hoard_bulletins(io);
         for bytes in self.drains(io) {
             let from = self.identity.id();
             self.run(io, |relay, io| relay.handle(Input::Peer { from, bytes }, io));

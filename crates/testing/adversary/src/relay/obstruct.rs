@@ -17,6 +17,8 @@ use super::{Behaviour, HostileRelay};
 
 /// How far ahead its false time is.
 const LIE_MS: u64 = 10 * 86_400_000;
+/// How far behind a replayed time is.
+const REPLAY_ROUNDS: u64 = 6;
 
 impl HostileRelay {
     /// What it does about a batch. `None` is to behave.
@@ -203,15 +205,37 @@ impl HostileRelay {
         {
             response = Response::Declined(Decline::Unknown, one.status);
         }
-        let status = match &mut response {
-            Response::Status(status) | Response::Declined(_, status) => status,
-            Response::Answered(one) => &mut one.status,
+        let round_ms = self.relay.follower().network().params.round_ms;
+        let error_ms = match self.relay.mixer().plan.behaviour {
+            LieAboutTime | Obstruct => LIE_MS as i64,
+            ShiftTime => round_ms as i64,
+            ReplayTime => -((REPLAY_ROUNDS * round_ms) as i64),
             _ => return response,
         };
-        if (self.does(LieAboutTime) || self.does(Obstruct)) && self.pick_request(request, 0, io) {
-            status.time_ms += LIE_MS;
+        let (status, shown) = match &mut response {
+            Response::Time(status, shown) => (status, Some(shown)),
+            Response::Status(status) | Response::Declined(_, status) => (status, None),
+            Response::Answered(one) => (&mut one.status, None),
+            _ => return response,
+        };
+        if self.pick_request(request, 0, io) {
+            status.time_ms = status.time_ms.saturating_add_signed(error_ms);
+            if let Some((shown, (_, old))) = shown.zip(self.bulletins.front()) {
+                shown.clone_from(old);
+            }
         }
         response
+    }
+
+    /// Keeps the witnesses' bulletins, once a round.
+    pub(super) fn hoard_bulletins(&mut self, io: &Io) {
+        let follower = self.relay.follower();
+        let round = follower.round(io.now);
+        if self.does(ReplayTime) && self.bulletins.back().is_none_or(|(last, _)| *last < round) {
+            let given = follower.pongs(io.now).filter_map(|(_, pong)| pong.bulletin.clone());
+            self.bulletins.push_back((round, given.collect()));
+            self.bulletins.retain(|(of, _)| *of + REPLAY_ROUNDS >= round);
+        }
     }
 
     /// Whether it cheats on this request, which then counts as an offence.

@@ -100,8 +100,12 @@ behaviours! {
     FailSlice = "fail_slice",
     /// As an exit, drops that slice and feigns a restart.
     RefuseSlice = "refuse_slice",
-    /// Tells phones a false time.
+    /// Tells phones a time ten days ahead.
     LieAboutTime = "lie_about_time",
+    /// Tells them one that is a round ahead, which witnesses' bulletins can't rule out.
+    ShiftTime = "shift_time",
+    /// Tells them one that is some rounds past, and shows the bulletins of that time.
+    ReplayTime = "replay_time",
     /// Is as slow as it can be without a notice or a report.
     Dawdle = "dawdle",
     /// As an entry, tells every batch's phones that it is stalling, so that they upload twice.

@@ -105,6 +105,7 @@ impl Samples {
                 packet: batch.directory,
             },
             Request::Directory(Some(batch.epoch)),
+            Request::Status,
             Request::Verdict(batch),
             Request::Trail(batch),
             Request::Statements(batch),
@@ -121,6 +122,7 @@ impl Samples {
         self.named.insert("response Delta".into(), codec::encode(&delta));
         let responses = [
             Response::Done,
+            Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
             Response::Bulletins(vec![Signed::new(
                 Bulletin {

@@ -38,7 +38,7 @@ impl Fetches {
         let survey = |round: Round| (round.0 + u64::from(phone.0)) / SURVEY_ROUNDS;
         let wanted = [
             (params.key_period(last) < params.key_period(round), Request::Keys, 1),
-            (survey(last) < survey(round), Request::Status, SURVEYED),
+            (survey(last) < survey(round), Request::Time, SURVEYED),
         ];
         let before = self.calls;
         for (_, request, servers) in wanted.into_iter().filter(|one| one.0) {

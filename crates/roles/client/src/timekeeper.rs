@@ -1,0 +1,168 @@
+//! When a phone asks the time, of whom, and which surveys it believes.
+//!
+//! Relays are asked first. Witnesses are asked only when relays disagree or doors go on
+//! contradicting the clock, which no delay can bring about, and then ever more seldom.
+
+use lanternwire_machine::{Duration, Io, Steady};
+use lanternwire_protocol::Params;
+use rand::Rng as _;
+
+use crate::clock::{Clock, SleepWatch, Survey};
+
+/// A clock that drifts by 200 parts a million is a twentieth of a round out after this many.
+pub const SURVEY_ROUNDS: u64 = 250;
+
+/// The fewest relays whose agreement counts.
+const FEWEST: usize = 3;
+/// Doors that contradict the clock count one each, and those that bear it out take two off. At
+/// this count it is in doubt, which a third of the doors can seldom bring about.
+const CONTRARY: u8 = 4;
+/// A phone with a clock waits this many rounds between surveys, and up to as many again. It doubles
+/// with each that leaves the clock where it was, at most this often.
+const REST: (u64, u32) = (2, 6);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Asked {
+    #[default]
+    Relays,
+    /// Enough that the honest ones can outvote the liars.
+    SomeWitnesses,
+    AllWitnesses,
+}
+
+#[derive(Default)]
+pub struct Timekeeper {
+    /// What the last survey to be believed showed, unless it has since proved wrong.
+    pub trusted: Option<Clock>,
+    wanted: bool,
+    survey: Option<Survey>,
+    pub asked: Asked,
+    sleep: SleepWatch,
+    /// When the last survey began, and the earliest that a trusted clock's next may.
+    last: Option<Steady>,
+    rested: Steady,
+    /// The surveys since one was believed, and since one moved the clock.
+    failures: u32,
+    idle: u32,
+    contrary: u8,
+    /// The surveys that doors have brought about since one bore the clock out.
+    doubts: u32,
+}
+
+impl Timekeeper {
+    /// Takes the time that a door gave, and when it was `asked` if that was the first thing.
+    pub fn hear_door(&mut self, time_ms: u64, asked: Option<Steady>, now: Steady) {
+        let Some(clock) = self.trusted else { return };
+        if clock.is_contradicted(time_ms, asked, now) {
+            self.contrary = self.contrary.saturating_add(1);
+        } else {
+            self.contrary = self.contrary.saturating_sub(2);
+            self.doubts = if self.contrary == 0 { 0 } else { self.doubts };
+        }
+    }
+
+    /// Takes a time that witnesses have signed.
+    pub fn hear_witnesses(&mut self, time_ms: u64, now: Steady) {
+        self.trusted.take_if(|clock| clock.is_contradicted(time_ms, None, now));
+    }
+
+    pub fn want(&mut self) {
+        self.wanted = true;
+    }
+
+    /// Notes that a slot has come. A phone that takes no slots asks nobody for the time.
+    pub fn freshen(&mut self, params: &Params, now: Steady) {
+        if self.last.is_none_or(|last| now - last > params.rounds(SURVEY_ROUNDS)) {
+            (self.wanted, self.idle) = (true, 0);
+        }
+    }
+
+    /// Whom to ask now, if a survey is due. The caller then calls [`Timekeeper::begin`].
+    pub fn due(
+        &mut self,
+        knows_relays: bool,
+        params: &Params,
+        patience: Duration,
+        io: &Io,
+    ) -> Option<Asked> {
+        if self.sleep.jumped(io.now, params) {
+            (self.trusted, self.failures) = (None, 0);
+        }
+        let (now, is_doubted) = (io.now.steady, self.contrary >= CONTRARY);
+        let is_trusted = self.trusted.is_some();
+        let is_due = match is_trusted {
+            true => (self.wanted || is_doubted) && now >= self.rested,
+            false => {
+                let gap = patience * (1 << self.failures.saturating_sub(1).min(3));
+                self.last.is_none_or(|last| now >= last + gap)
+            }
+        };
+        if !is_due || self.survey.is_some() {
+            return None;
+        }
+        if is_doubted {
+            (self.contrary, self.doubts) = (0, self.doubts + 1);
+        }
+        let relays_failed = self.failures > u32::from(is_trusted) || self.doubts > 1;
+        Some(match knows_relays {
+            true if self.asked != Asked::Relays || !relays_failed => Asked::Relays,
+            _ if self.failures > u32::from(knows_relays) && !is_trusted => Asked::AllWitnesses,
+            _ => Asked::SomeWitnesses,
+        })
+    }
+
+    pub fn begin(&mut self, asked: Asked, servers: usize, params: &Params, io: &mut Io) {
+        let (now, rest) = (io.now.steady, params.rounds(REST.0 << self.idle.min(REST.1)));
+        self.survey = Some(Survey::new(servers, params, now));
+        (self.asked, self.last, self.idle) = (asked, Some(now), self.idle + 1);
+        self.rested = now + rest.mul_f32(1.0 + io.rng.random::<f32>());
+    }
+
+    /// Takes a server's time and that of its checked bulletins. Returns whether the survey is over.
+    /// `some_honest` witnesses include an honest one.
+    pub fn note(
+        &mut self,
+        (time_ms, signed_ms): (Option<u64>, Option<u64>),
+        some_honest: usize,
+        now: Steady,
+    ) -> bool {
+        let Some(survey) = &mut self.survey else { return false };
+        survey.note(time_ms, signed_ms, now);
+        let is_over = survey.is_over();
+        match self.believed(some_honest) {
+            Some(clock) => {
+                if !self.trusted.is_some_and(|held| held.is_near(&clock)) {
+                    (self.idle, self.contrary) = (0, 0);
+                }
+                (self.trusted, self.wanted, self.failures) = (Some(clock), false, 0);
+            }
+            None if is_over => (self.wanted, self.failures) = (true, self.failures + 1),
+            None => return false,
+        }
+        self.survey = None;
+        true
+    }
+
+    fn believed(&self, some_honest: usize) -> Option<Clock> {
+        let (survey, held) = (self.survey.as_ref()?, self.trusted);
+        let is_by_relays = self.asked == Asked::Relays;
+        let enough = if is_by_relays { FEWEST } else { some_honest };
+        let bounded = survey.tally(held).filter(|tally| tally.agreeing >= enough);
+        // Both kinds of server have been asked in vain, so the witnesses may be blocked or down.
+        let is_last_resort = self.failures > 1 + u32::from(held.is_some()) && survey.is_over();
+        let believed = match bounded {
+            Some(tally) if !is_by_relays || is_last_resort => tally,
+            Some(tally) if survey.is_over() => {
+                let bears_out = held.is_some_and(|held| held.is_near(&tally.clock));
+                let is_unopposed =
+                    tally.agreeing == tally.counted && 2 * tally.agreeing > survey.answers();
+                Some(tally).filter(|_| bears_out || is_unopposed)?
+            }
+            None if is_last_resort => survey
+                .tally_unbounded(held)
+                .filter(|tally| tally.agreeing >= enough && 2 * tally.agreeing > tally.counted)?,
+            _ => return None,
+        };
+        Some(believed.clock)
+    }
+}

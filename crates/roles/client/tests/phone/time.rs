@@ -1,0 +1,152 @@
+//! Relays that lie about the time, and what it takes for a phone to trouble the witnesses.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use lanternwire_client::Event;
+use lanternwire_machine::{Duration, NodeId};
+use lanternwire_protocol::wire::{Decline, Request, Response, Status};
+use lanternwire_protocol::{Bulletin, Params, Signed, codec};
+use lanternwire_world::{Fate, Handle, Via};
+
+use crate::rig::{Phone, Rig, params};
+
+const TEN_DAYS_MS: i64 = 10 * 86_400_000;
+
+/// The bulletins in the last answer to `Time`, and the requests that relays and witnesses have had for one.
+#[derive(Default)]
+struct Seen {
+    now: Cell<Duration>,
+    bulletins: Cell<Vec<Signed<Bulletin>>>,
+    asked: [Cell<u32>; 2],
+}
+
+fn watch(rig: &mut Rig, delay: Duration) -> Rc<Seen> {
+    let witnesses = Vec::from_iter(rig.witnesses.iter().map(|id| rig.node(*id)));
+    let seen = Rc::new(Seen::default());
+    let log = seen.clone();
+    rig.world.watch(move |passing| {
+        log.now.set(passing.at);
+        match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
+            (Via::Request(_), Ok(Request::Time), _) => {
+                log.asked[usize::from(witnesses.contains(&passing.to))].update(|count| count + 1);
+            }
+            (Via::Response(_), _, Ok(Response::Time(_, shown))) => log.bulletins.set(shown),
+            _ => {}
+        }
+        let is_public = matches!(passing.via, Via::Request(_)) && !delay.is_zero();
+        if is_public { Fate::Delay(delay) } else { Fate::Pass }
+    });
+    seen
+}
+
+/// Has `liars` give a time that is `ms` out, with the bulletins that were last seen.
+fn lie(rig: &mut Rig, seen: &Rc<Seen>, liars: Vec<NodeId>, ms: i64) {
+    let (seen, shown) = (seen.clone(), seen.bulletins.take());
+    rig.lie(move |node, request| {
+        let time_ms = (seen.now.get().as_millis() as u64).saturating_add_signed(ms);
+        let lies = liars.contains(&node) && *request == Request::Time;
+        lies.then(|| Response::Time(Status { time_ms, ..Status::default() }, shown.clone()))
+    });
+}
+
+fn has_the_round(rig: &Rig, phone: Handle<Phone>) -> bool {
+    let round = rig.world.elapsed().div_duration_f64(rig.params.round()) as u64;
+    lanternwire_machine::Machine::status(rig.phone(phone))["round"] == round
+}
+
+fn restart(rig: &mut Rig, phone: Handle<Phone>) {
+    rig.world.kill(phone);
+    rig.world.start(phone).unwrap();
+}
+
+/// Leaves the network three quarters of the way through a round, where every phone has polled.
+fn started(relays: usize) -> (Rig, Handle<Phone>, Rc<Seen>) {
+    let mut rig = Rig::new(params(), relays);
+    let seen = watch(&mut rig, Duration::ZERO);
+    let phone = rig.phones(1);
+    let (round, past) = (rig.params.round_ms, rig.world.elapsed().as_millis() as u64);
+    rig.world.run_for(Duration::from_millis(2 * round - past % round + round * 3 / 4));
+    (rig, phone, seen)
+}
+
+#[test]
+fn a_third_of_the_relays_never_give_a_waking_phone_a_false_time() {
+    let (mut rig, phone, seen) = started(15);
+    let (liars, round) = (rig.relays[..5].to_vec(), rig.params.round_ms as i64);
+    for ms in [TEN_DAYS_MS, round, -round, -4 * round] {
+        for _ in 0..15 {
+            lie(&mut rig, &seen, liars.clone(), ms);
+            restart(&mut rig, phone);
+            rig.run(4);
+            assert!(has_the_round(&rig, phone), "a lie of {ms} ms");
+            assert!(!rig.phone(phone).waits().is_empty(), "a lie of {ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_phone_that_every_relay_has_fooled_is_put_right_by_witnesses() {
+    let (mut rig, phone, seen) = started(5);
+    rig.run(20);
+    let (all, old) = (rig.relays.clone(), seen.bulletins.take());
+    let ms = old[0].body.time_ms as i64 - rig.world.elapsed().as_millis() as i64 + 100;
+    seen.bulletins.set(old);
+    lie(&mut rig, &seen, all, ms);
+    restart(&mut rig, phone);
+    let before = seen.asked[1].get();
+    rig.run(2);
+    assert!(
+        rig.phone(phone).phones.round(Default::default()).is_some() && !has_the_round(&rig, phone)
+    );
+    assert_eq!(seen.asked[1].get(), before);
+    rig.until(20, "an answer", |rig| !rig.phone(phone).waits().is_empty());
+    assert_eq!(seen.asked[1].get(), before + 3);
+}
+
+#[test]
+fn a_phone_starts_while_no_witness_answers() {
+    let (mut rig, phone, _) = started(5);
+    rig.witnesses.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
+    rig.run(10);
+    restart(&mut rig, phone);
+    rig.until(15, "the phone has the time", |rig| has_the_round(rig, phone));
+}
+
+#[test]
+fn doors_that_cry_wolf_bring_few_surveys_and_slow_ones_bring_none() {
+    let (mut rig, phone, seen) = started(5);
+    let before = seen.asked.each_ref().map(Cell::get);
+    rig.lie(|_, request| {
+        let status = Status { time_ms: TEN_DAYS_MS as u64, ..Status::default() };
+        matches!(request, Request::Hello { .. })
+            .then_some(Response::Declined(Decline::WrongRound, status))
+    });
+    rig.run(200);
+    let [relays, witnesses] = [0, 1].map(|at| seen.asked[at].get() - before[at]);
+    assert!(relays <= 4 * 5 && (3..=3 * 3).contains(&witnesses), "{relays} and {witnesses}");
+    assert!(has_the_round(&rig, phone));
+
+    let (mut rig, phone, _) = started(5);
+    let late = rig.params.rounds(2);
+    let seen = watch(&mut rig, late);
+    rig.run(30);
+    assert!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))) > 10);
+    assert_eq!(seen.asked.each_ref().map(Cell::get), [0, 0]);
+}
+
+#[test]
+fn a_phone_on_a_slow_link_starts_early_enough_to_make_its_round() {
+    let mut rig = Rig::new(Params { round_ms: 4000, slot_rounds: 2, ..params() }, 5);
+    let phone = rig.phones(1);
+    rig.world.watch(move |passing| match [passing.from, passing.to].contains(&phone.0) {
+        true => Fate::Delay(Duration::from_millis(600)),
+        false => Fate::Pass,
+    });
+    rig.run(90);
+    let in_time = rig.phone(phone).all(|event| match event {
+        Event::Accepted { id, sent, .. } => Some(sent.batch.round == id.slot.round),
+        _ => None,
+    });
+    assert!(in_time.len() > 40 && !in_time[10..].contains(&false), "{in_time:?}");
+}
