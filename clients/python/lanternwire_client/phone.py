@@ -55,6 +55,7 @@ class Phone:
         self.slots = Slots(network, thread.lane, thread.phase)
         self.receipt: ReceiptExhibit | None = None
         self._failed: list[int] = []
+        self._avoided: set[int] = set()
 
     async def send(self, text: str) -> ReceiptExhibit:
         """Sends a tip until it is stored, and gives the entry's receipt for its last packet."""
@@ -104,12 +105,15 @@ class Phone:
                 misses += 1
 
     async def _exchange(self, payload: Callable[[], Payload], opens: bool = False) -> Answer | None:
-        """Sends one payload to the newsroom, in a slot that it may take."""
+        """Sends one payload to the newsroom, in a slot that it wins, or the next if only cover left."""
         while True:
             await self.slots.wait()
             if self.thread.mailbox in self._usable() and (opens or random.getrandbits(1)):
-                return await self._fill(self.thread.mailbox, payload())
-            await self._cover()
+                answer, opens = await self._fill(self.thread.mailbox, payload()), True
+                if self.slots.has_left:
+                    return answer
+            else:
+                await self._cover()
 
     async def _delay(self, earlier: int) -> None:
         least = 6 << min(earlier, 6)
@@ -124,11 +128,12 @@ class Phone:
     def _usable(self) -> list[int]:
         now = self.slots.round // self.network.params.key_rounds
         keyed = [mailbox for mailbox, period in self.network.ring.keys if period == now]
-        return [mailbox for mailbox in keyed if mailbox not in self._failed] or keyed
+        return [mailbox for mailbox in keyed if mailbox not in self._avoided] or keyed
 
     async def _fill(self, mailbox: int, payload: Payload) -> Answer | None:
         carried = await self.slots.carry(mailbox, encode(payload, Payload))
-        self._failed = carried.failed_mailboxes if carried else []
+        failed = carried.failed_mailboxes if carried else []
+        self._failed, self._avoided = failed, set(failed) & set(self._failed)
         if not carried or carried.answer is None:
             return None
         self.receipt = carried.receipt

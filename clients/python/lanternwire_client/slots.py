@@ -44,6 +44,8 @@ class Slots:
     def __init__(self, network: Network, lane: int, phase: int) -> None:
         self.network, self.lane, self.phase = network, lane, phase
         self.round = -1
+        # Whether the last payload that it was given went into a packet.
+        self.has_left = False
 
     async def wait(self) -> None:
         """Sleeps until the next slot is due."""
@@ -65,6 +67,7 @@ class Slots:
         except TimeoutError:
             return None
         finally:
+            self.has_left = any(one.sent and not one.cargo.is_stand_in for one in flight.tries)
             for task in flight.tries.values():
                 task.cancel()
 

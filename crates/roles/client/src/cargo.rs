@@ -11,6 +11,8 @@ pub struct Cargo {
     pub mailbox: MailboxId,
     pub payload: Vec<u8>,
     pub purpose: Purpose,
+    /// Whether the payload has been put in a packet.
+    pub has_left: bool,
     /// The first try that carried cover in its place.
     dropped_at: u16,
 }
@@ -25,7 +27,7 @@ pub enum Purpose {
 
 impl Cargo {
     pub fn new(mailbox: MailboxId, purpose: Purpose, payload: &Payload) -> Self {
-        Self { mailbox, payload: payload.encode(), purpose, dropped_at: u16::MAX }
+        Self { mailbox, payload: payload.encode(), purpose, has_left: false, dropped_at: u16::MAX }
     }
 
     /// Has try `number` and every later one carry cover.
@@ -47,6 +49,7 @@ impl Cargo {
             self.payload = Payload::cover(rng).encode();
             self.leave_behind(number);
         }
+        self.has_left |= self.rode_try(number);
         Some(())
     }
 

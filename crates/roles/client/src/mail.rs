@@ -17,7 +17,8 @@ use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
 
 /// The share of its slots that a phone with something to say uses. If it used them all, a gap
-/// between two fragments would show a broken mailbox that the source was asleep then.
+/// between two fragments would show a broken mailbox that the source was asleep then. Complaints
+/// have as large a share, of the other slots.
 pub const PACE: f64 = 0.5;
 
 /// A delay doubles at most this often.
@@ -77,6 +78,9 @@ struct Turn {
     /// The fragments in a row that got no answer at all.
     #[borsh(skip)]
     unanswered: u8,
+    /// It won a slot in which only cover could leave, so it takes the next.
+    #[borsh(skip)]
+    is_owed: bool,
 }
 
 /// What one call on a phone's mail needs.
@@ -237,8 +241,9 @@ impl Mail {
     }
 
     /// The fragment, or else the poll, that has been due longest and whose mailbox is within reach.
-    /// A conversation's first fragment goes ahead of them all.
-    pub(crate) fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+    /// A conversation's first fragment goes ahead of them all. Only that, or what is owed a slot,
+    /// takes one that the mail hasn't `won`.
+    pub(crate) fn load(&mut self, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
         let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, cx.round));
@@ -251,10 +256,11 @@ impl Mail {
         let (_, id, purpose) = due.min_by_key(|(due, id, purpose)| {
             (!opens(id, purpose), matches!(purpose, Purpose::Poll(_)), *due)
         })?;
-        if !opens(&id, &purpose) && !cx.rng.random_bool(cx.pace) {
+        let opens = opens(&id, &purpose);
+        let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
+        if !(std::mem::take(&mut thread.turn(purpose)?.is_owed) || opens || won) {
             return None;
         }
-        let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
         let payload = if let Purpose::Fragment { number, index, .. } = purpose {
             if thread.resend.misses > 0 {
                 thread.resend.leave(cx.round);
@@ -298,6 +304,22 @@ impl Mail {
         }
     }
 
+    /// Takes back a payload that never left. No mailbox has seen it, so there is no miss to count.
+    pub(crate) fn take_back(&mut self, purpose: Purpose, round: Round) -> Option<()> {
+        let (Purpose::Fragment { thread, .. } | Purpose::Poll(thread)) = purpose else {
+            return None;
+        };
+        let thread = self.threads.get_mut(&thread)?;
+        let turn = thread.turn(purpose)?;
+        turn.is_owed = true;
+        if std::mem::take(&mut turn.out) {
+            turn.due = round;
+        }
+        let Purpose::Fragment { number, index, .. } = purpose else { return None };
+        *thread.kept.get_mut(&number)?.unconfirmed.get_mut(&index)? = round;
+        Some(())
+    }
+
     /// Takes the answer to a packet from [`Mail::load`], or the news that none came.
     pub(crate) fn settle(&mut self, purpose: Purpose, answer: Option<Answer>, cx: &mut Context) {
         match purpose {
@@ -317,6 +339,10 @@ impl Mail {
 }
 
 impl Thread {
+    fn turn(&mut self, purpose: Purpose) -> Option<&mut Turn> {
+        if let Purpose::Poll(_) = purpose { self.poll.as_mut() } else { Some(&mut self.resend) }
+    }
+
     /// All that waits for a slot, with when it is due.
     fn turns(
         &self,
@@ -343,7 +369,8 @@ impl Thread {
     ) {
         let stored = answer == Some(Answer::Stored);
         if stored {
-            self.resend = Turn { quick: self.resend.quick, ..Turn::default() };
+            let Turn { quick, is_owed, .. } = self.resend;
+            self.resend = Turn { quick, is_owed, ..Turn::default() };
         } else if answer.is_none() && self.resend.unanswered < FREE_MISSES {
             self.resend.unanswered += 1;
             (self.resend.due, self.resend.out) = (cx.round, false);

@@ -8,6 +8,7 @@ use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Hop, Params, Roster, Round};
 use lanternwire_store::Error;
+use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
 use crate::PhoneId;
@@ -54,8 +55,10 @@ impl Post {
         self.complaints.values().map(Complaints::active).sum()
     }
 
-    /// Fills a slot. Complaints go first, since relays keep their lists for hours only. `None` if
-    /// no mailbox has a key.
+    /// Fills a slot. `None` if no mailbox has a key.
+    ///
+    /// One lot gives it to the mail or to complaints, whatever either holds. So damage can't slow a
+    /// conversation, and the pace of a complaint can't show a witness that a tip is waiting.
     pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         let keyed = cx.view.reachable();
         if keyed.iter().all(|mailbox| cx.avoided.contains(mailbox)) {
@@ -63,8 +66,10 @@ impl Post {
         }
         let mut draws = std::iter::from_fn(|| keyed.choose(cx.rng).copied());
         let anywhere = draws.find(|mailbox| !cx.avoided.contains(mailbox))?;
-        let complaint = self.with_complaints(cx.phone, |held| held.load(cx));
-        let cargo = complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(cx));
+        let lot: f64 = cx.rng.random();
+        let complaint = self.with_complaints(cx.phone, |held| held.load(lot >= 1.0 - cx.pace, cx));
+        let cargo =
+            complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(lot < cx.pace, cx));
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 
@@ -77,11 +82,11 @@ impl Post {
                 let accepted = flight.cargo_accepted;
                 self.with_complaints(cx.phone, |held| held.settle(answer(), accepted, cx));
             }
-            purpose => {
-                if let Some(mail) = self.mail.get_mut(&cx.phone) {
-                    mail.settle(purpose, answer(), cx);
-                }
-            }
+            purpose => match self.mail.get_mut(&cx.phone) {
+                Some(mail) if flight.cargo.has_left => mail.settle(purpose, answer(), cx),
+                Some(mail) => _ = mail.take_back(purpose, cx.round),
+                None => {}
+            },
         }
     }
 

@@ -114,7 +114,8 @@ impl Complaints {
         self.queue.extend(due.map(|(_, case)| case).filter(|case| case.both_still_serve(newest)));
     }
 
-    pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+    /// Notes a slot, and fills it only if complaints have `won` it.
+    pub fn load(&mut self, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.review(cx.view.newest(), &cx.view.network.params);
         while !self.out {
             let case = self.queue.front_mut()?;
@@ -125,6 +126,7 @@ impl Complaints {
                     case.patience.pause -= 1;
                     return None;
                 }
+                Some(_) if !won => return None,
                 Some(witness) if cx.reaches(*witness) => {
                     self.out = true;
                     let payload = case.filing.payload(cx.view.params());

@@ -7,6 +7,7 @@ mod directories;
 mod doors;
 mod messages;
 mod rig;
+mod shares;
 mod steering;
 mod time;
 mod view;

@@ -1,0 +1,44 @@
+//! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs.
+
+use lanternwire_sim::Simulation;
+
+/// A third of the relays are shared out among `behaviours`.
+fn check(behaviours: &[&str]) {
+    let count = 5 / behaviours.len();
+    let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", count = {count} }}"#);
+    let report = Simulation::of(&format!(
+        r#"name = "tip-slots"
+        seed = 12
+        duration_s = 600
+        network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 1000, epoch_rounds = 30 }}
+        traffic = {{ phones = 24, real_phones = 24, rate = 2, tip_bytes = [100, 9000] }}
+        params = {{ witness_loops = 1, relay_loops = 0 }}
+        adversary = [{}]"#,
+        Vec::from_iter(behaviours.iter().map(block)).join(", ")
+    ))
+    .finish();
+    assert_eq!(report.broken, [""; 0]);
+    let (slots, shown) = (report.carriage.tip_slots.unwrap(), report.messages.messages_shown);
+    println!("{slots:?}, {shown} shown");
+    assert!(slots.p50 <= 3.0 && slots.p99 <= 12.0 && shown >= 48, "{slots:?}, {shown} shown");
+}
+
+macro_rules! tips_get_past {
+    ($($name:ident: $behaviours:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            check(&$behaviours);
+        }
+    )*};
+}
+
+tips_get_past! {
+    tips_get_past_entries_that_keep_answers: ["keep_answers"],
+    tips_get_past_shut_doors: ["shut_door"],
+    tips_get_past_doors_that_swallow: ["swallow"],
+    tips_get_past_exits_that_fail_slices: ["fail_slice"],
+    tips_get_past_lies_about_the_date: ["lie_about_time"],
+    tips_get_past_lies_of_one_round: ["shift_time"],
+    tips_get_past_replayed_bulletins: ["replay_time"],
+    tips_get_past_a_mix: ["keep_answers", "shut_door", "swallow", "fail_slice", "lie_about_time"],
+}
