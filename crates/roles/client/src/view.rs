@@ -49,6 +49,8 @@ pub struct View {
     keys_digest: [u8; 8],
     /// How many statuses in a row have named another key ring.
     other_keys: u32,
+    /// A round by which it had every key and card. It is a directory's, so that it marks no phone out.
+    keys_until: Option<Round>,
     bulletins: Bulletins,
     errands: Errands<Need>,
     time: Timekeeper,
@@ -91,15 +93,18 @@ impl View {
         first_call: u64,
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
+        let directories = Directories::open(&network, phones, io.disk)?;
+        let stored_keys = snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten();
         Ok(Self {
-            directories: Directories::open(&network, phones, io.disk)?,
+            keys_until: stored_keys.as_ref().map(|_| signed_by(directories.newest())),
+            directories,
             network,
             clock: None,
             confirmed: Confirmed::default(),
             directory_taken: io.now.steady,
             keys: KeyRing::default(),
             reachable: (None, Vec::new()),
-            stored_keys: snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten(),
+            stored_keys,
             keys_digest: [0; 8],
             other_keys: 0,
             bulletins: Bulletins::default(),
@@ -171,6 +176,9 @@ impl View {
     fn hear_of_keys(&mut self, status: &Status) {
         let differs = self.reachable.0.is_some() && status.keys != self.keys_digest;
         self.other_keys = if differs { self.other_keys.saturating_add(1) } else { 0 };
+        if status.keys == self.keys_digest {
+            self.keys_until = Some(signed_by(self.newest()));
+        }
     }
 
     /// Notes that a slot has come.
@@ -326,7 +334,9 @@ impl View {
         {
             self.other_keys = 0;
             let servers = self.sources(io.rng);
-            self.errands.start(Need::Keys, &Request::Keys, servers, 4 * self.patience());
+            // If that doesn't bring it level with the doors, the next fetch is of the whole ring.
+            let request = self.keys_until.take().map_or(Request::Keys, Request::KeysSince);
+            self.errands.start(Need::Keys, &request, servers, 4 * self.patience());
         }
     }
 
@@ -337,4 +347,8 @@ impl View {
         servers.extend(self.witnesses(rng).into_iter().take(witnesses));
         servers
     }
+}
+
+fn signed_by(roster: &Roster) -> Round {
+    Confirmed::by_directory(roster).round()
 }

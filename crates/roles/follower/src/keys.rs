@@ -1,5 +1,8 @@
 //! A server's key ring, and the keys that it publishes itself.
 
+use std::collections::BTreeMap;
+
+use lanternwire_crypto::Signature;
 use lanternwire_machine::{Bytes, Disk};
 use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{Bundle, Digest, KeyRing, Roster, Round, codec};
@@ -18,6 +21,8 @@ pub struct Keys {
     message: Option<Bytes>,
     response: Option<Bytes>,
     unsaved: bool,
+    /// The round in which each key and card came, or was read from the disk.
+    came: BTreeMap<Signature, Round>,
 }
 
 impl Keys {
@@ -34,6 +39,8 @@ impl Keys {
         if self.ring.merge(bundle, roster, round) {
             self.digest = self.ring.digest();
             (self.message, self.response, self.unsaved) = (None, None, true);
+            let came = |one| (one, self.came.get(&one).copied().unwrap_or(round));
+            self.came = self.ring.signatures().map(came).collect();
         }
     }
 
@@ -52,6 +59,14 @@ impl Keys {
     pub fn response(&mut self) -> Bytes {
         let encode = || codec::encode(&Response::Keys(self.ring.bundle()));
         self.response.get_or_insert_with(encode).clone()
+    }
+
+    /// The same, less what came before `round`.
+    pub fn response_since(&self, round: Round) -> Bytes {
+        let (mut bundle, is_new) = (self.ring.bundle(), |one| self.came[&one] >= round);
+        bundle.keys.retain(|key| is_new(key.signature));
+        bundle.cards.retain(|card| is_new(card.signature));
+        codec::encode(&Response::Keys(bundle))
     }
 
     pub fn save(&mut self, disk: &mut dyn Disk) {

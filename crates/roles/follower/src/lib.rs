@@ -290,6 +290,7 @@ impl Follower {
                 held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
             }
             Request::Keys => self.keys.response(),
+            Request::KeysSince(round) => self.keys.response_since(*round),
             _ => return None,
         })
     }

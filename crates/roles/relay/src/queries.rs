@@ -77,7 +77,8 @@ impl Queries {
             Request::Directory(_)
             | Request::DirectoryAfter(_)
             | Request::Hello { .. }
-            | Request::Keys => Some(DOCUMENTS),
+            | Request::Keys
+            | Request::KeysSince(_) => Some(DOCUMENTS),
             Request::Trail(_) => Some(TRAILS),
             _ => return cx.decline(caller.request, Decline::Invalid),
         };

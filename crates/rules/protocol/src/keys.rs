@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, HybridKey, NodeId};
+use lanternwire_crypto::{Digest, HybridKey, NodeId, Signature};
 
 use crate::{Directory, MailboxId, Round, Signed, Statement, codec};
 
@@ -100,10 +100,14 @@ impl KeyRing {
         }
     }
 
+    pub fn signatures(&self) -> impl Iterator<Item = Signature> {
+        let keys = self.keys.values().map(|key| key.signature);
+        keys.chain(self.cards.values().map(|card| card.signature))
+    }
+
     /// Equal for two rings that hold the same.
     pub fn digest(&self) -> Digest {
-        let keys = self.keys.values().map(|key| key.signature);
-        let all: Vec<_> = keys.chain(self.cards.values().map(|card| card.signature)).collect();
+        let all: Vec<_> = self.signatures().collect();
         Digest::of("lanternwire/1/key-ring", &[&codec::bare(&all)])
     }
 }

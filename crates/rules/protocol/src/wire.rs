@@ -131,6 +131,8 @@ pub enum Request {
     DirectoryAfter(Epoch),
     /// Answered by [`Response::Time`].
     Time,
+    /// Answered by `Keys`, with those that the server has come by since the start of this round.
+    KeysSince(Round),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -203,7 +203,8 @@ fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
     let fetches = Rc::new(Cell::new(0));
     let count = fetches.clone();
     rig.lie(move |_, request| {
-        count.set(count.get() + u32::from(*request == Request::Keys));
+        count
+            .set(count.get() + u32::from(matches!(request, Request::Keys | Request::KeysSince(_))));
         let status = Status { keys: [9; 8], ..Status::default() };
         matches!(request, Request::Submit { .. })
             .then_some(Response::Declined(Decline::Busy, status))
@@ -215,6 +216,38 @@ fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
     let before = serial(&rig);
     rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
     rig.until(40, "the new card comes", |rig| serial(rig) > before);
+}
+
+#[test]
+fn a_phone_that_wakes_fetches_only_the_new_card_unless_that_fails() {
+    for withholds in [false, true] {
+        let mut rig = Rig::new(short_epochs(), 5);
+        let phone = rig.phones(1);
+        rig.run(45);
+        let serial = |rig: &Rig| rig.phone(phone).phones.card(rig.newsroom()).map(|one| one.serial);
+        let before = serial(&rig).unwrap();
+        rig.world.kill(phone);
+        rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
+        rig.run(45);
+        rig.lie(move |_, request| {
+            (withholds && matches!(request, Request::KeysSince(_)))
+                .then(|| Response::Keys(Default::default()))
+        });
+        let sent = Rc::new(Cell::new((0, 0)));
+        let count = sent.clone();
+        rig.world.watch(move |passing| {
+            if let (Via::Response(_), Ok(Response::Keys(bundle))) =
+                (passing.via, codec::decode(passing.bytes))
+            {
+                count
+                    .update(|(keys, cards)| (keys + bundle.keys.len(), cards + bundle.cards.len()));
+            }
+            Fate::Pass
+        });
+        rig.world.start(phone).unwrap();
+        rig.until(20, "the new card comes", |rig| serial(rig).is_ok_and(|serial| serial > before));
+        assert_eq!(sent.get(), (if withholds { 10 } else { 0 }, 1));
+    }
 }
 
 #[test]

@@ -106,6 +106,7 @@ impl Samples {
             },
             Request::Directory(Some(batch.epoch)),
             Request::Status,
+            Request::KeysSince(batch.round),
             Request::Verdict(batch),
             Request::Trail(batch),
             Request::Statements(batch),

@@ -37,7 +37,7 @@ impl Fetches {
         let last = std::mem::replace(&mut self.last[index], round);
         let survey = |round: Round| (round.0 + u64::from(phone.0)) / SURVEY_ROUNDS;
         let wanted = [
-            (params.key_period(last) < params.key_period(round), Request::Keys, 1),
+            (params.key_period(last) < params.key_period(round), Request::KeysSince(last), 1),
             (survey(last) < survey(round), Request::Time, SURVEYED),
         ];
         let before = self.calls;
