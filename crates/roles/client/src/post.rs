@@ -27,7 +27,7 @@ pub struct Post {
 impl Post {
     /// With the complaints that the first phone last saved.
     pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
-        let held = Some(Complaints::open(disk)?).filter(|held| !held.is_empty());
+        let held = Some(Complaints::open(disk)?).filter(|held| !held.is_new());
         let complaints = held.into_iter().map(|held| (PhoneId(0), held)).collect();
         Ok(Self { mail: BTreeMap::new(), complaints })
     }
@@ -57,7 +57,7 @@ impl Post {
 
     /// Fills a slot. `None` if no mailbox has a key.
     ///
-    /// One lot gives it to the mail or to complaints, whatever either holds. So damage can't slow a
+    /// One lot gives it to the mail or to complaints, whatever either holds. So damage can't starve a
     /// conversation, and the pace of a complaint can't show a witness that a tip is waiting.
     pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
         let keyed = cx.view.reachable();
@@ -108,7 +108,7 @@ impl Post {
     ) -> Option<T> {
         let held = self.complaints.get_mut(&phone)?;
         let result = act(held);
-        if held.is_empty() {
+        if held.is_new() {
             self.complaints.remove(&phone);
         }
         Some(result)

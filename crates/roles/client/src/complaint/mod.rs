@@ -27,6 +27,11 @@ use crate::mail::Context;
 /// The complaints that one phone holds. Past this, newer damage goes unreported.
 const MAX_HELD: usize = 4;
 
+/// The mail's slots that complaints may borrow, so that a lone one goes at full speed. They are paid
+/// back at this rate in slots without a complaint, which leaves the mail a third of all at worst.
+const CREDIT: u8 = 12;
+const REPAID: f64 = 0.25;
+
 /// Slots spent on one witness in which no packet reaches it.
 const IDLE_SLOTS: u8 = 24;
 
@@ -45,6 +50,7 @@ pub struct Complaints {
     resting: Vec<(Round, Case)>,
     /// The witnesses that have said yes to the question in hand.
     assents: usize,
+    borrowed: u8,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -88,6 +94,11 @@ impl Complaints {
         self.queue.is_empty() && self.resting.is_empty()
     }
 
+    /// Whether it is as if there had never been a complaint.
+    pub fn is_new(&self) -> bool {
+        self.is_empty() && self.borrowed == 0
+    }
+
     /// `answer` is as it reached the phone, or empty.
     pub fn file(&mut self, sent: &Sent, answer: &[u8], hop: Hop, roster: Roster, rng: &mut Rng) {
         if self.queue.len() + self.resting.len() < MAX_HELD
@@ -114,9 +125,12 @@ impl Complaints {
         self.queue.extend(due.map(|(_, case)| case).filter(|case| case.both_still_serve(newest)));
     }
 
-    /// Notes a slot, and fills it only if complaints have `won` it.
+    /// Notes a slot, and fills it if complaints have `won` it or may borrow it.
     pub fn load(&mut self, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.review(cx.view.newest(), &cx.view.network.params);
+        if self.queue.is_empty() && cx.rng.random_bool(REPAID) {
+            self.borrowed = self.borrowed.saturating_sub(1);
+        }
         while !self.out {
             let case = self.queue.front_mut()?;
             let forgotten =
@@ -126,9 +140,9 @@ impl Complaints {
                     case.patience.pause -= 1;
                     return None;
                 }
-                Some(_) if !won => return None,
+                Some(_) if !won && (self.borrowed >= CREDIT || case.is_cheap()) => return None,
                 Some(witness) if cx.reaches(*witness) => {
-                    self.out = true;
+                    (self.out, self.borrowed) = (true, self.borrowed + u8::from(!won));
                     let payload = case.filing.payload(cx.view.params());
                     return Some(Cargo::new(*witness, Purpose::Complaint, &payload));
                 }
@@ -225,6 +239,11 @@ impl Case {
         let filing = Filing::new(&complaint);
         let patience = Patience::default();
         Self { setting, complaint, earlier, filing, witnesses, patience, closings: 0 }
+    }
+
+    /// Whether an entry can bring it about at no risk, by keeping an answer.
+    fn is_cheap(&self) -> bool {
+        self.complaint.hop == Hop::ENTRY && self.complaint.answer.is_empty()
     }
 
     fn next_witness(&mut self) {

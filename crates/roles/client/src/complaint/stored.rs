@@ -23,6 +23,7 @@ struct Stored {
     queue: VecDeque<Case>,
     out: bool,
     resting: Vec<(Round, Case)>,
+    /// The slots borrowed, and then zeros.
     padding: Vec<u8>,
 }
 
@@ -37,18 +38,25 @@ impl Complaints {
     pub fn save(&self, params: &Params, disk: &mut dyn Disk) -> Result<(), Error> {
         let (queue, resting) = (self.queue.clone(), self.resting.clone());
         let mut stored = Stored { queue, out: self.out, resting, padding: Vec::new() };
-        stored.padding = vec![0; room(params).saturating_sub(codec::bare(&stored).len())];
+        stored.padding = vec![0; room(params).saturating_sub(codec::bare(&stored).len()).max(1)];
+        stored.padding[0] = self.borrowed;
         snapshot::save(disk, FILE, VERSION, &stored)
     }
 
     pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
-        let Stored { mut queue, out, resting, .. } =
+        let Stored { mut queue, out, resting, padding } =
             snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
         // A piece that was on its way may have arrived, and no witness gets one twice.
         let unsure = |case: &&mut Case| out && !case.filing.is_filed(&case.setting.params);
         if let Some(case) = queue.front_mut().filter(unsure) {
             case.next_witness();
         }
-        Ok(Self { queue, out: false, resting, assents: 0 })
+        Ok(Self {
+            queue,
+            out: false,
+            resting,
+            assents: 0,
+            borrowed: padding.first().copied().unwrap_or(0),
+        })
     }
 }

@@ -223,3 +223,11 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
     assert_eq!(phone.complaints.active(), MAX_HELD);
     assert!(lengths.iter().all(|len| *len == lengths[0] && *len < 100_000), "{lengths:?}");
 }
+
+#[test]
+fn a_restart_forgives_no_borrowed_slot() {
+    let mut phone = Harmed::new();
+    phone.complaints.borrowed = CREDIT;
+    phone.restart();
+    assert_eq!(phone.complaints.borrowed, CREDIT);
+}
