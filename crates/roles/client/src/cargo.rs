@@ -11,8 +11,8 @@ pub struct Cargo {
     pub mailbox: MailboxId,
     pub payload: Vec<u8>,
     pub purpose: Purpose,
-    /// Whether the payload has been put in a packet.
-    pub has_left: bool,
+    /// The try in whose packet the payload was put.
+    pub left_in: Option<u16>,
     /// The first try that carried cover in its place.
     dropped_at: u16,
 }
@@ -27,7 +27,7 @@ pub enum Purpose {
 
 impl Cargo {
     pub fn new(mailbox: MailboxId, purpose: Purpose, payload: &Payload) -> Self {
-        Self { mailbox, payload: payload.encode(), purpose, has_left: false, dropped_at: u16::MAX }
+        Self { mailbox, payload: payload.encode(), purpose, left_in: None, dropped_at: u16::MAX }
     }
 
     /// Has try `number` and every later one carry cover.
@@ -49,8 +49,13 @@ impl Cargo {
             self.payload = Payload::cover(rng).encode();
             self.leave_behind(number);
         }
-        self.has_left |= self.rode_try(number);
+        self.left_in = self.left_in.or(self.rode_try(number).then_some(number));
         Some(())
+    }
+
+    /// Whether no answer to the payload can come once try `number` is over.
+    pub fn ends_with(&self, number: u16) -> bool {
+        self.left_in.map_or(self.dropped_at != u16::MAX, |left_in| left_in == number)
     }
 
     pub fn rode_try(&self, number: u16) -> bool {

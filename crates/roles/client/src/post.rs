@@ -83,7 +83,7 @@ impl Post {
                 self.with_complaints(cx.phone, |held| held.settle(answer(), accepted, cx));
             }
             purpose => match self.mail.get_mut(&cx.phone) {
-                Some(mail) if flight.cargo.has_left => mail.settle(purpose, answer(), cx),
+                Some(mail) if flight.cargo.left_in.is_some() => mail.settle(purpose, answer(), cx),
                 Some(mail) => _ = mail.take_back(purpose, cx.round),
                 None => {}
             },

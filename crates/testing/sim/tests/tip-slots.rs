@@ -5,7 +5,13 @@ use lanternwire_sim::Simulation;
 /// A third of the relays are shared out among `behaviours`.
 fn check(behaviours: &[&str]) {
     let count = 5 / behaviours.len();
-    let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", count = {count} }}"#);
+    // Three entries are too few for a run's draws to make a third of them hostile, and each slot with
+    // such an entry is lost. So there every relay keeps the answers of a third of the batches.
+    let who = match behaviours {
+        ["keep_answers"] => "count = 15, share = 0.333".into(),
+        _ => format!("count = {count}"),
+    };
+    let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", {who} }}"#);
     let report = Simulation::of(&format!(
         r#"name = "tip-slots"
         seed = 12

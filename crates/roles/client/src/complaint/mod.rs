@@ -51,6 +51,8 @@ pub struct Complaints {
     /// The witnesses that have said yes to the question in hand.
     assents: usize,
     borrowed: u8,
+    /// The packet in flight has a borrowed slot, which counts only if an entry accepts it.
+    on_credit: bool,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -142,7 +144,8 @@ impl Complaints {
                 }
                 Some(_) if !won && (self.borrowed >= CREDIT || case.is_cheap()) => return None,
                 Some(witness) if cx.reaches(*witness) => {
-                    (self.out, self.borrowed) = (true, self.borrowed + u8::from(!won));
+                    (self.out, self.on_credit) = (true, !won);
+                    self.borrowed += u8::from(!won);
                     let payload = case.filing.payload(cx.view.params());
                     return Some(Cargo::new(*witness, Purpose::Complaint, &payload));
                 }
@@ -165,6 +168,7 @@ impl Complaints {
     /// Takes the answer to the packet in flight. `accepted` says whether an entry signed for it.
     pub fn settle(&mut self, answer: Option<Answer>, accepted: bool, cx: &mut Context) {
         self.out = false;
+        self.borrowed = self.borrowed.saturating_sub((self.on_credit && !accepted).into());
         let Some(case) = self.queue.front_mut() else { return };
         let params = cx.view.params();
         let patience = &mut case.patience;

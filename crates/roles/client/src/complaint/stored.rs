@@ -51,12 +51,7 @@ impl Complaints {
         if let Some(case) = queue.front_mut().filter(unsure) {
             case.next_witness();
         }
-        Ok(Self {
-            queue,
-            out: false,
-            resting,
-            assents: 0,
-            borrowed: padding.first().copied().unwrap_or(0),
-        })
+        let borrowed = padding.first().copied().unwrap_or(0);
+        Ok(Self { queue, out: false, resting, assents: 0, borrowed, on_credit: false })
     }
 }

@@ -75,6 +75,12 @@ impl Phones {
                         let ending = self.conclude(id, (sent.clone(), roster), outcome, io);
                         self.events.push(Event::Ended { id, sent, ending, at: self.round });
                     }
+                    // Retries that carry cover may go on past the next slot.
+                    if let Some(flight) =
+                        self.flights.get(id.slot).filter(|one| one.cargo.ends_with(id.number))
+                    {
+                        self.post.settle(flight, None, context!(self, id.slot.phone, io.rng));
+                    }
                     if let Some(flight) = self.flights.try_over(id.slot) {
                         self.close(id.slot, flight, io.rng);
                     }
