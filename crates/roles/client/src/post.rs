@@ -15,7 +15,7 @@ use crate::PhoneId;
 use crate::cargo::{Cargo, Purpose};
 use crate::complaint::Complaints;
 use crate::flight::Flight;
-use crate::mail::{Context, Mail};
+use crate::mail::{Context, Mail, PACE};
 
 /// Only phones that have written or been harmed have an entry.
 #[derive(Default)]
@@ -67,7 +67,7 @@ impl Post {
         let mut draws = std::iter::from_fn(|| keyed.choose(cx.rng).copied());
         let anywhere = draws.find(|mailbox| !cx.avoided.contains(mailbox))?;
         let lot: f64 = cx.rng.random();
-        let complaint = self.with_complaints(cx.phone, |held| held.load(lot >= 1.0 - cx.pace, cx));
+        let complaint = self.with_complaints(cx.phone, |held| held.load(lot >= PACE, cx));
         let cargo =
             complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(lot < cx.pace, cx));
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
