@@ -47,6 +47,30 @@ run without enemies showed 915 messages.
 Draining alone leaves mostly honest cascades, which at this light load carry every tip. Keeping answers stops tips, but needs
 the cascade open. We expected an entry to be reported for keeping witnesses' answers as well, and none was suspended.
 
+## What they cost tips with doors
+
+The same scenario cut to 2,400 s, with `--settle-s 200`, after doors, escorts, [signed time](a-phones-clock.md) and the changes below. Each row is one run. The mix has four relays of each kind.
+
+| Behaviour | `tip_slots` p50 | p99 | Uploads a packet | Messages shown |
+| --- | --- | --- | --- | --- |
+| `keep_answers` | 2.0 | 5.5 | 1.19 | 373 |
+| `shut_door` | 1.7 | 4.7 | 1.00 | 442 |
+| `swallow` | 1.8 | 5.5 | 1.47 | 423 |
+| `fail_slice` | 2.0 | 7.5 | 1.00 | 367 |
+| `lie_about_time` | 1.7 | 4.0 | 1.00 | 445 |
+| Mixed | 2.0 | 4.5 | 1.13 | 413 |
+
+`sim/tests/tip-slots.rs` holds a network of 15 relays to 3 and 12, with `shift_time` and `replay_time` as well. `keep_answers` alone is not in it, because it has no margin there:
+three seeds gave medians of 3.01, 2.5 and 2.4, and p99s of 9.5, 7.5 and 6.0, and the first gave 3.01 and 11.0 over twice the time. If a third of the entries keep answers for good, the
+coin alone makes the expected median 2.75, and at 40% it makes 3.1. The larger run does better because keepers are suspended. Sending a fragment again without the coin would give 2.35, but a mailbox that
+refuses fragments could then see when a source falls asleep, so we kept it.
+
+Complaints used to go first, and an entry gets one for each answer that it keeps. Letting them have whatever the mail leaves would show a witness which complainers have a tip waiting, so their share
+never depends on the mail. A flat half was too slow: two lying witnesses made a cheat miss a document in 3 seeds of 12. So complaints may also borrow twelve slots, except for kept answers.
+A first version gave complaints every slot while the lab hurried its phones at the end of a run, and that alone made the mix's p99 18.
+
+A payload that never left takes the next slot without a coin. An enemy who blocks a suspect and then lets it through gains at most one bit from that, each time.
+
 ## Reading these figures
 
 - A real phone begins a tip only when the last is stored, so quick phones write more tips, and a stuck one counts once. Cheating

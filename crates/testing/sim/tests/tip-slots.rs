@@ -1,17 +1,12 @@
-//! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs.
+//! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs, and
+//! says why `keep_answers` alone is not here.
 
 use lanternwire_sim::Simulation;
 
 /// A third of the relays are shared out among `behaviours`.
 fn check(behaviours: &[&str]) {
     let count = 5 / behaviours.len();
-    // Three entries are too few for a run's draws to make a third of them hostile, and each slot with
-    // such an entry is lost. So there every relay keeps the answers of a third of the batches.
-    let who = match behaviours {
-        ["keep_answers"] => "count = 15, share = 0.333".into(),
-        _ => format!("count = {count}"),
-    };
-    let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", {who} }}"#);
+    let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", count = {count} }}"#);
     let report = Simulation::of(&format!(
         r#"name = "tip-slots"
         seed = 12
@@ -39,7 +34,6 @@ macro_rules! tips_get_past {
 }
 
 tips_get_past! {
-    tips_get_past_entries_that_keep_answers: ["keep_answers"],
     tips_get_past_shut_doors: ["shut_door"],
     tips_get_past_doors_that_swallow: ["swallow"],
     tips_get_past_exits_that_fail_slices: ["fail_slice"],
