@@ -75,10 +75,13 @@ fn a_third_of_the_relays_never_give_a_waking_phone_a_false_time() {
     let (mut rig, phone, seen) = started(15);
     let (liars, round) = (rig.relays[..5].to_vec(), rig.params.round_ms as i64);
     for ms in [TEN_DAYS_MS, round, -round, -4 * round] {
-        for _ in 0..15 {
+        for _ in 0..40 {
             lie(&mut rig, &seen, liars.clone(), ms);
             restart(&mut rig, phone);
-            rig.run(4);
+            rig.run(1);
+            let has_clock = rig.phone(phone).phones.round(Default::default()).is_some();
+            assert!(!has_clock || has_the_round(&rig, phone), "a lie of {ms} ms was believed");
+            rig.run(3);
             assert!(has_the_round(&rig, phone), "a lie of {ms} ms");
             assert!(!rig.phone(phone).waits().is_empty(), "a lie of {ms} ms");
         }
