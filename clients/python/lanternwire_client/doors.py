@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from enum import Enum, auto
+from math import ceil
 
 from . import wire
 from .codec import Invalid, require
@@ -19,7 +20,7 @@ from .signed import Signed
 from .statements import Acceptance, belonging, check_return
 from .verdicts import ReceiptExhibit
 
-UPLOADS, AT_ONCE, FULL_DOORS, CLOSED_DOORS, EARLY_VISITS, VISITS = 3, 2, 2, 3, 2, 8
+UPLOADS, CLOSED_DOORS, EARLY_VISITS, VISITS = 3, 3, 2, 8
 # In rounds.
 GREETING, TAKING, ASK_AGAIN, ACCEPTED_BY, ANSWERED_BY = 1 / 8, 3 / 16, 1.3, 1.7, 2.7
 
@@ -30,7 +31,20 @@ class Setback(Enum):
     BUSY = auto()
     CROWDED = auto()
     MISSED = auto()
+    SILENT = auto()
     NEW_EPOCH = auto()
+
+
+@dataclass(frozen=True)
+class Effort:
+    """The doors that a try may ask, may ask while another is silent, and may find full."""
+
+    doors: int
+    hedges: int
+    full: int
+
+
+FIRST, NEXT, LATE = Effort(HOPS, 2, 2), Effort(3, 1, 1), Effort(2, 0, 1)
 
 
 @dataclass(frozen=True)
@@ -56,6 +70,7 @@ class Try:
         network: Network,
         certified: Certified,
         place: tuple[int, int, int],
+        effort: Effort,
         cargo: Cargo,
         changed: asyncio.Condition,
     ) -> None:
@@ -69,13 +84,14 @@ class Try:
         self.sent: Sent | None = None
         self.patient_until = round + ACCEPTED_BY
         self._fresh = random.sample(self.directory.cascades[cascade], HOPS)
+        self._effort, self._wanted = effort, self._fresh[: effort.doors]
+        self._offer: Offer | None = None
         self._spent: list[Relay] = []
         self._lines: dict[Relay, asyncio.Task[None]] = {}
-        # The doors that have yet to welcome it, and those whose word it waits for until `_due`.
+        # The doors that have yet to welcome it.
         self._greeted: set[Relay] = set()
-        self._awaited: set[Relay] = set()
         self._due = self._expected = 0.0
-        self._uploads = self._full = self._late = 0
+        self._uploads = self._full = self._late = self._hedges = 0
         self._taken = self._stalling = self._over = False
         self._acceptance: Acceptance | None = None
 
@@ -98,29 +114,35 @@ class Try:
         return bool(self.bulletins and self.bulletins.lists(self.batch.epoch, self.batch.cascade))
 
     async def _knock(self) -> None:
-        closes, count = self.batch.round + 1, 1
+        closes, failed = self.batch.round + 1, -1
         while not (self._taken or self.setback):
-            now, is_awaiting = self.network.now(), bool(self._awaited & self._lines.keys())
+            now, effort = self.network.now(), self._effort
+            wanted = [door for door in self._wanted if door in self._fresh]
+            may_ask = wanted and self._uploads < UPLOADS
+            has_failed, failed = len(self._spent) > failed, len(self._spent)
+            may_hedge = may_ask and self._hedges < effort.hedges
             if now >= closes:
                 # A packet that left in time may be accepted all the same.
                 self._taken = bool(self._lines.keys() - self._greeted)
-                self.setback = None if self._taken else Setback.MISSED
-            elif self._is_listed() and len(self._spent) >= CLOSED_DOORS:
+                is_silent = self._greeted and self._hedges == effort.hedges
+                if not self._taken:
+                    self.setback = Setback.SILENT if is_silent else Setback.MISSED
+            elif self._is_listed() and failed >= CLOSED_DOORS:
                 self.setback = Setback.PUBLIC
-            elif is_awaiting and now < self._due:
-                await self._wait_for_news(min(self._due, closes))
-            elif self._fresh and self._uploads < UPLOADS:
-                count = 1 if self._uploads or self._full else count
-                self._awaited, self._fresh = set(self._fresh[:count]), self._fresh[count:]
-                for door in self._awaited:
-                    self._greeted.add(door)
-                    self._call(door, wire.hello_request(self.batch))
-                self._due, count = now + GREETING, AT_ONCE
-            elif self._greeted and len(self._spent) + self._uploads < AT_ONCE:
-                # If every door is slow, the phone's own link may be.
-                await self._wait_for_news(closes)
-            else:
+            elif has_failed and may_ask or now >= self._due and may_hedge:
+                self._hedges += not has_failed
+                self._fresh.remove(wanted[0])
+                self._greeted.add(wanted[0])
+                self._call(wanted[0], wire.hello_request(self.batch))
+                self._due = now + GREETING * self._slowness()
+            elif has_failed and not self._greeted:
                 self.setback = Setback.MISSED if self._late >= CLOSED_DOORS else Setback.PRIVATE
+            else:
+                await self._wait_for_news(min(self._due, closes) if may_hedge else closes)
+
+    def _slowness(self) -> int:
+        """What its patience is multiplied by, for silent doors and a slow cascade."""
+        return max(ceil(self._offer.allowed / 100) if self._offer else 1, 1) << self._hedges
 
     async def _wait_for_news(self, until: float) -> None:
         def state() -> object:
@@ -131,9 +153,12 @@ class Try:
 
     async def _collect(self) -> None:
         """Visits other doors while those that it is connected to bring nothing."""
-        assert self.sent
+        assert self.sent and self._offer
+        lag = self._offer.lag
+        if self._taken:
+            self.patient_until = max(self.patient_until, self.batch.round + ACCEPTED_BY + 2 * lag)
         request = wire.collect_request(self.batch, packet_digest(0, self.sent.packet))
-        visits, earliest = 0 if self._taken else EARLY_VISITS, self.batch.round + ASK_AGAIN
+        visits, earliest = 0 if self._taken else EARLY_VISITS, self.batch.round + ASK_AGAIN + lag
         while visits < VISITS and not (self._over or self._stalling):
             due = max(earliest, self._expected) if self._acceptance else earliest
             if not self._acceptance and visits >= EARLY_VISITS:
@@ -146,7 +171,7 @@ class Try:
                 if not doors or self._over:
                     return
                 self._call(doors.pop(0), request)
-                pause = 1 if self._acceptance else 0.2
+                pause = (0.5 if visits else 1) if self._acceptance else 0.2 + lag
                 visits, earliest = visits + 1, max(earliest, self.network.now() + pause)
 
     def _call(self, door: Relay, request: bytes) -> None:
@@ -179,11 +204,11 @@ class Try:
         if not self.sent:
             self.network.greetings = [*self.network.greetings[-3:], took]
             self.batch = replace(self.batch, part=offer.part(self.group))
-            self._expected = self.batch.round + offer.answered_by
+            self._offer, self._expected = offer, self.batch.round + offer.answered_by
             layers, cargo = self.directory.layers(self.batch), self.cargo
             self.sent = build(layers, cargo.mailbox, cargo.key, cargo.payload)
-        self._uploads, self._awaited = self._uploads + 1, {door}
-        self._due = self.network.now() + max(TAKING, 3 * took)
+        self._uploads += 1
+        self._due = self.network.now() + max(TAKING * self._slowness(), 3 * took)
         return wire.submit_request(self.batch, self.sent.packet)
 
     def _take(self, response: object, is_greeting: bool) -> Offer | None:
@@ -220,9 +245,13 @@ class Try:
         placard, batch = signed.body, self.batch
         belonging(signed, self.directory, replace(batch, part=placard.batch.part))
         if isinstance(placard.says, Offer):
-            require(is_greeting, "the door has already welcomed it")
-            return placard.says
-        if isinstance(placard.says, Closed):
+            if is_greeting:
+                return placard.says
+            require(placard.batch == batch, "another batch is slow")
+            if self._acceptance:
+                self._expected = max(self._expected, batch.round + placard.says.answered_by)
+                self.patient_until = max(self.patient_until, self._expected + 1)
+        elif isinstance(placard.says, Closed):
             require(placard.batch.part <= batch.part and not self._acceptance, "it was sent")
             self._end(Setback.PUBLIC if self._is_listed() else Setback.PRIVATE)
         else:
@@ -238,7 +267,7 @@ class Try:
             self._late += why == wire.Why.WRONG_ROUND and is_past
             if why == wire.Why.BUSY and self.bulletins and self.bulletins.crowded:
                 self.setback = Setback.CROWDED
-            elif self._full >= FULL_DOORS:
+            elif self._full >= self._effort.full:
                 self.setback = Setback.BUSY
             elif why == wire.Why.WRONG_EPOCH and running.directory.epoch > self.batch.epoch:
                 self.setback = Setback.NEW_EPOCH

@@ -18,9 +18,19 @@ class Offer:
         return group * min(max(self.parts, 1), GROUPS) // GROUPS
 
     @property
+    def allowed(self) -> int:
+        """The journey that a phone allows for, whatever the entry says."""
+        return min(self.journey, 100 * JOURNEY_ROUNDS)
+
+    @property
+    def lag(self) -> float:
+        """What a slow cascade adds to the wait for its acceptance, in rounds."""
+        return max(self.allowed - 100, 0) // 2 / 100
+
+    @property
     def answered_by(self) -> float:
         """When the answer should have come, in rounds from the start of the packet's own."""
-        return (125 + min(self.journey, 100 * JOURNEY_ROUNDS) * 3 // 2) / 100
+        return (125 + self.allowed * 3 // 2) / 100
 
 
 @dataclass(frozen=True)

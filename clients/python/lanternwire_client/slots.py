@@ -9,14 +9,14 @@ from collections.abc import Callable
 
 from .codec import U16, U64, digest, encode, require
 from .documents import Directory
-from .doors import Cargo, Carried, Setback, Try, wait
+from .doors import FIRST, LATE, NEXT, Cargo, Carried, Setback, Try, wait
 from .messages import Payload, cover
 from .network import Network, random
 from .packet import GROUPS
 from .placards import Bulletins
 
 PATIENCE_ROUNDS, RESTARTS = 10, 2
-FIRST_REFUSALS, LATER_REFUSALS, LONGEST_REST = 8, 2, 4
+FIRST_REFUSALS, LATER_REFUSALS, LONGEST_REST = 6, 2, 4
 
 
 def cascade_order(directory: Directory, lane: int, group: int, round: int) -> list[int]:
@@ -120,7 +120,8 @@ class Flight:
             if step and news and round <= news.last_round and news.lists(directory.epoch, cascade):
                 continue
             place = cascade, round, group_of(self.lane, directory.params.lanes)
-            self.step, one = step, Try(self.network, certified, place, cargo, self.changed)
+            effort = LATE if self.rests else NEXT if step else FIRST
+            self.step, one = step, Try(self.network, certified, place, effort, cargo, self.changed)
             self.tries[one] = asyncio.create_task(one.run())
             return one
         return None
@@ -145,15 +146,22 @@ class Flight:
         if self._carried():
             return None
         why, self.bulletins = one.setback or Setback.PRIVATE, one.bulletins or self.bulletins
-        if why == Setback.MISSED:
+        if why in (Setback.MISSED, Setback.SILENT):
             await self._wait(one.batch.round + 1 + random.uniform(0, 0.5))
         if why in (Setback.MISSED, Setback.NEW_EPOCH) and self.restarts < RESTARTS:
             self.restarts += 1
-        elif why != Setback.CROWDED:
-            await self._move_on(one, why)
+            self.refusals += FIRST_REFUSALS // 2 * (why == Setback.MISSED)
+        elif why == Setback.CROWDED:
+            return why
+        else:
+            self._move_on(one, why)
+        most = LATER_REFUSALS if self.rests else FIRST_REFUSALS
+        has_tried_all = len(one.directory.cascades) == 1 and why != Setback.SILENT
+        if self.refusals >= (1 if has_tried_all else most):
+            await self._rest(int(self.network.now() + 1 / 8))
         return why
 
-    async def _move_on(self, one: Try, why: Setback) -> None:
+    def _move_on(self, one: Try, why: Setback) -> None:
         parts = self.bulletins.parts if self.bulletins and why != Setback.BUSY else None
         if why != Setback.PUBLIC or not parts:
             self.payload = None
@@ -161,8 +169,6 @@ class Flight:
             # The groups that would have shared a batch stay together.
             groups = GROUPS // (parts or GROUPS)
             self.spread = one.group // groups * groups
-        weight = 2 if why == Setback.BUSY and not self.rests else 1
-        self.step, self.refusals = self.step + 1, self.refusals + weight
-        most = LATER_REFUSALS if self.rests else FIRST_REFUSALS
-        if self.refusals >= min(most, weight * len(one.directory.cascades)):
-            await self._rest(int(self.network.now() + 1 / 8))
+        is_loaded = why in (Setback.BUSY, Setback.SILENT, Setback.MISSED)
+        self.step += 1
+        self.refusals += FIRST_REFUSALS // 2 if is_loaded else 1
