@@ -61,6 +61,17 @@ The same network. `evade` fails under three honest seats, chosen to differ betwe
 | `obstruct` | 12 | 16 | 7.4 | 7.2 | 2.7 | 14.1 | 47 |
 | The same, once suspects were escorted from their first round | 12 | 16 | 7.6 | 7.4 | 2.4 | 9.2 | 47 |
 
+Three more runs had other sizes, with a packet a second for each cascade. The targets were 44 and 36 of 60 cascades, a p99 wait of 5 rounds under `dawdle`,
+and 12 slots for a tip. With a third hostile we miss the second and the last.
+
+| Behaviour | Hostile | Draws | Carrying | As a share of 60 | With phones' packets | p99 wait, rounds | A tip's p99, slots | Suspensions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `obstruct` | 10 of 50 | 72 | 7.41 of 10 | 44.5 | 7.24 | 0.9 | 6.7 | 70 |
+| `obstruct` | 15 of 45 | 72 | 5.19 of 9 | 34.6 | 5.03 | 2.9 | 18.3 | 105 |
+| `dawdle` | 60 of 300 | 1 | 59.3 of 60 | | 59.3 | 4.4 | 5.5 | 0 |
+
+The run with 45 relays also failed the checker, with one verdict dated ten days late. That is the size of `obstruct`'s lie about the time, and we haven't traced it.
+
 No honest relay was suspended in any run. Evading costs the network less than being away would, so the worst attack is to be suspended as
 dearly as possible: `obstruct` spends its three drains, and then fails every seat.
 

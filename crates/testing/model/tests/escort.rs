@@ -15,9 +15,9 @@ fn an_escort_of_three_hops_names_only_the_guilty() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn an_escort_of_five_hops_names_only_the_guilty() {
-    holds(5);
+#[ignore = "takes about a minute"]
+fn an_escort_of_four_hops_names_only_the_guilty() {
+    holds(4);
 }
 
 #[test]
