@@ -115,6 +115,10 @@ impl Run<'_> {
     fn proof_due(&self, node: Node, cheat: &Cheat) -> Option<Round> {
         let (plan, network) = (&self.cast.plan, self.cast.network());
         let ((batch, _), orders) = (self.place(node, cheat)?, plan.hostile.get(&node)?);
+        // A feigned restart need leave no proof. One that does is timed from when it is held.
+        if orders.behaviour == Behaviour::FeignRestart {
+            return None;
+        }
         let traced = batch.round..batch.round + LOOP_ROUNDS;
         let harms_loops = orders.share >= 1.0
             && !orders.once
