@@ -66,7 +66,7 @@ coin alone makes the expected median 2.75, and at 40% it makes 3.1. The larger r
 refuses fragments could then see when a source falls asleep, so we kept it.
 
 Complaints used to go first, and an entry gets one for each answer that it keeps. Letting them have whatever the mail leaves would show a witness which complainers have a tip waiting, so their share
-never depends on the mail. A flat half was too slow: two lying witnesses made a cheat miss a document in 3 seeds of 12. So complaints may also borrow twelve slots, except for kept answers.
+never depends on the mail. A flat half was too slow: two lying witnesses made a cheat miss a document in 3 seeds of 12. So complaints may also borrow twelve slots. For kept answers they may borrow three: with none, a dropped packet behind a private notice took 25 rounds to prove, where its test allows 20.
 A first version gave complaints every slot while the lab hurried its phones at the end of a run, and that alone made the mix's p99 18.
 
 A payload that never left takes the next slot without a coin. An enemy who blocks a suspect and then lets it through gains at most one bit from that, each time.

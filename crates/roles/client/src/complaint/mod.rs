@@ -30,6 +30,8 @@ const MAX_HELD: usize = 4;
 /// The mail's slots that complaints may borrow, so that a lone one goes at full speed. They are paid
 /// back at this rate in slots without a complaint, which leaves the mail a third of all at worst.
 const CREDIT: u8 = 12;
+/// What may be borrowed for a complaint that a relay can provoke without risk.
+const CHEAP_CREDIT: u8 = 3;
 const REPAID: f64 = 0.25;
 
 /// Slots spent on one witness in which no packet reaches it.
@@ -137,12 +139,13 @@ impl Complaints {
             let case = self.queue.front_mut()?;
             let forgotten =
                 cx.view.confirmed.ago(case.setting.params.list_rounds) > case.complaint.batch.round;
+            let credit = if case.is_cheap() { CHEAP_CREDIT } else { CREDIT };
             match case.witnesses.last().filter(|_| !forgotten) {
                 Some(_) if case.patience.pause > 0 => {
                     case.patience.pause -= 1;
                     return None;
                 }
-                Some(_) if !won && (self.borrowed >= CREDIT || case.is_cheap()) => return None,
+                Some(_) if !won && self.borrowed >= credit => return None,
                 Some(witness) if cx.reaches(*witness) => {
                     (self.out, self.on_credit) = (true, !won);
                     self.borrowed += u8::from(!won);
