@@ -207,6 +207,7 @@ mod tests {
     fn the_slowest_link_sets_the_room_between_the_floor_and_the_largest_batch() {
         assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 5000);
         assert_eq!(room_after(2500, &[[200, 200, 200, 200]; 2]), 25_000);
+        assert_eq!(room_after(2500, &[[100; 4]; 2]), 32_000);
         assert_eq!(room_after(100, &[[200, 3900, 200, 200]; 2]), 500);
     }
 

@@ -191,16 +191,19 @@ impl Stage {
     }
 
     fn honest_witness(&self, node: Node, witness: Witness) -> Opened {
-        let mut told = BTreeSet::new();
+        let (mut seen, mut undated) = (BTreeSet::new(), Vec::new());
         self.tend(
             Returns(witness, self.recorder.clone()),
             move |Returns(witness, _), stage, now, _| {
-                // Its wall clock may be one of the run's faults.
-                let Some(time) = witness.follower().clock().agreed(now) else { return };
-                let at_ms = stage.cast.network().start_ms + time.as_millis() as u64;
                 let convicted =
                     witness.convictions().filter_map(|one| stage.cast.node(one.relay()));
-                for relay in convicted.filter(|relay| told.insert(*relay)) {
+                undated
+                    .extend(convicted.filter(|one| seen.insert(*one)).map(|one| (one, now.steady)));
+                // Its wall clock may be one of the run's faults.
+                let Some(time) = witness.follower().clock().agreed(now) else { return };
+                for (relay, since) in undated.drain(..) {
+                    let time = time.saturating_sub(now.steady - since);
+                    let at_ms = stage.cast.network().start_ms + time.as_millis() as u64;
                     stage
                         .recorder
                         .with(|record| *record.proofs.entry((relay, node)).or_insert(at_ms));

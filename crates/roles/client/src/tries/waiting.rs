@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_protocol::wire::Request;
-use lanternwire_protocol::{BatchId, HOPS, Schedule, Verdict};
+use lanternwire_protocol::{BatchId, HOPS, Offer, Schedule, Verdict};
 use rand::Rng as _;
 
 use super::{Key, Line, Outcome, Report, Setback, Stage, Timer, Tries, Try};
@@ -78,7 +78,7 @@ impl Tries {
     /// The entry has said that the batch is moving, but more slowly than it had offered.
     pub(super) fn delayed(&mut self, key: Key, journey: u16, clock: &Clock, io: &mut Io) {
         if let Some(Try { offer: Some(offer), accepted: Some(_), .. }) = self.open.get_mut(&key)
-            && journey > offer.journey
+            && (Offer { journey, ..*offer }).journey() > offer.journey()
         {
             offer.journey = journey;
             self.expect_answer(key, clock, io);

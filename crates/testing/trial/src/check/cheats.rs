@@ -60,7 +60,7 @@ impl Run<'_> {
             Equivocate => (cheat.offences > 0).then_some("was not expelled"),
             DropNoAck if is_entry => None,
             Withhold | DropNoAck | FalseNotice if alone && !cut => Some("lost no link"),
-            Withhold if alone && !suspended && self.could_suspend(cheat.first?) => {
+            Withhold | FeignRestart if alone && !suspended && self.could_suspend(cheat.first?) => {
                 Some("was not suspended")
             }
             _ => None,
