@@ -28,6 +28,11 @@ impl Gate {
         self.returned.is_some()
     }
 
+    pub fn has_failed_since(&self, round: Round) -> bool {
+        self.ground().is_some()
+            || self.failed.as_ref().is_some_and(|(batch, _)| batch.round >= round)
+    }
+
     /// The cheap check: whether a failure of this batch would be news.
     pub fn would_fail(&self, batch: &BatchId) -> bool {
         let newest = self.failed.as_ref().map(|(batch, _)| batch.round);

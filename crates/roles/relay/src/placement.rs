@@ -245,8 +245,9 @@ impl Placement {
         let has_passed = self.door.parts(last).is_some_and(|parts| {
             (0..parts).all(|part| self.batches.contains_key(&self.place.part(last, part)))
         });
-        // In a cascade that has failed, an older batch or a probe may still be on its way.
-        let has_passed = has_passed && self.gate.ground().is_none();
+        // In a cascade that has lately failed, an older batch or a probe may still be on its way.
+        let has_passed =
+            has_passed && !self.gate.has_failed_since(last - Schedule::DELIVERY_ROUNDS);
         let quiet = round > stops && (has_passed || self.place.hop == Hop::ENTRY)
             || round > Schedule::last_round(last, self.place.hop.index())
             || round < last && stops == roster.starts;

@@ -15,9 +15,11 @@ impl Placement {
     pub(super) fn mind_delay(&mut self, cx: &mut Cx) -> Duration {
         let (params, mut wait) = (self.place.roster.params, Duration::MAX);
         let time = cx.node.follower.clock().time(cx.io.now);
-        // A small batch crosses any link quickly, so one that is late has stopped.
+        // A late batch has stopped if it is small, or if no later hop has signed for it.
         let is_large = |held: &HeldBatch| matches!(&held.state, BatchState::Forwarded(one) if !one.transit.is_zero());
-        let waiting = self.batches.iter().filter(|(_, one)| is_large(one) && !one.is_doubted());
+        let waiting = self.batches.iter().filter(|(_, one)| {
+            is_large(one) && one.chain.receipts().len() > 1 && !one.is_doubted()
+        });
         let offers = waiting.filter_map(|(batch, held)| {
             Some((*batch, held.audience.as_ref()?.offer.or(self.door.terms(batch.round))?))
         });
