@@ -216,7 +216,9 @@ impl Escorts {
             return;
         }
         let is_repair = document.record.term.is_repair(roster.epoch);
-        let old = station.follower.roster(roster.epoch - 1).filter(|_| is_repair);
+        // When lines are full, an escort that outlived a repair would only fill them more.
+        let keeps_levels = is_repair && self.lagged < station.round;
+        let old = station.follower.roster(roster.epoch - 1).filter(|_| keeps_levels);
         let seats = roster.seats.len() as u16;
         for (cascade, relays) in (0..).zip(&roster.cascades) {
             // Two seats alone can't make a relay a suspect.
