@@ -43,7 +43,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
             run(effort.seed, EPOCHS, true, true),
             "wholly hostile, if they cut repairs' links too",
         );
-        together(&cascades, &[0, 1, 2, 3, 4], Kind::Limit, Bound::AtMost(2.2), case)
+        together(&cascades, &[0, 1, 2, 3, 4], Kind::Limit, Bound::AtMost(2.0), case)
     };
     vec![job(steer), job(repaired), job(control)]
 }

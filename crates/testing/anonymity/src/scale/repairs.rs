@@ -45,10 +45,10 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     use Design::{Redrawn, Refilled, Shipped};
     use Enemy::{Floods, Spends, Stops, Waits};
     let cases = [
-        (Spends, Shipped, Kind::Limit, AtMost(2.0), "if they spend relays on repairs"),
-        (Waits, Shipped, Kind::Limit, AtMost(3.0), "if a tenth of the honest fail as well"),
+        (Spends, Shipped, Kind::Limit, AtMost(1.7), "if they spend relays on repairs"),
+        (Waits, Shipped, Kind::Limit, AtMost(2.0), "if a tenth of the honest fail as well"),
         (Stops, Shipped, Kind::Limit, AtMost(2.0), "if they can stop chosen relays too"),
-        (Floods, Shipped, Kind::Limit, AtMost(3.0), "if they stop a dozen for every repair"),
+        (Floods, Shipped, Kind::Limit, AtMost(2.1), "if they stop a dozen for every repair"),
         (Stops, Refilled, Kind::Control, AtLeast(4.0), "if stopped relays' gaps were filled"),
         (Spends, Redrawn, Kind::Control, AtLeast(1.5), "if early epochs were new draws"),
     ];
