@@ -108,7 +108,9 @@ fn a_long_message_comes_in_pieces_at_the_lines_rate_and_a_short_one_overtakes_it
     let whole = net.times(net.relay, is_batch)[0];
     assert!((4000..7000).contains(&whole), "{whole}");
     let pieces = net.times(net.relay, |one| matches!(one, Input::Piece { .. }));
-    assert!(pieces.len() >= 20_000_000 / bulk::PIECE && pieces[0] < 500, "{pieces:?}");
+    assert!((475..=525).contains(&pieces.len()) && pieces[0] < 500, "{pieces:?}");
+    let gap = pieces.windows(2).map(|two| two[1] - two[0]).max().unwrap();
+    assert!(gap <= 150, "{gap}");
     assert!(net.times(net.relay, |one| matches!(one, Input::Peer { .. }))[0] < whole - 1000);
     let heard = net.times(net.sender, |one| matches!(one, Input::Underway { leaving: true, .. }));
     assert!(heard.len() > 4 && heard[heard.len() - 1] > whole, "{heard:?}");
