@@ -2,7 +2,9 @@
 
 use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
-use lanternwire_protocol::{HOPS, Params};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{HOPS, Params, Round};
+use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
 
@@ -133,6 +135,34 @@ fn a_relays_own_loop_convicts_with_no_witness_in_reach() {
     rig.corrupt_one(3, AckThenDrop);
     rig.run_until(3, |rig| rig.status(0)["cascades"][0]["state"] == "closed");
     assert!(rig.status(0)["cascades"][0]["why"].as_str().unwrap().contains("signed a lie"));
+}
+
+#[test]
+fn only_a_relays_own_loop_convicts_a_garbler_whose_batch_doesnt_return() {
+    at_each(2..HOPS, |hop| {
+        for relay_loops in [2, 0] {
+            let params = Params { relay_loops, witness_loops: 0, ..short_epochs() };
+            let mut rig = Rig::with(hop as u64, params, 10, 12);
+            rig.run_into_round(ROUND / 2);
+            // The garbler's neighbour gets the answers, and can't pass them on.
+            let (neighbour, first) = (rig.at(hop - 1).into(), rig.round());
+            rig.meddle(move |passing, message| match message {
+                Message::Answers(_) if passing.from == neighbour => Fate::Lose,
+                _ => Fate::Pass,
+            });
+            rig.corrupt_one(hop, GarbleAnswer);
+            let expelled: Vec<_> = rig.next_document().record.expelled().collect();
+            assert!(rig.score(hop).harmed > 0);
+            assert_eq!(expelled, Vec::from_iter((relay_loops > 0).then(|| rig.id(hop))));
+            let has_returned = |by, round| {
+                rig.tap().returns.contains_key(&(rig.id(by), rig.roster.batch(0, Round(round))))
+            };
+            assert!(has_returned(hop, first.0));
+            assert!(!(first.0..rig.round().0).any(|round| has_returned(hop - 2, round)));
+            assert_eq!(rig.tally.damaged, 0, "no phone saw a garbled answer");
+            rig.assert_promises();
+        }
+    });
 }
 
 #[test]
