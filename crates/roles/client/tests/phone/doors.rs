@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event, State};
-use lanternwire_machine::{Duration, NodeId};
+use lanternwire_machine::{Duration, Input, Machine, NodeId};
 use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{HOPS, Params, Round, Token, codec};
+use lanternwire_protocol::{
+    HOPS, Offer, Params, Placard, Round, Says, Schedule, Signed, Token, codec,
+};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
 use crate::rig::{ME, Phone, Rig, params};
@@ -199,6 +201,57 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint() {
     let (answered, calls) =
         run(Fate::Delay(verdict_at.unwrap() - answer_at.unwrap() + Duration::from_secs(4)));
     assert!(answered == 1 && calls.verdict_at.is_some());
+}
+
+/// How many rounds after its own a packet whose answer never comes is tried again, if the entry
+/// repeats its placard with this journey once it has signed for the packet.
+fn retried_after(journey: Option<u16>) -> u64 {
+    let (mut rig, doors) = cascade();
+    let phone = rig.add_phones(1);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
+    rig.connect(phone);
+    rig.run(10);
+    let (hellos, shown) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(None)));
+    let (greeted, seen) = (hellos.clone(), shown.clone());
+    rig.world.watch(move |passing| {
+        match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
+            (Via::Request(_), Ok(Request::Hello { round, .. }), _) => {
+                greeted.borrow_mut().push(round)
+            }
+            (Via::Response(_), _, Ok(Response::Placard(one))) => {
+                *seen.borrow_mut() = Some(one.body)
+            }
+            (Via::Response(_), _, Ok(Response::Answered(_))) => return Fate::Lose,
+            _ => {}
+        }
+        Fate::Pass
+    });
+    rig.world.with(phone, |one, io| {
+        let round = one.phones.round(io.now).unwrap() + 2;
+        one.phones.set_awake(move |slot, _| slot.round == round);
+    });
+    rig.until(5, "the entry signs", |rig| {
+        rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) > 0
+    });
+    let Some(Placard { batch, says: Says::Open(offer) }) = shown.take() else { panic!("no offer") };
+    if let Some(journey) = journey {
+        let entry = rig.coalition.relays.iter().find(|one| one.id() == doors[0]).unwrap();
+        let placard = Placard { batch, says: Says::Open(Offer { journey, ..offer }) };
+        let bytes = codec::encode(&Response::Placard(Box::new(Signed::new(placard, entry))));
+        rig.world.with(phone, |one, io| {
+            one.handle(Input::Reply { call: one.heard_on.unwrap(), bytes }, io)
+        });
+    }
+    let retry = || hellos.borrow().iter().copied().find(|round| *round > batch.round);
+    rig.until(20, "the phone tries again", |_| retry().is_some());
+    retry().unwrap().0 - batch.round.0
+}
+
+#[test]
+fn an_entry_puts_a_retry_off_by_offering_a_longer_journey_but_only_up_to_the_cap() {
+    let cap = 100 * Schedule::JOURNEY_ROUNDS as u16;
+    let journeys = [None, Some(200), Some(cap), Some(2 * cap), Some(u16::MAX)];
+    assert_eq!(journeys.map(retried_after), [3, 5, 6, 6, 6]);
 }
 
 #[test]

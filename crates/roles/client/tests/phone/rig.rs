@@ -8,7 +8,7 @@ use lanternwire_adversary::relay::{HostileRelay, Plan};
 use lanternwire_client::{Config, Event, MessageId, PhoneId, Phones, State};
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_machine::{CallId, Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{MailboxId, NodeId, Params, Roster};
@@ -40,6 +40,8 @@ pub struct Phone {
     pub events: Vec<Event>,
     /// Real time spent in the phone's code.
     pub busy: Duration,
+    /// The call on which it last had a response.
+    pub heard_on: Option<CallId>,
 }
 
 /// Short rounds, and no loops but the phones', so that any packet harmed is a phone's.
@@ -117,7 +119,12 @@ impl Rig {
         let config = Config { phones, backoff_slots: 2, ..usual };
         self.world.add(Place::default(), move |io| {
             let phones = Phones::open(config.clone(), io);
-            phones.map(|phones| Phone { phones, events: Vec::new(), busy: Duration::ZERO })
+            phones.map(|phones| Phone {
+                phones,
+                events: Vec::new(),
+                busy: Duration::ZERO,
+                heard_on: None,
+            })
         })
     }
 
@@ -205,6 +212,9 @@ impl Phone {
 
 impl Machine for Phone {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Input::Reply { call, .. } = input {
+            self.heard_on = Some(call);
+        }
         self.timed(|phones| phones.handle(input, io));
     }
 

@@ -1,14 +1,14 @@
 //! Batches of many megabytes, on links that need more than a round for one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::Behaviour::DropNoAck;
 use lanternwire_machine::{Bytes, Duration, Input, Machine};
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Hop, Owed, Params, Round};
-use lanternwire_world::Fate;
+use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_protocol::{Hop, Owed, Params, Round, codec};
+use lanternwire_world::{Fate, Via};
 
 use crate::rig::{ROUND, Rig, params};
 
@@ -17,30 +17,41 @@ fn heavy() -> Rig {
     Rig::with(1, Params { room_in: 4000, ..params() }, 5, 4000)
 }
 
-/// Makes each of the next `batches` take `time` from the second hop to the third, and tells the
-/// sender meanwhile, as a driver does. Returns the round of the first.
+/// Makes each of the next `batches` take `time` from the second hop to the third.
 fn crawl(rig: &mut Rig, batches: u64, time: Duration, rounds: u32) -> Round {
+    crawl_from(rig, &[1], batches, time, rounds)
+}
+
+/// Makes each of the next `batches` take `time` from each of `hops` to the next, and tells the
+/// sender meanwhile, as a driver does. Returns the round of the first.
+fn crawl_from(rig: &mut Rig, hops: &[usize], batches: u64, time: Duration, rounds: u32) -> Round {
     let moving = Rc::new(RefCell::new(BTreeMap::new()));
-    let (first, sender, receiver, seen) = (rig.round(), rig.at(1), rig.at(2), moving.clone());
-    rig.meddle(move |passing, message| match message {
-        Message::Batch(batch) if (passing.from, passing.to) == (sender.into(), receiver.into()) => {
-            let round = batch.receipts[0].body.batch.round;
-            if !(first..first + batches).contains(&round) {
-                return Fate::Pass;
-            }
-            let head = Bytes::copy_from_slice(&passing.bytes[..1024]);
-            let arrives = seen.borrow_mut().entry(round).or_insert((passing.at + time, head)).0;
-            Fate::Delay(arrives.saturating_sub(passing.at))
+    let (first, seen) = (rig.round(), moving.clone());
+    let link = |hop: &usize| (*hop, (rig.at(*hop).into(), rig.at(hop + 1).into()));
+    let links: Vec<_> = hops.iter().map(link).collect();
+    rig.meddle(move |passing, message| {
+        let link = links.iter().find(|(_, ends)| *ends == (passing.from, passing.to));
+        let (Message::Batch(batch), Some((hop, _))) = (message, link) else { return Fate::Pass };
+        let round = batch.receipts[0].body.batch.round;
+        if !(first..first + batches).contains(&round) {
+            return Fate::Pass;
         }
-        _ => Fate::Pass,
+        let head = Bytes::copy_from_slice(&passing.bytes[..1024]);
+        let arrives = seen.borrow_mut().entry((*hop, round)).or_insert((passing.at + time, head)).0;
+        Fate::Delay(arrives.saturating_sub(passing.at))
     });
     for _ in 0..8 * rounds {
         rig.run_for(ROUND / 8);
-        let (peer, now) = (rig.id(2), rig.world.elapsed());
-        let moving = moving.borrow().values().find(|(arrives, _)| *arrives >= now).cloned();
-        if let Some((_, head)) = moving {
-            let input = Input::Underway { peer, leaving: true, head };
-            rig.world.with(sender, |relay, io| relay.handle(input, io));
+        for hop in hops {
+            let (peer, now, moving) = (rig.id(hop + 1), rig.world.elapsed(), moving.borrow());
+            let found =
+                moving.iter().find(|((from, _), (arrives, _))| from == hop && *arrives >= now);
+            let head = found.map(|(_, (_, head))| head.clone());
+            drop(moving);
+            if let Some(head) = head {
+                let input = Input::Underway { peer, leaving: true, head };
+                rig.world.with(rig.at(*hop), |relay, io| relay.handle(input, io));
+            }
         }
     }
     first
@@ -57,6 +68,27 @@ fn a_batch_that_is_still_crossing_cuts_no_link() {
     let mut rig = heavy();
     let round = crawl(&mut rig, 1, ROUND * 5 / 4, 4);
     assert!(rig.tap().returns.contains_key(&(rig.id(1), rig.roster.batch(0, round))));
+    rig.assert_spotless();
+}
+
+#[test]
+fn nearly_all_phones_wait_at_their_doors_while_their_large_batch_is_slow_but_moving() {
+    let mut rig = heavy();
+    let (slow, visits) = (rig.round(), Rc::new(Cell::new(0)));
+    let counted = visits.clone();
+    rig.block(move |passing| {
+        if let Via::Request(_) = passing.via
+            && let Ok(Request::Collect { round, .. }) = codec::decode(passing.bytes)
+        {
+            counted.set(counted.get() + u32::from(round == slow));
+        }
+        false
+    });
+    crawl_from(&mut rig, &[1, 2], 1, ROUND * 5 / 4, 6);
+    let left = |hop| rig.tap().forwarded[&(rig.roster.batch(0, slow), hop)];
+    assert!(left(3) - left(0) >= ROUND * 5 / 2);
+    // The batch holds about 2,000 phones, and each that is not put off goes to another door.
+    assert!(visits.get() <= 40, "{}", visits.get());
     rig.assert_spotless();
 }
 
