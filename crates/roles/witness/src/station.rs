@@ -173,7 +173,7 @@ impl Station {
         self.pinged.insert(from, Round(sent.as_millis() as u64 / network.params.round_ms));
         let is_late = |share| read - sent > network.params.round() / share;
         self.late.extend(is_late(2).then_some(from));
-        self.slow.extend(is_late(8).then_some((from, self.round)));
+        self.slow.extend(is_late(16).then_some((from, self.round)));
     }
 
     pub fn note_answer(&mut self, relay: NodeId, trail: &Trail) {

@@ -259,9 +259,11 @@ impl Escorts {
             wait = wait.min(due);
             losses.extend(loss);
         }
-        for loss @ Loss { batch, .. } in losses {
+        for loss @ Loss { batch, may_be_slow, .. } in losses {
             self.findings.push((station.round, loss));
-            let level = self.ladders.get(&key(&batch)).map(Ladder::next_level);
+            // If the line may be at fault, the next seat waits for the cascade's record to stay poor.
+            let ladder = self.ladders.get(&key(&batch)).filter(|_| !may_be_slow);
+            let level = ladder.map(Ladder::next_level);
             if let Some((roster, level)) = station.follower.roster_of(&batch).zip(level) {
                 self.vote(roster, (batch.cascade, level), station, io);
             }
