@@ -84,14 +84,14 @@ class Flight:
         self.bulletins: Bulletins | None = None
         # The group whose order it follows, which its first failure fixes.
         self.spread: int | None = None
-        self.step = self.restarts = self.refusals = self.rests = self.crowds = 0
+        self.step = self.restarts = self.refusals = self.rests = 0
 
     async def run(self) -> Carried | None:
         while not self._carried():
             round = max(int(self.network.now() + 1 / 8), self.round)
             if not (one := self._begin(round)):
                 await self._rest(round)
-            elif await self._follow(one) == Setback.CROWDED and self.crowds > 1:
+            elif await self._follow(one) == Setback.CROWDED:
                 break
             await self.network.refresh()
         return self._carried()
@@ -152,11 +152,7 @@ class Flight:
             self.restarts += 1
             self.refusals += FIRST_REFUSALS // 2 * (why == Setback.MISSED)
         elif why == Setback.CROWDED:
-            self.crowds += 1
-            if self.crowds > 1:
-                return why
-            self._move_on(one, why)
-            self.refusals, self.rests = FIRST_REFUSALS, max(self.rests, 2)
+            return why
         else:
             self._move_on(one, why)
         most = LATER_REFUSALS if self.rests else FIRST_REFUSALS

@@ -71,8 +71,6 @@ pub struct Flight {
     /// The refusals since the last rest, and the rests so far.
     refusals: u16,
     rests: u32,
-    /// The times that it has met a crowded network. One may be a failure that is soon repaired.
-    crowds: u8,
     /// The last try's.
     round: Round,
     /// The next try is not made before this, whatever earlier timers say.
@@ -124,7 +122,6 @@ impl Flights {
             unfinished: 0,
             refusals: 0,
             rests: 0,
-            crowds: 0,
             round: slot.round,
             not_before: due,
         };
@@ -158,12 +155,7 @@ impl Flights {
         let Some(flight) = self.open.get_mut(&id.slot).filter(latest) else { return };
         flight.news = news.or(flight.news.take());
         flight.left_for = Some(why);
-        if why == Setback::Crowded {
-            (flight.crowds, flight.rests) =
-                (flight.crowds + 1, flight.rests.max(LONGEST_REST.ilog2()));
-        }
         flight.refusals += match why {
-            Setback::Crowded => FIRST_REFUSALS,
             Setback::Missed | Setback::NewEpoch if flight.restarts < RESTARTS => 0,
             Setback::Busy | Setback::Silent | Setback::Missed => FIRST_REFUSALS / 2,
             _ => 1,
@@ -210,7 +202,7 @@ impl Flights {
             }
             let is_over =
                 round >= id.slot.round + Schedule::DELIVERY_ROUNDS || round + 2 < id.slot.round;
-            if is_over || flight.crowds > 1 {
+            if is_over || flight.left_for == Some(Setback::Crowded) {
                 flight.landed = true;
                 if flight.unfinished == 0 {
                     expired.extend(self.open.remove_entry(&id.slot));
