@@ -355,15 +355,14 @@ impl Placement {
         if let Some(drain) = &self.drain {
             self.place.announce(&Message::Drain(Box::new(drain.clone())), cx);
         }
-        // A witness that lists the cascade for another reason may have missed the proof. An entry
-        // that has missed it would probe, and the refusal would cut a sound link.
+        // A witness that lists the cascade for another reason may have missed the proof. A mate
+        // that has missed or forgotten it would send a batch, whose refusal would cut a sound link.
         if let Some((_, proof)) = &self.gate.lie {
             let seats = &self.place.roster.seats;
             let turn = (cx.round.0 as usize + self.place.hop.index()) % seats.len();
             cx.send(seats[turn].body.witness, proof);
-            if self.place.hop != Hop::ENTRY {
-                cx.send(self.place.relay(Hop::ENTRY), proof);
-            }
+            let earlier = Hop::all().take(self.place.hop.index());
+            earlier.for_each(|hop| cx.send(self.place.relay(hop), proof));
         }
         let Some(ground) = self.ground(cx.round) else { return };
         let listed = |closed: &(_, Vec<u16>)| {
