@@ -194,11 +194,13 @@ impl Escorts {
             let round = late.batch.round;
             // An entry that knows of the next epoch owes nothing for its rounds.
             let runs = station.follower.running(round + 1).epoch == late.batch.epoch;
+            // One that has stopped is charged with a lapse instead.
+            let relay = station.follower.running(round).relay(&late.batch, late.hop);
             if runs
+                && relay.as_ref().is_ok_and(|relay| station.hears(relay.id))
                 && self.lagged < round
                 && !closures.has_lapsed(key(&late.batch), round - EXCUSE_ROUNDS)
             {
-                let relay = station.follower.running(round).relay(&late.batch, late.hop);
                 self.found_late.extend(relay.map(|relay| relay.id));
                 self.found_late.drain(..self.found_late.len().saturating_sub(HISTORY));
                 self.reports += 1;
