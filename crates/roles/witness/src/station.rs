@@ -117,6 +117,11 @@ impl Station {
         is_new
     }
 
+    /// Whether one of a relay's pings has lately been slow.
+    pub fn is_slow(&self, relay: NodeId) -> bool {
+        self.slow.contains_key(&relay)
+    }
+
     /// Forgets the servers that have stopped pinging.
     fn take_roll(&mut self) {
         self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= self.round);

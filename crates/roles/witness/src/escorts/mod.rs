@@ -264,7 +264,10 @@ impl Escorts {
         for loss @ Loss { batch, may_be_slow, .. } in losses {
             self.findings.push((station.round, loss));
             // If the line may be at fault, the next seat waits for the cascade's record to stay poor.
-            let ladder = self.ladders.get(&key(&batch)).filter(|_| !may_be_slow);
+            let relays =
+                station.follower.roster_of(&batch).and_then(|one| one.cascade(&batch).ok());
+            let is_slow = relays.is_some_and(|all| all.iter().any(|one| station.is_slow(one.id)));
+            let ladder = self.ladders.get(&key(&batch)).filter(|_| !(may_be_slow && is_slow));
             let level = ladder.map(Ladder::next_level);
             if let Some((roster, level)) = station.follower.roster_of(&batch).zip(level) {
                 self.vote(roster, (batch.cascade, level), station, io);
