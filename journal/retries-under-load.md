@@ -43,4 +43,4 @@ a phone one slot in five, which the target for tips allows. The other is a refus
 
 In the first full siege with doors, 44 hosts ran the phones. Their network path is in user space, and at 2,700 connections a
 second it was nearly full. About three hosts tipped over when the spike began, and 15 had after five minutes. Each had sent millions of
-repeated SYNs, and the one that we read had stopped confirming. It is the same collapse, on the phones' side of the line.
+repeated SYNs, and the one that we read had stopped confirming. It is the same collapse ([the-siege.md](the-siege.md)), on the phones' side of the line.
