@@ -22,24 +22,20 @@ const RECENT: usize = 4;
 #[derive(Clone, Copy, Default)]
 pub struct Experience {
     room: Option<usize>,
-    silence: Option<Silences>,
+    silence: Option<Duration>,
     /// The packets of the last round that had any.
     pub load: usize,
 }
-
-/// The longest times without news: on the way out, where each hop sends its receipt, and on the
-/// way to the mailboxes and back, where none does.
-type Silences = [Duration; 2];
 
 #[derive(Default)]
 pub struct Pace {
     out: BTreeMap<BatchId, Out>,
     links: [Link; HOPS],
     loaded: Option<Round>,
-    /// For the last rounds that came back: how long each took, and its silences.
-    returns: VecDeque<(Round, Duration, Silences)>,
+    /// For the last rounds that came back: how long each took, and its longest time without news.
+    returns: VecDeque<(Round, Duration, Duration)>,
     last_news: Awake,
-    longest_silence: Silences,
+    longest_silence: Duration,
 }
 
 struct Out {
@@ -110,9 +106,7 @@ impl Pace {
         let Some(out) = self.out.remove(batch) else { return };
         let (journey, silence) = (now - out.sent, std::mem::take(&mut self.longest_silence));
         match self.returns.back_mut() {
-            Some(last) if last.0 == batch.round => {
-                *last = (last.0, journey, [0, 1].map(|leg| last.2[leg].max(silence[leg])))
-            }
+            Some(last) if last.0 == batch.round => *last = (last.0, journey, last.2.max(silence)),
             _ if out.packets == 0 => {}
             _ => self.returns.push_back((batch.round, journey, silence)),
         }
@@ -122,18 +116,12 @@ impl Pace {
 
     pub fn stalled(&mut self, batch: &BatchId) {
         self.out.remove(batch);
-        self.longest_silence = Silences::default();
+        self.longest_silence = Duration::ZERO;
     }
 
     pub fn hear(&mut self, now: Awake) {
         let silence = now - std::mem::replace(&mut self.last_news, now);
-        let longest = &mut self.longest_silence[self.leg()];
-        *longest = silence.max(*longest);
-    }
-
-    /// Which of the [`Silences`] the oldest batch is in.
-    fn leg(&self) -> usize {
-        usize::from(self.out.values().next().is_none_or(|out| out.crossed >= HOPS - 1))
+        self.longest_silence = self.longest_silence.max(silence);
     }
 
     /// How long the oldest batch has been out.
@@ -150,13 +138,12 @@ impl Pace {
     /// The time until the cascade has been silent for much longer than it usually is. A relay that
     /// has never seen a batch come back can't tell.
     pub fn until_unusual(&self, params: &Params, known: &Experience, now: Awake) -> Duration {
-        let leg = self.leg();
-        let recent = self.returns.iter().map(|(.., silence)| silence[leg]).max();
+        let recent = self.returns.iter().map(|(.., silence)| *silence).max();
         // A placement's first batch crosses cold links, and other ones than the last placement's.
-        let Some(usual) = recent.or(known.silence.map(|last| last[leg] * 2)) else {
+        let Some(usual) = recent.or(known.silence.map(|last| last * 2)) else {
             return Duration::MAX;
         };
-        let unusual = (usual.max(self.longest_silence[leg]) * 2).max(params.round() * 3 / 10);
+        let unusual = (usual.max(self.longest_silence) * 2).max(params.round() * 3 / 10);
         unusual.saturating_sub(now - self.last_news)
     }
 }
@@ -209,26 +196,6 @@ mod tests {
         assert_eq!(room_after(2500, &[[200, 200, 200, 200]; 2]), 25_000);
         assert_eq!(room_after(2500, &[[100; 4]; 2]), 32_000);
         assert_eq!(room_after(100, &[[200, 3900, 200, 200]; 2]), 500);
-    }
-
-    #[test]
-    fn a_missing_receipt_is_unusual_sooner_than_missing_answers() {
-        let (params, ms) = (Params::default(), Duration::from_millis);
-        let (mut pace, mut known) = (Pace::default(), Experience::default());
-        let mut patience = Vec::new();
-        for round in [0, 1] {
-            let batch = BatchId { round: Round(round), ..BatchId::default() };
-            let mut now = Awake(params.rounds(round));
-            pace.sent(batch, 100, &mut known, now);
-            patience = vec![pace.until_unusual(&params, &known, now)];
-            for _ in 1..HOPS {
-                now = now + ms(200);
-                pace.crossed(&batch, &params, &mut known, now);
-            }
-            patience.push(pace.until_unusual(&params, &known, now));
-            pace.returned(&batch, &mut known, now + ms(1500));
-        }
-        assert_eq!(patience, [params.round() * 3 / 10, ms(3000)]);
     }
 
     #[test]
