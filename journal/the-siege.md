@@ -13,25 +13,28 @@ All had 8 hosts for authorities, mailboxes and desks, and 9 for witnesses. Hosts
 | 2 | `bf2f731` | 120, 110 | 98.76% | 1.05, never | 0 | No other loss. 4 sound links were cut. 1.06 uploads a packet, a median batch of 2,897, and 472 MiB a relay |
 | 3 | With earlier doubts, and proofs repeated to the entry | The same | | | 0 | We stopped it at 200 s to try run 4 |
 | 4 | As 3, with one more try after a crowded round | The same | | | Over a million | Collapsed at the kill and stayed at a third of the load. We stopped it at 510 s |
-| 5 | As 3 | The same | Not finished |
+| 5 | As 3 | The same | | | Over a million | The same collapse. We stopped it at 520 s |
 
-Runs 2 to 5 have more hosts than the released version's run had. Only run 1 has the same layout.
+All but run 1 have more hosts than the released version's run had.
 
 ## Where run 2's tail came from
 
 - **The kill.** Cheats had closed a quarter of the cascades, and the kill left 16 to 18 open for four rounds. Those filled, bulletins said "crowded",
   and phones gave up 750,000 packets: 97% of all that were unconfirmed. The repair then came, and 99% were confirmed from the second round after it.
 - **Each document's first round.** Relays that withhold or file false notices are placed again at every repair, and each stalls one full batch.
-  Those phones waited for a notice, and so missed the next close. An entry now tells the way out from the way back, and doubts a missing receipt sooner.
-  In runs 3 and 4 most rounds' p99 before the kill was 1.8 to 3.
+  Those phones waited for a notice, and so missed the next close.
 - **Waits of 7 rounds.** We think that entries asked for more time for batches that had not moved. They now ask only once a later hop has signed.
 
 The 4 cuts are probably the fault of seeds 2768, 4488 and 7451: a hop that lacks a proof sends a batch to one that has it, which refuses. Proofs are now repeated upstream.
 
-## A wrong guess
+## Two changes that we took out
 
-Giving up at the first crowded round cost run 2 its p99, so we had phones rest four rounds and try once more. Run 4 collapsed, and we took that out.
-It may not be the cause: sound links were first named 15 s before the kill, and one host's link was reported silent.
+- **Doubting a missing receipt sooner than missing answers**, so that a stalled batch's phones make the next close. Where a round's p99 was known
+  before the kill, it was 1.8 to 3. But both runs that reached the kill with it collapsed there. We think that doubts under load close
+  cascades and double their phones just when there is no room. Other changes came in with it, so that is not shown.
+- **One more try, four rounds after a crowded round.** We first blamed this for run 4's collapse. Run 5 didn't have it, and collapsed too.
+
+The network is close to tipping at the kill, and run 2 may have been lucky.
 
 ## What to try next
 
