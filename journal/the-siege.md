@@ -14,6 +14,7 @@ All had 8 hosts for authorities, mailboxes and desks, and 9 for witnesses. Hosts
 | 3 | With earlier doubts, and proofs repeated to the entry | The same | | | 0 | We stopped it at 200 s to try run 4 |
 | 4 | As 3, with one more try after a crowded round | The same | | | Over a million | Collapsed at the kill and stayed at a third of the load. We stopped it at 510 s |
 | 5 | As 3 | The same | | | Over a million | The same collapse. We stopped it at 520 s |
+| 6 | `44da21d`, without either change | The same | | | Over 800,000, and 17,625 before the kill | The same collapse, to a sixth of the load. We stopped it at 385 s |
 
 All but run 1 have more hosts than the released version's run had.
 
@@ -30,23 +31,27 @@ The 4 cuts are probably the fault of seeds 2768, 4488 and 7451: a hop that lacks
 ## Two changes that we took out
 
 - **Doubting a missing receipt sooner than missing answers**, so that a stalled batch's phones make the next close. Where a round's p99 was known
-  before the kill, it was 1.8 to 3. But both runs that reached the kill with it collapsed there. We think that doubts under load close
-  cascades and double their phones just when there is no room. Other changes came in with it, so that is not shown.
+  before the kill, it was 1.8 to 3. But both runs that reached the kill with it collapsed there. We blamed it and took it out (`44da21d`).
+  Run 6 collapsed without it, so that guess was wrong too.
 - **One more try, four rounds after a crowded round.** We first blamed this for run 4's collapse. Run 5 didn't have it, and collapsed too.
 
-The network is close to tipping at the kill, and run 2 may have been lucky.
+So **the present code collapses at the kill**, and we don't know why run 2 didn't. It may have been lucky, the hosts may have slowed,
+or the cause came in after it: escorts from a suspect's first round, phones' signed time and early slots, or proofs that are repeated.
 
 ## What to try next
 
-1. Open a cascade that holds a relay with several standing cuts only once a probe returns, so that its first stall holds no phones.
+1. Run `bf2f731` again and bisect from there. Then open a cascade that holds a relay with several standing cuts only once a probe returns, so that its first stall holds no phones.
 2. Let a cascade's room grow beyond 50% of a round when bulletins list many as closed. The cluster's lines had room to spare.
 3. Make the repair after a mass failure sooner than five rounds.
 
 ## Seeds
 
-Three of the simulator's seeds fail, and are not fixed.
+Of the simulator's first 10,000 seeds, run just before `44da21d`, six fail.
 
 | Seed | What breaks |
 | --- | --- |
 | 4072 | A stonewalling entry harms 95 packets and is not expelled, while its mates' disks fail. Not traced |
 | 5936, 6059 | An honest relay restored from an old disk lacks its mix key for a term, refuses each probe, and is charged more lapses than it had faults |
+| 4821 | A relay that harms one packet of a chosen source is not expelled. Not traced |
+| 5967 | An expulsion is a document late. Not traced |
+| 9767 | A sound link is cut. Not traced |
