@@ -70,3 +70,21 @@ def test_without_scripts_a_page_is_covered_when_its_session_ends(
     expect(curtain.locator(".clear")).to_be_attached()
     sign_out_elsewhere(desk)
     expect(curtain.get_by_role("heading", name="Locked")).to_be_visible()
+
+
+@pytest.mark.parametrize(
+    ("url", "field"),
+    [("desk_url", "[name=name]"), ("desk_url", "[name=passphrase]")],
+)
+def test_words_left_on_a_lock_screen_are_wiped_but_not_while_they_are_being_typed(
+    visit: Visit, demo: dict[str, str], url: str, field: str
+) -> None:
+    page = visit(demo[url])
+    page.clock.install()
+    page.reload()
+    for word in ("lantern ", "wire ", "harbour"):
+        page.locator(field).press_sequentially(word)
+        page.clock.run_for(40_000)
+    assert page.input_value(field) == "lantern wire harbour"
+    page.clock.run_for(30_000)
+    assert page.input_value(field) == ""

@@ -8,6 +8,10 @@ use crate::inert::reorders;
 
 /// A whole document. `assets` are paths of the page's own `.css` and `.js` files.
 pub fn page(title: &str, assets: &[&str], body: Markup) -> Markup {
+    document(title, assets, html! {}, body)
+}
+
+fn document(title: &str, assets: &[&str], head: Markup, body: Markup) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -24,10 +28,22 @@ pub fn page(title: &str, assets: &[&str], body: Markup) -> Markup {
                         link rel="stylesheet" href=(path);
                     }
                 }
+                (head)
             }
             body { (body) }
         }
     }
+}
+
+/// A document for someone who is not signed in, which wipes what is typed and left in it. It needs
+/// [`Sessions::routes`].
+///
+/// Without scripts it can't tell typing from idling, so it waits longer and then loads afresh.
+///
+/// [`Sessions::routes`]: crate::Sessions::routes
+pub fn locked_page(title: &str, assets: &[&str], body: Markup) -> Markup {
+    let afresh = html! { noscript { meta http-equiv="refresh" content="300; url=./"; } };
+    document(title, &[&["./locked.js"], assets].concat(), afresh, body)
 }
 
 /// A document that leaves the screen when its session ends. It needs [`Sessions::routes`].

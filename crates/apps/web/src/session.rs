@@ -75,6 +75,7 @@ impl<T: Clone + Send + 'static> Sessions<T> {
             .route("/session", get(pulse).post(touch))
             .route("/curtain", get(cover))
             .route("/session.js", asset("text/javascript", include_str!("session.js")))
+            .route("/locked.js", asset("text/javascript", include_str!("locked.js")))
             .with_state(self.clone())
     }
 

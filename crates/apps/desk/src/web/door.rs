@@ -38,7 +38,7 @@ pub(super) async fn page(State(app): State<App>, Query(after): Query<After>) -> 
             button.primary { "Unlock" }
         }
     };
-    lanternwire_web::page("Desk", &["./desk.css"], body)
+    lanternwire_web::locked_page("Desk", &["./desk.css"], body)
 }
 
 pub(super) async fn login(State(app): State<App>, Form(form): Form<Fields>) -> Response {
