@@ -5,8 +5,8 @@ use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId};
 use lanternwire_protocol::packet::packet_digest;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Cascade, Evidence, Forwarded, Hop, Notice, Owed, Progress, Receipt, Says, Schedule,
-    Signed, Stall, Verdict, bulk, codec,
+    BatchId, Cascade, Evidence, Forwarded, Hop, Notice, Owed, Progress, Receipt, Round, Says,
+    Schedule, Signed, Stall, Verdict, bulk, codec,
 };
 use lanternwire_relay::signal::{Body, Responses, Signal};
 use lanternwire_relay::subject;
@@ -32,15 +32,14 @@ struct Outgoing {
 impl Outgoing {
     /// Sends another message the same way.
     fn replace(&self, message: &Message, io: &mut Io) {
-        let message = codec::encode(message);
-        let wrap = |outer| {
-            codec::encode(&Message::Forwarded(Box::new(Forwarded {
-                message: message.clone(),
-                ..outer
-            })))
-        };
-        io.send(self.to, self.wrapping.clone().map_or(message.clone(), wrap));
+        io.send(self.to, rewrapped(codec::encode(message), self.wrapping.clone()));
     }
+}
+
+/// An encoded message, as it goes by a detour or by none.
+pub(super) fn rewrapped(message: Bytes, detour: Option<Forwarded>) -> Bytes {
+    let Some(outer) = detour else { return message };
+    codec::encode(&Message::Forwarded(Box::new(Forwarded { message, ..outer })))
 }
 
 /// A message as its two ends see it, and the detour that it takes between them.
@@ -200,7 +199,8 @@ impl HostileRelay {
         };
         let taken = own.map(|receipt| receipt.body.input.count as usize);
         let acknowledges = |one: &Progress| one.receipts[0].0.body.hop == out.hop;
-        if let Some(wait) = self.dawdles(&batch, &message).filter(|_| self.pick(&batch, 0)) {
+        let slowed = self.dawdles(&batch, &message).or(self.holds_back(&batch, &message));
+        if let Some(wait) = slowed.filter(|_| self.pick(&batch, 0)) {
             self.hold(out, wait, io);
             return false;
         }
@@ -308,7 +308,7 @@ impl HostileRelay {
         }
     }
 
-    fn is_honest(&self, relay: NodeId) -> bool {
+    pub(super) fn is_honest(&self, relay: NodeId) -> bool {
         relay != self.identity.id() && !self.relay.mixer().plan.colluders.contains(&relay)
     }
 
@@ -423,6 +423,13 @@ impl HostileRelay {
             _ => return false,
         };
         !self.is_honest(relay)
+    }
+
+    /// The first batch of its cascade in a round, and its hop there.
+    pub(super) fn own_batch(&self, round: Round) -> Option<(BatchId, Hop)> {
+        let roster = self.relay.follower().running(round);
+        let (cascade, hop) = roster.place_of(self.identity.id())?;
+        Some((roster.batch(cascade, round), hop))
     }
 
     pub(super) fn place(&self, batch: &BatchId) -> Option<(Hop, Cascade)> {

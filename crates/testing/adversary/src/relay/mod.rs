@@ -3,6 +3,9 @@
 //! Every hostile relay shields its colluders: it adds no loops that would test them, and neither
 //! takes nor passes on a proof against them.
 
+mod choke;
+mod divert;
+mod echo;
 mod evade;
 mod forge;
 mod links;
@@ -35,8 +38,11 @@ pub struct HostileRelay {
     stalled: (Duration, Awake),
     /// The open requests that are not from phones.
     witness_requests: BTreeSet<RequestId>,
-    /// The last round in which it saw to its drains.
-    drained: Option<Round>,
+    /// The last round in which it did what it does once a round.
+    round: Option<Round>,
+    /// The last batch in which it took the word of an outage out of an answer.
+    stripped: Option<BatchId>,
+    echo: echo::Echo,
     /// For each epoch, the highest level that has summoned it: the seat, and the last round.
     summoned: BTreeMap<Epoch, (u16, NodeId, Round)>,
     /// The epochs in which it has drained.
@@ -56,7 +62,9 @@ impl HostileRelay {
             held: BTreeMap::new(),
             stalled: (Duration::ZERO, io.now.awake),
             witness_requests: BTreeSet::new(),
-            drained: None,
+            round: None,
+            stripped: None,
+            echo: echo::Echo::default(),
             summoned: BTreeMap::new(),
             lapses: BTreeSet::new(),
             bulletins: VecDeque::new(),
@@ -132,9 +140,14 @@ impl Machine for HostileRelay {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.hoard_bulletins(io);
-        for bytes in self.drains(io) {
-            let from = self.identity.id();
-            self.run(io, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+        let round = self.relay.follower().round(io.now);
+        if self.round.replace(round) != Some(round) {
+            self.refuse_nothing(round, io);
+            self.ask_again(round, io);
+            for bytes in self.drains(round, io) {
+                let from = self.identity.id();
+                self.run(io, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+            }
         }
         let wait = self.run(io, |relay, io| relay.poll(io));
         while let Some(due) = self.held.first_entry().filter(|due| *due.key() <= io.now.steady) {

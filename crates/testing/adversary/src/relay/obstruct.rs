@@ -5,20 +5,22 @@ use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Drain, Evidence, Forwarded, HOPS, Hop, Placard, Reason, Refusal, Says, Schedule,
-    Signed, Slice, codec,
+    BatchId, Drain, Evidence, HOPS, Hop, Placard, Reason, Refusal, Round, Says, Schedule, Signed,
+    Slice, bulk, codec,
 };
 use lanternwire_relay::signal::{Body, Responses, Signal};
 use lanternwire_relay::subject;
 
 use super::Behaviour::*;
-use super::links::{signal, unwrapped};
+use super::links::{rewrapped, signal, unwrapped};
 use super::{Behaviour, HostileRelay};
 
 /// How far ahead its false time is.
 const LIE_MS: u64 = 10 * 86_400_000;
 /// How far behind a replayed time is.
 const REPLAY_ROUNDS: u64 = 6;
+/// How far behind the time in a backdated ping is.
+const BACKDATE_ROUNDS: u64 = 4;
 
 impl HostileRelay {
     /// What it does about a batch. `None` is to behave.
@@ -29,6 +31,8 @@ impl HostileRelay {
             Obstruct if may_drain => Some(DrainAndStay),
             Obstruct if self.place(batch)?.0 != Hop::ENTRY => Some(Deaf),
             Obstruct | Evade => self.evasion(batch),
+            Backdate => Some(Deaf),
+            Strip => Some(FailSlice),
             other => Some(other),
         }
     }
@@ -44,12 +48,19 @@ impl HostileRelay {
                 self.witness_requests.insert(*request);
                 false
             }
-            Input::Request { request, bytes, .. } => self.bars_phone(*request, bytes, io),
+            Input::Request { request, origin, bytes, .. } => {
+                self.bars_phone((*request, *origin), bytes, io)
+            }
             Input::Peer { from, bytes } => {
                 let Some((message, _)) = unwrapped(bytes) else { return false };
                 match &message {
                     Message::Summons(summons) => self.note_summons(*from, summons),
                     Message::Batch(_) if self.is_deaf_to(&message) => return true,
+                    Message::Batch(one) if self.does(DeafLong) && self.is_addressed(bytes) => {
+                        let long = subject(&message).filter(|_| one.packets.len() > bulk::PIECE);
+                        return long.is_some_and(|batch| self.pick(&batch, 0));
+                    }
+                    _ if self.does(Echo) => _ = self.echo.hear(&message),
                     _ => {}
                 }
                 self.shuns(*from, &message)
@@ -71,7 +82,19 @@ impl HostileRelay {
                 message if self.shuns(*to, &message) || self.keeps_back(&message) => return None,
                 message @ Message::Batch(_) if self.is_deaf_to(&message) => return None,
                 Message::Slice(slice) => *bytes = self.send_slice(*to, &slice, bytes)?,
-                _ => {}
+                Message::Ping(mut ping) if self.does(Backdate) => {
+                    let follower = self.relay.follower();
+                    if self.relay.mixer().is_active(follower.round(io.now)) {
+                        let by = follower.network().params.rounds(BACKDATE_ROUNDS).as_micros();
+                        ping.time = ping.time.map(|time| time - by as u64);
+                        *bytes = codec::encode(&Message::Ping(ping));
+                    }
+                }
+                message => {
+                    if let Some(narrowed) = self.narrow(&message) {
+                        *bytes = narrowed;
+                    }
+                }
             },
             _ => {}
         }
@@ -80,12 +103,8 @@ impl HostileRelay {
 
     /// The drains that it sends in a new round, to itself as well. The honest relay is not
     /// draining, so that goes on offering itself.
-    pub(super) fn drains(&mut self, io: &mut Io) -> Vec<Bytes> {
+    pub(super) fn drains(&mut self, round: Round, io: &mut Io) -> Vec<Bytes> {
         let (follower, me) = (self.relay.follower(), self.identity.id());
-        let round = follower.round(io.now);
-        if self.drained.replace(round) == Some(round) {
-            return Vec::new();
-        }
         let running = follower.running(round).epoch;
         let rosters = follower.rosters().filter(|one| one.epoch >= running);
         let drains: Vec<Drain> = rosters
@@ -128,6 +147,12 @@ impl HostileRelay {
         }
     }
 
+    /// Whether a message is for this relay, and not one to pass on.
+    fn is_addressed(&self, bytes: &Bytes) -> bool {
+        let outer = unwrapped(bytes).and_then(|(_, outer)| outer);
+        outer.is_none_or(|outer| self.place(&outer.batch).is_some_and(|(hop, _)| hop == outer.to))
+    }
+
     fn is_deaf_to(&mut self, message: &Message) -> bool {
         subject(message)
             .is_some_and(|batch| self.tactic_for(&batch) == Some(Deaf) && self.pick(&batch, 0))
@@ -146,14 +171,7 @@ impl HostileRelay {
         let head = codec::encode(&Response::Placard(Box::new(placard)));
         let tickets = all.tickets.iter().map(|(ticket, _)| (*ticket, 0)).collect();
         let body = Body::Responses(Responses { head, last: false, tickets, tails: Bytes::new() });
-        let message = Signal { batch: named, body }.encode();
-        let wrap = |outer| {
-            codec::encode(&Message::Forwarded(Box::new(Forwarded {
-                message: message.clone(),
-                ..outer
-            })))
-        };
-        let bytes = wrapping.map_or(message.clone(), wrap);
+        let bytes = rewrapped(Signal { batch: named, body }.encode(), wrapping);
         self.held.entry(io.now.steady).or_default().push(Action::Send { to: *to, bytes });
         Some(())
     }
@@ -183,8 +201,17 @@ impl HostileRelay {
         to_witness.then(|| codec::encode(&Message::Evidence(refusal)))
     }
 
-    fn bars_phone(&mut self, request: RequestId, bytes: &Bytes, io: &mut Io) -> bool {
-        let tactic = self.relay.mixer().plan.behaviour;
+    fn bars_phone(&mut self, caller: (RequestId, Origin), bytes: &Bytes, io: &mut Io) -> bool {
+        let (tactic, request) = (self.relay.mixer().plan.behaviour, caller.0);
+        if let Ok(Request::Hello { round, .. }) = codec::decode(bytes) {
+            let is_entry = self.own_batch(round).is_some_and(|(_, hop)| hop == Hop::ENTRY);
+            if self.chokes() && is_entry && self.pick_request(request, 0, io) {
+                io.finish(request, self.relay.follower().decline(Decline::Busy, io.now));
+                return true;
+            } else if self.turn_away(caller, round, io).is_some() {
+                return true;
+            }
+        }
         let bars = matches!(
             (tactic, codec::decode(bytes)),
             (
@@ -204,6 +231,14 @@ impl HostileRelay {
             && self.pick_request(request, 1, io)
         {
             response = Response::Declined(Decline::Unknown, one.status);
+        }
+        if let (Response::Answered(one), true) = (&mut response, self.does(Strip))
+            && let batch = one.returned.body.batch
+            && one.outage.is_some()
+            && self.picked.contains(&batch)
+            && self.stripped.replace(batch) != Some(batch)
+        {
+            one.outage = None;
         }
         let round_ms = self.relay.follower().network().params.round_ms;
         let error_ms = match self.relay.mixer().plan.behaviour {

@@ -112,6 +112,21 @@ behaviours! {
     CryWolf = "cry_wolf",
     /// Ignores batches, from escorts too, and answers every question. As an entry it sends none.
     Deaf = "deaf",
+    /// Ignores the batches that cross a link in pieces, and carries the rest. As an entry it behaves.
+    DeafLong = "deaf_long",
+    /// Is deaf, and dates its pings four rounds back, so that it seems to have stopped.
+    Backdate = "backdate",
+    /// Keeps its receipts and answers for most of a round. As an entry it offers the least room.
+    Choke = "choke",
+    /// Chokes, but as an entry offers no room at all.
+    Strangle = "strangle",
+    /// Refuses a part that doesn't exist, so that bulletins list its working cascade as closed. As an
+    /// entry it shows those to its share of the phones, with a closed placard.
+    Divert = "divert",
+    /// Fails a slice, and as that exit's door takes the word of the outage out of one phone's answer.
+    Strip = "strip",
+    /// As a door, asks the entry for as many answers as it may.
+    Echo = "echo",
     /// Shuts its door, and fails its cascade unless an escort is watching whose report it can't afford.
     Evade = "evade",
     /// The most damaging mix that is known. It lies about the time, drains while that is free, and

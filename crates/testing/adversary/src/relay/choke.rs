@@ -1,0 +1,45 @@
+//! Obstruction by slowness: a cascade that stays open, and carries little or nothing.
+
+use lanternwire_machine::{Bytes, Duration};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Signed};
+use lanternwire_relay::least_room;
+use lanternwire_relay::signal::{Body, Signal};
+
+use super::Behaviour::*;
+use super::HostileRelay;
+use super::links::signal;
+
+/// In hundredths of a round: how long a choker keeps its receipts and answers.
+const CHOKE: u32 = 70;
+
+impl HostileRelay {
+    pub(super) fn chokes(&self) -> bool {
+        self.does(Choke) || self.does(Strangle)
+    }
+
+    /// How long a choker keeps what it owes the hop before. That makes its link look slow, and the
+    /// entry lets in less. The colluder nearest to the entry is enough.
+    pub(super) fn holds_back(&self, batch: &BatchId, message: &Message) -> Option<Duration> {
+        let (hop, relays) = self.place(batch).filter(|_| self.chokes())?;
+        let is_first = relays[..hop.index()].iter().all(|one| self.is_honest(one.id));
+        let round = self.relay.follower().network().params.round();
+        (is_first && matches!(message, Message::Progress(_) | Message::Answers(_)))
+            .then(|| round * CHOKE / 100)
+    }
+
+    /// An entry's open placard, signed again with less room.
+    pub(super) fn narrow(&mut self, message: &Message) -> Option<Bytes> {
+        let Body::Placard(placard) = signal(message).filter(|_| self.chokes())? else {
+            return None;
+        };
+        let Placard { batch, says: Says::Open(offer) } = placard.body else { return None };
+        if self.place(&batch)?.0 != Hop::ENTRY || !self.pick(&batch, 0) {
+            return None;
+        }
+        let least = least_room(&self.relay.follower().network().params).div_ceil(HOPS) as u32;
+        let says = Says::Open(Offer { share: if self.does(Choke) { least } else { 0 }, ..offer });
+        let placard = Signed::new(Placard { batch, says }, &self.identity);
+        Some(Signal { batch, body: Body::Placard(Box::new(placard)) }.encode())
+    }
+}
