@@ -15,12 +15,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Some(Message::Forwarded(forwarded)) if !bulk::is_forwarded(&forwarded.message) => {
             assert_eq!(bulk::batch_of(bytes), bulk::batch_of(&forwarded.message));
         }
-        Some(Message::Summons(mut summons)) => {
-            summons.votes.iter_mut().for_each(|one| SAMPLED.sign(one));
-            if let Some(roster) = SAMPLED.roster(summons.batch.epoch) {
-                summons.is_warranted(SAMPLED.network(), roster);
-            }
-        }
         Some(Message::Directory(certified)) => drop(certified.verify(SAMPLED.network())),
         Some(Message::Keys(mut bundle)) => {
             bundle.keys.iter_mut().for_each(|one| SAMPLED.sign(one));

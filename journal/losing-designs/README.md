@@ -9,6 +9,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
 | `late-close` (a plain diff against `e68d909`, for `git apply`) | [cost-of-a-packet.md](../cost-of-a-packet.md) |
 | `mates-name-it` (a plain diff against `fa96c5f`) | [escorts.md](../escorts.md) |
+| `escorts` (a plain diff that puts them back, for `git apply` on the commit that added the file) | [escorts.md](../escorts.md) |
 | `public-tls` (a plain diff against `71bfcdf`) | [the-seal.md](../the-seal.md) |
 | `quic` (a plain diff, for `git apply`: the lab's examples `crossing` and `crossing_quic`) | [sharing-a-line.md](../sharing-a-line.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |

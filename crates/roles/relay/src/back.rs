@@ -24,9 +24,7 @@ impl Placement {
     /// Passes receipts upstream as they come, so that every hop knows where a batch stands.
     pub fn take_progress(&mut self, progress: Progress, cx: &mut Cx) {
         let Some(batch) = progress.receipts.first().map(|one| one.0.body.batch) else { return };
-        // An escort must know of every receipt that starts a wait again, at the entry too.
-        let escorted = self.batches.get(&batch).and_then(|held| held.escort).and(Some(Hop::ENTRY));
-        let upstream = self.place.hop.previous().or(escorted).map(|to| self.way(to, batch));
+        let upstream = self.place.hop.previous().map(|to| self.way(to, batch));
         let Some(held) = self.batches.get_mut(&batch) else { return };
         let before = held.chain.receipts().len();
         let taken = held.chain.take_progress(progress).map(drop);

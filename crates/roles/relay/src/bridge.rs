@@ -1,5 +1,4 @@
-//! Ways between two neighbours: direct, through a mate once their link is cut, or through the
-//! witness that escorts a batch.
+//! Ways between two neighbours: direct, or through a mate once their link is cut.
 //!
 //! Reminders also go direct, and are answered the way that they came. So a third server that drops
 //! what it should pass on delays a batch, and can't get a working link blamed.
@@ -77,9 +76,9 @@ impl Bridges {
     }
 
     /// How a batch's traffic reaches a neighbour.
-    pub fn way(&self, place: &Place, batch: BatchId, to: Hop, escort: Option<NodeId>) -> Way {
+    pub fn way(&self, place: &Place, batch: BatchId, to: Hop) -> Way {
         let hops = (place.hop, to);
-        let server = escort.or_else(|| Some(place.relay(self.mate(hops)?)));
+        let server = self.mate(hops).map(|mate| place.relay(mate));
         Way { peer: place.relay(to), through: server.map(|server| Through { server, batch, hops }) }
     }
 }

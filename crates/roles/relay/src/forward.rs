@@ -55,8 +55,7 @@ impl Placement {
             (None, Some(refusal)) => return cx.show(from, Evidence::Refusal(refusal.clone())),
             (None, None) => {}
         }
-        let neighbour =
-            self.place.previous() == Some(from.hand()) && self.escort_of(round).is_none();
+        let neighbour = self.place.previous() == Some(from.hand());
         let (roster, len) = (&self.place.roster, packet_len(&self.place.roster.params, link));
         let mut input = self.early.finish(id, &batch).or_else(|| {
             let mut pile = cx.node.signer.pile(self.place.layer(id))?;
@@ -77,7 +76,6 @@ impl Placement {
         let chain = match checked {
             Ok(chain) => chain,
             // A refusal cuts the link to the previous hop, so only that hop can earn one with junk.
-            // An escort wouldn't have seen the junk, and would take the refusal for a false one.
             Err(bad) if !neighbour => return self.report(Err(bad), cx),
             Err(BadTrail::TooLarge(_)) => return self.refuse(id, Reason::TooLarge, cx),
             Err(_) => return self.refuse(id, Reason::Invalid, cx),
@@ -122,7 +120,7 @@ impl Placement {
             (cx.node.began_before_start(round), Reason::Restarted),
             (!self.is_in_time(round, cx), Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
-            (self.rounds_in_flight() > most && self.escort_of(round).is_none(), Reason::Busy),
+            (self.rounds_in_flight() > most, Reason::Busy),
             (defied, Reason::Invalid),
         ];
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
@@ -151,7 +149,6 @@ impl Placement {
     pub fn pass_on(&mut self, arrival: Arrival, cx: &mut Cx) -> Result<Tree, Reason> {
         let Arrival { mut chain, input, spent } = arrival;
         let (place, batch, hop) = (&self.place, *chain.batch(), self.place.hop);
-        let escort = self.escort_of(batch.round);
         let (node, mut loops) = (&mut *cx.node, Loops::default());
         let add = |rng: &mut _| {
             let added;
@@ -169,8 +166,7 @@ impl Placement {
         let count = input.leaves().len() as u64;
         let order = (*cx.node.totals.at(hop).batches, self.transit(&chain));
         let mut held = HeldBatch::new(chain, pending, loops, order);
-        held.escort = escort;
-        let way = |to| self.bridges.way(place, batch, to, escort);
+        let way = |to| self.bridges.way(place, batch, to);
         if let Some(previous) = hop.previous() {
             let progress = Message::Progress(held.chain.progress_from(hop));
             place.carry(way(previous), codec::encode(&progress), cx);

@@ -30,8 +30,6 @@ pub struct HeldBatch {
     pub parcels: Vec<Parcel>,
     /// At the entry, the phones.
     pub audience: Option<Audience>,
-    /// The witness that its traffic goes through.
-    pub escort: Option<NodeId>,
     /// The mailboxes to which this hop has passed the exit's slice, and whether each has answered.
     pub passed: BTreeMap<MailboxId, bool>,
     /// Its place in the order in which this relay sent batches on.
@@ -77,7 +75,6 @@ impl HeldBatch {
             onward: None,
             parcels: Vec::new(),
             audience: None,
-            escort: None,
             passed: BTreeMap::new(),
             sent,
             state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),

@@ -13,7 +13,6 @@ mod bridge;
 mod door;
 mod early;
 mod entry;
-mod escort;
 mod exit;
 mod expected;
 mod files;
@@ -85,7 +84,7 @@ pub struct Relay<M = Honest> {
     queries: Queries,
     /// How much of its share of this round each server has used. What it only forwards is counted
     /// apart for each source, so that none can use up another's.
-    allowance: Allowance<(NodeId, Option<(Hop, bool)>)>,
+    allowance: Allowance<(NodeId, Option<Hop>)>,
     /// The epoch for which a descriptor is on offer, and whether a repair could then still come.
     offered: Option<(Epoch, bool)>,
     /// The round of the last chores. `None` until the clock has settled.
@@ -182,7 +181,7 @@ impl<M: Mixer + 'static> Relay<M> {
         self.allowance.charge(sender, cost);
     }
 
-    /// Passes on a mate's message, or takes one that a mate or an escort has passed on.
+    /// Passes on a mate's message, or takes one that a mate has passed on.
     fn take_forwarded(&mut self, server: NodeId, forwarded: Forwarded, whole: Bytes, io: &mut Io) {
         let (cx, Forwarded { batch, from, to, message }) =
             (&mut Cx::new(&mut self.node, io), forwarded);
@@ -190,18 +189,14 @@ impl<M: Mixer + 'static> Relay<M> {
             return cx.node.follower.ask(server, batch.epoch, cx.io);
         };
         let place = &placement.place;
-        let is_signal = bulk::source(&whole).is_some_and(|(_, is_signal)| is_signal);
-        let fits = match is_signal {
-            true => Some(server) == placement.escort_of(place.roster.starts) && to == place.hop,
-            false => from.index().abs_diff(to.index()) == 1,
-        };
+        let fits = from.index().abs_diff(to.index()) == 1;
         if !place.carries(&batch) || !fits || from == place.hop {
             cx.node.totals.bad_messages += 1;
         } else if to != place.hop {
             if server == place.relay(from) {
                 placement.tolls.forward(place, (from, to), whole, cx);
             }
-        } else if place.has(server) || cx.is_witness(server) {
+        } else if place.has(server) {
             let through = Some(Through { server, batch, hops: (to, from) });
             let way = Way { peer: place.relay(from), through };
             let decoded = bulk::decode(&message).ok().filter(|one| subject(one) == Some(batch));
@@ -381,7 +376,6 @@ pub fn subject(message: &Message) -> Option<BatchId> {
         Message::Trail(trail) => trail.batch,
         Message::Private(bytes) => Signal::batch_of(bytes)?,
         Message::Forwarded(forwarded) => forwarded.batch,
-        Message::Summons(summons) => summons.batch,
         _ => return None,
     })
 }

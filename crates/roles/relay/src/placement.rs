@@ -6,13 +6,13 @@ use lanternwire_machine::{Duration, NodeId, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
     BatchId, Digest, Drain, HOPS, Hop, Params, Placard, Reason, Round, Says, Schedule, Signed,
-    Summons, codec,
+    codec,
 };
 
 use crate::bridge::{Bridges, Tolls, Way};
 use crate::door::{Caller, Door};
 use crate::early::Early;
-use crate::entry::{Doorway, Entry};
+use crate::entry::Entry;
 use crate::exit::Mailboxes;
 use crate::expected::Expected;
 use crate::gate::Gate;
@@ -33,8 +33,6 @@ pub struct Placement {
     pub door: Door,
     pub gate: Gate,
     pub bridges: Bridges,
-    /// The highest level of escort that it has been shown, and the last round summoned.
-    pub summons: Option<Summons>,
     pub tolls: Tolls,
     pub pace: Pace,
     pub early: Early,
@@ -71,7 +69,6 @@ impl Placement {
             batches: BTreeMap::new(),
             door: Door::new(cx),
             gate: Gate::default(),
-            summons: None,
             tolls: Tolls::new(&place, cx.node.experience.load),
             pace: Pace::default(),
             early: Early::default(),
@@ -114,32 +111,24 @@ impl Placement {
             Message::Progress(progress) if downstream => self.take_progress(progress, cx),
             Message::Answers(answers) if downstream => self.take_answers(answers, cx),
             Message::Evidence(evidence) => self.take_evidence(from.peer, evidence, cx),
+            _ if from.through.is_some() => cx.node.totals.bad_messages += 1,
             Message::Private(bytes) => {
                 match (self.place.hop_of(from.peer), codec::decode(&bytes)) {
-                    (Some(hop), Ok(signal)) => self.take_signal(
-                        Doorway { hop, escorted: from.through.is_some() },
-                        signal,
-                        cx,
-                    ),
+                    (Some(hop), Ok(signal)) => self.take_signal(hop, signal, cx),
                     _ => cx.node.totals.bad_messages += 1,
                 }
             }
-            _ if from.through.is_some() => cx.node.totals.bad_messages += 1,
             Message::Slice(slice) => self.pass_slice(from.peer, slice, cx),
             Message::Delivery(one, answers) => self.take_delivery(from.peer, *one, answers, cx),
             Message::Drain(drain) => self.take_drain(from.peer, *drain, cx),
-            Message::Summons(summons) if cx.is_witness(from.peer) => {
-                self.take_summons(from.peer, *summons, cx)
-            }
             _ => cx.node.totals.bad_messages += 1,
         }
     }
 
-    fn take_signal(&mut self, door: Doorway, Signal { batch, body }: Signal, cx: &mut Cx) {
-        let from = door.hop;
+    fn take_signal(&mut self, from: Hop, Signal { batch, body }: Signal, cx: &mut Cx) {
         match (body, from == Hop::ENTRY) {
             (Body::Ready(lacks), false) => self.take_ready(from, batch.round, lacks, cx),
-            (Body::Requests(requests), false) => self.take_requests(door, requests, cx),
+            (Body::Requests(requests), false) => self.take_requests(from, requests, cx),
             (Body::Responses(responses), true) => self.door.hand_over(responses, &self.place, cx),
             (Body::Waiting, false) if from == Hop::EXIT => self.pace.hear(cx.io.now.awake),
             (Body::Placard(placard), true) => self.take_placard(*placard, cx),
@@ -200,12 +189,12 @@ impl Placement {
         match self.door.requests(cx.io.now.steady) {
             None => {}
             Some(requests) if self.place.hop == Hop::ENTRY => {
-                self.take_requests(Doorway { hop: Hop::ENTRY, escorted: false }, requests, cx)
+                self.take_requests(Hop::ENTRY, requests, cx)
             }
             Some(requests) => {
                 let batch = self.place.batch(cx.round.max(self.place.roster.starts));
-                let (way, signal) = self.signal(Hop::ENTRY, batch, Body::Requests(requests), true);
-                self.place.carry(way, signal, cx);
+                let signal = Signal { batch, body: Body::Requests(requests) };
+                self.place.carry(self.place.relay(Hop::ENTRY), signal.encode(), cx);
             }
         }
         self.door.wait(cx.io.now.steady)
@@ -376,9 +365,7 @@ impl Placement {
 
     /// The way to a neighbour for a batch's own traffic.
     pub fn way(&self, to: Hop, batch: BatchId) -> Way {
-        let escort =
-            self.batches.get(&batch).map_or(self.escort_of(batch.round), |held| held.escort);
-        self.bridges.way(&self.place, batch, to, escort)
+        self.bridges.way(&self.place, batch, to)
     }
 
     /// Sends something short to a neighbour, directly and by any detour.

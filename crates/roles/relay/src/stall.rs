@@ -64,10 +64,7 @@ impl Placement {
             _ => (Owed::Return, params.schedule().nudge() * 3 + waiting.transit),
         };
         let patience = params.schedule().patience(distance)
-            + params.schedule().unseen(waiting.transit, distance)
-            + held
-                .escort
-                .map_or(Duration::ZERO, |_| params.schedule().detour(waiting.transit, distance));
+            + params.schedule().unseen(waiting.transit, distance);
         let mut due = waiting.watch.read(cx.io.now.awake, gap, patience);
         if cx.round > Schedule::last_wait(batch.round) {
             let most = params.schedule().patience(Hop::EXIT.index() - self.place.hop.index());

@@ -19,7 +19,6 @@ pub enum Spending {
     Proofs,
     Slices,
     Statements,
-    Votes,
 }
 
 pub struct Accounts {

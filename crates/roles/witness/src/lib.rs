@@ -12,7 +12,6 @@ mod case;
 mod cases;
 mod charges;
 mod duties;
-mod escorts;
 mod event;
 mod examiner;
 mod freight;
@@ -34,7 +33,6 @@ use accounts::Accounts;
 use cases::Cases;
 use charges::Charges;
 pub use charges::closures::{Cause, Closed, Closing, Health};
-use escorts::Escorts;
 use event::Events;
 use examiner::Examiner;
 use freight::Freight;
@@ -72,8 +70,6 @@ pub struct Witness {
     cases: Cases,
     /// What has gone to the authority, and the cascades that it closed.
     charges: Charges,
-    /// The cascades that keep failing, and those that it carries.
-    escorts: Escorts,
     /// The long messages that the examiner and the cases have asked for.
     freight: Freight,
     strain: Strain,
@@ -96,7 +92,6 @@ impl Witness {
             examiner: Examiner::new(&network.params),
             cases: Cases::open(&network.params, io.disk)?,
             charges: Charges::open(&network, io.disk)?,
-            escorts: Escorts::default(),
             freight: Freight::new(network.params),
             strain: Strain::new(),
             events: Events::new(),
@@ -145,9 +140,7 @@ impl Witness {
         self.accounts.renew();
         cases.renew_budgets();
         self.freight.forget_still(io.now.awake);
-        let slow = self.strain.end_round(station.follower.network().params.round(), behind);
-        let load = (slow || station.hears_slowly, self.loops.is_crowded);
-        self.escorts.keep_time(load, &self.charges.closures, station, io);
+        self.strain.end_round(station.follower.network().params.round(), behind);
         if station.round.0.is_multiple_of(REVIEW_ROUNDS) {
             self.charges.review(station, io);
         }
@@ -174,13 +167,8 @@ impl Machine for Witness {
                     self.read_sign(sign, io);
                 }
             }
-            Input::Underway { peer, leaving, .. } => {
-                self.escorts.moved((peer, leaving), &self.station, io);
-                if !leaving {
-                    self.freight.moved(peer, io.now.awake);
-                }
-            }
-            Input::Piece { .. } | Input::Ended { .. } => {}
+            Input::Underway { peer, leaving: false, .. } => self.freight.moved(peer, io.now.awake),
+            Input::Underway { .. } | Input::Piece { .. } | Input::Ended { .. } => {}
         }
         self.route(io);
     }
@@ -189,13 +177,11 @@ impl Machine for Witness {
         self.keep_time(io);
         if self.station.follower.take_moved() {
             self.station.announce(io);
-            self.escorts.take_directory(&self.station, io);
             self.charges.review(&mut self.station, io);
         }
         // The duties come first, so that what they find goes to the authority in the same call.
         let waits = [
             self.do_duties(io),
-            self.escorts.poll(&self.charges.closures, &self.station, io),
             self.station.liaison.poll(self.station.follower.clock().agreed(io.now), io),
             self.station.follower.poll(io),
         ];

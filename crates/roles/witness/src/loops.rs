@@ -79,9 +79,6 @@ struct Loop {
 
 /// What a loop shows.
 pub enum Sign {
-    /// This many doors were asked to take a loop, and a loop with this digest was given to one.
-    Greeted(BatchId, u16),
-    Sent(BatchId, Digest),
     /// What a door showed, unchecked.
     Placard(Box<Signed<Placard>>),
     /// All five relays sealed its answer, so its batch went the whole way and back. With the
@@ -90,17 +87,6 @@ pub enum Sign {
     Damaged(Box<Sent>, Bytes),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
-}
-
-impl Sign {
-    pub fn batch(&self) -> &BatchId {
-        match self {
-            Self::Greeted(batch, _) | Self::Sent(batch, _) => batch,
-            Self::Placard(one) => &one.body.batch,
-            Self::Returned(pair, ..) => &pair.0.body.batch,
-            Self::Damaged(sent, _) | Self::Missing(sent, _) => &sent.batch,
-        }
-    }
 }
 
 impl Loops {
@@ -126,7 +112,7 @@ impl Loops {
             self.shunned.retain(|_, until| *until > round);
             signs = self.review(io);
         }
-        self.send(follower, &mut signs, io);
+        self.send(follower, io);
         for _ in 0..CASCADES_A_POLL {
             let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
             let count = match closures.closing(roster.epoch, cascade) {
@@ -135,7 +121,6 @@ impl Loops {
                 Some(_) => roster.params.witness_loops.min(1),
             };
             self.greet(roster, roster.batch(cascade, round), count.min(most), io);
-            signs.push(Sign::Greeted(roster.batch(cascade, round), count.min(most)));
         }
         (self.plan.last().map_or(Duration::MAX, |(due, _)| due.saturating_sub(time)), signs)
     }
@@ -163,7 +148,7 @@ impl Loops {
     }
 
     /// Builds the loops that doors are waiting for.
-    fn send(&mut self, follower: &Follower, signs: &mut Vec<Sign>, io: &mut Io) {
+    fn send(&mut self, follower: &Follower, io: &mut Io) {
         let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
         for (call, batch, door, due) in std::mem::take(&mut self.welcomed) {
             let route = follower.roster_of(&batch).and_then(|roster| {
@@ -192,7 +177,6 @@ impl Loops {
                 codec::encode(&submit),
             );
             let roster = roster.clone();
-            signs.push(Sign::Sent(sent.batch, sent.digest(0)));
             self.flying.insert(
                 call,
                 Loop { sent, roster, acceptance: None, door, visits: 0, due, overdue: false },

@@ -15,7 +15,7 @@ use crate::loops::Sign;
 
 impl Witness {
     pub(crate) fn take_message(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
-        let Self { station, accounts, cases, charges, escorts, freight, events, .. } = self;
+        let Self { station, accounts, cases, charges, freight, events, .. } = self;
         // No strike for one that doesn't decode: it may come from a newer version.
         let Some(Ok(message)) = accounts.is_read(from).then(|| bulk::decode(&bytes)) else {
             return;
@@ -59,15 +59,6 @@ impl Witness {
             Message::Carried(batch, Hop::EXIT, Owed::Slice(mailbox)) => {
                 cases.note_carrier(from, &batch, mailbox, station);
             }
-            Message::Forwarded(forwarded) => {
-                events.extend(escorts.carry(from, (*forwarded, bytes), station, io));
-            }
-            Message::Summons(shown) if accounts.allow(from, Spending::Votes, station) => {
-                escorts.take_votes(&shown, station, io);
-            }
-            Message::Evidence(evidence) if escorts.hear(&evidence, io).is_err() => {
-                accounts.strike(from)
-            }
             Message::Evidence(evidence) => {
                 let is_weighty = match cases.hear(&evidence) {
                     Heard::Forged => return accounts.strike(from),
@@ -82,7 +73,7 @@ impl Witness {
             }
             Message::Unaccounted(report) => events.extend(cases.hear_unaccounted(from, report)),
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
-                charges.closures.hear_drain(from, &drain, station, io.now);
+                charges.closures.hear_drain(&drain, station, io.now);
                 station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain));
             }
             // Its statements count at once. Its lists are checked when their turn comes.
@@ -102,7 +93,6 @@ impl Witness {
         if let Sign::Placard(placard) = &sign {
             self.charges.closures.read_placard(placard, &self.station);
         }
-        self.escorts.read_sign(&sign, &self.station);
         self.cases.read_sign(sign, &self.station, &mut self.events, io);
     }
 

@@ -17,8 +17,6 @@ use crate::freight::trail_bytes;
 const BULLETINS_A_ROUND: u64 = 4;
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
-/// The rounds for which one slow ping marks its relay's line as full.
-const SLOW_ROUNDS: u64 = 16;
 /// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
 /// witness's patience, it answers at least this many others meanwhile, or fewer whose lists come to
 /// this fraction of what it reads for one server in that time.
@@ -51,10 +49,6 @@ pub struct Station {
     late: BTreeSet<NodeId>,
     /// Whether most of the running cascades' relays were among them in the last.
     pub hears_late: bool,
-    /// When each last had a ping an eighth of a round late, and whether most have lately had one.
-    /// A full line delays only some, and hostile relays alone can't bring this about.
-    slow: BTreeMap<NodeId, Round>,
-    pub hears_slowly: bool,
     answered: Answers,
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
@@ -93,9 +87,7 @@ impl Station {
             reached_quorum: false,
             pinged: BTreeMap::new(),
             late: BTreeSet::new(),
-            slow: BTreeMap::new(),
             hears_late: false,
-            hears_slowly: false,
             answered: BTreeMap::new(),
             hears_relays: false,
             announced: follower.newest().epoch,
@@ -117,11 +109,6 @@ impl Station {
         is_new
     }
 
-    /// Whether one of a relay's pings has lately been slow.
-    pub fn is_slow(&self, relay: NodeId) -> bool {
-        self.slow.contains_key(&relay)
-    }
-
     /// Forgets the servers that have stopped pinging.
     fn take_roll(&mut self) {
         self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= self.round);
@@ -129,11 +116,8 @@ impl Station {
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
         let late = std::mem::take(&mut self.late);
-        self.slow.retain(|_, at| *at + SLOW_ROUNDS >= self.round);
-        let is_most = |count: usize| 2 * count > placed.len();
-        self.hears_late = is_most(placed.iter().filter(|one| late.contains(&one.id)).count());
-        let is_slow = |id| self.slow.contains_key(id) || !self.pinged.contains_key(id);
-        self.hears_slowly = is_most(placed.iter().filter(|one| is_slow(&one.id)).count());
+        self.hears_late =
+            2 * placed.iter().filter(|one| late.contains(&one.id)).count() > placed.len();
     }
 
     /// `closed` lists the running cascades that carry nothing. It goes in the bulletin with the rest.
@@ -176,9 +160,7 @@ impl Station {
         };
         let sent = time.map_or(read, told).min(read);
         self.pinged.insert(from, Round(sent.as_millis() as u64 / network.params.round_ms));
-        let is_late = |share| read - sent > network.params.round() / share;
-        self.late.extend(is_late(2).then_some(from));
-        self.slow.extend(is_late(16).then_some((from, self.round)));
+        self.late.extend((read - sent > network.params.round() / 2).then_some(from));
     }
 
     pub fn note_answer(&mut self, relay: NodeId, trail: &Trail) {

@@ -29,13 +29,11 @@ impl Strain {
         self.worst = self.worst.max(now - due.unwrap_or(now));
     }
 
-    /// Returns whether the round was a strain.
-    pub fn end_round(&mut self, round: Duration, behind: bool) -> bool {
+    pub fn end_round(&mut self, round: Duration, behind: bool) {
         self.rounds_behind += u64::from(behind);
         let strained = std::mem::take(&mut self.worst) > round / LATE_SHARE || behind;
         let next = if strained { 2 * self.thrift } else { self.thrift - self.thrift.div_ceil(8) };
         self.thrift = next.clamp(1, MOST);
-        strained
     }
 
     /// What work that can wait is charged, as a multiple of its usual cost.

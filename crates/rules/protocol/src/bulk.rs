@@ -63,10 +63,10 @@ pub fn is_forwarded(bytes: &[u8]) -> bool {
     matches!(bytes, [VERSION, FORWARDED, ..])
 }
 
-/// The hop that a forwarded message claims to come from, and whether it is a private one.
-pub fn source(bytes: &[u8]) -> Option<(Hop, bool)> {
+/// The hop that a forwarded message claims to come from.
+pub fn source(bytes: &[u8]) -> Option<Hop> {
     let from = bytes.get(WRAPPING - 6).filter(|_| is_forwarded(bytes))?;
-    Some((Hop::new((*from).into())?, matches!(unwrapped(bytes), [VERSION, PRIVATE, ..])))
+    Hop::new((*from).into())
 }
 
 fn unwrapped(bytes: &[u8]) -> &[u8] {
@@ -178,8 +178,7 @@ mod tests {
             Message::Forwarded(Box::new(Forwarded { batch: BatchId::default(), from, to, message }))
         };
         assert_eq!(unwrapped(&codec::encode(&forwarded("abc".into()))), b"abc");
-        let private = codec::encode(&Message::Private("abc".into()));
-        assert_eq!(source(&codec::encode(&forwarded(private))), Some((from, true)));
+        assert_eq!(source(&codec::encode(&forwarded("abc".into()))), Some(from));
         for make in [&batch as &dyn Fn(Bytes) -> Message, &answers, &forwarded, &Message::Private] {
             let (whole, bytes) =
                 (make("abcde".into()), encode(&make(Bytes::new()), &["ab", "cde"]));

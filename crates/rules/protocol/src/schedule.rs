@@ -84,22 +84,6 @@ impl Schedule {
         self.round * 4 / 5
     }
 
-    /// The same for an escorted round, so that its escort can miss the placard before phones do.
-    pub fn escorted_posting(&self) -> Duration {
-        self.round / 5
-    }
-
-    /// How long an escort gives a hop to answer a short message. It outlasts a pause of half a
-    /// round, and ends before the hop upstream loses patience.
-    pub fn turn(&self) -> Duration {
-        self.round * 3 / 4
-    }
-
-    /// What a hop adds to its patience for an escorted batch, which crosses each link in two legs.
-    pub fn detour(&self, transit: Duration, distance: usize) -> Duration {
-        transit * 2 * (1 + distance as u32)
-    }
-
     /// How long a door gathers packets for the entry.
     pub fn gather(&self) -> Duration {
         self.round / 128

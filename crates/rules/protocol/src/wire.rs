@@ -9,7 +9,7 @@ use lanternwire_crypto::merkle::Path;
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
     Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Progress, Proof,
-    Receipt, Return, Roster, Round, Signed, Slice, Standing, Summons, Token, Trail, Verdict,
+    Receipt, Return, Roster, Round, Signed, Slice, Standing, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -49,7 +49,6 @@ pub enum Message {
     /// One witness to the others.
     Unaccounted(Signed<crate::Unaccounted>),
     Forwarded(Box<Forwarded>),
-    Summons(Box<Summons>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,24 +1,22 @@
 //! Hostile witnesses. Each runs the honest witness, and tampers with what goes in and comes out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use lanternwire_machine::{Action, Bytes, Duration, Input, Io, Machine, NodeId};
+use lanternwire_machine::{Action, Duration, Input, Io, Machine, NodeId};
 use lanternwire_mailbox::dated::DatedKeys;
 use lanternwire_mailbox::intake::Intake;
 use lanternwire_message::Docket;
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Finding, Forwarded, Hop, Identity, Owed, Roster, Round, Signed,
-    Silence, Slice, Standing, codec,
+    BatchId, Epoch, Evidence, Finding, Hop, Identity, Owed, Roster, Round, Signed, Silence, Slice,
+    Standing, codec,
 };
 use lanternwire_witness::{Config, Witness};
 use rand::Rng as _;
 
 use crate::names::behaviours;
 
-/// A framer offers each batch again this many rounds after it got it.
-const REPLAY_ROUNDS: u64 = 20;
 /// The cascades that it works on in one round.
 const TARGETS: usize = 4;
 
@@ -28,10 +26,10 @@ behaviours! {
     Silent = "silent",
     /// Tells half of the servers the wrong time, a closed network and a false standing.
     Equivocate = "equivocate",
-    /// Hides evidence, fobs off complaints, escorts nothing, and reports honest relays as silent.
+    /// Hides evidence, fobs off complaints, and reports honest relays as silent.
     Censor = "censor",
     /// Censors, and also tries to make honest relays refuse batches: it asks for ones that never
-    /// were, and as an escort offers altered and stale ones.
+    /// were.
     Frame = "frame",
 }
 
@@ -59,7 +57,6 @@ pub struct HostileWitness {
     /// A second mailbox, whose findings are lies.
     intake: Intake,
     docket: Docket,
-    stale: VecDeque<(Round, NodeId, Bytes)>,
     offences: u64,
 }
 
@@ -71,7 +68,6 @@ impl HostileWitness {
             docket: Docket::new(&config.network.params),
             witness: Witness::open(config, io)?,
             round: Round(0),
-            stale: VecDeque::new(),
             offences: 0,
             plan,
         })
@@ -88,12 +84,10 @@ impl HostileWitness {
     }
 
     /// Returns whether the honest witness is to be kept from this input.
-    fn intercept(&mut self, input: &Input, framing: bool, io: &mut Io) -> bool {
+    fn intercept(&mut self, input: &Input, io: &mut Io) -> bool {
         match input {
             Input::Peer { from, bytes } => match codec::decode(bytes) {
                 Ok(Message::Slice(slice)) => self.fob_off(*from, &slice, io),
-                Ok(Message::Forwarded(outer)) if framing => self.tamper(&outer, bytes, io),
-                Ok(Message::Summons(_)) if !framing => {}
                 Ok(Message::Evidence(_) | Message::Trail(_)) => {}
                 _ => return false,
             },
@@ -122,18 +116,6 @@ impl HostileWitness {
         }
     }
 
-    /// Passes on what it escorts with one byte changed, and keeps it to offer again later.
-    fn tamper(&mut self, outer: &Forwarded, original: &Bytes, io: &mut Io) {
-        let roster = self.witness.follower().roster_of(&outer.batch);
-        let Some(Ok(to)) = roster.map(|roster| roster.relay(&outer.batch, outer.to)) else {
-            return;
-        };
-        let mut altered = original.to_vec();
-        altered.last_mut().into_iter().for_each(|byte| *byte ^= 1);
-        io.send(to.id, altered.into());
-        self.stale.push_back((self.round + REPLAY_ROUNDS, to.id, original.clone()));
-    }
-
     /// Every hostile witness picks the same victims, so that their reports add up.
     fn slander(&mut self, framing: bool, io: &mut Io) {
         let follower = self.witness.follower();
@@ -153,9 +135,6 @@ impl HostileWitness {
                     self.pester(batch, (hop, relay), io);
                 }
             }
-        }
-        while let Some((_, to, bytes)) = self.stale.pop_front_if(|(due, ..)| *due <= self.round) {
-            io.send(to, bytes);
         }
     }
 
@@ -218,11 +197,8 @@ impl HostileWitness {
 
 impl Machine for HostileWitness {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        let hidden = match self.behaviour(io) {
-            Some(Behaviour::Censor) => self.intercept(&input, false, io),
-            Some(Behaviour::Frame) => self.intercept(&input, true, io),
-            _ => false,
-        };
+        let hidden = matches!(self.behaviour(io), Some(Behaviour::Censor | Behaviour::Frame))
+            && self.intercept(&input, io);
         if !hidden {
             self.run(io, |witness, io| witness.handle(input, io));
         }

@@ -140,10 +140,7 @@ fn a_mailbox_that_refuses_exits_answers_their_mates() {
 }
 
 #[test]
-fn obstructors_begin_by_draining_and_evaders_shut_their_doors_to_phones_alone() {
+fn obstructors_begin_by_draining() {
     let is_drain = |one: &Passing| matches!(message(one), Some(Message::Drain(_)));
     assert_eq!(sent(("relay", "obstruct", 2), [Role::Witness], is_drain), [true]);
-    assert_eq!(sent(all("evade"), [Role::Witness], is_drain), [false]);
-    let is_welcome = |one: &Passing| matches!(response(one), Some(Response::Placard(_)));
-    assert_eq!(sent(all("evade"), CALLERS, is_welcome), [false, true]);
 }

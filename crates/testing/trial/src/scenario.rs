@@ -243,7 +243,6 @@ words! {
         Divert,
         Strip,
         Echo,
-        Evade,
         Obstruct,
         Silent,
         Censor,

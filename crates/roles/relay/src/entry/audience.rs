@@ -36,10 +36,6 @@ impl Audience {
         self.inputs.leaves().binary_search(packet).ok()
     }
 
-    pub fn waiters(&mut self) -> impl Iterator<Item = &mut Waiter> {
-        self.waiting.iter_mut().map(|(waiter, _)| waiter)
-    }
-
     pub fn join(&mut self, waiters: Vec<(Waiter, usize)>, status: Status, out: &mut Outbox) {
         let paths = waiters.iter().map(|&(waiter, at)| (waiter, self.inputs.path(at..at + 1)));
         let accepted =

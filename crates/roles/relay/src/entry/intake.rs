@@ -8,7 +8,7 @@ use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{Digest, HOPS, Offer, Token};
 use lanternwire_signer::{Input, Pile};
 
-use super::responses::{Doorway, Waiter};
+use super::responses::Waiter;
 use crate::door::most_at_a_door;
 
 pub struct Intake {
@@ -17,7 +17,7 @@ pub struct Intake {
     /// The parts that have yet to close, the last first.
     parts: Vec<Part>,
     /// What each door has sent, valid or not.
-    arrivals: [u32; Doorway::COUNT],
+    arrivals: [u32; HOPS],
 }
 
 struct Part {
@@ -43,7 +43,7 @@ pub struct News {
 impl Intake {
     pub fn new(offer: Offer, capacity: usize, piles: Vec<Pile>) -> Self {
         let parts = piles.into_iter().rev().map(|pile| Part { pile, kept: HashMap::new() });
-        Self { offer, capacity, parts: parts.collect(), arrivals: [0; Doorway::COUNT] }
+        Self { offer, capacity, parts: parts.collect(), arrivals: [0; HOPS] }
     }
 
     pub fn len(&self) -> usize {
@@ -53,8 +53,7 @@ impl Intake {
     /// How many doors brought their part. The measure is the second busiest, so that one door's
     /// flood can't make the rest look shut.
     pub fn working_doors(&self) -> u32 {
-        let mut arrivals: Vec<u32> =
-            self.arrivals.chunks(2).map(|ways| ways[0].max(ways[1])).collect();
+        let mut arrivals = self.arrivals;
         arrivals.sort_unstable();
         let usual = arrivals[HOPS - 2];
         if usual < 64 {
@@ -92,13 +91,6 @@ impl Intake {
     pub fn collect(&mut self, waiter: Waiter, part: u8, packet: &Digest, news: &mut News) -> bool {
         let kept = self.part(part).and_then(|part| part.kept.get_mut(packet));
         kept.map(|kept| kept.join(waiter, news)).is_some()
-    }
-
-    pub fn waiters(&mut self) -> impl Iterator<Item = &mut Waiter> {
-        self.parts
-            .iter_mut()
-            .flat_map(|part| part.kept.values_mut())
-            .flat_map(|kept| &mut kept.waiters)
     }
 
     pub fn peel(&mut self, news: &mut News) {

@@ -21,13 +21,12 @@ use lanternwire_protocol::{BatchId, HOPS, Hop, Placard, Round, Says};
 pub use self::audience::{Audience, Ending};
 use self::intake::{Intake, News};
 pub use self::opening::Opening;
+pub use self::responses::Outbox;
 use self::responses::Waiter;
-pub use self::responses::{Doorway, Outbox};
 use crate::door::most_collects;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::signal::{Body, Requests, Signal};
-use crate::timers::Watch;
 
 /// The doubts that may prove needless in one placement. After that it raises none, or a hop that is
 /// slow now and then on purpose could have every phone upload twice.
@@ -44,9 +43,7 @@ pub struct Entry {
     doors: u32,
     /// When to peel what has come.
     peel_at: Option<Steady>,
-    collects: Allowance<Doorway>,
-    /// The wait, at the end of a summoned round, for what the escort has already passed on.
-    closing: Watch,
+    collects: Allowance<Hop>,
     false_alarms: u8,
     /// Witnesses count a cascade as open again when they see a batch return.
     pub tell_witnesses: bool,
@@ -61,7 +58,6 @@ impl Entry {
             doors: HOPS as u32,
             peel_at: None,
             collects: Allowance::new(0),
-            closing: Watch::default(),
             false_alarms: 0,
             tell_witnesses: restarted,
         }
@@ -80,7 +76,7 @@ impl Entry {
 }
 
 impl Placement {
-    pub fn take_requests(&mut self, door: Doorway, requests: Requests, cx: &mut Cx) {
+    pub fn take_requests(&mut self, door: Hop, requests: Requests, cx: &mut Cx) {
         let Position::Entry(entry) = &mut self.position else { return };
         let Requests { submits, collects, mut packets } = requests;
         let params = &self.place.roster.params;
@@ -142,13 +138,12 @@ impl Placement {
 
     fn dispatch(&mut self, out: Outbox, cx: &mut Cx) {
         for (door, responses) in out.0 {
-            if door.hop == Hop::ENTRY {
+            if door == Hop::ENTRY {
                 self.door.hand_over(responses, &self.place, cx);
             } else {
                 let batch = self.place.batch(cx.round.max(self.place.roster.starts));
-                let (way, signal) =
-                    self.signal(door.hop, batch, Body::Responses(responses), door.escorted);
-                self.place.carry(way, signal, cx);
+                let signal = Signal { batch, body: Body::Responses(responses) };
+                self.place.carry(self.place.relay(door), signal.encode(), cx);
             }
         }
     }
@@ -166,17 +161,6 @@ impl Placement {
             let body = Body::Placard(Box::new(placard.clone()));
             cx.io.send(self.place.relay(hop), Signal { batch: placard.body.batch, body }.encode());
         }
-    }
-
-    /// Has responses go direct to the requests that came through the last escort. The next would
-    /// take them for responses to those that it has passed on.
-    pub fn leave_escort(&mut self) {
-        let Position::Entry(entry) = &mut self.position else { return };
-        let audiences = self.batches.values_mut().filter_map(|held| held.audience.as_mut());
-        let gathered = entry.intakes.values_mut().flat_map(Intake::waiters);
-        gathered
-            .chain(audiences.flat_map(Audience::waiters))
-            .for_each(|one| one.door.escorted = false);
     }
 
     pub fn renew_entry(&mut self) {

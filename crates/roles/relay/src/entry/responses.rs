@@ -10,28 +10,8 @@ use crate::signal::{Responses, SIGNAL_BYTES, Ticket};
 /// An open request at a door.
 #[derive(Clone, Copy)]
 pub struct Waiter {
-    pub door: Doorway,
+    pub door: Hop,
     pub ticket: Ticket,
-}
-
-/// A door, and whether its request came through the escort. Responses go back the same way, and
-/// each way has its own limits, so that a door can't spoil unseen what the escort has seen.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Doorway {
-    pub hop: Hop,
-    pub escorted: bool,
-}
-
-impl Doorway {
-    pub const COUNT: usize = 2 * HOPS;
-
-    pub fn index(self) -> usize {
-        2 * self.hop.index() + usize::from(self.escorted)
-    }
-
-    fn all() -> impl Iterator<Item = Self> {
-        Hop::all().flat_map(|hop| [false, true].map(|escorted| Self { hop, escorted }))
-    }
 }
 
 /// One door's tickets, each with the length of its tail, and the tails.
@@ -39,7 +19,7 @@ type Gathered = (Vec<(Ticket, u16)>, Vec<u8>);
 
 /// Signals that have yet to leave, in order.
 #[derive(Default)]
-pub struct Outbox(pub Vec<(Doorway, Responses)>);
+pub struct Outbox(pub Vec<(Hop, Responses)>);
 
 impl Outbox {
     /// Gives each waiter the same response.
@@ -59,7 +39,7 @@ impl Outbox {
         let sample = codec::encode(&whole(first.clone()));
         let head = sample.strip_suffix(&codec::bare(first)[..]).expect("its own fields come last");
         let head = sample.slice_ref(head);
-        let mut doors: [Gathered; Doorway::COUNT] = Default::default();
+        let mut doors: [Gathered; HOPS] = Default::default();
         let mut send = |door, gathered: &mut (_, Vec<u8>)| {
             let (tickets, tails) = std::mem::take(gathered);
             self.0.push((
@@ -76,7 +56,7 @@ impl Outbox {
                 send(door, gathered);
             }
         }
-        let rest = Doorway::all().zip(&mut doors).filter(|(_, gathered)| !gathered.0.is_empty());
+        let rest = Hop::all().zip(&mut doors).filter(|(_, gathered)| !gathered.0.is_empty());
         rest.for_each(|(door, gathered)| send(door, gathered));
     }
 }

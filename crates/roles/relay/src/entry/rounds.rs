@@ -9,12 +9,10 @@ use lanternwire_signer::Input;
 
 use super::intake::{Intake, Kept, News};
 use super::{Audience, Ending};
-use crate::bridge::Way;
 use crate::forward::Arrival;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::signal::{Body, Signal};
-use crate::timers::{Due, Watch};
 
 /// After a pause, an entry still closes a batch whose round ended up to this many rounds ago.
 const CATCH_UP_ROUNDS: u64 = 2;
@@ -54,26 +52,10 @@ impl Placement {
             }
         }
         if next < cx.round {
-            let wait = self.wait_for_escort(next, cx);
-            if wait.is_zero() {
-                self.close_part(next, cx);
-            }
-            return wait;
+            self.close_part(next, cx);
+            return Duration::ZERO;
         }
         self.announce_round(cx.round, cx).min(self.announce_round(cx.round + 1, cx))
-    }
-
-    /// After a pause, packets that the escort passed on in time may still be unread.
-    fn wait_for_escort(&mut self, round: Round, cx: &Cx) -> Duration {
-        let is_summoned = self.escort_of(round).is_some();
-        let (Position::Entry(entry), true) = (&mut self.position, is_summoned) else {
-            return Duration::ZERO;
-        };
-        let grace = cx.params().schedule().gather() * 4;
-        match entry.closing.read(cx.io.now.awake, grace, grace) {
-            Due::Wait(wait) => wait,
-            Due::Nudge | Due::Expired => Duration::ZERO,
-        }
     }
 
     fn outlook(&self, round: Round, cx: &Cx) -> Outlook {
@@ -93,7 +75,7 @@ impl Placement {
             Outlook::Shut
         } else if self.gate.ground().is_some() {
             Outlook::Failed
-        } else if is_stuck && self.escort_of(round).is_none() {
+        } else if is_stuck {
             Outlook::Shut
         } else if self.gate.has_returned() || entry.opening.are_all_ready() {
             Outlook::Open
@@ -111,16 +93,13 @@ impl Placement {
         let outlook = self.outlook(round, cx);
         let due = match outlook {
             Outlook::Waiting => params.rounds(round.0) + params.schedule().slots().start,
-            Outlook::Open if self.escort_of(round).is_some() => {
-                params.rounds(round.0 - 1) + params.schedule().escorted_posting()
-            }
             _ => params.rounds(round.0 - 1) + params.schedule().posting(),
         };
         let wait = due.saturating_sub(clock.time(cx.io.now));
         if !wait.is_zero() {
             return wait;
         }
-        let (batch, offer) = (self.place.batch(round), self.offer(round, cx));
+        let (batch, offer) = (self.place.batch(round), self.offer(cx));
         let pile = |part| cx.node.signer.pile(self.place.layer(self.place.part(round, part)));
         let piles = (0..offer.parts).map(pile).collect::<Option<_>>();
         match (&mut self.position, piles) {
@@ -135,22 +114,13 @@ impl Placement {
         Duration::MAX
     }
 
-    fn offer(&self, round: Round, cx: &Cx) -> Offer {
+    fn offer(&self, cx: &Cx) -> Offer {
         let Position::Entry(entry) = &self.position else { unreachable!("only an entry offers") };
         let (params, now) = (&self.place.roster.params, cx.io.now.awake);
         let journey = self.pace.journey(now).unwrap_or(params.round());
         let journey = journey.min(params.rounds(Schedule::JOURNEY_ROUNDS));
         let journey = (journey.as_micros() * 100 / params.round().as_micros()) as u16;
-        // An escort knows nothing of the batches from before its time.
-        let is_held_up = match self.escort_of(round) {
-            None => self.pace.oldest(now) > params.rounds(BACKLOG_ROUNDS) || self.is_backed_up(1),
-            escort => self.batches.iter().any(|(batch, held)| {
-                held.escort == escort
-                    && held.is_waiting()
-                    && batch.round + BACKLOG_ROUNDS + 1 < round
-            }),
-        };
-        if is_held_up {
+        if self.pace.oldest(now) > params.rounds(BACKLOG_ROUNDS) || self.is_backed_up(1) {
             return Offer { parts: 0, share: 0, journey };
         }
         let share = (cx.node.experience.room(params) as u32).div_ceil(entry.doors);
@@ -185,13 +155,8 @@ impl Placement {
     fn post(&mut self, placard: Placard, cx: &mut Cx) {
         let (batch, placard) = (placard.batch, cx.node.signer.sign(placard));
         let body = Body::Placard(Box::new(placard.clone()));
-        let signal = Signal { batch, body: body.clone() }.encode();
+        let signal = Signal { batch, body }.encode();
         self.place.relays()[1..].iter().for_each(|door| cx.io.send(door.id, signal.clone()));
-        if let (way @ Way { through: Some(_), .. }, signal) =
-            self.signal(Hop::EXIT, batch, body, true)
-        {
-            self.place.carry(way, signal, cx);
-        }
         if self.door.wants(&placard.body) {
             self.post_at_door(placard, cx);
         }
@@ -200,24 +165,18 @@ impl Placement {
     /// Closes one batch, so that it is on its way while the next is being synced.
     fn close_part(&mut self, round: Round, cx: &mut Cx) {
         let (outlook, backed_up) = (self.outlook(round, cx), self.is_backed_up(1));
-        // Its escort reports an entry that gives it nothing, unless a relay is leaving.
-        let is_owed = self.escort_of(round).is_some()
-            && self.runs(round)
-            && self.gate.lie.is_none()
-            && !matches!(&self.position, Position::Entry(one) if one.opening.drained(round).is_some());
         let Position::Entry(entry) = &mut self.position else { return };
         let mut news = News::default();
         let closed = entry.intakes.get_mut(&round).and_then(|one| one.close_part(&mut news));
         let Some((mut kept, input)) = closed else {
-            (entry.next, entry.closing) = (round + 1, Watch::default());
+            entry.next = round + 1;
             let intake = entry.intakes.remove(&round).filter(|intake| intake.offer.parts > 0);
             if let Some(intake) = intake {
                 entry.doors = intake.working_doors();
             } else if !self.batches.contains_key(&self.place.batch(round))
-                && (is_owed
-                    || matches!(outlook, Outlook::Waiting | Outlook::Failed)
-                        && !backed_up
-                        && entry.opening.probe(round, outlook == Outlook::Failed))
+                && matches!(outlook, Outlook::Waiting | Outlook::Failed)
+                && !backed_up
+                && entry.opening.probe(round, outlook == Outlook::Failed)
             {
                 let batch = self.place.batch(round);
                 match cx.node.signer.pile(self.place.layer(batch)) {

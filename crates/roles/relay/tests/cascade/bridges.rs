@@ -1,13 +1,8 @@
-//! A cut link costs its cascade a few rounds, and then goes through a mate or an escort.
-
-use std::cell::Cell;
-use std::rc::Rc;
+//! A cut link costs its cascade a few rounds, and then goes through a mate.
 
 use lanternwire_adversary::relay::Behaviour::FalseNotice;
 use lanternwire_adversary::relay::Plan;
-use lanternwire_machine::{Input, Machine};
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Escalation, HOPS, Params, Signed, Summons, bulk, codec};
+use lanternwire_protocol::{HOPS, Params, bulk};
 use lanternwire_world::{Fate, Node, Via};
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -100,42 +95,6 @@ fn slices_that_a_mailbox_wont_take_from_the_exit_leave_by_a_mate() {
     rig.run(12);
     assert_eq!(rig.status(4)["failed_slices"], 0);
     rig.assert_spotless();
-}
-
-#[test]
-fn an_entry_sends_its_batches_through_an_escort_only_on_enough_seats_votes() {
-    for (voters, escorted) in [(1, false), (2, true)] {
-        let mut rig = lone();
-        let (level, count) = (3, Rc::new(Cell::new(0)));
-        let (escort, counted) = (rig.roster.escort(0, level), count.clone());
-        let vote = Escalation { directory: rig.roster.digest(), cascade: 0, level };
-        let votes = rig
-            .roster
-            .witnesses()
-            .take(voters)
-            .map(|id| Signed::new(vote.clone(), &rig.identities[&id]));
-        let summons =
-            Summons { batch: rig.roster.batch(0, rig.round() + 9), level, votes: votes.collect() };
-        let (bytes, at) =
-            (codec::encode(&Message::Summons(Box::new(summons))), rig.world.node_of(escort));
-        rig.meddle(move |passing, _| {
-            let is_detour = Some(passing.to) == at && bulk::is_forwarded(passing.bytes);
-            counted.set(counted.get() + usize::from(is_detour));
-            if is_detour { Fate::Lose } else { Fate::Pass }
-        });
-        rig.world
-            .with(rig.at(0), |relay, io| relay.handle(Input::Peer { from: escort, bytes }, io));
-        rig.run(6);
-        let seen = count.get();
-        rig.run(6);
-        assert_eq!(
-            (seen > 0, count.get()),
-            (escorted, seen),
-            "a summons lapses within three rounds"
-        );
-        // The escort passed nothing on.
-        rig.assert_spotless();
-    }
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl Cases {
                 self.record(&batch, Verdict::Returned(pair), station, events, io);
                 events.extend(blank.map(|sent| Event::Wanted(batch, Job::Blank(sent))));
             }
-            Sign::Greeted(..) | Sign::Sent(..) | Sign::Placard(_) => {}
+            Sign::Placard(_) => {}
             Sign::Damaged(sent, answer) => {
                 events.push_back(Event::Wanted(sent.batch, Job::Loop(sent, answer)));
             }

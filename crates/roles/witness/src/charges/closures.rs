@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Now;
-use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, NodeId, Placard, Round, Says, Signed};
+use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Placard, Round, Says, Signed};
 use serde::Serialize;
 
 use crate::station::Station;
@@ -34,9 +34,6 @@ struct State {
     failed: Round,
     /// The round of the entry's last placard, if that was a closed one.
     shut: Option<Round>,
-    /// The newest round for which one of its relays answers for a lapse, or worse.
-    lapsed: Option<Round>,
-    has_drained: bool,
 }
 
 /// One cascade, as a witness sees it.
@@ -91,11 +88,6 @@ impl Closures {
             return false;
         }
         state.failed = state.failed.max(closing.round);
-        state.lapsed = state.lapsed.max(match closing.cause {
-            Cause::Notice | Cause::Refusal => None,
-            Cause::Lapse | Cause::Drain | Cause::Doubled => Some(closing.round),
-            Cause::Proof => Some(Round(u64::MAX)),
-        });
         let news = match (closing.cause, &state.closed) {
             (_, Some(Closing { cause: Cause::Proof, .. })) => false,
             (Cause::Proof, _) => true,
@@ -121,7 +113,7 @@ impl Closures {
     }
 
     /// A relay repeats its drain for as long as it means it.
-    pub fn hear_drain(&mut self, from: NodeId, drain: &Signed<Drain>, station: &Station, now: Now) {
+    pub fn hear_drain(&mut self, drain: &Signed<Drain>, station: &Station, now: Now) {
         let (Drain { batch, hop }, round) = (drain.body.clone(), station.round);
         let roster = station.follower.roster_of(&batch);
         if batch.round > round + DRAIN_LEAD_ROUNDS
@@ -133,9 +125,6 @@ impl Closures {
         if batch.round + 1 >= round {
             self.close(at, Closing { cause: Cause::Drain, hop, round: batch.round }, round, now);
         }
-        let state = self.cascades.entry(at).or_default();
-        state.lapsed = state.lapsed.max((from == drain.signer).then_some(round));
-        state.has_drained = true;
     }
 
     /// Takes the entry's checked return for `batch`.
@@ -159,16 +148,6 @@ impl Closures {
 
     pub fn closing(&self, epoch: Epoch, cascade: u16) -> Option<Closing> {
         self.cascades.get(&(epoch, cascade))?.closed
-    }
-
-    /// Whether a relay has signed for a fault of its own in this round or a later one. That is
-    /// charged, and accounts for whatever else went wrong.
-    pub fn has_lapsed(&self, at: (Epoch, u16), since: Round) -> bool {
-        self.cascades.get(&at).is_some_and(|state| state.lapsed >= Some(since))
-    }
-
-    pub fn has_drained(&self, at: (Epoch, u16)) -> bool {
-        self.cascades.get(&at).is_some_and(|state| state.has_drained)
     }
 
     pub fn forget_before(&mut self, epoch: Epoch) {

@@ -2,7 +2,6 @@
 
 mod carrying;
 mod complaints;
-mod escorts;
 mod late_verdicts;
 mod lost_trail;
 mod network;

@@ -1,11 +1,11 @@
 //! A running network of two cascades, with the means to cut its links and speak for its nodes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_evidence::{Outcome, check_verdict};
-use lanternwire_machine::{Action, Bytes, Duration, Input, Machine, NodeId, Origin, RequestId};
+use lanternwire_machine::{Action, Duration, Input, Machine, NodeId, Origin, RequestId};
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{BatchId, HOPS, Identity, Roster, Round, codec};
 use lanternwire_sim::Simulation;
@@ -38,6 +38,8 @@ pub struct Net {
     pub roster: Roster,
     /// A message between servers is lost if any of these says so.
     rules: Rc<RefCell<Vec<Rule>>>,
+    /// The relay whose public port gives no verdicts.
+    pub gagged: Rc<Cell<Option<Place>>>,
 }
 
 impl Net {
@@ -55,8 +57,14 @@ impl Net {
             .with(|record| record.epochs().pop_last().unwrap().1.certified.clone());
         let roster = certified.verify(sim.cast().network()).unwrap();
         let rules = Rc::<RefCell<Vec<Rule>>>::default();
-        let shared = rules.clone();
+        let gagged = Rc::<Cell<Option<Place>>>::default();
+        let (shared, gag) = (rules.clone(), gagged.clone());
         sim.watch(move |passing| {
+            if let (Via::Response(_), true) = (passing.via, gag.get() == Some(passing.from))
+                && let Ok(Response::Verdict(_)) = codec::decode(passing.bytes)
+            {
+                return Fate::Lose;
+            }
             let Some((message, _)) = lanternwire_adversary::relay::unwrapped(passing.bytes)
                 .filter(|_| passing.via == Via::Link)
             else {
@@ -66,7 +74,7 @@ impl Net {
                 shared.borrow_mut().iter_mut().any(|rule| rule(passing.from, passing.to, &message));
             if lost { Fate::Lose } else { Fate::Pass }
         });
-        Self { sim, roster, rules }
+        Self { sim, roster, rules, gagged }
     }
 
     pub fn lose(&mut self, rule: impl FnMut(Place, Place, &Message) -> bool + 'static) {
@@ -75,6 +83,7 @@ impl Net {
 
     pub fn mend(&mut self) {
         self.rules.borrow_mut().clear();
+        self.gagged.set(None);
     }
 
     /// Loses everything between two groups.
@@ -146,11 +155,6 @@ impl Net {
             let input = Input::Peer { from, bytes: codec::encode(message) };
             self.sim.world.with(self.sim.node(witness), |machine, io| machine.handle(input, io));
         }
-    }
-
-    pub fn tell(&mut self, from: NodeId, to: NodeId, bytes: Bytes) {
-        let to = self.sim.node(self.sim.cast().node(to).unwrap());
-        self.sim.world.with(to, |machine, io| machine.handle(Input::Peer { from, bytes }, io));
     }
 
     pub fn has_returned(&mut self, batch: BatchId) -> bool {

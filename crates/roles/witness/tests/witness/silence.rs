@@ -12,6 +12,7 @@ use crate::network::{Net, ROUND, adversary, scenario};
 /// Makes a relay acknowledge batches and say nothing more, though it goes on pinging.
 fn withhold(net: &mut Net, hop: usize) {
     let relay = net.relay(hop);
+    net.gagged.set(Some(relay));
     net.lose(move |from, _, message| {
         from == relay && !matches!(message, Message::Ping(_) | Message::Progress(_))
     });

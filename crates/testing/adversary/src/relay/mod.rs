@@ -3,20 +3,19 @@
 //! Every hostile relay shields its colluders: it adds no loops that would test them, and neither
 //! takes nor passes on a proof against them.
 
-mod choke;
 mod divert;
 mod echo;
-mod evade;
 mod forge;
 mod links;
 mod mixer;
 mod obstruct;
 mod plan;
+mod slow;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, NodeId, RequestId, Steady};
+use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady};
 use lanternwire_protocol::{BatchId, Bulletin, Epoch, Identity, Receipt, Round, Signed};
 use lanternwire_relay::{Config, Error, Relay};
 pub use links::unwrapped;
@@ -43,8 +42,6 @@ pub struct HostileRelay {
     /// The last batch in which it took the word of an outage out of an answer.
     stripped: Option<BatchId>,
     echo: echo::Echo,
-    /// For each epoch, the highest level that has summoned it: the seat, and the last round.
-    summoned: BTreeMap<Epoch, (u16, NodeId, Round)>,
     /// The epochs in which it has drained.
     lapses: BTreeSet<Epoch>,
     /// The bulletins of some past rounds, oldest first.
@@ -65,7 +62,6 @@ impl HostileRelay {
             round: None,
             stripped: None,
             echo: echo::Echo::default(),
-            summoned: BTreeMap::new(),
             lapses: BTreeSet::new(),
             bulletins: VecDeque::new(),
         })

@@ -29,9 +29,7 @@ impl HostileRelay {
             self.lapses.contains(&batch.epoch) || (self.lapses.len() as u64) < Conduct::ALLOWANCE;
         match self.relay.mixer().plan.behaviour {
             Obstruct if may_drain => Some(DrainAndStay),
-            Obstruct if self.place(batch)?.0 != Hop::ENTRY => Some(Deaf),
-            Obstruct | Evade => self.evasion(batch),
-            Backdate => Some(Deaf),
+            Obstruct | Backdate => Some(Deaf),
             Strip => Some(FailSlice),
             other => Some(other),
         }
@@ -54,7 +52,6 @@ impl HostileRelay {
             Input::Peer { from, bytes } => {
                 let Some((message, _)) = unwrapped(bytes) else { return false };
                 match &message {
-                    Message::Summons(summons) => self.note_summons(*from, summons),
                     Message::Batch(_) if self.is_deaf_to(&message) => return true,
                     Message::Batch(one) if self.does(DeafLong) && self.is_addressed(bytes) => {
                         let long = subject(&message).filter(|_| one.packets.len() > bulk::PIECE);
@@ -215,7 +212,7 @@ impl HostileRelay {
         let bars = matches!(
             (tactic, codec::decode(bytes)),
             (
-                ShutDoor | DrainAndStay | Evade | Obstruct,
+                ShutDoor | DrainAndStay | Obstruct,
                 Ok(Request::Hello { .. } | Request::Submit { .. })
             ) | (Swallow, Ok(Request::Submit { .. }))
         ) && self.pick_request(request, 0, io);

@@ -106,11 +106,11 @@ behaviours! {
     ShiftTime = "shift_time",
     /// Tells them one that is some rounds past, and shows the bulletins of that time.
     ReplayTime = "replay_time",
-    /// Is as slow as it can be without a notice or a report.
+    /// Is as slow as it can be without a notice.
     Dawdle = "dawdle",
     /// As an entry, tells every batch's phones that it is stalling, so that they upload twice.
     CryWolf = "cry_wolf",
-    /// Ignores batches, from escorts too, and answers every question. As an entry it sends none.
+    /// Ignores batches, and answers every question. As an entry it sends none.
     Deaf = "deaf",
     /// Ignores the batches that cross a link in pieces, and carries the rest. As an entry it behaves.
     DeafLong = "deaf_long",
@@ -127,10 +127,8 @@ behaviours! {
     Strip = "strip",
     /// As a door, asks the entry for as many answers as it may.
     Echo = "echo",
-    /// Shuts its door, and fails its cascade unless an escort is watching whose report it can't afford.
-    Evade = "evade",
     /// The most damaging mix that is known. It lies about the time, drains while that is free, and
-    /// then evades as an entry and is deaf anywhere else.
+    /// then shuts its door and is deaf.
     Obstruct = "obstruct",
 }
 

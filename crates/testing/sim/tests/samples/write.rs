@@ -87,14 +87,6 @@ impl Samples {
                 to: hop.previous().unwrap(),
                 message: codec::encode(&Message::Produce(batch, Owed::Batch)),
             })),
-            Message::Summons(Box::new(Summons {
-                batch,
-                level: 1,
-                votes: vec![Signed::new(
-                    Escalation { directory: batch.directory, cascade: batch.cascade, level: 1 },
-                    relay,
-                )],
-            })),
             Message::Unaccounted(Signed::new(Unaccounted { batch }, relay)),
         ];
         let requests = [

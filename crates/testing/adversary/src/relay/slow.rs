@@ -12,8 +12,21 @@ use super::links::signal;
 
 /// In hundredths of a round: how long a choker keeps its receipts and answers.
 const CHOKE: u32 = 70;
+/// What the dawdlers of one cascade add to a journey between them, and the longest that one keeps a
+/// message.
+const DAWDLE: (u32, u32) = (260, 170);
 
 impl HostileRelay {
+    /// How long a dawdler keeps a message.
+    pub(super) fn dawdles(&self, batch: &BatchId, message: &Message) -> Option<Duration> {
+        let (_, relays) = self.place(batch).filter(|_| self.does(Dawdle))?;
+        let holds = |(hop, _): (usize, _)| if hop % (relays.len() - 1) == 0 { 1 } else { 2 };
+        let colluders = relays.iter().enumerate().filter(|(_, one)| !self.is_honest(one.id));
+        let percent = DAWDLE.1.min(DAWDLE.0 / colluders.map(holds).sum::<u32>());
+        let round = self.relay.follower().network().params.round();
+        matches!(message, Message::Batch(_) | Message::Answers(_)).then(|| round * percent / 100)
+    }
+
     pub(super) fn chokes(&self) -> bool {
         self.does(Choke) || self.does(Strangle)
     }
