@@ -68,6 +68,19 @@ def record(**fields: Shape) -> Shape:
     return read
 
 
+def extended(shape: Shape, rules: Callable[[Value], int], **fields: Shape) -> Shape:
+    """A struct to which rules 3 add fields."""
+
+    def read(reader: Reader) -> Value:
+        value: Value = shape(reader)
+        if rules(value) < 3:
+            return value
+        more = record(**fields)(reader)
+        return Value(**vars(value) | vars(more) | {"raw": value.raw + more.raw})
+
+    return read
+
+
 def choice(**variants: Shape | None) -> Shape:
     """Reads an enum as its variant's name and value."""
 
@@ -106,7 +119,7 @@ def read_batch(reader: Reader) -> Value:
 
 ADDRESS = record(host=blob, port=U16)
 ENDPOINT = record(peers=ADDRESS, public_port=U16)
-PARAMS = record(
+OLD_PARAMS = record(
     rules=U8,
     round_ms=U64,
     epoch_rounds=U64,
@@ -123,6 +136,7 @@ PARAMS = record(
     list_rounds=U64,
     keep_rounds=U64,
 )
+PARAMS = extended(OLD_PARAMS, lambda params: params.rules, least_line=U64)
 SEAT = signed(
     "seat", serial=U32, name=blob, authority=KEY, address=ADDRESS, witness=KEY, endpoint=ENDPOINT
 )
@@ -140,19 +154,21 @@ GENESIS = record(
     signatures=many(fixed(64)),
 )
 RELAY = record(id=KEY, mix_key=KEY, endpoint=ENDPOINT)
+UNPLACED = record(id=KEY, endpoint=ENDPOINT)
+OLD_DIRECTORY = record(
+    network=DIGEST,
+    epoch=U64,
+    starts=U64,
+    previous=DIGEST,
+    record=DIGEST,
+    seed=DIGEST,
+    params=PARAMS,
+    seats=many(SEAT),
+    newsrooms=many(NEWSROOM),
+    cascades=many(many(RELAY, HOPS)),
+)
 CERTIFIED = record(
-    directory=record(
-        network=DIGEST,
-        epoch=U64,
-        starts=U64,
-        previous=DIGEST,
-        record=DIGEST,
-        seed=DIGEST,
-        params=PARAMS,
-        seats=many(SEAT),
-        newsrooms=many(NEWSROOM),
-        cascades=many(many(RELAY, HOPS)),
-    ),
+    directory=extended(OLD_DIRECTORY, lambda one: one.params.rules, unplaced=many(UNPLACED)),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )
 MAILBOX_KEY = signed(
@@ -271,7 +287,13 @@ RESPONSE = choice(
         base=U64,
         rest=CERTIFIED,
         places=many(
-            choice(Kept=record(first=U16, count=U8), Rekeyed=record(place=U16, key=KEY), New=RELAY)
+            choice(
+                Kept=record(first=U16, count=U8),
+                Rekeyed=record(place=U16, key=KEY),
+                New=RELAY,
+                Unplaced=record(first=U16, count=U8),
+                NewUnplaced=UNPLACED,
+            )
         ),
     ),
     Time=record(status=STATUS, bulletins=BULLETINS),

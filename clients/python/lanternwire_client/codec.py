@@ -1,15 +1,16 @@
 """Borsh, driven by type annotations, and the labelled hash.
 
 A dataclass is a struct, and a union of dataclasses is an enum whose variants are numbered in the
-order written. A class that has a type named `Encoded` is encoded as that. Decoding accepts only the
-one encoding of a value, so a decoded value can be encoded again to find its digest.
+order written. A class that has a type named `Encoded` is encoded as that. A field with a test named
+`present` in its metadata is encoded only if the fields before it pass that. Decoding accepts only
+the one encoding of a value, so a decoded value can be encoded again to find its digest.
 """
 
 import hashlib
 from dataclasses import is_dataclass
 from enum import IntEnum
 from functools import cache
-from types import NoneType, UnionType
+from types import NoneType, SimpleNamespace, UnionType
 from typing import Annotated, Any, TypeVar, Union, get_args, get_origin, get_type_hints
 
 U8 = Annotated[int, 1]
@@ -39,6 +40,11 @@ def hashed(label: str, *parts: bytes) -> bytes:
 
 def digest(label: str, *parts: bytes) -> bytes:
     return hashed("lanternwire/1/" + label, *parts)
+
+
+def _has(kind: Any, name: str, earlier: Any) -> bool:
+    present = (get_origin(kind) or kind).__dataclass_fields__[name].metadata.get("present")
+    return not present or bool(present(earlier))
 
 
 @cache
@@ -80,7 +86,8 @@ def encode(value: Any, kind: Any = None) -> bytes:
         return encode(len(value), U32) + bytes(value)
     if not origin and issubclass(kind, IntEnum):
         return bytes([value])
-    return b"".join(encode(getattr(value, name), of) for name, of in _fields(kind).items())
+    present = [(name, of) for name, of in _fields(kind).items() if _has(kind, name, value)]
+    return b"".join(encode(getattr(value, name), of) for name, of in present)
 
 
 def _plain(kind: Any) -> Any:
@@ -122,7 +129,11 @@ class Reader:
             except UnicodeDecodeError:
                 raise Invalid("a string is not UTF-8") from None
         if is_dataclass(origin or kind):
-            return (origin or kind)(*(self.read(of) for of in _fields(kind).values()))
+            values = SimpleNamespace()
+            for name, of in _fields(kind).items():
+                if _has(kind, name, values):
+                    setattr(values, name, self.read(of))
+            return (origin or kind)(**vars(values))
         return self._choose(list(kind))
 
     def _choose(self, variants: list[Any]) -> Any:

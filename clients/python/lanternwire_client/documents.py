@@ -1,11 +1,11 @@
 """The genesis, directories and keys, each checked on the genesis alone (docs/spec/documents.md)."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Annotated
 
 from .codec import U8, U16, U32, U64, Bytes32, Signature, decode_file, digest, encode, require
-from .packet import HOPS, RULES, BatchId, Layer
+from .packet import HOPS, RULES, SECOND, BatchId, Layer
 from .signed import Signed, verifies
 
 MAX_RELAYS = 5000
@@ -28,6 +28,7 @@ class Params:
     key_rounds: U64
     list_rounds: U64
     keep_rounds: U64
+    least_line: U64 = field(default=6_000_000, metadata={"present": lambda one: one.rules > SECOND})
 
 
 @dataclass(frozen=True)
@@ -103,6 +104,12 @@ class Relay:
 
 
 @dataclass(frozen=True)
+class Unplaced:
+    id: Bytes32
+    endpoint: Endpoint
+
+
+@dataclass(frozen=True)
 class Directory:
     network: Bytes32
     epoch: U64
@@ -114,6 +121,14 @@ class Directory:
     seats: list[Signed[Seat]]
     newsrooms: list[Newsroom]
     cascades: list[tuple[Relay, Relay, Relay, Relay, Relay]]
+    unplaced: list[Unplaced] = field(
+        default_factory=list, metadata={"present": lambda one: one.params.rules > SECOND}
+    )
+
+    @property
+    def relays(self) -> list[Relay | Unplaced]:
+        """Every relay that phones may call, the placed ones first."""
+        return [*(relay for cascade in self.cascades for relay in cascade), *self.unplaced]
 
     @cached_property
     def digest(self) -> bytes:
@@ -151,6 +166,7 @@ class Certified:
     def verified(self, genesis: Genesis) -> Directory:
         directory, count = self.directory, len(genesis.seats)
         require(directory.network == genesis.id, "the directory is another network's")
+        require(directory.params.rules > SECOND or not directory.unplaced, "a list is unsigned")
         require(len(directory.seats) == count, "the directory has the wrong number of seats")
         for seat, first in zip(directory.seats, genesis.seats, strict=True):
             renewed = seat.signer == first.signer and seat.body.serial > first.body.serial
@@ -179,25 +195,37 @@ class Rekeyed:
 
 
 @dataclass(frozen=True)
+class Unplacing:
+    first: U16
+    count: U8
+
+
+@dataclass(frozen=True)
 class Delta:
     base: U64
     rest: Certified
-    places: list[Kept | Rekeyed | Relay]
+    places: list[Kept | Rekeyed | Relay | Unplacing | Unplaced]
 
     def applied(self, base: Directory) -> Certified:
         """The new directory, which is yet to be verified."""
         known, relays = [relay for cascade in base.cascades for relay in cascade], list[Relay]()
+        listed, unplaced = base.relays, list[Unplaced]()
         for one in self.places:
             match one:
                 case Kept(first, count):
                     require(first + count <= len(known), "a delta keeps a place that there isn't")
                     relays += known[first : first + count]
                 case Rekeyed(place, mix_key):
-                    require(place < len(known), "a delta rekeys a place that there isn't")
-                    relays.append(replace(known[place], mix_key=mix_key))
+                    require(place < len(listed), "a delta rekeys a place that there isn't")
+                    relays.append(Relay(listed[place].id, mix_key, listed[place].endpoint))
                 case Relay():
                     relays.append(one)
-            require(len(relays) <= MAX_RELAYS, "a delta makes too many places")
+                case Unplacing(first, count):
+                    require(first + count <= len(listed), "a delta lists a relay that there isn't")
+                    unplaced += [Unplaced(was.id, was.endpoint) for was in listed[first:][:count]]
+                case Unplaced():
+                    unplaced.append(one)
+            require(len(relays) + len(unplaced) <= MAX_RELAYS, "a delta lists too many relays")
         require(len(relays) % HOPS == 0, "a delta leaves a cascade short")
         rest = self.rest.directory
         new = replace(
@@ -205,6 +233,7 @@ class Delta:
             seats=rest.seats or base.seats,
             newsrooms=rest.newsrooms or base.newsrooms,
             cascades=list(zip(*[iter(relays)] * HOPS, strict=True)),
+            unplaced=unplaced,
         )
         return Certified(new, self.rest.signatures)
 

@@ -89,7 +89,7 @@ impl Args {
                 audited
                     .expulsions
                     .extend(convictions.into_iter().map(|one| (document.epoch(), one)));
-                audited.released += u64::from(document.directory().params.rules == Rules::RELEASED);
+                audited.released += u64::from(document.directory().params.rules == Rules::FIRST);
                 copy.iter_mut().try_for_each(|copy| Archive::save(copy, &document))?;
             }
             let pause = Duration::from_secs(if std::io::stderr().is_terminal() { 1 } else { 10 });

@@ -47,7 +47,7 @@ pub fn audit(
         return Err(BadDocument::Superseded.into());
     }
     let rebuild = || rebuild(&ledger.under(rules), beacon, document);
-    if rules == Rules::RELEASED { with_unsound_ids(rebuild) } else { rebuild() }
+    if rules == Rules::FIRST { with_unsound_ids(rebuild) } else { rebuild() }
 }
 
 fn rebuild(
@@ -93,6 +93,7 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
         (built.record.cuts == given.record.cuts, "the cuts differ"),
         (ours.seed == theirs.seed, "the seed differs"),
         (ours.cascades == theirs.cascades, "the cascades differ"),
+        (ours.unplaced == theirs.unplaced, "the unplaced relays differ"),
         (ours.starts == theirs.starts, "the starting round differs"),
         (built.record.term == given.record.term, "the draw or the repairs differ"),
         (ours.seats == theirs.seats, "the authorities' seats differ"),

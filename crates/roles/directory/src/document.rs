@@ -136,7 +136,7 @@ impl BorshSerialize for Document {
 impl BorshDeserialize for Document {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (certified, mut record) = <(Certified, Record)>::deserialize_reader(reader)?;
-        if certified.directory.params.rules != Rules::RELEASED {
+        if certified.directory.params.rules != Rules::FIRST {
             record.conduct = Vec::deserialize_reader(reader)?;
         }
         Ok(Self { certified, record })
@@ -164,7 +164,7 @@ impl Record {
 
     fn encode(&self, rules: Rules) -> Vec<u8> {
         match rules {
-            Rules::RELEASED => codec::bare(self),
+            Rules::FIRST => codec::bare(self),
             _ => codec::bare(&(self, &self.conduct)),
         }
     }

@@ -53,15 +53,21 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
 
 /// For rules that a checked directory names.
 pub(crate) fn of(rules: Rules) -> &'static dyn Rulebook {
-    if rules == Rules::RELEASED { &Released } else { &Current }
+    match rules {
+        Rules::FIRST => &Released,
+        Rules::SECOND => &Current(Rules::SECOND),
+        _ => CURRENT,
+    }
 }
 
 #[derive(Debug)]
-pub(crate) struct Current;
+pub(crate) struct Current(Rules);
+
+pub(crate) const CURRENT: &dyn Rulebook = &Current(Rules::CURRENT);
 
 impl Rulebook for Current {
     fn rules(&self) -> Rules {
-        Rules::CURRENT
+        self.0
     }
 
     fn name(&self, name: &str) -> String {

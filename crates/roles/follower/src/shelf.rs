@@ -154,10 +154,10 @@ impl Shelf {
     pub fn servers(&self) -> Vec<Peer> {
         let newest = self.newest();
         let recent = self.recent().collect::<Vec<_>>().into_iter().rev();
-        let relays = recent.flat_map(|roster| roster.cascades.iter().flatten());
+        let relays = recent.flat_map(|roster| roster.relays());
         let replicas = newest.mailbox_ids().flat_map(|mailbox| newest.replicas(mailbox));
         let addresses: BTreeMap<_, _> = relays
-            .map(|relay| (relay.id, relay.endpoint.peers.clone()))
+            .map(|(id, endpoint)| (id, endpoint.peers.clone()))
             .chain(replicas.map(|replica| (replica.id, replica.address)))
             .collect();
         addresses.into_iter().map(|(id, address)| Peer { id, address: Some(address) }).collect()

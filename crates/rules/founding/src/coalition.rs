@@ -112,7 +112,7 @@ impl Coalition {
         let mut genesis = Genesis {
             name: spec.name,
             start_ms: spec.start_ms,
-            params: spec.params,
+            params: spec.params.stated(),
             seats: spec.authorities.into_iter().enumerate().map(seat).collect(),
             beacon: Vec::new(),
             newsrooms: spec.newsrooms.into_iter().zip(&newsrooms).map(newsroom).collect(),

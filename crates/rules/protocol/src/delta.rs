@@ -7,79 +7,92 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::MixKey;
 
-use crate::{Certified, Directory, Epoch, HOPS, MAX_RELAYS, RelayEntry};
+use crate::{Certified, Directory, Epoch, HOPS, MAX_RELAYS, RelayEntry, Unplaced};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delta {
     pub base: Epoch,
-    /// The new directory without its cascades. Its seats and newsrooms are left out too, if they
+    /// The new directory without its relays. Its seats and newsrooms are left out too, if they
     /// are the base's.
     pub rest: Certified,
-    /// Its cascades, place by place.
+    /// Its cascades, place by place, and then its unplaced relays.
     #[borsh(deserialize_with = "crate::codec::at_most::<MAX_RELAYS, _, _>")]
     pub places: Vec<Places>,
 }
 
-/// The base's places are numbered from 0, cascade by cascade.
+/// The base's relays are numbered from 0, in the order of [`Directory::relays`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Places {
     Kept { first: u16, count: u8 },
     Rekeyed { place: u16, mix_key: MixKey },
     New(RelayEntry),
+    Unplaced { first: u16, count: u8 },
+    NewUnplaced(Unplaced),
 }
 
 impl Delta {
     pub fn between(base: &Directory, new: &Certified) -> Self {
         let mut rest = new.clone();
-        let Directory { seats, newsrooms, cascades, .. } = &mut rest.directory;
+        let Directory { seats, newsrooms, cascades, unplaced, .. } = &mut rest.directory;
         if *seats == base.seats {
             seats.clear();
         }
         if *newsrooms == base.newsrooms {
             newsrooms.clear();
         }
-        let numbered = base.cascades.iter().flatten().zip(0..=u16::MAX);
-        let known: BTreeMap<_, _> = numbered.map(|(relay, at)| (relay.id, (relay, at))).collect();
-        let mut places = Vec::new();
-        for relay in std::mem::take(cascades).into_iter().flatten() {
-            let was = known.get(&relay.id).filter(|(was, _)| was.endpoint == relay.endpoint);
-            match (was, places.last_mut()) {
-                (None, _) => places.push(Places::New(relay)),
-                (Some(&(was, place)), _) if was.mix_key != relay.mix_key => {
-                    places.push(Places::Rekeyed { place, mix_key: relay.mix_key });
+        let numbered = base.relays().zip(0..=u16::MAX);
+        let known: BTreeMap<_, _> = numbered.map(|((id, at), place)| (id, (at, place))).collect();
+        let find = |id, endpoint| Some(known.get(&id).filter(|(was, _)| **was == endpoint)?.1);
+        let key = |place: u16| Some(base.cascades.as_flattened().get(usize::from(place))?.mix_key);
+        let placed = std::mem::take(cascades).into_iter().flatten().map(|relay| {
+            match find(relay.id, relay.endpoint.clone()) {
+                None => Places::New(relay),
+                Some(first) if key(first) == Some(relay.mix_key) => {
+                    Places::Kept { first, count: 1 }
                 }
-                (Some((_, place)), Some(Places::Kept { first, count }))
-                    if *count < u8::MAX && first.checked_add((*count).into()) == Some(*place) =>
-                {
-                    *count += 1;
-                }
-                (Some(&(_, first)), _) => places.push(Places::Kept { first, count: 1 }),
+                Some(place) => Places::Rekeyed { place, mix_key: relay.mix_key },
             }
-        }
+        });
+        let unplaced = std::mem::take(unplaced).into_iter().map(|relay| {
+            match find(relay.id, relay.endpoint.clone()) {
+                None => Places::NewUnplaced(relay),
+                Some(first) => Places::Unplaced { first, count: 1 },
+            }
+        });
+        let mut places: Vec<_> = placed.chain(unplaced).collect();
+        places.dedup_by(|next, run| run.takes_in(next));
         Self { base: base.epoch, rest, places }
     }
 
-    /// What is yet to be [verified](Certified::verify). `None` if it names a place that the base
-    /// lacks, or doesn't make whole cascades of at most [`MAX_RELAYS`] relays.
+    /// What is yet to be [verified](Certified::verify). `None` if it names a relay that the base
+    /// lacks, doesn't make whole cascades, or lists more than [`MAX_RELAYS`] relays.
     pub fn apply(self, base: &Directory) -> Option<Certified> {
-        let (known, mut relays) = (base.cascades.as_flattened(), Vec::new());
+        let known: Vec<_> = base.relays().collect();
+        let (mut placed, mut unplaced) = (Vec::new(), Vec::new());
         for places in self.places {
             match places {
                 Places::Kept { first, count } => {
-                    relays.extend_from_slice(known.get(first.into()..)?.get(..count.into())?);
+                    let run = base.cascades.as_flattened().get(first.into()..)?;
+                    placed.extend_from_slice(run.get(..count.into())?);
                 }
                 Places::Rekeyed { place, mix_key } => {
-                    relays.push(RelayEntry { mix_key, ..known.get(usize::from(place))?.clone() });
+                    let (id, endpoint) = *known.get(usize::from(place))?;
+                    placed.push(RelayEntry { id, mix_key, endpoint: endpoint.clone() });
                 }
-                Places::New(relay) => relays.push(relay),
+                Places::New(relay) => placed.push(relay),
+                Places::Unplaced { first, count } => {
+                    let run = known.get(first.into()..)?.get(..count.into())?.iter();
+                    unplaced.extend(run.map(|&(id, at)| Unplaced { id, endpoint: at.clone() }));
+                }
+                Places::NewUnplaced(relay) => unplaced.push(relay),
             }
-            if relays.len() > MAX_RELAYS {
+            if placed.len() + unplaced.len() > MAX_RELAYS {
                 return None;
             }
         }
-        let (cascades, []) = relays.as_chunks::<HOPS>() else { return None };
+        let (cascades, []) = placed.as_chunks::<HOPS>() else { return None };
         let mut new = self.rest;
-        new.directory.cascades = cascades.to_vec();
+        (new.directory.cascades, new.directory.unplaced) = (cascades.to_vec(), unplaced);
         if new.directory.seats.is_empty() {
             new.directory.seats.clone_from(&base.seats);
         }
@@ -87,5 +100,19 @@ impl Delta {
             new.directory.newsrooms.clone_from(&base.newsrooms);
         }
         Some(new)
+    }
+}
+
+impl Places {
+    /// Lengthens this run by `next`, a run of one, if that follows on.
+    fn takes_in(&mut self, next: &Self) -> bool {
+        let ((Self::Kept { first, count }, Self::Kept { first: next, .. })
+        | (Self::Unplaced { first, count }, Self::Unplaced { first: next, .. })) = (self, next)
+        else {
+            return false;
+        };
+        let follows = *count < u8::MAX && first.checked_add((*count).into()) == Some(*next);
+        *count += u8::from(follows);
+        follows
     }
 }

@@ -1,17 +1,18 @@
 //! The compact form of an epoch's document, which is all that relays, mailboxes and phones read.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 
 use crate::{
-    BadSignature, BatchId, ByRelay, Delivery, Endpoint, Epoch, HOPS, Hop, MailboxId, Network,
-    Newsroom, Params, Replica, Round, Seat, Signed, codec,
+    BadSignature, BatchId, ByRelay, Delivery, Endpoint, Epoch, HOPS, Hop, MAX_RELAYS, MailboxId,
+    Network, Newsroom, Params, Replica, Round, Seat, Signed, codec,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
     pub network: Digest,
     pub epoch: Epoch,
@@ -26,6 +27,9 @@ pub struct Directory {
     /// Only ever appended to, so a newsroom keeps its [`MailboxId`].
     pub newsrooms: Vec<Newsroom>,
     pub cascades: Vec<Cascade>,
+    /// The spares and the relays that rest, in order of id: all that were live and have no place,
+    /// unless they are suspended or expelled. Rules 1 and 2 list none.
+    pub unplaced: Vec<Unplaced>,
 }
 
 pub type Cascade = [RelayEntry; HOPS];
@@ -34,6 +38,13 @@ pub type Cascade = [RelayEntry; HOPS];
 pub struct RelayEntry {
     pub id: NodeId,
     pub mix_key: MixKey,
+    pub endpoint: Endpoint,
+}
+
+/// All that it takes to call a relay and seal to it. It mixes nothing, so it has no mix key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Unplaced {
+    pub id: NodeId,
     pub endpoint: Endpoint,
 }
 
@@ -58,6 +69,8 @@ pub enum BadDirectory {
     Network,
     #[error("the directory's seats are not signed by the authorities in the genesis")]
     Seats,
+    #[error("the directory lists unplaced relays, which no signature covers under its rules")]
+    Unplaced,
     #[error("the directory has {got} valid signatures and needs {want}")]
     UnderSigned { got: usize, want: usize },
     #[error(transparent)]
@@ -139,10 +152,53 @@ impl Directory {
         self.seats.iter().find(|seat| seat.body.witness == id)
     }
 
+    /// Every relay that phones may call: the placed ones, cascade by cascade, and then the rest.
+    pub fn relays(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> + Clone {
+        let placed = self.cascades.as_flattened().iter().map(|one| (one.id, &one.endpoint));
+        placed.chain(self.unplaced.iter().map(|one| (one.id, &one.endpoint)))
+    }
+
     /// A relay's cascade and position.
     pub fn place_of(&self, id: NodeId) -> Option<(u16, Hop)> {
         (0..).zip(&self.cascades).find_map(|(index, cascade)| {
             Some((index, Hop::new(cascade.iter().position(|relay| relay.id == id)?)?))
+        })
+    }
+}
+
+impl BorshSerialize for Directory {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { network, epoch, starts, previous, record, seed, params, .. } = self;
+        (network, epoch, starts, previous, record, seed, params).serialize(writer)?;
+        (&self.seats, &self.newsrooms, &self.cascades).serialize(writer)?;
+        if params.rules.has_third_layout() {
+            self.unplaced.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Directory {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (network, epoch, starts, previous, record, seed) = <_>::deserialize_reader(reader)?;
+        let params = Params::deserialize_reader(reader)?;
+        let (seats, newsrooms, cascades) = <_>::deserialize_reader(reader)?;
+        let unplaced = match params.rules.has_third_layout() {
+            true => codec::at_most::<MAX_RELAYS, _, _>(reader)?,
+            false => Vec::new(),
+        };
+        Ok(Self {
+            network,
+            epoch,
+            starts,
+            previous,
+            record,
+            seed,
+            params,
+            seats,
+            newsrooms,
+            cascades,
+            unplaced,
         })
     }
 }
@@ -158,6 +214,9 @@ impl Certified {
             let founding = Roster::founding(network);
             let same = *founding.certified == self;
             return same.then_some(founding).ok_or(BadDirectory::Network);
+        }
+        if !directory.params.rules.has_third_layout() && !directory.unplaced.is_empty() {
+            return Err(BadDirectory::Unplaced);
         }
         let rooted = |(seat, first): (&Signed<Seat>, &Signed<Seat>)| {
             seat == first
@@ -181,7 +240,8 @@ impl Certified {
             return Err(BadDirectory::UnderSigned { got: keys.len(), want });
         }
         directory.params.rules.check()?;
-        directory.params.check()?;
+        // A repair's `epoch_rounds` is only what is left of its term.
+        Params { epoch_rounds: network.params.epoch_rounds, ..directory.params }.check()?;
         Ok(Roster { certified: Arc::new(self), digest })
     }
 }
@@ -200,6 +260,7 @@ impl Roster {
             seats: network.seats.clone(),
             newsrooms: network.newsrooms.clone(),
             cascades: Vec::new(),
+            unplaced: Vec::new(),
         };
         let digest = directory.digest();
         Self { certified: Arc::new(Certified { directory, signatures: Vec::new() }), digest }

@@ -1,5 +1,6 @@
 //! The network's parameters, and everything derived from them.
 
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,17 +9,7 @@ use crate::{Round, Rules, Schedule};
 
 /// Set in the genesis and repeated in each directory. Every period is counted in rounds, because
 /// an epoch can run over for days.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Params {
     /// In a directory, the rules that built it. In a genesis, the oldest that a directory may follow.
@@ -50,12 +41,47 @@ pub struct Params {
     pub list_rounds: u64,
     /// How long signed statements, tips and replies are kept.
     pub keep_rounds: u64,
+    /// The least line that a relay must have, in bytes a second each way. Rules 1 and 2 can't state
+    /// one, and have the default.
+    pub least_line: u64,
+}
+
+/// The encoding: these fields in order, and then those that the `rules` add.
+macro_rules! layout {
+    ($($field:ident),*) => {
+        impl BorshSerialize for Params {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                $(BorshSerialize::serialize(&self.$field, writer)?;)*
+                if self.rules.has_third_layout() {
+                    BorshSerialize::serialize(&self.least_line, writer)?;
+                }
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Params {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                let mut params = Self {
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
+                    least_line: Self::USUAL_LINE,
+                };
+                if params.rules.has_third_layout() {
+                    params.least_line = u64::deserialize_reader(reader)?;
+                }
+                Ok(params)
+            }
+        }
+    };
+}
+layout! {
+    rules, round_ms, epoch_rounds, lead_rounds, slot_rounds, lanes, room_in, room_out, max_batch,
+    max_in_flight, relay_loops, witness_loops, key_rounds, list_rounds, keep_rounds
 }
 
 impl Default for Params {
     fn default() -> Self {
         Self {
-            rules: Rules::RELEASED,
+            rules: Rules::FIRST,
             round_ms: 4000,
             epoch_rounds: 900,
             lead_rounds: 6,
@@ -70,6 +96,7 @@ impl Default for Params {
             key_rounds: 21_600,
             list_rounds: 1800,
             keep_rounds: 648_000,
+            least_line: Self::USUAL_LINE,
         }
     }
 }
@@ -91,9 +118,18 @@ impl Params {
     /// The bytes of trails that a relay reads in a second to answer one server's questions.
     pub const ANSWER_RATE: u64 = 4 << 20;
 
+    /// What a relay needs at full load, in bytes a second.
+    const USUAL_LINE: u64 = 6_000_000;
+
+    /// These parameters as a genesis holds them: under rules that can state them all.
+    pub fn stated(self) -> Self {
+        let is_old = self.least_line == Self::USUAL_LINE;
+        Self { rules: if is_old { self.rules } else { self.rules.max(Rules::CURRENT) }, ..self }
+    }
+
     pub fn check(&self) -> Result<(), BadParam> {
         let ranges = [
-            ("rules", self.rules.0.into(), Rules::RELEASED.0.into(), Rules::CURRENT.0.into()),
+            ("rules", self.rules.0.into(), Rules::FIRST.0.into(), Rules::CURRENT.0.into()),
             ("round_ms", self.round_ms, 100, 600_000),
             ("epoch_rounds", self.epoch_rounds, Self::LEAST_EPOCH_ROUNDS, 1_000_000),
             ("lead_rounds", self.lead_rounds, 2, self.epoch_rounds / 2),
@@ -108,6 +144,7 @@ impl Params {
             ("key_rounds", self.key_rounds, 30, 100_000_000),
             ("list_rounds", self.list_rounds, 3 * Schedule::DELIVERY_ROUNDS, 100_000_000),
             ("keep_rounds", self.keep_rounds, self.list_rounds, 100_000_000),
+            ("least_line", self.least_line, 10_000, 10_000_000_000),
         ];
         match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {
             Some((name, value, least, most)) => Err(BadParam { name, value, least, most }),

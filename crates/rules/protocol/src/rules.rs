@@ -21,12 +21,19 @@ pub struct Rules(pub u8);
 
 impl Rules {
     /// Those of version 0.1.0. They never change.
-    pub const RELEASED: Self = Self(1);
+    pub const FIRST: Self = Self(1);
+    /// Those of the release that had escorts. They never change either.
+    pub const SECOND: Self = Self(2);
     /// This program's. They may change under this number until they are released.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self(3);
+
+    /// Whether parameters have a least line, a directory its unplaced relays, and a record its rests.
+    pub fn has_third_layout(self) -> bool {
+        self > Self::SECOND
+    }
 
     pub fn check(self) -> Result<Self, UnknownRules> {
-        (Self::RELEASED..=Self::CURRENT).contains(&self).then_some(self).ok_or(UnknownRules(self.0))
+        (Self::FIRST..=Self::CURRENT).contains(&self).then_some(self).ok_or(UnknownRules(self.0))
     }
 }
 

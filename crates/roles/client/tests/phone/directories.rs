@@ -71,8 +71,8 @@ fn a_repair_keeps_the_mix_keys_and_the_next_draw_does_not() {
     let count =
         |at: usize, kind: fn(&&Places) -> bool| deltas[at].places.iter().filter(kind).count();
     assert_eq!(deltas[0].rest.directory.due(), drawn.due());
-    assert_eq!(count(0, |places| matches!(places, Places::Rekeyed { .. })), 0);
-    assert_eq!(count(0, |places| matches!(places, Places::New(_))), 1);
+    assert_eq!(count(0, |places| matches!(places, Places::Rekeyed { .. })), 1, "the spare's");
+    assert_eq!(count(0, |places| matches!(places, Places::New(_))), 0);
     assert_eq!(count(deltas.len() - 1, |places| matches!(places, Places::Rekeyed { .. })), 15);
     let confirmed = rig.phone(phone).waits().len();
     assert!(confirmed >= 15, "{confirmed}");

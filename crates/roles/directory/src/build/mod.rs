@@ -9,11 +9,12 @@ mod placement;
 mod repair;
 mod sanctions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_founding::SeedSignature;
 use lanternwire_protocol::{
     Cascade, Certified, Descriptor, Directory, HOPS, NodeId, Params, RelayEntry, Round, Standing,
+    Unplaced,
 };
 
 pub(crate) use charges::apply as charge;
@@ -58,6 +59,10 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         record.term.drawn = directory.cascades.iter().map(ids).collect();
     }
 
+    if directory.params.rules.has_third_layout() {
+        directory.unplaced = unplaced(&directory, &record, &grounds.live);
+    }
+
     changes::apply(ledger, checked, &grounds.items, &mut directory, &mut record);
     directory.record = record.digest(directory.params.rules);
     Document { certified: Certified { directory, signatures: Vec::new() }, record }
@@ -75,6 +80,20 @@ fn candidates(
         (member.standing == Standing::Good).then_some(Candidate { entry, operator })
     };
     record.members.iter().filter_map(candidate).collect()
+}
+
+fn unplaced(
+    directory: &Directory,
+    record: &Record,
+    live: &BTreeMap<NodeId, &Descriptor>,
+) -> Vec<Unplaced> {
+    let placed: BTreeSet<_> = directory.cascades.iter().flat_map(ids).collect();
+    let listed = |member: &Membership| {
+        let endpoint = live.get(&member.id)?.endpoint.clone();
+        let serves = member.standing == Standing::Good && !placed.contains(&member.id);
+        serves.then_some(Unplaced { id: member.id, endpoint })
+    };
+    record.members.iter().filter_map(listed).collect()
 }
 
 fn ids(cascade: &Cascade) -> [NodeId; HOPS] {

@@ -23,7 +23,7 @@ pub(crate) struct Released;
 
 impl Rulebook for Released {
     fn rules(&self) -> Rules {
-        Rules::RELEASED
+        Rules::FIRST
     }
 
     fn name(&self, name: &str) -> String {

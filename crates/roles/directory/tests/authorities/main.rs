@@ -12,3 +12,4 @@ mod repairs;
 mod rig;
 mod sanctions;
 mod seats;
+mod unplaced;

@@ -1,4 +1,4 @@
-//! What version 0.1.0 published is audited under its rules, and its networks go on under today's.
+//! What each release published is audited under its rules, and its networks go on under today's.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use lanternwire_directory::{Archive, Document, Ledger, audit};
 use lanternwire_founding::{Beacon, Coalition};
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;
+use lanternwire_rig::found;
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
@@ -61,6 +62,25 @@ fn released_archives_pass_the_audit_only_under_their_own_rules() {
 }
 
 #[test]
+fn a_network_of_the_second_release_passes_the_audit_and_goes_on_under_the_current_rules() {
+    let (network, mut archive) = stored("archives/2/genesis.bin", "archives/2");
+    let steps = audit_all(&network, &mut archive);
+    assert_eq!(steps.len(), 23);
+    assert!(steps.iter().all(|(_, one)| one.directory().params.rules == Rules::SECOND));
+
+    // The archive's keys came from this seed.
+    let (_, mut keys) = found(spec(4, 22), 12);
+    keys.network = network.clone();
+    let mut rig = Rig::resume(keys, &archive, Round(900));
+    let newest = rig.next_within(7);
+    assert_eq!(newest.directory().params.rules, Rules::CURRENT);
+    assert_eq!(newest.directory().params.least_line, Params::default().least_line);
+    assert_eq!((newest.directory().cascades.len(), newest.directory().unplaced.len()), (4, 1));
+    rig.run(crate::rig::ROUND * 2);
+    assert_eq!(audit_all(&network, rig.world.disk(rig.witnesses[0])).len(), 24);
+}
+
+#[test]
 fn a_released_network_goes_on_under_the_current_rules_and_never_back() {
     let (network, archive) = stored("archives/1/genesis.bin", "archives/1");
     // The archive's keys came from this seed.
@@ -79,11 +99,12 @@ fn a_released_network_goes_on_under_the_current_rules_and_never_back() {
     rig.run(crate::rig::ROUND * 2);
     let steps = audit_all(&network, rig.world.disk(rig.witnesses[0]));
     let rules: Vec<_> = steps[43..].iter().map(|(_, one)| one.directory().params.rules).collect();
-    assert_eq!(rules, [Rules::RELEASED, Rules::CURRENT, Rules::CURRENT]);
+    assert_eq!(rules, [Rules::FIRST, Rules::CURRENT, Rules::CURRENT]);
 
     let (mut ledger, mut older) = (steps[45].0.clone(), Document::clone(&newest));
-    older.certified.directory.params.rules = Rules::RELEASED;
-    older.certified.directory.record = older.record.digest(Rules::RELEASED);
+    older.certified.directory.params.rules = Rules::FIRST;
+    older.certified.directory.unplaced.clear();
+    older.certified.directory.record = older.record.digest(Rules::FIRST);
     let digest = older.directory().digest();
     let signatures = rig.coalition.authorities.iter().map(|keys| keys.authority.sign(&digest));
     older.certified.signatures = (0..).zip(signatures).collect();

@@ -109,6 +109,7 @@ impl Card {
 impl Ceremony {
     pub fn new(charter: Charter, mut cards: Vec<Signed<Card>>) -> Result<Self, BadCeremony> {
         charter.params.check()?;
+        let charter = Charter { params: charter.params.stated(), ..charter };
         if !(1..=MAX_AUTHORITIES).contains(&cards.len()) {
             return Err(BadCeremony::Size(cards.len()));
         }
