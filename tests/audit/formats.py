@@ -168,7 +168,9 @@ OLD_DIRECTORY = record(
     cascades=many(many(RELAY, HOPS)),
 )
 CERTIFIED = record(
-    directory=extended(OLD_DIRECTORY, lambda one: one.params.rules, unplaced=many(UNPLACED)),
+    directory=extended(
+        OLD_DIRECTORY, lambda one: one.params.rules, unplaced=many(UNPLACED), term_seed=DIGEST
+    ),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )
 MAILBOX_KEY = signed(

@@ -28,7 +28,9 @@ class Params:
     key_rounds: U64
     list_rounds: U64
     keep_rounds: U64
-    least_line: U64 = field(default=6_000_000, metadata={"present": lambda one: one.rules > SECOND})
+    least_line: U64 = field(
+        default=31_250_000, metadata={"present": lambda one: one.rules > SECOND}
+    )
 
 
 @dataclass(frozen=True)
@@ -124,6 +126,13 @@ class Directory:
     unplaced: list[Unplaced] = field(
         default_factory=list, metadata={"present": lambda one: one.params.rules > SECOND}
     )
+    draw_seed: Bytes32 = field(
+        default=b"", metadata={"present": lambda one: one.params.rules > SECOND}
+    )
+
+    @property
+    def term_seed(self) -> bytes:
+        return self.draw_seed or self.seed
 
     @property
     def relays(self) -> list[Relay | Unplaced]:

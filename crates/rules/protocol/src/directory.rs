@@ -30,6 +30,9 @@ pub struct Directory {
     /// The spares and the relays that rest, in order of id: all that were live and have no place,
     /// unless they are suspended or expelled. Rules 1 and 2 list none.
     pub unplaced: Vec<Unplaced>,
+    /// The `seed` of the draw that began this term, for what a repair must not move. Under rules 1
+    /// and 2 it is the directory's own.
+    pub term_seed: Digest,
 }
 
 pub type Cascade = [RelayEntry; HOPS];
@@ -172,7 +175,7 @@ impl BorshSerialize for Directory {
         (network, epoch, starts, previous, record, seed, params).serialize(writer)?;
         (&self.seats, &self.newsrooms, &self.cascades).serialize(writer)?;
         if params.rules.has_third_layout() {
-            self.unplaced.serialize(writer)?;
+            (&self.unplaced, self.term_seed).serialize(writer)?;
         }
         Ok(())
     }
@@ -183,9 +186,11 @@ impl BorshDeserialize for Directory {
         let (network, epoch, starts, previous, record, seed) = <_>::deserialize_reader(reader)?;
         let params = Params::deserialize_reader(reader)?;
         let (seats, newsrooms, cascades) = <_>::deserialize_reader(reader)?;
-        let unplaced = match params.rules.has_third_layout() {
-            true => codec::at_most::<MAX_RELAYS, _, _>(reader)?,
-            false => Vec::new(),
+        let (unplaced, term_seed) = match params.rules.has_third_layout() {
+            true => {
+                (codec::at_most::<MAX_RELAYS, _, _>(reader)?, Digest::deserialize_reader(reader)?)
+            }
+            false => (Vec::new(), seed),
         };
         Ok(Self {
             network,
@@ -199,6 +204,7 @@ impl BorshDeserialize for Directory {
             newsrooms,
             cascades,
             unplaced,
+            term_seed,
         })
     }
 }
@@ -261,6 +267,7 @@ impl Roster {
             newsrooms: network.newsrooms.clone(),
             cascades: Vec::new(),
             unplaced: Vec::new(),
+            term_seed: network.id(),
         };
         let digest = directory.digest();
         Self { certified: Arc::new(Certified { directory, signatures: Vec::new() }), digest }

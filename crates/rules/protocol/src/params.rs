@@ -118,8 +118,8 @@ impl Params {
     /// The bytes of trails that a relay reads in a second to answer one server's questions.
     pub const ANSWER_RATE: u64 = 4 << 20;
 
-    /// What a relay needs at full load, in bytes a second.
-    const USUAL_LINE: u64 = 6_000_000;
+    /// 250 Mbit/s, which a relay needs in a spike at full size.
+    const USUAL_LINE: u64 = 31_250_000;
 
     /// These parameters as a genesis holds them: under rules that can state them all.
     pub fn stated(self) -> Self {

@@ -38,6 +38,7 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         starts: repair.unwrap_or(soonest.max(due(last))),
         previous: last.digest(),
         seed: beacon.seed(),
+        term_seed: beacon.seed(),
         params: Params { rules: ledger.rulebook.rules(), ..ledger.network().params },
         ..Directory::clone(last)
     };
@@ -61,6 +62,9 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
 
     if directory.params.rules.has_third_layout() {
         directory.unplaced = unplaced(&directory, &record, &grounds.live);
+        if repair.is_some() {
+            directory.term_seed = last.term_seed;
+        }
     }
 
     changes::apply(ledger, checked, &grounds.items, &mut directory, &mut record);

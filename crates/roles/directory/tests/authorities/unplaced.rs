@@ -45,6 +45,16 @@ fn a_delta_spends_at_most_four_bytes_on_an_unplaced_relay_that_its_reader_knows(
 }
 
 #[test]
+fn a_repair_keeps_the_seed_of_its_term_and_a_draw_brings_a_new_one() {
+    let mut rig = started(4, 11, &[]);
+    let (drawn, stopped) = (rig.latest(), rig.place(2).2.id());
+    rig.relays.borrow_mut().down.insert(stopped);
+    let [repaired, redrawn] = [(); 2].map(|()| next(&mut rig).directory().clone());
+    assert_ne!(repaired.seed, drawn.directory().seed);
+    assert_eq!([repaired.term_seed, redrawn.term_seed], [drawn.directory().seed, redrawn.seed]);
+}
+
+#[test]
 fn no_delta_adds_a_relay_to_a_directory_of_older_rules() {
     let mut rig = started(4, 6, &[]);
     let mut older = rig.next_within(9).certified.clone();
