@@ -1,5 +1,8 @@
 """`lanternwire source` behind a proxy, on a running network."""
 
+import select
+import socket
+
 import pytest
 
 from proxies import proxy
@@ -44,3 +47,40 @@ def test_a_proxy_that_fails_is_named_and_not_gone_round(
         monkeypatch.setenv("ALL_PROXY", server.url(scheme, password))
         said = phone.error("send", "--to", demo["newsroom"], "Hi", "--timeout", "6")
     assert cause in said and f":{password}@" not in said
+
+
+def test_a_proxy_is_remembered_and_shown_until_it_is_turned_off(demo, phone, monkeypatch):
+    with proxy() as server:
+        monkeypatch.setenv("ALL_PROXY", server.url("socks5h"))
+        phone.json("newsrooms")
+        monkeypatch.delenv("ALL_PROXY")
+        phone.json("wipe", "--yes")
+        assert all(b"p@ss" not in file.read_bytes() for file in phone.home.iterdir())
+        place = f"socks5h://127.0.0.1:{server.server_address[1]}"
+        assert phone.json("proxy") == {"proxy": place}
+        said = phone.error("newsrooms", "--timeout", "2")
+        assert place in said and "wants another user name or password" in said
+    (phone.home / "proxy").write_bytes(b"damaged")
+    assert "name the proxy again, or turn it off" in phone.error("newsrooms")
+    assert phone.json("proxy", "--off") == {"proxy": None}
+    assert phone.json("newsrooms")
+
+
+def test_a_proxy_that_was_named_only_at_the_start_is_not_gone_round(demo, tmp_path, monkeypatch):
+    with proxy() as server:
+        monkeypatch.setenv("HTTP_PROXY", server.url("http"))
+        phone = Phone(demo, tmp_path / "phone")
+        monkeypatch.delenv("HTTP_PROXY")
+    assert "proxy can't be reached" in phone.error("newsrooms", "--timeout", "5")
+
+
+def test_commands_that_work_on_the_vault_alone_make_no_call(demo, phone, tmp_path, monkeypatch):
+    phone.json("send", "--to", demo["newsroom"], "Hi")
+    with socket.create_server(("127.0.0.1", 0)) as watcher:
+        monkeypatch.setenv("ALL_PROXY", f"socks5h://127.0.0.1:{watcher.getsockname()[1]}")
+        Phone(demo, tmp_path / "another")
+        for command in ("list", "phrase 1", "clear 1", "delete 1", "wipe --yes"):
+            phone.json(*command.split())
+        assert select.select([watcher], [], [], 0)[0] == []
+    monkeypatch.delenv("ALL_PROXY")
+    assert not (Phone(demo, tmp_path / "third").home / "directory").exists()

@@ -20,10 +20,16 @@ use crate::dial::Dial;
 use crate::names::Lookup;
 use crate::net::{Net, Source, delay_acknowledgements, would_block};
 use crate::proxy::Tunnel;
-use crate::reach::{Failure, Reach};
+use crate::reach::{Contact, Failure, Reach};
 
 /// A call that would leave the process fewer descriptors than this, for its files, ends at once.
 const SPARE_DESCRIPTORS: u64 = 64;
+
+/// A response's progress is reported once this much of it has come. Its header has been checked.
+const LONG: usize = 1024;
+
+/// The largest segment that fits the 1,280 bytes which any IPv6 path carries, and tunnels allow for.
+const SAFE_SEGMENT: u32 = 1220;
 
 pub struct Calls {
     lines: Slab<Line>,
@@ -32,8 +38,9 @@ pub struct Calls {
     /// Lines whose host is being looked up or dialled, or that the bandwidth cap holds back.
     waiting: Vec<usize>,
     sealer: Sealer,
-    reach: Reach,
-    last_answer: Awake,
+    contact: Contact,
+    /// Calls whose response has grown in this turn and is not whole, with how much has come.
+    pub arriving: Vec<(CallId, usize)>,
 }
 
 /// A call, and its connection.
@@ -64,8 +71,8 @@ impl Calls {
             ready: Vec::new(),
             waiting: Vec::new(),
             sealer: Sealer::new(options.network),
-            reach: Reach::default(),
-            last_answer: Awake::default(),
+            contact: Contact::default(),
+            arriving: Vec::new(),
         }
     }
 
@@ -78,13 +85,13 @@ impl Calls {
     }
 
     pub fn reach(&self, now: Awake) -> Reach {
-        Reach { quiet: now - self.last_answer, ..self.reach.clone() }
+        self.contact.reach(now)
     }
 
     pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes, net: &mut Net) {
         self.hang_up(call, net);
         let full = self.lines.len() as u64 + SPARE_DESCRIPTORS >= net.traffic.descriptor_limit;
-        if full || bytes.len() > net.options.limits.request {
+        if full || net.options.offline || bytes.len() > net.options.limits.request {
             return net.inputs.push(Input::Ended { call });
         }
         let channel = Caller::new(net.options.network, bytes, &mut net.rng);
@@ -196,8 +203,8 @@ impl Calls {
         while let Some(Reply { bytes, last }) =
             line.channel.next(&mut input, limit).map_err(|_| io::ErrorKind::InvalidData)?
         {
-            (line.failure, self.last_answer) = (None, net.now.awake);
-            self.reach = Reach { answered: true, ..Reach::default() };
+            line.failure = None;
+            self.contact.answered(net.now.awake);
             net.inputs.push(Input::Reply { call: line.call, bytes });
             if last {
                 // A reset now loses nothing. It spares the server a segment each way, and a minute
@@ -206,13 +213,17 @@ impl Calls {
                 return Ok(Served::Wholly);
             }
         }
+        if len > 0 && line.channel.held() >= LONG {
+            self.contact.answered(net.now.awake);
+            self.arriving.push((line.call, line.channel.held()));
+        }
         Ok(Served::Partly)
     }
 
     fn remove(&mut self, slot: usize, net: &mut Net) -> CallId {
         let line = self.lines.remove(slot);
         self.calls.remove(&line.call);
-        line.failure.into_iter().for_each(|failure| self.reach.note(failure));
+        line.failure.into_iter().for_each(|failure| self.contact.failed(failure));
         if let Some(address) = line.address.filter(|_| line.failure.is_some()) {
             net.names.failed(line.first_stop(&net.options), address);
         }
@@ -314,6 +325,7 @@ impl Line {
                     self.tunnel = Some(Box::new(tunnel));
                 }
                 if let [only] = addresses[..] {
+                    self.address = Some(only);
                     self.stream = Some(start(only, net)?);
                     return Ok(());
                 }
@@ -348,6 +360,9 @@ fn connect(to: SocketAddr, net: &Net) -> io::Result<TcpStream> {
             &true,
         )?;
         socket.bind(&SocketAddr::from((source, 0)).into())?;
+    }
+    if net.options.small_segments {
+        socket.set_tcp_mss(SAFE_SEGMENT)?;
     }
     delay_acknowledgements((&socket).into());
     match socket.connect(&to.into()) {

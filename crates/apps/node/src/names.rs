@@ -14,7 +14,10 @@ const MAX_NAMES: usize = 20_000;
 /// A name's further addresses of one family are ignored.
 const MAX_OF_A_FAMILY: usize = 4;
 const KEEP_FOUND: Duration = Duration::from_secs(300);
-const KEEP_MISSING: Duration = Duration::from_secs(5);
+/// Also for an answer whose address has failed, since a Wi-Fi sign-in page answers every name.
+const KEEP_DOUBTED: Duration = Duration::from_secs(5);
+/// How long callers wait for such an answer to be replaced, before they use it again.
+const AWAIT_BETTER: Duration = Duration::from_millis(500);
 
 pub enum Lookup {
     /// At least one address, in the order in which to try them.
@@ -51,8 +54,11 @@ pub struct Names {
 #[derive(Default)]
 struct Entry {
     found: Vec<SocketAddr>,
-    good_until: Option<Instant>,
-    running: bool,
+    answered: Option<Instant>,
+    /// The last lookup found nothing, or an address has failed since.
+    doubted: bool,
+    /// When the lookup that is running began.
+    running: Option<Instant>,
 }
 
 impl Names {
@@ -67,8 +73,9 @@ impl Names {
         }
         self.collect();
         let entry = self.known.entry(address.clone()).or_default();
-        let fresh = entry.good_until.is_some_and(|until| Instant::now() < until);
-        if !fresh && !entry.running && self.running < MAX_LOOKUPS {
+        let keep = if entry.doubted { KEEP_DOUBTED } else { KEEP_FOUND };
+        let fresh = entry.answered.is_some_and(|at| at.elapsed() < keep);
+        if !fresh && entry.running.is_none() && self.running < MAX_LOOKUPS {
             let (address, answer, waker, resolver) =
                 (address.clone(), self.answers.0.clone(), self.waker.clone(), self.resolver);
             let thread = std::thread::Builder::new().name("names".into()).spawn(move || {
@@ -77,10 +84,12 @@ impl Names {
                     waker.wake().ok();
                 }
             });
-            entry.running = thread.is_ok();
-            self.running += usize::from(entry.running);
+            entry.running = thread.is_ok().then(Instant::now);
+            self.running += usize::from(thread.is_ok());
         }
+        let is_awaited = entry.running.is_some_and(|since| since.elapsed() < AWAIT_BETTER);
         match entry.found.first() {
+            Some(_) if entry.doubted && is_awaited => Lookup::Pending,
             Some(_) => Lookup::Found(entry.found.clone()),
             None if fresh => Lookup::Missing,
             None => Lookup::Pending,
@@ -98,6 +107,7 @@ impl Names {
     pub fn failed(&mut self, name: &Address, address: SocketAddr) {
         if let Some(entry) = self.known.get_mut(name) {
             entry.found.sort_by_key(|one| *one == address);
+            entry.doubted = true;
         }
     }
 
@@ -115,8 +125,8 @@ impl Names {
         for (address, mut found) in self.answers.1.try_iter() {
             self.running -= 1;
             let entry = self.known.entry(address).or_default();
-            let keep = if found.is_empty() { KEEP_MISSING } else { KEEP_FOUND };
-            (entry.running, entry.good_until) = (false, Some(Instant::now() + keep));
+            (entry.running, entry.answered) = (None, Some(Instant::now()));
+            entry.doubted = found.is_empty();
             // The address in use keeps its place.
             found.sort_by_key(|one| entry.found.first() != Some(one));
             if !found.is_empty() {

@@ -215,6 +215,9 @@ impl<M: Machine + 'static> Node<M> {
         }
         self.links.iter_mut().for_each(|links| links.turn(&mut self.net));
         self.calls.turn(&mut self.net);
+        for (call, bytes) in self.calls.arriving.drain(..) {
+            self.machine.arriving(call, bytes, &mut self.lent.io());
+        }
         self.deliver();
         self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
         self.deliver();

@@ -31,6 +31,11 @@ pub struct Options {
     pub bandwidth: Option<u64>,
     /// Carries every call. Links don't use it.
     pub proxy: Option<Proxy>,
+    /// Ends every call at once, with no name looked up and no connection made.
+    pub offline: bool,
+    /// Keeps calls' packets, both ways, small enough for any path. A VPN or a mobile network may
+    /// drop larger ones and say nothing. It costs more packets, so servers leave it off.
+    pub small_segments: bool,
     /// Makes each call from one of this many addresses, from this one on, drawn at random. Those on
     /// loopback serve only for calls to loopback.
     pub spread_sources: Option<(Ipv4Addr, u32)>,
@@ -76,6 +81,8 @@ impl Options {
             round: params.round(),
             bandwidth: None,
             proxy: None,
+            offline: false,
+            small_segments: false,
             spread_sources: None,
             origins: Origins::default(),
             resolver: names::resolve,

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use lanternwire_machine::Awake;
+
 #[derive(Clone, Debug, Default)]
 pub struct Reach {
     /// Some call has been answered since the start.
@@ -12,6 +14,16 @@ pub struct Reach {
     pub quiet: Duration,
     /// The calls that have failed in that time.
     pub failures: BTreeMap<Failure, u32>,
+    /// The time awake since an answer last ended a [run](Reach::RUN) of failures.
+    pub regained: Option<Duration>,
+}
+
+/// What a [`Reach`] is read from.
+#[derive(Default)]
+pub(crate) struct Contact {
+    answered: Option<Awake>,
+    regained: Option<Awake>,
+    failures: BTreeMap<Failure, u32>,
 }
 
 /// How far a call got.
@@ -25,6 +37,8 @@ pub enum Failure {
     NoConnection,
     /// The proxy can't be found or reached, or is no proxy of its kind.
     NoProxy,
+    /// It was named as an HTTP proxy, and answers as Tor's SOCKS port does.
+    ProxyIsSocks,
     /// The proxy wants another user name or password.
     ProxyLogin,
     /// The proxy would not or could not connect to the server.
@@ -36,12 +50,41 @@ pub enum Failure {
 }
 
 impl Reach {
+    /// This many calls that fail, with no answer between them, are no one server's fault.
+    pub const RUN: u32 = 6;
+
     /// With how often it has happened. Of two that are as common, the one that got further.
     pub fn commonest_failure(&self) -> Option<(Failure, u32)> {
         self.failures.iter().map(|(failure, count)| (*failure, *count)).max_by_key(|one| one.1)
     }
 
-    pub(crate) fn note(&mut self, failure: Failure) {
+    pub fn is_failing(&self) -> bool {
+        is_run(&self.failures)
+    }
+}
+
+fn is_run(failures: &BTreeMap<Failure, u32>) -> bool {
+    failures.values().fold(0_u32, |sum, count| sum.saturating_add(*count)) >= Reach::RUN
+}
+
+impl Contact {
+    pub fn reach(&self, now: Awake) -> Reach {
+        Reach {
+            answered: self.answered.is_some(),
+            quiet: now - self.answered.unwrap_or_default(),
+            failures: self.failures.clone(),
+            regained: self.regained.map(|at| now - at),
+        }
+    }
+
+    pub fn answered(&mut self, now: Awake) {
+        if is_run(&std::mem::take(&mut self.failures)) {
+            self.regained = Some(now);
+        }
+        self.answered = Some(now);
+    }
+
+    pub fn failed(&mut self, failure: Failure) {
         let count = self.failures.entry(failure).or_default();
         *count = count.saturating_add(1);
     }

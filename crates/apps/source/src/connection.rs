@@ -7,9 +7,6 @@ use std::time::Duration;
 
 use lanternwire_node::{Failure, Reach};
 
-/// This many calls that fail alike, with no answer between them, are no one server's fault.
-const RUN: u32 = 6;
-
 /// How long a phone that has just started waits for its first answer before it blames anything.
 const FIRST_ANSWER: Duration = Duration::from_secs(3);
 
@@ -18,7 +15,8 @@ const FIRST_ANSWER: Duration = Duration::from_secs(3);
 #[cfg_attr(feature = "bindings", derive(uniffi::Enum))]
 pub enum Connection {
     Working,
-    /// It has yet to get the time, a directory and keys, and nothing seems wrong.
+    /// Nothing seems wrong, but it has yet to get the time, a directory and keys, or to get a
+    /// packet through since it was cut off.
     Starting,
     Offline,
     /// The servers' names can't be looked up.
@@ -36,12 +34,14 @@ pub enum Connection {
     ProxyLogin,
     /// The proxy gives no connection to any server.
     ProxyBlocked,
+    /// Tor's SOCKS port was named as an HTTP proxy.
+    ProxyIsSocks,
 }
 
 /// What a [`Connection`] is judged from, besides the driver's [`Reach`].
 pub struct Signs {
     pub ready: bool,
-    /// How long since a packet was answered, or since the start.
+    /// How long since a packet was answered. Before the first, since the start or its downloads.
     pub unanswered: Duration,
     pub slot: Duration,
     /// The longest that a packet may take.
@@ -52,17 +52,21 @@ impl Connection {
     pub(crate) fn judge(signs: &Signs, reach: &Reach) -> Self {
         let patience = if reach.answered { signs.slot + signs.delivery } else { FIRST_ANSWER };
         let cut_off = reach.quiet > patience;
+        let is_stuck = signs.unanswered > 2 * signs.slot + signs.delivery;
+        // Packets that failed while the phone's own network was in the way show no outage.
+        let is_back = reach.regained.is_some_and(|since| since <= patience) && !reach.is_failing();
         match reach.commonest_failure() {
-            Some((Failure::NoRoute, run)) if cut_off || run >= RUN => Self::Offline,
-            Some((Failure::Foreign, run)) if cut_off || run >= RUN => Self::Portal,
+            Some((Failure::NoRoute, run)) if cut_off || run >= Reach::RUN => Self::Offline,
+            Some((Failure::Foreign, run)) if cut_off || run >= Reach::RUN => Self::Portal,
             Some((Failure::ProxyLogin, _)) => Self::ProxyLogin,
-            Some((Failure::NoProxy, run)) if cut_off || run >= RUN => Self::NoProxy,
+            Some((Failure::ProxyIsSocks, _)) => Self::ProxyIsSocks,
+            Some((Failure::NoProxy, run)) if cut_off || run >= Reach::RUN => Self::NoProxy,
             Some((Failure::NoTunnel, _)) if cut_off => Self::ProxyBlocked,
             Some((Failure::NoName, _)) if cut_off => Self::Nameless,
             Some((Failure::NoConnection, _)) if cut_off => Self::Blocked,
             Some((Failure::NoAnswer, _)) if cut_off => Self::Silent,
-            _ if signs.unanswered > 2 * signs.slot + signs.delivery => Self::Outage,
-            _ if signs.ready => Self::Working,
+            _ if is_stuck && !is_back => Self::Outage,
+            _ if signs.ready && !is_stuck => Self::Working,
             _ => Self::Starting,
         }
     }
@@ -102,7 +106,12 @@ impl Connection {
             }
             Self::ProxyBlocked => {
                 "The proxy doesn't connect to Lanternwire's servers. It may allow only some ports, \
-                 or be offline itself, or Lanternwire may have an outage. Try Tor."
+                 or be offline itself, or Lanternwire may have an outage. Try another proxy, or Tor \
+                 with a bridge."
+            }
+            Self::ProxyIsSocks => {
+                "The proxy answers as Tor's SOCKS port does. Write socks5h:// before its address, \
+                 as in ALL_PROXY=socks5h://127.0.0.1:9050."
             }
         })
     }
@@ -117,11 +126,24 @@ mod tests {
         let judge = |unanswered, quiet| {
             let [unanswered, quiet, slot, delivery] =
                 [unanswered, quiet, 48, 40].map(Duration::from_secs);
-            let reach = Reach { answered: true, quiet, failures: [(Failure::NoAnswer, 9)].into() };
+            let failures = [(Failure::NoAnswer, 9)].into();
+            let reach = Reach { answered: true, quiet, failures, regained: Some(quiet) };
             Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
         };
         assert_eq!(judge(60, 60), Connection::Working);
         assert_eq!(judge(200, 60), Connection::Outage);
         assert_eq!(judge(200, 200), Connection::Silent);
+    }
+
+    #[test]
+    fn the_time_behind_a_sign_in_page_is_not_called_an_outage() {
+        let back_for = |seconds| {
+            let [unanswered, regained, slot, delivery] =
+                [600, seconds, 48, 40].map(Duration::from_secs);
+            let reach = Reach { answered: true, regained: Some(regained), ..Reach::default() };
+            Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
+        };
+        assert_eq!(back_for(50), Connection::Starting);
+        assert_eq!(back_for(100), Connection::Outage);
     }
 }

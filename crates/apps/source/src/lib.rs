@@ -11,6 +11,7 @@ mod history;
 #[cfg(feature = "page")]
 pub mod page;
 mod phrase;
+mod proxy;
 mod source;
 mod trace;
 mod vault;
@@ -23,6 +24,7 @@ pub use handset::{Handset, Newsroom, Status, check_message};
 pub use history::{Message, Progress, Thread};
 pub use lanternwire_message::MAX_TEXT;
 pub use phrase::new_passphrase;
+pub use proxy::{Route, forget_proxy, proxy_of};
 pub use source::Source;
 pub use trace::{HopReceipt, Trace};
 pub use wipe::wipe_folder;

@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use lanternwire_client::ThreadId;
 use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
-use lanternwire_node::{Handle, Node, Options, Proxy, Running};
+use lanternwire_node::{Handle, Node, Options, Running};
 use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
 use lanternwire_store::FileDisk;
 use zeroize::Zeroizing;
@@ -14,27 +14,27 @@ use zeroize::Zeroizing;
 use crate::handset::forget;
 use crate::phrase::{Seed, check_generated, normalised, spellings};
 use crate::vault::Key;
-use crate::{Draft, Handset, Newsroom, SourceError, Status, Thread, Trace};
+use crate::{Draft, Handset, Newsroom, Route, SourceError, Status, Thread, Trace};
 
 /// A running phone. Dropping it writes the vault and stops it.
 #[cfg_attr(feature = "bindings", derive(uniffi::Object))]
 pub struct Source {
     network: Network,
+    proxy: Option<String>,
     node: Running<Handset>,
 }
 
 #[cfg_attr(feature = "bindings", uniffi::export)]
 impl Source {
     /// Starts the phone that lives in `folder`, locked. `genesis` is the file that the app ships.
-    /// If `ALL_PROXY` or `HTTPS_PROXY` is set, it connects only through that.
+    /// If the environment names a proxy, or the phone has used one, it connects only through that.
     #[cfg_attr(feature = "bindings", uniffi::constructor)]
     pub fn open(folder: String, genesis: Vec<u8>) -> Result<Self, SourceError> {
-        let proxy = Proxy::from_environment().map_err(|why| SourceError::Proxy(why.to_string()))?;
-        Self::open_with(folder, &genesis, proxy)
+        Self::open_with(folder, &genesis, Route::Usual)
     }
 
     /// Starts a phone that connects only through `proxy`, such as `socks5h://127.0.0.1:9050` or
-    /// `http://NAME:PASSWORD@HOST:PORT`.
+    /// `http://NAME:PASSWORD@HOST:PORT`. It is remembered until `forget_proxy`.
     #[cfg_attr(feature = "bindings", uniffi::constructor)]
     pub fn open_through(
         folder: String,
@@ -42,12 +42,13 @@ impl Source {
         proxy: String,
     ) -> Result<Self, SourceError> {
         let bad = |why| SourceError::Proxy(format!("the proxy's address can't be used: {why}"));
-        Self::open_with(folder, &genesis, Some(proxy.parse().map_err(bad)?))
+        Self::open_with(folder, &genesis, Route::Through(proxy.parse().map_err(bad)?))
     }
 
     pub fn status(&self) -> Result<Status, SourceError> {
         let reach = self.node.reach().map_err(SourceError::system)?;
-        self.with(move |phone, io| Ok(phone.report(&reach, io.now.awake)))
+        let status = self.with(move |phone, io| Ok(phone.report(&reach, io.now.awake)))?;
+        Ok(Status { proxy: self.proxy.clone(), ..status })
     }
 
     pub fn newsrooms(&self) -> Result<Vec<Newsroom>, SourceError> {
@@ -167,19 +168,16 @@ impl Source {
 }
 
 impl Source {
-    /// Starts a phone with this proxy or none, whatever the environment says.
-    pub fn open_with(
-        folder: String,
-        genesis: &[u8],
-        proxy: Option<Proxy>,
-    ) -> Result<Self, SourceError> {
+    pub fn open_with(folder: String, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
         let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
         let signed: SignedGenesis = codec::decode(genesis).map_err(|cause| bad(&cause))?;
         let network = signed.verify().map_err(|cause| bad(&cause))?;
-        let disk = FileDisk::open(folder).map_err(SourceError::system)?;
-        let (options, own) = (Options { proxy, ..Options::new(&network) }, network.clone());
+        let mut disk = FileDisk::open(folder).map_err(SourceError::system)?;
+        let (offline, proxy) = (matches!(route, Route::Offline), route.settle(&mut disk)?);
+        let options = Options { offline, proxy, small_segments: true, ..Options::new(&network) };
+        let (proxy, own) = (options.proxy.as_ref().map(ToString::to_string), network.clone());
         let node = Node::spawn(options, disk, |io| Handset::open(own, io));
-        Ok(Self { network, node: node.map_err(SourceError::system)? })
+        Ok(Self { network, proxy, node: node.map_err(SourceError::system)? })
     }
 
     /// For a program that does nothing else: on SIGINT or SIGTERM, writes the vault and exits.

@@ -27,6 +27,10 @@ pub trait Machine {
     /// Takes one input. Bad input is dropped or refused; it never panics.
     fn handle(&mut self, input: Input, io: &mut Io);
 
+    /// Takes the news that `bytes` of a long response have come, so that a machine's time limit
+    /// can follow its progress. The whole comes as an [`Input::Reply`], if it does.
+    fn arriving(&mut self, _call: CallId, _bytes: usize, _io: &mut Io) {}
+
     /// Runs timers and deferred work, such as one sync for many writes. The driver calls this
     /// after each burst of inputs, and again within the returned time.
     fn poll(&mut self, io: &mut Io) -> Duration;
@@ -39,6 +43,10 @@ pub trait Machine {
 impl<M: Machine + ?Sized> Machine for Box<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         (**self).handle(input, io);
+    }
+
+    fn arriving(&mut self, call: CallId, bytes: usize, io: &mut Io) {
+        (**self).arriving(call, bytes, io);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {

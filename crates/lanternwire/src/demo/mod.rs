@@ -13,7 +13,7 @@ use lanternwire_crypto::Rng;
 use lanternwire_founding::Spec;
 use lanternwire_node::{Home, LocalCoalition, files};
 use lanternwire_protocol::{HOPS, Params};
-use lanternwire_source::{Progress, Source, new_passphrase};
+use lanternwire_source::{Progress, Route, Source, new_passphrase};
 use rand::SeedableRng;
 
 use self::desk::Desk;
@@ -118,7 +118,8 @@ impl Demo {
         self.start_page(&genesis)?;
         let phone = self.folder.join("phone");
         // No proxy elsewhere could reach servers on this machine's loopback.
-        let phone = Source::open_with(phone.display().to_string(), &files::read(&genesis)?, None)?;
+        let phone =
+            Source::open_with(phone.display().to_string(), &files::read(&genesis)?, Route::Direct)?;
         phone.create(new_passphrase())?;
 
         let newsroom = self.fleet.wait_for("the first epoch", |_| {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lanternwire_node::files;
 use lanternwire_protocol::codec;
-use lanternwire_source::{Source, SourceError, new_passphrase, page, wipe_folder};
+use lanternwire_source::{
+    Route, Source, SourceError, forget_proxy, new_passphrase, page, proxy_of, wipe_folder,
+};
 use lanternwire_web::Private;
 use serde_json::json;
 
@@ -23,7 +25,7 @@ const VAULT: &str = "vault";
 #[derive(clap::Args)]
 #[command(after_help = "\
 Only `serve` sends cover all the time. The other commands run the phone just while they work, so \
-someone who watches your connection can tell when you use them.")]
+someone who watches your connection can tell when you use one that needs the network.")]
 pub struct Args {
     /// The phone's folder
     #[arg(long, env = "LANTERNWIRE_SOURCE", default_value = "lanternwire-source", global = true)]
@@ -73,7 +75,7 @@ enum Command {
         #[command(flatten)]
         text: Text,
     },
-    /// List conversations as last seen, without waiting for the network
+    /// List conversations as last seen, without using the network
     #[command(visible_alias = "status")]
     List,
     /// Finish sending, look for replies, and show one conversation or all
@@ -106,6 +108,13 @@ enum Command {
         #[arg(long)]
         yes: bool,
     },
+    /// Show the proxy that the phone connects through. One named in ALL_PROXY or HTTPS_PROXY is
+    /// remembered
+    Proxy {
+        /// Forget it, and connect directly from now on
+        #[arg(long)]
+        off: bool,
+    },
     /// Erase the vault for good. It needs no passphrase
     Wipe {
         #[arg(long, required = true)]
@@ -117,8 +126,14 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let Self { home, json, timeout, passphrase, command } = self;
         let output = Output { json };
-        let locked =
-            || anyhow::Ok(Session::new(open(&home)?, output, Duration::from_secs(timeout)));
+        let is_local = matches!(
+            command,
+            Command::List | Command::Phrase { .. } | Command::Clear { .. } | Command::Delete { .. }
+        );
+        let locked = || {
+            let source = if is_local { open(&home, Route::Offline) } else { online(&home, output) };
+            anyhow::Ok(Session::new(source?, output, Duration::from_secs(timeout)))
+        };
         let unlocked = |passphrase: Passphrase| {
             let session = locked()?;
             session.source.unlock(passphrase.read()?)?;
@@ -128,7 +143,7 @@ impl Args {
             Command::Init { genesis } => init(&home, &genesis, output),
             Command::Serve { listen, lock_after } => {
                 passphrase.discard();
-                serve(open(&home)?, listen, Duration::from_secs(lock_after), output)
+                serve(online(&home, output)?, listen, Duration::from_secs(lock_after), output)
             }
             Command::Newsrooms => locked()?.newsrooms(),
             Command::Send { to, text } => unlocked(passphrase)?.send(&to, text.read()?),
@@ -143,6 +158,7 @@ impl Args {
             Command::Restore { phrase } => unlocked(passphrase)?.restore(phrase.read()?),
             Command::Clear { thread } => unlocked(passphrase)?.clear(thread),
             Command::Delete { thread, yes } => unlocked(passphrase)?.delete(thread, yes),
+            Command::Proxy { off } => proxy(&home, off, output),
             Command::Wipe { .. } => wipe(&home, output),
         }
     }
@@ -159,22 +175,48 @@ fn ensure_phone(home: &Path) -> Result<()> {
     Ok(())
 }
 
-fn open(home: &Path) -> Result<Source> {
+fn open(home: &Path, route: Route) -> Result<Source> {
     ensure_phone(home)?;
     let genesis = home.join(GENESIS);
     let advice =
         || format!("your messages are safe; copy the genesis file to {}", genesis.display());
-    match Source::open(folder(home)?, files::read(&genesis).with_context(advice)?) {
+    match Source::open_with(folder(home)?, &files::read(&genesis).with_context(advice)?, route) {
         Err(error @ SourceError::Genesis(_)) => Err(error).with_context(advice),
         opened => Ok(opened?),
     }
+}
+
+fn online(home: &Path, output: Output) -> Result<Source> {
+    let source = open(home, Route::Usual)?;
+    if let Some(proxy) = source.status()?.proxy.filter(|_| !output.json) {
+        eprintln!("{}", through(&proxy));
+    }
+    Ok(source)
+}
+
+fn through(proxy: &str) -> String {
+    format!(
+        "This phone connects only through the proxy {proxy}, until `lanternwire source proxy --off`."
+    )
+}
+
+fn proxy(home: &Path, off: bool, output: Output) -> Result<()> {
+    ensure_phone(home)?;
+    if off {
+        forget_proxy(folder(home)?)?;
+    }
+    let proxy = proxy_of(folder(home)?)?;
+    let advice = "unset ALL_PROXY, HTTPS_PROXY and HTTP_PROXY, in either case, and try again";
+    ensure!(!off || proxy.is_none(), "the environment still names a proxy; {advice}");
+    let words = proxy.as_deref().map_or("This phone connects directly.".into(), through);
+    output.print(&json!({ "proxy": proxy }), &words)
 }
 
 fn wipe(home: &Path, output: Output) -> Result<()> {
     ensure_phone(home)?;
     wipe_folder(folder(home)?)?;
     // This makes the files that an unused phone has. If it fails, the next start does.
-    open(home).ok();
+    open(home, Route::Offline).ok();
     output.print(&json!({ "wiped": true }), "The vault is erased.")
 }
 
@@ -187,7 +229,9 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
     let network = files::read_genesis(genesis)?;
     let advice = "a new passphrase would erase its messages, so choose another --home";
     ensure!(!is_phone(home), "{} is already a phone; {advice}", home.display());
-    let source = Source::open(folder(home)?, codec::encode(network.signed()).into())?;
+    proxy_of(folder(home)?)?;
+    let signed = codec::encode(network.signed());
+    let source = Source::open_with(folder(home)?, &signed, Route::Offline)?;
     let passphrase = new_passphrase();
     let made = source.create(passphrase.clone()).and_then(|()| source.save()).map_err(Into::into);
     let made = made.and_then(|()| anyhow::Ok(files::write_genesis(&home.join(GENESIS), &network)?));

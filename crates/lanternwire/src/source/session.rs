@@ -9,13 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternwire_client::Refused;
 use lanternwire_node::files;
 use lanternwire_protocol::fold;
-use lanternwire_source::{Newsroom, Progress, Source, Thread, check_message};
+use lanternwire_source::{Connection, Newsroom, Progress, Source, Thread, check_message};
 use lanternwire_web::inert;
 use serde_json::json;
 
 const GLANCE: Duration = Duration::from_millis(25);
 
-/// A phone that has no directory and keys after this long is not going to get them.
+/// A command gives up on a directory and keys once something has stood in their way for this long.
 const CONNECTING: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
@@ -81,7 +81,15 @@ impl Session {
     }
 
     fn connect(&self) -> Result<()> {
-        if !self.wait_online(self.timeout.min(CONNECTING), || Ok(self.source.status()?.ready))? {
+        let mut unhindered = Instant::now();
+        self.wait_online(self.timeout, || {
+            let status = self.source.status()?;
+            if status.connection == Connection::Starting {
+                unhindered = Instant::now();
+            }
+            Ok(status.ready || unhindered.elapsed() > CONNECTING)
+        })?;
+        if !self.source.status()?.ready {
             self.stuck("no witness or relay gave the time, a directory and keys")?;
         }
         Ok(())

@@ -72,6 +72,10 @@ impl ExitChecks {
         }
     }
 
+    pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
+        self.errands.arriving(call, bytes, now);
+    }
+
     /// Takes the response to one of its calls, or `None` if the call failed.
     pub fn reply(
         &mut self,

@@ -146,6 +146,10 @@ impl Inquiries {
         self.traces.values().map(|trace| trace.packets.len()).sum()
     }
 
+    pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
+        self.errands.arriving(call, bytes, now);
+    }
+
     /// Takes the response to one of its calls, or `None` if the call failed.
     pub fn reply(
         &mut self,

@@ -90,6 +90,10 @@ impl Searches {
         search.packets.push((phone, sent));
     }
 
+    pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
+        self.errands.arriving(call, bytes, now);
+    }
+
     /// Takes the response to one of its calls, or `None` if the call failed. What the trail says
     /// of a packet has no bearing on whether another witness is asked.
     pub fn reply(

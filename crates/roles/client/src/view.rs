@@ -192,6 +192,10 @@ impl View {
         }
     }
 
+    pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
+        self.errands.arriving(call, bytes, now);
+    }
+
     /// Takes the response to one of its calls, or `None` if the call failed.
     pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {

@@ -11,19 +11,23 @@ use zeroize::Zeroizing;
 
 pub use self::tunnel::Tunnel;
 
-/// The first that is set and not empty counts. Calls are not HTTPS, and someone who points
-/// `ALL_PROXY` at Tor must not be sent through an employer's `HTTPS_PROXY` instead.
-const VARIABLES: [&str; 4] = ["ALL_PROXY", "all_proxy", "HTTPS_PROXY", "https_proxy"];
+/// The first that is set and not empty counts, lower case first as in curl. Calls are not HTTPS,
+/// and someone who points `ALL_PROXY` at Tor must not be sent through an employer's proxy instead.
+const FOR_ALL: [&str; 2] = ["all_proxy", "ALL_PROXY"];
+const FOR_THE_WEB: [&str; 4] = ["https_proxy", "HTTPS_PROXY", "http_proxy", "HTTP_PROXY"];
 
 /// The longest user name or password, which is SOCKS5's limit.
 const MAX_LOGIN: usize = 255;
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Proxy {
     protocol: Protocol,
     pub(crate) address: Address,
     /// A user name and a password.
     login: Option<Zeroizing<[Vec<u8>; 2]>>,
+    /// Drawn at random, and given where there is no login. Tor keeps streams with different logins
+    /// on different circuits, so an exit can't tie the phone to its owner's other programs.
+    isolation: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,20 +58,24 @@ pub struct BadVariable {
 }
 
 impl Proxy {
-    /// The one that the environment names. `NO_PROXY` makes no exception.
-    pub fn from_environment() -> Result<Option<Self>, BadVariable> {
-        Self::from_variables(std::env::var_os)
+    /// The one that the environment names, or else the one that was used `before`. A proxy for the
+    /// web never replaces a SOCKS one, which may be Tor. `NO_PROXY` makes no exception.
+    pub fn from_environment(before: Option<Self>) -> Result<Option<Self>, BadVariable> {
+        Self::from_variables(std::env::var_os, before)
     }
 
     fn from_variables(
         get: impl Fn(&'static str) -> Option<OsString>,
+        before: Option<Self>,
     ) -> Result<Option<Self>, BadVariable> {
         let read = |variable| {
             let value = get(variable).filter(|value| !value.is_empty())?;
             let proxy = value.to_str().ok_or(BadProxy::Encoding).and_then(str::parse);
             Some(proxy.map_err(|why| BadVariable { variable, why }))
         };
-        VARIABLES.into_iter().find_map(read).transpose()
+        let is_socks = before.as_ref().is_some_and(|one| one.protocol == Protocol::Socks5);
+        let variables = FOR_ALL.into_iter().chain(FOR_THE_WEB.into_iter().filter(|_| !is_socks));
+        Ok(variables.filter_map(read).next().transpose()?.or(before))
     }
 }
 
@@ -88,7 +96,8 @@ impl FromStr for Proxy {
         let address =
             if has_port { place.parse() } else { format!("{place}:{usual_port}").parse() };
         let address = address.ok().filter(|one: &Address| one.port > 0).ok_or(BadProxy::Address)?;
-        Ok(Self { protocol, address, login: login.map(read_login).transpose()? })
+        let (login, isolation) = (login.map(read_login).transpose()?, rand::random::<u128>());
+        Ok(Self { protocol, address, login, isolation: format!("{isolation:032x}") })
     }
 }
 
@@ -97,6 +106,14 @@ fn read_login(text: &str) -> Result<Zeroizing<[Vec<u8>; 2]>, BadProxy> {
     let login = Zeroizing::new(parts.map(|part| percent_decode_str(part).collect::<Vec<u8>>()));
     let fits = !login[0].is_empty() && login.iter().all(|part| part.len() <= MAX_LOGIN);
     fits.then_some(login).ok_or(BadProxy::Login)
+}
+
+/// Its URL, without the user name and password.
+impl std::fmt::Display for Proxy {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let scheme = if self.protocol == Protocol::Socks5 { "socks5h" } else { "http" };
+        write!(f, "{scheme}://{}", self.address)
+    }
 }
 
 impl std::fmt::Debug for Proxy {
@@ -137,25 +154,47 @@ mod tests {
             ("http://:secret@proxy.example", BadProxy::Login),
             (&long, BadProxy::Login),
         ] {
-            assert_eq!(url.parse::<Proxy>(), Err(why), "{url}");
+            assert_eq!(url.parse::<Proxy>().err(), Some(why), "{url}");
+        }
+    }
+
+    fn chosen(set: &[(&str, &str)], before: Option<&str>) -> Result<String, BadVariable> {
+        let get = |name| set.iter().find(|one| one.0 == name).map(|one| one.1.into());
+        let proxy = Proxy::from_variables(get, before.map(|url| url.parse().unwrap()))?;
+        Ok(proxy.map(|proxy| proxy.to_string()).unwrap_or_default())
+    }
+
+    const TOR: &str = "socks5h://tor.example:9050";
+    const WORK: &str = "http://work.example:3128";
+
+    #[test]
+    fn all_proxy_comes_first_and_a_bad_one_is_not_passed_over() {
+        let with_all = |all| chosen(&[("all_proxy", all), ("HTTPS_PROXY", WORK)], None);
+        assert_eq!(with_all(TOR).unwrap(), TOR);
+        assert_eq!(with_all("").unwrap(), WORK);
+        let bad = BadVariable { variable: "all_proxy", why: BadProxy::Scheme };
+        assert_eq!(with_all("ftp://x"), Err(bad));
+        assert_eq!(chosen(&[], None).unwrap(), "");
+    }
+
+    #[test]
+    fn lower_case_comes_first_and_http_proxy_last() {
+        for (first, second) in [
+            ("all_proxy", "ALL_PROXY"),
+            ("https_proxy", "HTTPS_PROXY"),
+            ("HTTPS_PROXY", "http_proxy"),
+            ("http_proxy", "HTTP_PROXY"),
+        ] {
+            assert_eq!(chosen(&[(first, TOR), (second, WORK)], None).unwrap(), TOR, "{first}");
+            assert_eq!(chosen(&[(second, WORK)], None).unwrap(), WORK, "{second}");
         }
     }
 
     #[test]
-    fn all_proxy_comes_first_and_a_bad_one_is_not_passed_over() {
-        let chosen = |all: &str| {
-            Proxy::from_variables(|name| match name {
-                "all_proxy" => Some(all.into()),
-                "HTTPS_PROXY" => Some("work.example:3128".into()),
-                _ => None,
-            })
-        };
-        assert_eq!(chosen("socks5h://tor.example").unwrap().unwrap().address.host, "tor.example");
-        assert_eq!(chosen("").unwrap().unwrap().address.host, "work.example");
-        assert_eq!(
-            chosen("ftp://x"),
-            Err(BadVariable { variable: "all_proxy", why: BadProxy::Scheme })
-        );
-        assert_eq!(Proxy::from_variables(|_| None), Ok(None));
+    fn only_all_proxy_takes_a_phone_off_tor() {
+        assert_eq!(chosen(&[], Some(TOR)).unwrap(), TOR);
+        assert_eq!(chosen(&[("https_proxy", WORK)], Some(TOR)).unwrap(), TOR);
+        assert_eq!(chosen(&[("ALL_PROXY", WORK)], Some(TOR)).unwrap(), WORK);
+        assert_eq!(chosen(&[("https_proxy", WORK)], Some("old.example:80")).unwrap(), WORK);
     }
 }

@@ -6,6 +6,7 @@
 use std::net::IpAddr;
 
 use base64::Engine as _;
+use httparse::Status;
 use lanternwire_machine::Address;
 
 use super::{Protocol, Proxy};
@@ -39,13 +40,19 @@ impl Tunnel {
     /// A server's address is another's text, so it is checked before it goes into a request.
     pub fn new(proxy: &Proxy, to: &Address) -> Option<Self> {
         let (unsent, awaited) = match (proxy.protocol, &proxy.login) {
-            (Protocol::Socks5, None) => (vec![SOCKS, 1, NO_LOGIN], Reply::Method),
-            (Protocol::Socks5, Some(_)) => (vec![SOCKS, 2, NO_LOGIN, PASSWORD], Reply::Method),
+            (Protocol::Socks5, _) => (vec![SOCKS, 2, NO_LOGIN, PASSWORD], Reply::Method),
             (Protocol::Connect, login) => {
-                let login = login.as_ref().map_or_else(String::new, |login| {
-                    let basic = base64::prelude::BASE64_STANDARD.encode(login.join(&b':'));
-                    format!("Proxy-Authorization: Basic {basic}\r\n")
-                });
+                let login = match login {
+                    Some(login) => {
+                        let basic = base64::prelude::BASE64_STANDARD.encode(login.join(&b':'));
+                        format!("Proxy-Authorization: Basic {basic}\r\n")
+                    }
+                    // Only a proxy on this machine may be Tor's. Another's owner needn't see this.
+                    None if is_local(&proxy.address) => {
+                        format!("X-Tor-Stream-Isolation: {}\r\n", proxy.isolation)
+                    }
+                    None => String::new(),
+                };
                 (format!("CONNECT {to} HTTP/1.1\r\nHost: {to}\r\n{login}\r\n").into(), Reply::Http)
             }
         };
@@ -71,7 +78,9 @@ impl Tunnel {
             (Reply::Method, [SOCKS, NO_LOGIN], _) | (Reply::Login, [_, 0], _) => {
                 (socks_request(to), Reply::Socks)
             }
-            (Reply::Method, [SOCKS, PASSWORD], Some(login)) => {
+            (Reply::Method, [SOCKS, PASSWORD], login) => {
+                let own = [(); 2].map(|()| proxy.isolation.clone().into_bytes());
+                let login = login.as_deref().unwrap_or(&own);
                 let counted =
                     login.iter().flat_map(|part| [&[part.len() as u8], &part[..]].concat());
                 (std::iter::once(1).chain(counted).collect(), Reply::Login)
@@ -84,6 +93,10 @@ impl Tunnel {
         *self = Self { unsent: request, heard: Vec::new(), awaited };
         Ok(false)
     }
+}
+
+fn is_local(proxy: &Address) -> bool {
+    proxy.host == "localhost" || proxy.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 /// A name goes as it is, for the proxy to look up.
@@ -108,14 +121,19 @@ fn is_whole(rest: &[u8]) -> Result<bool, Failure> {
     Ok(rest.len() >= 2 + host + 2)
 }
 
-fn is_connected(heard: &[u8]) -> Result<bool, Failure> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-    let mut response = httparse::Response::new(&mut headers);
-    let is_whole = response.parse(heard).map_err(|_| Failure::NoProxy)?.is_complete();
-    match response.code {
-        None | Some(200..300) => Ok(is_whole),
-        // Tinyproxy says 401 to a wrong password.
-        Some(401 | 407) => Err(Failure::ProxyLogin),
-        Some(_) => Err(Failure::NoTunnel),
+/// Any number of interim responses may come before the one that counts.
+fn is_connected(mut heard: &[u8]) -> Result<bool, Failure> {
+    loop {
+        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
+        let mut response = httparse::Response::new(&mut headers);
+        let parsed = response.parse(heard).map_err(|_| Failure::NoProxy)?;
+        match (response.code, parsed) {
+            (Some(100..200), Status::Complete(len)) => heard = &heard[len..],
+            (None | Some(100..300), _) => return Ok(parsed.is_complete()),
+            // Tinyproxy says 401 to a wrong password.
+            (Some(401 | 407), _) => return Err(Failure::ProxyLogin),
+            (Some(501), _) => return Err(Failure::ProxyIsSocks),
+            (Some(_), _) => return Err(Failure::NoTunnel),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The driver on real loopback sockets, under a machine that only records and echoes.
 
+mod calls;
 mod files;
 mod links;
 mod long;
@@ -14,7 +15,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Instant;
 
-use lanternwire_machine::{Action, Address, Duration, Input, Io, Machine};
+use lanternwire_machine::{Action, Address, CallId, Duration, Input, Io, Machine};
 use lanternwire_node::{Node, Options, Running, Traffic};
 use lanternwire_store::MemoryDisk;
 
@@ -27,6 +28,7 @@ struct Echo {
     inputs: u64,
     /// How many inputs had come by each poll.
     polls: Vec<u64>,
+    arriving: Vec<(CallId, usize)>,
 }
 
 impl Machine for Echo {
@@ -39,6 +41,10 @@ impl Machine for Echo {
         }
         self.inputs += 1;
         self.seen.send(input).ok();
+    }
+
+    fn arriving(&mut self, call: CallId, bytes: usize, _: &mut Io) {
+        self.arriving.push((call, bytes));
     }
 
     fn poll(&mut self, _: &mut Io) -> Duration {
@@ -59,7 +65,7 @@ struct Probe {
 impl Probe {
     fn start(options: Options) -> Self {
         let (sender, seen) = mpsc::channel();
-        let echo = Echo { seen: sender, inputs: 0, polls: Vec::new() };
+        let echo = Echo { seen: sender, inputs: 0, polls: Vec::new(), arriving: Vec::new() };
         let node = Node::spawn(options, MemoryDisk::default(), |_| Ok::<_, Infallible>(echo));
         Self { node: node.unwrap(), seen }
     }

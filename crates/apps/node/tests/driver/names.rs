@@ -1,12 +1,13 @@
 //! Calls to a name with several addresses.
 
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Mutex;
 
 use lanternwire_machine::{Action, Address, CallId, Duration, Input};
 use lanternwire_node::Options;
 use socket2::{Domain, Socket, Type};
 
-use crate::{Probe, any_port, options};
+use crate::{PATIENCE, Probe, any_port, options};
 
 /// A caller for which a name is its addresses, with spaces between.
 fn phone() -> Probe {
@@ -86,4 +87,26 @@ fn the_resolver_s_first_address_is_called_whatever_its_family() {
         assert_answered(&phone);
         assert_eq!(entries.map(|(entry, _)| entry.node.traffic().unwrap().requests), [1, 0]);
     }
+}
+
+#[test]
+fn a_name_that_a_sign_in_page_answered_is_looked_up_again_after_it_fails() {
+    static ANSWER: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+    let ((_held, portal), (_entry, sound)) = (bound(), entry(any_port()));
+    let resolver = |_: &Address| Ok(ANSWER.lock().unwrap().clone());
+    let (phone, began) =
+        (Probe::start(Options { resolver, ..options() }), std::time::Instant::now());
+    let is_answered = || {
+        let to = "door.invalid:1".parse().unwrap();
+        phone.act(Action::Call { call: CallId(1), to, bytes: "hello".into() });
+        matches!(phone.next(), Input::Reply { .. })
+    };
+    *ANSWER.lock().unwrap() = vec![portal];
+    assert!(!is_answered());
+    *ANSWER.lock().unwrap() = vec![sound];
+    while !is_answered() {
+        assert!(began.elapsed() < PATIENCE, "the sign-in page's address is still in use");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert!(phone.node.reach().unwrap().regained.is_some());
 }

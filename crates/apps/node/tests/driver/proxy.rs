@@ -11,6 +11,7 @@ use crate::{PATIENCE, Probe, address, any_port, options};
 /// What the proxy must hear, and what it then says.
 type Script<'a> = &'a [(&'a [u8], &'a [u8])];
 
+const OFFER: &[u8] = b"\x05\x02\x00\x02";
 const NAMED: &[u8] = b"\x05\x01\x00\x03\x0cdoor.invalid\x01\xbb";
 const GRANTED: &[u8] = b"\x05\x00\x00\x01\0\0\0\0\0\0";
 const CONNECT: &[u8] = b"CONNECT door.invalid:443 HTTP/1.1\r\nHost: door.invalid:443\r\n\r\n";
@@ -56,7 +57,7 @@ fn assert_failed(phone: &Probe, failure: Failure) {
 fn a_call_goes_through_either_kind_of_proxy_which_looks_up_the_name() {
     let ipv6 = [&b"\x05\x01\x00\x04"[..], &[0; 15], b"\x01\x00\x07"].concat();
     let basic = b"CONNECT [::1]:7 HTTP/1.1\r\nHost: [::1]:7\r\nProxy-Authorization: Basic YW5uOnBAcw==\r\n\r\n";
-    let (open, login) = ((&b"\x05\x01\x00"[..], &b"\x05\x00"[..]), &b"\x01\x03ann\x03p@s"[..]);
+    let (open, login) = ((OFFER, &b"\x05\x00"[..]), &b"\x01\x03ann\x03p@s"[..]);
     let cases: [(_, _, Script); _] = [
         ("socks5://", "door.invalid:443", &[open, (NAMED, GRANTED)]),
         ("socks5h://", "[::1]:7", &[open, (&ipv6, b"\x05\x00\x00\x03\x02me\0\0")]),
@@ -70,6 +71,11 @@ fn a_call_goes_through_either_kind_of_proxy_which_looks_up_the_name() {
             ],
         ),
         ("http://", "door.invalid:443", &[(CONNECT, b"HTTP/1.0 200 OK\r\nVia: me\r\n\r\n")]),
+        (
+            "http://",
+            "door.invalid:443",
+            &[(CONNECT, b"HTTP/1.1 100 \r\n\r\nHTTP/1.1 204 \r\n\r\n")],
+        ),
         ("ann:p%40s@", "[::1]:7", &[(basic, b"HTTP/1.1 200 Connection established\r\n\r\n")]),
     ];
     let server = Probe::start(Options { public: any_port(), ..options() });
@@ -87,7 +93,7 @@ fn a_call_goes_through_either_kind_of_proxy_which_looks_up_the_name() {
 
 #[test]
 fn a_proxy_that_does_not_connect_is_given_none_of_the_call_and_the_cause_is_kept() {
-    let (offer, open) = (&b"\x05\x01\x00"[..], &b"\x05\x00"[..]);
+    let (offer, open) = (OFFER, &b"\x05\x00"[..]);
     let cases: [(_, Script, _); _] = [
         ("socks5://", &[(offer, b"\x05\xff")], Failure::ProxyLogin),
         (
@@ -101,6 +107,8 @@ fn a_proxy_that_does_not_connect_is_given_none_of_the_call_and_the_cause_is_kept
         ("http://", &[(CONNECT, b"HTTP/1.1 407 Who?\r\n\r\n")], Failure::ProxyLogin),
         ("http://", &[(CONNECT, b"HTTP/1.0 401 Unauthorized\r\n\r\n")], Failure::ProxyLogin),
         ("http://", &[(CONNECT, b"HTTP/1.1 403 Forbidden\r\n\r\n")], Failure::NoTunnel),
+        ("http://", &[(CONNECT, b"HTTP/1.1 100 \r\n\r\nHTTP/1.1 403 \r\n")], Failure::NoTunnel),
+        ("http://", &[(CONNECT, b"HTTP/1.0 501 Tor is not an HTTP Proxy")], Failure::ProxyIsSocks),
         ("http://", &[(CONNECT, b"\x05\xff")], Failure::NoProxy),
     ];
     for (scheme_and_login, script, failure) in cases {
@@ -131,4 +139,26 @@ fn a_server_s_name_can_add_nothing_to_a_request() {
     let proxy = TcpListener::bind(any_port().unwrap()).unwrap();
     let to = Address { host: "door.invalid HTTP/1.1\r\nX: y".into(), port: 1 };
     assert_failed(&phone(&proxy.local_addr().unwrap().to_string(), to), Failure::NoProxy);
+}
+
+#[test]
+fn each_phone_gives_tor_a_login_of_its_own_and_keeps_it() {
+    let proxy = TcpListener::bind(any_port().unwrap()).unwrap();
+    let heard = |is_socks: bool| {
+        let (mut near, mut heard) = (proxy.accept().unwrap().0, [0; 512]);
+        if is_socks {
+            near.read_exact(&mut [0; OFFER.len()]).and(near.write_all(b"\x05\x02")).unwrap();
+        }
+        let len = near.read(&mut heard).unwrap();
+        heard[..len].to_vec()
+    };
+    for (scheme, is_socks) in [("socks5h", true), ("http", false)] {
+        let url = format!("{scheme}://{}", proxy.local_addr().unwrap());
+        let to: Address = "door.invalid:443".parse().unwrap();
+        let (one, first) = (phone(&url, to.clone()), heard(is_socks));
+        one.act(Action::Call { call: CallId(2), to: to.clone(), bytes: "ping".into() });
+        assert_eq!(heard(is_socks), first);
+        let _other = phone(&url, to);
+        assert_ne!(heard(is_socks), first);
+    }
 }

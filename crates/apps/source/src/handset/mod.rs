@@ -15,7 +15,7 @@ use borsh::BorshDeserialize;
 use lanternwire_client::{
     Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
 };
-use lanternwire_machine::{Awake, Duration, Input, Io, Machine, Rng, Steady};
+use lanternwire_machine::{Awake, CallId, Duration, Input, Io, Machine, Rng, Steady};
 use lanternwire_node::Reach;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Schedule};
@@ -89,6 +89,8 @@ pub struct Status {
     pub full: bool,
     /// Drafts that the vault has no room for, which last only until the program stops.
     pub unsaved_drafts: u32,
+    /// The proxy through which the phone connects, without its password.
+    pub proxy: Option<String>,
 }
 
 impl Handset {
@@ -282,6 +284,7 @@ impl Handset {
             trouble: connection.trouble().map(str::to_owned),
             full: self.full,
             unsaved_drafts: waiting.map_or(0, Waiting::len) as u32,
+            proxy: None,
         }
     }
 
@@ -380,6 +383,14 @@ impl Machine for Handset {
     fn handle(&mut self, input: Input, io: &mut Io) {
         self.phones.handle(input, io);
         self.take_events(io);
+    }
+
+    fn arriving(&mut self, call: CallId, bytes: usize, io: &mut Io) {
+        self.phones.arriving(call, bytes, io);
+        // No packet can have failed while the first downloads go on.
+        if self.slots == 0 {
+            self.last_answer = io.now.awake;
+        }
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {

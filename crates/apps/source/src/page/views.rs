@@ -102,6 +102,9 @@ fn health(status: &Status) -> Markup {
         } @else if status.connection == Connection::Starting {
             p #connection .notice { "Connecting to " bdi { (status.network) } "…" }
         }
+        @if let Some(proxy) = &status.proxy {
+            p #proxy .muted.small { "This phone connects only through " code { (proxy) } "." }
+        }
     }
 }
 

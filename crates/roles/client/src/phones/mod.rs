@@ -340,6 +340,14 @@ impl Machine for Phones {
         }
     }
 
+    fn arriving(&mut self, call: CallId, bytes: usize, io: &mut Io) {
+        let now = io.now.steady;
+        self.view.arriving(call, bytes, now);
+        self.inquiries.arriving(call, bytes, now);
+        self.searches.arriving(call, bytes, now);
+        self.exits.arriving(call, bytes, now);
+    }
+
     fn poll(&mut self, io: &mut Io) -> Duration {
         let mut wakes = vec![self.view.poll(io)];
         if let Some(clock) = self.view.clock {

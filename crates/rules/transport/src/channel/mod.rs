@@ -71,6 +71,11 @@ impl Caller {
         Ok(Some(Reply { bytes, last: kind == Kind::Last }))
     }
 
+    /// The bytes of a response that is not whole yet.
+    pub fn held(&self) -> usize {
+        self.reader.held()
+    }
+
     /// What the next request is to be sealed to, if the server has invited one.
     pub fn take_invitation(&mut self) -> Option<Invitation> {
         self.invitation.take()
