@@ -98,6 +98,9 @@ impl Listing {
             Standing::Suspended { until } => {
                 ("suspended", Some(sentence(&newest, id, until, network)))
             }
+            Standing::Resting { with, until } => {
+                ("resting", Some(lanternwire_relay::resting(with, until)))
+            }
             Standing::Expelled { epoch } => {
                 let mut all = document(epoch).into_iter().flat_map(|one| one.record.expulsions);
                 let why = all.find(|one| one.relay == id).map(|one| {

@@ -105,8 +105,13 @@ impl Follower {
         self.keys.save(io.disk);
 
         let [sent, wall] = [now.steady.0, now.wall.0].map(|time| micros(time).unsigned_abs());
-        let ping =
-            Ping { sent, wall, time: self.clock.tell(now), descriptor: self.descriptor.clone() };
+        let ping = Ping {
+            sent,
+            wall,
+            time: self.clock.tell(now),
+            descriptor: self.descriptor.clone(),
+            pleas: Default::default(),
+        };
         self.tell_witnesses(&Message::Ping(Box::new(ping)), io);
         let seat = self.newest().witnesses().position(|id| id == self.me);
         if let Some(seat) = seat

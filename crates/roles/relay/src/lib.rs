@@ -44,7 +44,7 @@ use lanternwire_protocol::{
 
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
 pub use pace::least_room;
-pub use status::{CascadeState, CascadeStatus, Status, Totals};
+pub use status::{CascadeState, CascadeStatus, Status, Totals, resting};
 
 use crate::bridge::{Through, Way};
 use crate::door::Caller;

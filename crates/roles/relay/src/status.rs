@@ -138,6 +138,7 @@ impl<M: Mixer + 'static> Relay<M> {
                 Standing::Good => "good",
                 Standing::Suspended { .. } => "suspended",
                 Standing::Expelled { .. } => "expelled",
+                Standing::Resting { .. } => "resting",
             }
             .into(),
             advice: self.advice(standing, round),
@@ -168,6 +169,7 @@ impl<M: Mixer + 'static> Relay<M> {
                 "Suspended until epoch {until}; `lanternwire status` says why. Check its \
                  connection and disk, and leave it running: it comes back by itself."
             ),
+            Standing::Resting { with, until } => resting(with, until),
             _ if node.disk_failed => {
                 "The disk takes no writes, so batches are refused. Free some space; the relay \
                  resumes by itself."
@@ -270,4 +272,19 @@ fn explain(reason: Reason) -> &'static str {
         Reason::Restarted => "it restarted",
         Reason::Invalid => "the batch was not valid",
     }
+}
+
+/// What a volunteer is told of a rest.
+pub fn resting(with: Option<NodeId>, until: Round) -> String {
+    let why = match with {
+        Some(other) => format!(
+            "Its link with relay {} kept failing, and nobody can tell at which end, so both rest",
+            other.short()
+        ),
+        None => "A link of its kept failing, so it rests".into(),
+    };
+    format!(
+        "{why} until round {until}. That is no finding of fault. Leave it running: it still \
+         serves phones, and is placed again by itself."
+    )
 }

@@ -101,4 +101,10 @@ pub enum Standing {
     Expelled {
         epoch: Epoch,
     },
+    /// It is not placed before that round. This is no finding of fault.
+    Resting {
+        /// The other end of its dispute, unless it rests alone.
+        with: Option<NodeId>,
+        until: Round,
+    },
 }

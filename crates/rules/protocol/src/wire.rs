@@ -8,8 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Progress, Proof,
-    Receipt, Return, Roster, Round, Signed, Slice, Standing, Token, Trail, Verdict,
+    Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Pleas, Progress,
+    Proof, Receipt, Return, Roster, Round, Signed, Slice, Standing, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -61,6 +61,7 @@ pub struct Ping {
     pub wall: u64,
     /// A relay's offer for the next epoch. A relay that leaves it out asks not to be placed.
     pub descriptor: Option<Signed<Descriptor>>,
+    pub pleas: Pleas,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

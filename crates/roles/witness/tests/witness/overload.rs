@@ -37,7 +37,13 @@ fn a_ping_is_answered_ahead_of_waiting_slices_and_those_take_several_turns() {
     });
     net.run(8);
     let slices: BTreeSet<(NodeId, Bytes)> = held.take().into_iter().collect();
-    let ping = Message::Ping(Box::new(Ping { sent: 0, time: None, wall: 0, descriptor: None }));
+    let ping = Message::Ping(Box::new(Ping {
+        sent: 0,
+        time: None,
+        wall: 0,
+        descriptor: None,
+        pleas: Default::default(),
+    }));
     let (count, pinger) = (slices.len(), net.id(0));
     net.sim.world.with(witness, |machine, io| {
         for (from, bytes) in slices.into_iter().chain([(pinger, codec::encode(&ping))]) {

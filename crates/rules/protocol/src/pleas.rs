@@ -1,0 +1,65 @@
+//! What a relay tells the witnesses of its links, with each ping. See "Rests" in
+//! `docs/spec/documents.md`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{BatchId, ByRelay, Hop, Signed};
+
+crate::statements! {
+    Dispute => "dispute",
+    Setback => "setback",
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pleas {
+    pub dispute: Option<Signed<Dispute>>,
+    pub setback: Option<Signed<Setback>>,
+}
+
+/// "I can't work with this neighbour." One of the two is at fault and nobody can tell which, so
+/// both rest.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dispute {
+    pub batch: BatchId,
+    /// The signer's position.
+    pub hop: Hop,
+    pub against: Hop,
+}
+
+/// "My own line or machine failed me, up to this round." It costs nothing unless its signer is in
+/// a dispute, which it then answers for alone.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Setback {
+    pub batch: BatchId,
+    pub hop: Hop,
+    pub cause: Mishap,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Mishap {
+    /// More came down its line than the line could carry.
+    Swamped,
+    Paused,
+    /// It couldn't reach the witnesses.
+    CutOff,
+    Restarted,
+}
+
+impl Dispute {
+    /// Only neighbours may dispute. If others could, any relay could have any other rest.
+    pub fn is_between_neighbours(&self) -> bool {
+        self.hop.index().abs_diff(self.against.index()) == 1
+    }
+}
+
+impl ByRelay for Dispute {
+    fn place(&self) -> (&BatchId, Hop) {
+        (&self.batch, self.hop)
+    }
+}
+
+impl ByRelay for Setback {
+    fn place(&self) -> (&BatchId, Hop) {
+        (&self.batch, self.hop)
+    }
+}
