@@ -41,9 +41,13 @@ tag for each of seven.
 - At first a letter was authenticated only when whole. A broken mailbox could answer every poll with
   a made-up first piece, and only real sources came back for the second: 1,786 linkable packets a day
   in the anonymity attacks, where 10 were expected. Each piece now carries an 8-byte check.
+- A desk remembered for 32 rounds what it had posted, and posted it again if another parcel turned up in
+  its slot. A desk that is run one command at a time remembers nothing, and the other parcel was never
+  rescued. It now fetches both, opens them and posts each again, which needs no memory.
+- A replica that held any key for the day called itself ready. After empty disks and then old ones, phones
+  sealed to a key that nobody held. Only the key in the network's ring counts now.
 
 ## Still open
 
-If two parcels land in one slot, replicas serve one. The desk posts its own again when it notices,
-within 32 rounds and if it hasn't restarted. With one desk, this needs a parcel stranded on a replica
-that is cut off from both of the others.
+If a phone has read a reply, both of its replicas lose it for good, and the desk is restored too, nothing
+shows that its slot was used. The desk's next letter in that era goes where the phone no longer looks.

@@ -25,7 +25,24 @@ any other fragment. Sending it in the very next slot would save one slot on aver
 then tell a broken mailbox that the source had been asleep.
 
 Version 1's backups hold no recovery key. Both they and their desk can reach the desk's last chained
-key, so the spares are sealed to a hash of that, until a newer backup exists.
+key, so the spares are sealed to a hash of that.
+
+## Which backups the desk serves
+
+A backup's public key has to reach whichever desk comes after it. At first it was kept only on the desk's
+disk, and backups were voided in four ways without a word: a full disk, a 65th backup, a newer backup
+after one of version 1, and restoring an older backup, whose desk had never heard of the newer ones.
+
+| Option | Why not |
+| --- | --- |
+| One recovery key for all backups | The desk would have to keep it, and a stolen folder would open everything |
+| Every desk takes the list from the mailbox | Whoever stole the folder has the root key, and could add himself in silence |
+| A new card with each backup | Daily backups would mean 95 reading keys to try on each junk tip |
+| **The list is in the spares, and only a restored desk that finds itself there takes it** | Chosen |
+
+Each copy names its card too, so a desk sees when the mailbox lacks one, and leaves them all again. A
+backup that the desk can't record is refused. A folder that is put back from a copy is not a restored
+desk, and drops the backups that were made after the copy.
 
 ## Lost replies
 

@@ -11,18 +11,33 @@ use lanternwire_store::MemoryDisk;
 
 use crate::desk::{OWED, SETTINGS};
 use crate::vault::Vault;
-use crate::{Desk, Error, Login, service, staff, store};
+use crate::{Desk, DeskKeys, Error, Login, service, staff, store};
 
 const LABEL: &str = "lanternwire/1/desk-backup";
 
 type Files = Vec<(String, Vec<u8>)>;
 
 impl Desk {
-    /// It needs no room on the desk's disk. Call [`Desk::note_backup`] once it is safely written.
+    /// Fails unless the desk has recorded that it must leave its later keys for this backup. Call
+    /// [`Desk::note_backup`] once it is safely written.
     pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
         self.check_admin(login)?;
-        let keys = self.inbox.keys_mut().back_up(io.rng);
+        let mut own = self.inbox.keys().clone();
+        let keys = own.back_up(io.rng)?;
+        self.change_settings(io, |new| new.keys = own.clone())?;
+        *self.inbox.keys_mut() = own;
+        self.pack(keys, io)
+    }
+
+    /// What can be saved of a desk whose disk is full or failing. It is restored as a backup is,
+    /// but gets no later reading key.
+    pub fn rescue(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
+        self.check_admin(login)?;
         self.note_keys();
+        self.pack(self.inbox.keys().copy(), io)
+    }
+
+    fn pack(&mut self, keys: DeskKeys, io: &mut Io) -> Result<Vec<u8>, Error> {
         self.save(io).ok();
         let (mut settings, mut own) = (self.settings.clone(), MemoryDisk::new());
         settings.keys = keys;

@@ -92,6 +92,8 @@ pub enum Error {
     #[error(transparent)]
     Node(#[from] lanternwire_node::Error),
     #[error(transparent)]
+    Backups(#[from] lanternwire_inbox::TooManyBackups),
+    #[error(transparent)]
     Newsroom(#[from] lanternwire_inbox::NoNewsroom),
 }
 

@@ -64,9 +64,11 @@ impl Desk {
         if self.inbox.summary().displaced {
             warnings.push(format!(
                 "Another desk has the newsroom's key, and new tips go to it. Tips that wait and \
-                 can't be opened here: {}. If you know that desk, use it. If it is lost, restore \
-                 its backup or run `lanternwire desk take-over`. If you know of none, the root key \
-                 is stolen: take over, and ask the coalition to admit the newsroom under a new one.",
+                 can't be opened here: {}. If you know that desk, use it. If this one came from a \
+                 copy of the folder, or from a backup that was cut off, restore a later backup. If \
+                 that desk is lost with its backups, run `lanternwire desk take-over`. If there \
+                 has been no other desk, the root key is stolen: take over, and ask the coalition \
+                 to admit the newsroom under a new one.",
                 report.tips_shut
             ));
         }

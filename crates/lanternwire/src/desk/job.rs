@@ -52,6 +52,20 @@ pub struct Done {
     pub unfinished: Option<String>,
 }
 
+/// What is left to say of an action once the mailbox has had its time.
+enum Sequel {
+    None,
+    Reply(ThreadId),
+    /// The file is not a whole backup.
+    Rescued,
+}
+
+const REPLY_WAITS: &str = "that is saved here, and reaches the mailbox when the desk next does";
+const KEY_WAITS: &str = "that is saved here, but sources write to the old key until the desk is \
+    unlocked while two replicas of its mailbox answer; run this again then";
+const ONLY_RESCUED: &str = "the file holds the threads and today's keys, but the desk couldn't \
+    record it, so it won't open tips that are sealed to a later key; make room, and back up again";
+
 impl Job {
     /// `served` is the address of the pages, if this is the process that serves them.
     pub fn run(self, service: &Service, served: Option<&str>) -> Result<Done, Error> {
@@ -83,26 +97,32 @@ impl Action {
             }
         };
         let mut reached = service.settle(patience, progress)?;
-        let needs_mailbox = matches!(self, Self::Reply(..) | Self::Rotate(_) | Self::TakeOver);
+        let changes_key = matches!(self, Self::Rotate(_) | Self::TakeOver);
         let lists = matches!(self, Self::List(_));
         let who = login.clone();
-        let (mut output, reply) =
+        let (mut output, sequel) =
             service.with(move |desk, io| self.perform(desk, &who, json, io))?;
         reached = reached && service.settle(patience, progress)?;
         let who = login.clone();
         let line = service.with(move |desk, _| desk.report(&who))?.line;
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
-        let mut waits = needs_mailbox && !reached;
-        if let Some(thread) = reply {
-            let view = service.with(move |desk, _| desk.thread(&login, thread))?;
-            let queued = view.messages.iter().any(|one| one.state == State::Queued);
-            waits = queued;
-            let state = if queued { State::Queued } else { State::Stored };
-            output = say(
-                json,
-                &json!({ "thread": thread, "state": state }),
-                format!("The reply to {} is {}.", view.name, state.describe()),
-            );
+        let mut unfinished =
+            (lists && disk_failing).then_some("that list may lack some; make room, and list again");
+        match sequel {
+            Sequel::Reply(thread) => {
+                let view = service.with(move |desk, _| desk.thread(&login, thread))?;
+                let queued = view.messages.iter().any(|one| one.state == State::Queued);
+                let state = if queued { State::Queued } else { State::Stored };
+                let text = format!("The reply to {} is {}.", view.name, state.describe());
+                output = say(json, &json!({ "thread": thread, "state": state }), text);
+                unfinished = queued.then_some(REPLY_WAITS);
+            }
+            Sequel::Rescued => unfinished = Some(ONLY_RESCUED),
+            Sequel::None if changes_key && !reached => {
+                output = say(json, &json!({ "done": false }), "Not done yet.".into());
+                unfinished = Some(KEY_WAITS);
+            }
+            Sequel::None => {}
         }
         let warning = match disk_failing {
             true => Some("the desk's disk is full or failing, so new tips wait at the mailbox".into()),
@@ -111,27 +131,17 @@ impl Action {
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
         };
-        let unfinished = match (waits, reply) {
-            (true, Some(_)) => {
-                Some("that is saved here, and reaches the mailbox when the desk next does")
-            }
-            (true, None) => Some(
-                "the new key may not be published; check with `status`, and try again if need be",
-            ),
-            (false, _) => (lists && disk_failing)
-                .then_some("that list may lack some; make room, and list again"),
-        };
         Ok(Done { output, warning, unfinished: unfinished.map(str::to_owned) })
     }
 
-    /// Returns what to print, or the thread of a reply whose state is to be printed later.
+    /// Returns what to print, unless the sequel changes it.
     fn perform(
         self,
         desk: &mut Desk,
         login: &Login,
         json: bool,
         io: &mut Io,
-    ) -> Result<(Vec<u8>, Option<ThreadId>), Error> {
+    ) -> Result<(Vec<u8>, Sequel), Error> {
         let find = |desk: &Desk, names: &[String]| {
             names.iter().map(|name| desk.find(name)).collect::<Result<Vec<_>, _>>()
         };
@@ -146,7 +156,9 @@ impl Action {
             }
             Self::Reply(name, text) => {
                 let thread = desk.find(&name)?;
-                return desk.reply(login, thread, &text, io).map(|_| (Vec::new(), Some(thread)));
+                return desk
+                    .reply(login, thread, &text, io)
+                    .map(|_| (Vec::new(), Sequel::Reply(thread)));
             }
             Self::Change(names, change) => {
                 desk.change(login, &find(desk, &names)?, change, io).map(done)?
@@ -196,11 +208,14 @@ impl Action {
             Self::TakeOver => desk.take_over(login, io).map(done)?,
             Self::AddStaff(member) => desk.add_member(login, member, io).map(done)?,
             Self::RemoveStaff(name) => desk.remove_member(login, &name, io).map(done)?,
-            Self::Backup => desk.backup(login, io)?,
+            Self::Backup => match desk.backup(login, io) {
+                Err(Error::Unsaved(_)) => return Ok((desk.rescue(login, io)?, Sequel::Rescued)),
+                backup => backup?,
+            },
             Self::NoteBackup => desk.note_backup(login, io).map(done)?,
             Self::Link => unreachable!("`Job::run` answers it"),
         };
-        Ok((output, None))
+        Ok((output, Sequel::None))
     }
 }
 

@@ -158,7 +158,7 @@ enum Command {
         #[arg(long)]
         cut_off_backups: bool,
     },
-    /// Have new tips come to this desk, in place of another that has the newsroom's root key
+    /// Have new tips come to this desk, in place of another, whose backups are then cut off
     TakeOver,
     /// Add a colleague
     AddStaff {
@@ -249,7 +249,9 @@ impl Args {
         match file {
             Some(file) => {
                 files::write_secret(&file, &done.output)?;
-                run(Job { action: Action::NoteBackup, timeout: 0, ..job })?;
+                if done.unfinished.is_none() {
+                    run(Job { action: Action::NoteBackup, timeout: 0, ..job })?;
+                }
             }
             None => std::io::stdout().write_all(&done.output)?,
         }

@@ -155,6 +155,11 @@ impl Follower {
         &self.keys.ring
     }
 
+    /// Changes whenever [`Self::keys`] does.
+    pub fn keys_digest(&self) -> Digest {
+        self.keys.digest
+    }
+
     /// Sets this server's own keys and card. It hands them to witnesses as their periods near.
     pub fn publish(&mut self, bundle: Bundle, io: &mut Io) {
         self.keys.published = bundle;

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use lanternwire_machine::{Duration, Io, NodeId, Steady};
 use lanternwire_mailbox::papers::Papers;
-use lanternwire_mailbox::record::{Key, TipKey};
+use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::{Cursor, Listing, MAX_WANTED, Talk};
 use lanternwire_protocol::{Params, Round};
 use rand::Rng as _;
@@ -24,7 +24,8 @@ pub(crate) struct Feed {
     cursor: Cursor,
     /// Every tip listed before this has been handed on.
     pub(crate) fetched: Cursor,
-    pub(crate) wanted: VecDeque<TipKey>,
+    /// The first fragment of each tip, and any parcels that share a niche.
+    pub(crate) wanted: VecDeque<Key>,
     /// Whether all that the replica held, after its own catch-up, has been listed.
     pub(crate) listed: bool,
     /// Its round, if it has one, and when it last listed.
@@ -76,11 +77,7 @@ impl Feed {
             }
             let (request, patience) = match self.step {
                 Step::Fetching { id, .. } => {
-                    let wanted = self
-                        .wanted
-                        .iter()
-                        .take(MAX_WANTED)
-                        .map(|&tip| Key::Fragment { tip, index: 0 });
+                    let wanted = self.wanted.iter().take(MAX_WANTED).copied();
                     (Talk::Fetch { id, wanted: wanted.collect() }, params.round())
                 }
                 Step::Listing(id) => {
@@ -147,8 +144,8 @@ impl Feed {
     }
 
     /// Starts a fetch, leaving out the tips that have come from another replica meanwhile.
-    pub(crate) fn fetch(&mut self, have: impl Fn(&TipKey) -> bool, io: &mut Io) {
-        let page: Vec<TipKey> = std::iter::from_fn(|| self.wanted.pop_front())
+    pub(crate) fn fetch(&mut self, have: impl Fn(&Key) -> bool, io: &mut Io) {
+        let page: Vec<Key> = std::iter::from_fn(|| self.wanted.pop_front())
             .filter(|tip| !have(tip))
             .take(MAX_WANTED)
             .collect();

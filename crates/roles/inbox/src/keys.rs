@@ -2,10 +2,10 @@
 //!
 //! Each card has a reading key drawn at random, so a copy of the desk opens no tip that is sealed
 //! to a later card. A backup still does: it alone holds a recovery key, to which the desk seals its
-//! spare keys with each new card.
+//! spare keys with each new card. The desk keeps the public halves, and drops them only at a cut-off.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Identity, MixSecret, Rng, Secret, hpke};
+use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Identity, MixSecret, Rng, Secret};
 use lanternwire_follower::Confirmed;
 use lanternwire_mailbox::papers::Spares;
 use lanternwire_message::{MessageId, Tip};
@@ -13,9 +13,8 @@ use lanternwire_protocol::{MailboxId, NewsroomCard, Round, codec};
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
-use crate::reading::{Hybrid, Opener, ReadingKey, Terms};
-
-const SPARES: &[u8] = b"lanternwire/1/spare-keys";
+use crate::reading::{Opener, ReadingKey, Terms};
+use crate::spares;
 
 /// The most cards by which a backup of version 1 can be behind its desk's last.
 const VERSION_1_STEPS: usize = 24;
@@ -32,12 +31,24 @@ struct Ring {
     reading: Vec<ReadingKey>,
     /// The public half of each backup's recovery key, oldest first.
     backups: Vec<HybridKey>,
-    /// Stands for all the backups of version 1, until a newer one is made.
+    /// Stands for all the backups of version 1.
     version_1_backups: Option<HybridKey>,
     /// In a backup, and in a desk made from one until it has the newsroom's present keys.
     recovery: Vec<Secret>,
-    taking_over: bool,
+    /// What its owner has asked for, and the mailbox has yet to hear: [`TAKE_OVER`], [`ROTATE`].
+    asked: u8,
 }
+
+const TAKE_OVER: u8 = 1;
+const ROTATE: u8 = 2;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this desk already leaves its keys for {} backups; run `lanternwire desk rotate \
+     --cut-off-backups`, which ends that, and make a new one at once",
+    Spares::MAX_BACKUPS
+)]
+pub struct TooManyBackups;
 
 /// What a desk tells its future self about a tip.
 #[derive(Clone, Copy)]
@@ -71,36 +82,56 @@ impl DeskKeys {
         Identity::from_seed(self.root.0)
     }
 
-    /// The keys to put in a new backup, which will be able to follow this desk's later ones.
-    pub fn back_up(&mut self, rng: &mut Rng) -> Self {
-        let (recovery, ring) = (Secret(rng.random()), &mut self.ring);
-        ring.version_1_backups = None;
-        ring.backups.push(public(&recovery));
-        ring.backups.drain(..ring.backups.len().saturating_sub(Spares::MAX_BACKUPS));
-        let mut copy = self.clone();
+    /// The keys to put in a new backup. It follows this desk's later ones once these are stored.
+    pub fn back_up(&mut self, rng: &mut Rng) -> Result<Self, TooManyBackups> {
+        if self.ring.backups().count() >= Spares::MAX_BACKUPS {
+            return Err(TooManyBackups);
+        }
+        let recovery = Secret(rng.random());
+        self.ring.backups.push(public(&recovery));
+        let mut copy = self.copy();
         copy.ring.recovery.push(recovery);
-        copy.ring.taking_over = false;
+        Ok(copy)
+    }
+
+    /// The keys as they are now, for a file that will get no later one.
+    pub fn copy(&self) -> Self {
+        let mut copy = self.clone();
+        copy.ring.asked &= !TAKE_OVER;
         copy
     }
 
-    /// No backup made so far will get any later key.
+    /// Asks for a new reading key. The old one goes on opening the tips that were sealed to it.
+    pub fn rotate(&mut self) {
+        self.ring.asked |= ROTATE;
+    }
+
+    /// Rotates, and no backup made so far will get the new key or any later one.
     pub fn cut_off_backups(&mut self) {
         (self.ring.backups, self.ring.version_1_backups) = Default::default();
+        self.rotate();
     }
 
     /// Lets the desk replace another desk's card, until it has seen its own at the mailbox.
     pub fn take_over(&mut self) {
-        self.ring.taking_over = true;
+        self.ring.asked |= TAKE_OVER;
     }
 
     pub(crate) fn is_taking_over(&self) -> bool {
-        self.ring.taking_over
+        self.ring.asked & TAKE_OVER != 0
     }
 
     /// Call when the mailbox has this desk's card. Returns whether that changes anything.
     pub(crate) fn settle(&mut self) -> bool {
         let recovered = !std::mem::take(&mut self.ring.recovery).is_empty();
-        std::mem::take(&mut self.ring.taking_over) || recovered
+        std::mem::take(&mut self.ring.asked) != 0 || recovered
+    }
+
+    /// Whether this is the key that sources should be writing to. An older one comes back if the
+    /// desk stops before it has published a card, or publishes it to replicas that know no other.
+    pub(crate) fn is_newest(&self, key: &HybridKey) -> bool {
+        let newest = self.ring.reading.last().and_then(ReadingKey::public);
+        self.ring.asked & ROTATE == 0 && newest.as_ref() == Some(key)
     }
 
     pub(crate) fn holds(&self, key: &HybridKey) -> bool {
@@ -132,9 +163,10 @@ impl DeskKeys {
     pub(crate) fn issue(&mut self, lapses: Round, work_bits: u8, rng: &mut Rng) -> HybridKey {
         let reading = &mut self.ring.reading;
         let unused = |key: &ReadingKey| key.terms.is_none() && key.public().is_some();
-        if !reading.last().is_some_and(unused) {
+        if self.ring.asked & ROTATE != 0 || !reading.last().is_some_and(unused) {
             reading.push(ReadingKey::new(Secret(rng.random())));
         }
+        self.ring.asked &= !ROTATE;
         for key in reading.iter_mut() {
             key.terms.get_or_insert(Terms { lapses, work_bits });
         }
@@ -142,19 +174,38 @@ impl DeskKeys {
     }
 
     /// Every reading key, sealed to each backup.
-    pub(crate) fn spares(&self, rng: &mut Rng) -> Vec<Vec<u8>> {
+    pub(crate) fn spares(&self, card: Digest, rng: &mut Rng) -> Vec<Vec<u8>> {
         let plain = Zeroizing::new(codec::bare(&self.ring.reading));
-        let backups = self.ring.version_1_backups.iter().chain(&self.ring.backups);
-        backups.map(|backup| hpke::seal_hybrid(backup, SPARES, &plain, rng)).collect()
+        self.ring.backups().map(|backup| spares::seal(card, backup, &plain, rng)).collect()
+    }
+
+    /// Whether every backup would find the card's key among these.
+    pub(crate) fn are_spared(&self, spares: &Spares, card: Digest) -> bool {
+        spares::serve(spares, card, self.ring.backups())
+    }
+
+    /// A restored desk takes on the other backups that the lost one served, unless either of them
+    /// has cut its own off. No other desk does: whoever had stolen its folder could add himself.
+    pub(crate) fn inherit(&mut self, spares: &Spares) -> bool {
+        let ring = &mut self.ring;
+        let own: Vec<HybridKey> = ring.recovery.iter().map(public).collect();
+        if !ring.backups().any(|one| own.contains(one))
+            || !spares::backups(spares).any(|one| own.contains(&one))
+        {
+            return false;
+        }
+        let new = spares::backups(spares).filter(|one| !ring.backups().any(|held| held == one));
+        let room = Spares::MAX_BACKUPS.saturating_sub(ring.backups().count());
+        let new: Vec<HybridKey> = new.take(room).collect();
+        ring.backups.extend_from_slice(&new);
+        !new.is_empty()
     }
 
     /// Takes the keys that were left for the backup which this desk came from, if any were.
     pub(crate) fn recover(&mut self, spares: &Spares) -> bool {
-        let plain = self.ring.recovery.iter().rev().find_map(|seed| {
-            let key = Hybrid::new(seed.clone()).secret;
-            spares.sealed.iter().find_map(|sealed| hpke::open_hybrid(&key, SPARES, sealed))
-        });
-        let left = plain.and_then(|plain| borsh::from_slice(&Zeroizing::new(plain)).ok());
+        let open = |seed: &Secret| spares::open(spares, &HybridSecret::from_seed(seed.0));
+        let plain = self.ring.recovery.iter().rev().find_map(open);
+        let left = plain.and_then(|plain| borsh::from_slice(&plain).ok());
         let Some(left): Option<Vec<ReadingKey>> = left else { return false };
         let reading = &mut self.ring.reading;
         // A key that has been on no card which the lost desk remembered has no use left.
@@ -179,9 +230,14 @@ impl DeskKeys {
 }
 
 impl Ring {
+    fn backups(&self) -> impl Iterator<Item = &HybridKey> {
+        self.version_1_backups.iter().chain(&self.backups)
+    }
+
     /// In version 1 each key was the hash of the one before. These may be a backup's, so they step
-    /// on to those that its desk may have reached. Each gives a recovery key, and a desk seals its
-    /// spares to that of the newest key it had, which its backups can reach too.
+    /// on to those that its desk may have reached. Each gives a recovery key. A desk seals its spares
+    /// to that of the newest key it had, which older backups can reach, and to the furthest, which
+    /// newer ones can.
     fn from_version_1(held: Vec<(u32, MixSecret, Round)>) -> Self {
         let derive = |label, key: &MixSecret| Digest::of(label, &[key.as_bytes()]).0;
         let next = |key: &MixSecret| {
@@ -196,6 +252,7 @@ impl Ring {
         Self {
             reading: keys.into_iter().chain(newest).map(kept).collect(),
             version_1_backups: recovery.first().map(public),
+            backups: recovery.last().map(public).into_iter().collect(),
             recovery,
             ..Self::default()
         }

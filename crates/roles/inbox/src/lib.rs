@@ -12,6 +12,7 @@ mod outbox;
 mod publisher;
 mod reading;
 mod register;
+mod spares;
 mod sync;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
 use lanternwire_mailbox::papers;
+use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::{Talk, copies};
 use lanternwire_message::{
     BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, ThreadKey, check_text,
@@ -30,8 +32,8 @@ use lanternwire_protocol::{
 use lanternwire_store::Error;
 
 use feed::Feed;
-pub use keys::DeskKeys;
 use keys::Mark;
+pub use keys::{DeskKeys, TooManyBackups};
 pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
 use outbox::Outbox;
 use publisher::Publisher;
@@ -81,11 +83,11 @@ pub struct Inbox {
 #[derive(Clone, Debug)]
 pub enum Event {
     Tip(Shown),
-    /// The reply is synced on two replicas.
+    /// The reply is synced on two replicas. It comes again if the reply has to go again.
     ReplyStored(MessageId),
     /// The owner stores [`Inbox::keys`] and [`Inbox::work_bits`]. No key is published until it has.
     KeysChanged,
-    /// The mailbox has lost letters. The owner calls [`Inbox::mend`] for every thread.
+    /// The mailbox has lost letters, or holds some that a phone may never get. The owner calls [`Inbox::mend`] for every thread.
     LettersLost,
 }
 
@@ -213,6 +215,7 @@ impl Inbox {
                 }
             }
             (self.unshown, self.offered) = Default::default();
+            self.outbox.forget_rivals();
         }
         if let Some(round) = self.status.round.filter(|_| std::mem::take(&mut self.post_due)) {
             let queued = io.actions.len();
@@ -238,8 +241,9 @@ impl Inbox {
         Ok(())
     }
 
-    /// After [`Event::LettersLost`]: posts again those of a thread's stored replies that were
-    /// lost, and closes the gaps that would hide later ones. `unseen` is oldest first.
+    /// After [`Event::LettersLost`]: posts again those of a thread's stored replies that were lost,
+    /// and the letters that share a niche, and closes the gaps that would hide later ones. `unseen`
+    /// is oldest first.
     pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)]) {
         let now = self.era();
         self.outbox.mend(thread, unseen, &self.lost, &self.register, now);
@@ -257,7 +261,7 @@ impl Inbox {
 
     /// Replaces the reading key. The old one goes on opening the tips that were sealed to it.
     pub fn rotate(&mut self) {
-        self.publisher.rotate = true;
+        self.config.keys.rotate();
     }
 
     pub fn set_work_bits(&mut self, bits: u8) {
@@ -307,12 +311,16 @@ impl Inbox {
             && self.events.is_empty()
             && self.publisher.is_published(&self.config, &self.feeds)
             && self.feeds.iter().filter(|feed| feed.listed).count() >= copies(self.feeds.len())
-            && self.feeds.iter().all(|feed| feed.wanted.iter().all(|tip| self.has(tip.name)))
+            && self.feeds.iter().all(|feed| feed.wanted.iter().all(|key| self.has_fetched(key)))
             && self.outbox.is_empty()
     }
 
     fn has(&self, tip: MessageId) -> bool {
         self.register.has_fetched(tip) || self.unshown.0.contains(&tip)
+    }
+
+    fn has_fetched(&self, key: &Key) -> bool {
+        matches!(key, Key::Fragment { tip, .. } if self.has(tip.name))
     }
 
     fn era(&self) -> Era {

@@ -5,20 +5,20 @@
 //!
 //! If both lose it, nobody knows whether the phone has passed that niche. So the reply goes again in
 //! a new one, and then an empty letter closes the gap. Until it has, a restart finds the loss anew.
+//!
+//! A restored desk may fill a niche again while the replicas that hold it are away. A phone gets only
+//! one of such rivals, so the desk fetches them all, opens them, and posts each in a niche of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Steady};
 use lanternwire_mailbox::record::{Body, Key, Record};
 use lanternwire_mailbox::talk::{PAGE_BYTES, Talk, copies};
-use lanternwire_message::{Era, Letter, MessageId, Niche, Reply, ThreadId, ThreadKey};
+use lanternwire_message::{Era, Letter, MessageId, Niche, Parcel, Reply, ThreadId, ThreadKey};
 use lanternwire_protocol::{Params, Round};
 use rand::Rng as _;
 
 use crate::register::{Content, Name, Register};
-
-/// For how long a stored letter is posted again if another parcel turns out to share its niche.
-const CONTEST_ROUNDS: u64 = 32;
 
 /// How long a parcel that only one replica has listed is given to spread. After that it is taken
 /// for lost, and an empty letter fills its niche.
@@ -34,8 +34,10 @@ pub(crate) struct Outbox {
     marks: Vec<(MessageId, Era)>,
     waiting: BTreeMap<ThreadId, Waiting>,
     in_flight: BTreeSet<ThreadId>,
-    /// By niche name.
-    posted: BTreeMap<MessageId, Posted>,
+    /// Rivals that have been fetched, by niche name, until the owner has been asked for their threads.
+    fetched: BTreeMap<MessageId, Vec<(u32, Parcel)>>,
+    /// Those whose letters are going again. Each is done with once its thread has nothing to post.
+    reposting: BTreeMap<ThreadId, BTreeMap<Name, Era>>,
     puts: BTreeMap<u64, Put>,
     /// When a post was last synced on enough replicas.
     pub(crate) synced_at: Option<Steady>,
@@ -51,10 +53,9 @@ struct Waiting {
 }
 
 struct Posted {
-    key: Key,
     thread: ThreadKey,
+    niche: Niche,
     letter: Letter,
-    stored: Option<Steady>,
 }
 
 struct Put {
@@ -62,7 +63,7 @@ struct Put {
     empty: bool,
     /// That of the record which expires first.
     era: Era,
-    niches: Vec<(ThreadId, MessageId, Era, Content)>,
+    letters: Vec<Posted>,
     /// Replicas by their place in the directory.
     synced: BTreeSet<u8>,
     began: Steady,
@@ -71,8 +72,9 @@ struct Put {
 
 impl Outbox {
     pub(crate) fn new(params: Params, replicas: Vec<NodeId>) -> Self {
-        let (marks, waiting, in_flight, posted, puts) = Default::default();
-        Self { params, replicas, marks, waiting, in_flight, posted, puts, synced_at: None }
+        let (marks, waiting, in_flight, fetched, reposting, puts) = Default::default();
+        let synced_at = None;
+        Self { params, replicas, marks, waiting, in_flight, fetched, reposting, puts, synced_at }
     }
 
     pub(crate) fn mark(&mut self, mark: MessageId, era: Era) {
@@ -92,7 +94,39 @@ impl Outbox {
         })
     }
 
-    /// Makes good those of a thread's niches that are among the `lost`.
+    /// Keeps a fetched record if it is a rival. Returns whether it was one that is not kept yet.
+    pub(crate) fn take_rival(&mut self, record: Record, register: &Register) -> bool {
+        let (Key::Parcel { niche, version }, Body::Parcel { parcel, .. }) =
+            (record.key(), record.body)
+        else {
+            return false;
+        };
+        let reposted = Name::Reposted(niche, version);
+        let is_new = register.has(Name::Parcel(niche, version))
+            && register.is_rival(niche, version)
+            && !self.reposting.values().any(|names| names.contains_key(&reposted));
+        if is_new {
+            self.fetched.entry(niche).or_default().push((version, *parcel));
+        }
+        is_new
+    }
+
+    /// Those that no thread has claimed are fetched again after the next start.
+    pub(crate) fn forget_rivals(&mut self) {
+        self.fetched.clear();
+    }
+
+    fn repost(&mut self, thread: &ThreadKey, niche: Niche, name: MessageId) {
+        for (version, parcel) in self.fetched.remove(&name).unwrap_or_default() {
+            let Some(letter) = thread.unseal(&self.params, niche, &parcel) else { continue };
+            let names = self.reposting.entry(thread.id()).or_default();
+            if names.insert(Name::Reposted(name, version), niche.era).is_none() {
+                self.queue(thread, letter);
+            }
+        }
+    }
+
+    /// Makes good those of a thread's niches that have rivals, or are among the `lost`.
     pub(crate) fn mend(
         &mut self,
         thread: &ThreadKey,
@@ -102,15 +136,17 @@ impl Outbox {
         now: Era,
     ) {
         let copies = copies(self.replicas.len());
-        let filled = |era| {
+        let used = |era| {
             let niches = (0..).map(move |number| Niche { era: Era(era), number });
             let named = niches.map(|niche| (niche, thread.niche_name(niche)));
-            named.take_while(move |(_, name)| register.is_filled(*name, copies))
+            let is_used =
+                move |name| register.is_filled(name, copies) || register.holders(name) > 0;
+            named.take_while(move |(_, name)| is_used(*name))
         };
-        let gaps: Vec<(Niche, MessageId)> = (now.0.saturating_sub(Era::LIFE - 1)..=now.0)
-            .flat_map(filled)
-            .filter(|(_, name)| lost.contains(name))
-            .collect();
+        let mut gaps: Vec<(Niche, MessageId)> =
+            (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(used).collect();
+        gaps.iter().for_each(|(niche, name)| self.repost(thread, *niche, *name));
+        gaps.retain(|(_, name)| lost.contains(name));
         if gaps.is_empty() {
             return;
         }
@@ -147,7 +183,7 @@ impl Outbox {
 
     /// Sends the marks, and each thread's next letter. It sends as much when there is nothing.
     pub(crate) fn post(&mut self, register: &Register, now: Round, io: &mut Io) {
-        let (era, mut niches, mut bytes) = (Era::of(&self.params, now), Vec::new(), 0);
+        let (era, mut letters, mut bytes) = (Era::of(&self.params, now), Vec::new(), 0);
         let mark = |(mark, least): (MessageId, Era)| Record {
             era: era.max(least),
             body: Body::Mark(mark),
@@ -168,12 +204,9 @@ impl Outbox {
                 era: niche.era,
                 body: Body::Parcel { niche: name, parcel: Box::new(parcel) },
             };
-            let content =
-                letter.reply.as_ref().map_or(Content::NoReply, |one| Content::Reply(one.id));
-            self.posted.insert(name, Posted { key: record.key(), thread, letter, stored: None });
             self.in_flight.insert(id);
             records.push(record);
-            niches.push((id, name, niche.era, content));
+            letters.push(Posted { thread, niche, letter });
             if bytes >= PAGE_BYTES {
                 break;
             }
@@ -184,7 +217,7 @@ impl Outbox {
         self.replicas.iter().for_each(|replica| io.send(*replica, bytes.clone()));
         self.puts.insert(
             id,
-            Put { bytes, empty, era, niches, synced: BTreeSet::new(), began: sent, sent },
+            Put { bytes, empty, era, letters, synced: BTreeSet::new(), began: sent, sent },
         );
     }
 
@@ -237,43 +270,29 @@ impl Outbox {
             return Vec::new();
         }
         let mut replies = Vec::new();
-        for (thread, niche, era, content) in put.niches.drain(..) {
-            put.synced.iter().for_each(|replica| register.add(Name::Niche(niche, *replica), era));
-            register.add(Name::Filled(niche, content), era);
-            self.in_flight.remove(&thread);
-            if let Some(posted) = self.posted.get_mut(&niche) {
-                posted.stored = Some(now);
-                replies.extend(posted.letter.reply.as_ref().map(|reply| reply.id));
-            }
+        for Posted { thread, niche, letter } in put.letters.drain(..) {
+            let (name, reply) = (thread.niche_name(niche), letter.reply.map(|reply| reply.id));
+            put.synced.iter().for_each(|by| register.add(Name::Niche(name, *by), niche.era));
+            let content = reply.map_or(Content::NoReply, Content::Reply);
+            register.add(Name::Filled(name, content), niche.era);
+            self.in_flight.remove(&thread.id());
+            replies.extend(reply);
         }
+        let is_done =
+            |id: &ThreadId| !self.waiting.contains_key(id) && !self.in_flight.contains(id);
+        let done = self.reposting.extract_if(.., |id, _| is_done(id));
+        done.flat_map(|(_, names)| names).for_each(|(name, era)| register.add(name, era));
         self.puts.remove(&id);
         self.synced_at = Some(now);
         replies
     }
 
-    /// Hears of a parcel in a replica's listing. Of two in one niche a phone gets only one, so a
-    /// letter that shares its niche goes again in another. The phone drops the repeat, if it is one.
-    pub(crate) fn listed(&mut self, niche: MessageId, key: Key) {
-        if self.posted.get(&niche).is_some_and(|posted| posted.key != key) {
-            self.post_again(niche);
-        }
-    }
-
-    fn post_again(&mut self, niche: MessageId) {
-        if let Some(Posted { thread, letter, .. }) = self.posted.remove(&niche)
-            && letter != Letter::default()
-        {
-            self.queue(&thread, letter);
-        }
-    }
-
     pub(crate) fn retry(&mut self, era: Era, io: &mut Io) {
-        let (now, contest) = (io.now.steady, self.params.rounds(CONTEST_ROUNDS));
-        self.posted.retain(|_, one| one.stored.is_none_or(|at| now - at < contest));
+        let now = io.now.steady;
         let lapsed: Vec<_> = self.puts.extract_if(.., |_, put| put.era.has_expired(era)).collect();
-        for (thread, niche, ..) in lapsed.into_iter().flat_map(|(_, put)| put.niches) {
-            self.in_flight.remove(&thread);
-            self.post_again(niche);
+        for Posted { thread, letter, .. } in lapsed.into_iter().flat_map(|(_, put)| put.letters) {
+            self.in_flight.remove(&thread.id());
+            self.queue(&thread, letter);
         }
         for put in self.puts.values_mut().filter(|put| now - put.sent >= self.params.round() / 2) {
             put.sent = now;

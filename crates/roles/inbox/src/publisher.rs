@@ -15,13 +15,16 @@ use lanternwire_protocol::{NewsroomCard, Round, Signed};
 use crate::Config;
 use crate::feed::Feed;
 
+/// A dated key that no replica has listed after this many rounds is made afresh. The network may
+/// hold a lost one of the same round, which outranks it.
+const LISTING_ROUNDS: u64 = 8;
+
 #[derive(Default)]
 pub(crate) struct Publisher {
     /// The newest that are known, which may be another desk's.
     pub(crate) papers: Papers,
     /// Signed, and held back until the desk's owner has stored the new key.
     held_back: Option<Papers>,
-    pub(crate) rotate: bool,
     unlisted: BTreeMap<u64, DatedKey>,
 }
 
@@ -30,14 +33,19 @@ impl Publisher {
     pub(crate) fn hear(&mut self, papers: Papers, config: &mut Config) -> bool {
         let changed = self.papers.merge(papers, config.signer());
         let Some(card) = self.papers.card.as_ref().filter(|_| changed) else { return false };
-        let spares = self.papers.spares.as_ref().filter(|_| self.is_displaced(config));
+        let (spares, displaced) = (self.spares(), self.is_displaced(config));
+        let inherited = spares.is_some_and(|spares| config.keys.inherit(spares));
         let restored = config.keys.note(&card.body)
-            || spares.is_some_and(|spares| config.keys.recover(&spares.body));
+            || spares.is_some_and(|spares| displaced && config.keys.recover(spares));
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
             config.work_bits = card.body.work_bits;
         }
-        restored
+        restored || inherited
+    }
+
+    fn spares(&self) -> Option<&Spares> {
+        self.papers.spares.as_ref().map(|spares| &spares.body)
     }
 
     pub(crate) fn is_displaced(&self, config: &Config) -> bool {
@@ -50,15 +58,21 @@ impl Publisher {
         self.is_displaced(config) && !config.keys.is_taking_over()
     }
 
-    /// Whether the card is this desk's, and is as its owner wants it.
+    /// The card, if it is this desk's and is as its owner wants it.
+    fn own_card(&self, config: &Config) -> Option<&Signed<NewsroomCard>> {
+        self.papers.card.as_ref().filter(|Signed { body, .. }| {
+            config.keys.is_newest(&body.reading_key) && body.work_bits == config.work_bits
+        })
+    }
+
+    /// Whether there is such a card, and every backup can get its key.
     fn is_settled(&self, config: &Config) -> bool {
-        let card = self.papers.card.as_ref();
-        !self.rotate
-            && !self.is_displaced(config)
-            && card.is_some_and(|card| card.body.work_bits == config.work_bits)
+        let papers = self.own_card(config).zip(self.spares());
+        papers.is_some_and(|(card, spares)| config.keys.are_spared(spares, card.digest()))
     }
 
     /// Signs a new card if one is due: each lasts two `keep_rounds`, and is replaced after one.
+    /// Signs new spares with it, and whenever a backup has none.
     /// Returns whether the desk's keys changed.
     pub(crate) fn renew(
         &mut self,
@@ -67,26 +81,40 @@ impl Publisher {
         (now, confirmed): (Round, Confirmed),
         rng: &mut Rng,
     ) -> bool {
-        let (keep, card) = (config.network.params.keep_rounds, self.papers.card.as_ref());
+        let keep = config.network.params.keep_rounds;
         // A tip may be written as a card lapses, and read a lifetime later.
         let mut changed = config.keys.erase(confirmed, keep + keep / 6);
         if self.held_back.is_some() || self.stands_aside(config) {
             return changed;
         }
-        if self.is_settled(config) && card.is_some_and(|card| card.body.lapses > now + keep) {
-            let holders = feeds.iter().filter(|feed| feed.papers.card.as_ref() == card).count();
-            changed |= holders >= copies(feeds.len()) && config.keys.settle();
+        let card = self.own_card(config).filter(|card| card.body.lapses > now + keep);
+        if card.is_some() && self.is_settled(config) {
+            changed |= self.is_held(feeds) && config.keys.settle();
             return changed;
         }
-        let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
-        let serial = card.map_or(0, |card| card.body.serial.saturating_add(1));
-        let (lapses, desks, root) = (now + 2 * keep, Vec::new(), config.keys.root());
-        let reading_key = config.keys.issue(lapses, work_bits, rng);
-        let card = NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits, desks };
-        let spares = Spares { network, mailbox, serial, sealed: config.keys.spares(rng) };
-        let (card, spares) = (Some(Signed::new(card, &root)), Some(Signed::new(spares, &root)));
-        (self.held_back, self.rotate) = (Some(Papers { card, spares }), false);
+        let card = card.cloned().unwrap_or_else(|| self.new_card(config, now + 2 * keep, rng));
+        // By the round, so that these outrank any that come back on an old disk.
+        let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
+        let serial = u32::try_from(now.0).unwrap_or(u32::MAX).max(after);
+        let sealed = config.keys.spares(card.digest(), rng);
+        let spares =
+            Spares { network: config.network.id(), mailbox: config.mailbox, serial, sealed };
+        let spares = Signed::new(spares, &config.keys.root());
+        self.held_back = Some(Papers { card: Some(card), spares: Some(spares) });
         true
+    }
+
+    fn new_card(&self, config: &mut Config, lapses: Round, rng: &mut Rng) -> Signed<NewsroomCard> {
+        let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
+        let serial = self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(1));
+        let (reading_key, desks) = (config.keys.issue(lapses, work_bits, rng), Vec::new());
+        let card = NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits, desks };
+        Signed::new(card, &config.keys.root())
+    }
+
+    /// Whether enough replicas list these papers.
+    fn is_held(&self, feeds: &[Feed]) -> bool {
+        feeds.iter().filter(|feed| feed.papers == self.papers).count() >= copies(feeds.len())
     }
 
     /// Call once the desk's keys are stored.
@@ -99,8 +127,7 @@ impl Publisher {
 
     /// Whether enough replicas list the card and every key that has been made.
     pub(crate) fn is_published(&self, config: &Config, feeds: &[Feed]) -> bool {
-        let holders = feeds.iter().filter(|feed| feed.papers == self.papers).count();
-        let listed = self.unlisted.is_empty() && holders >= copies(feeds.len());
+        let listed = self.unlisted.is_empty() && self.is_held(feeds);
         self.stands_aside(config) || (self.is_settled(config) && self.held_back.is_none() && listed)
     }
 
@@ -108,10 +135,15 @@ impl Publisher {
     pub(crate) fn supply(&mut self, config: &Config, feeds: &mut [Feed], now: Round, io: &mut Io) {
         let (params, enough) = (&config.network.params, copies(feeds.len()));
         let first = params.key_period(now);
-        let holders =
-            |period: &u64| feeds.iter().filter(|feed| feed.periods.contains(period)).count();
-        self.unlisted.retain(|period, _| *period >= first && holders(period) < enough);
-        for period in (first..=first + PERIODS_AHEAD).filter(|period| holders(period) == 0) {
+        // What a replica listed before it went silent may have gone with it.
+        let up = Vec::from_iter(feeds.iter().filter(|feed| feed.is_up(params, io.now.steady)));
+        let holders = |period: &u64| up.iter().filter(|feed| feed.periods.contains(period)).count();
+        self.unlisted.retain(|period, key| {
+            let is_stale = Round(key.signed.body.serial.into()) + LISTING_ROUNDS < now;
+            *period >= first && holders(period) < enough && !(is_stale && holders(period) == 0)
+        });
+        let is_missing = |period: &u64| up.len() >= enough && holders(period) == 0;
+        for period in (first..=first + PERIODS_AHEAD).filter(is_missing) {
             self.unlisted.entry(period).or_insert_with(|| {
                 DatedKey::generate(
                     &config.network,

@@ -30,7 +30,7 @@ pub(crate) struct Terms {
 #[derive(Clone, Debug)]
 pub(crate) struct Hybrid {
     seed: Secret,
-    pub(crate) secret: HybridSecret,
+    secret: HybridSecret,
 }
 
 impl ReadingKey {
@@ -62,7 +62,7 @@ impl ReadingKey {
 }
 
 impl Hybrid {
-    pub(crate) fn new(seed: Secret) -> Self {
+    fn new(seed: Secret) -> Self {
         Self { secret: HybridSecret::from_seed(seed.0), seed }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, NodeId};
+use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::Cursor;
 use lanternwire_message::{Era, MessageId};
 use lanternwire_protocol::Params;
@@ -44,6 +45,10 @@ pub(crate) enum Name {
     Relisting(u8),
     /// Only in the journal: it cancels every earlier [`Name::Shut`].
     Reopening,
+    /// A parcel that a replica has listed: its niche, and its version.
+    Parcel(MessageId, u32),
+    /// One that shares its niche, and whose letter has been stored again in another.
+    Reposted(MessageId, u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -128,6 +133,32 @@ impl Register {
     /// Whether a niche is on `copies` replicas, or once was.
     pub(crate) fn is_filled(&self, niche: MessageId, copies: usize) -> bool {
         self.holders(niche) >= copies || self.contents(niche).next().is_some()
+    }
+
+    /// Notes a listed parcel. Returns whether it is new, and shares its niche.
+    pub(crate) fn add_parcel(&mut self, niche: MessageId, version: u32, era: Era) -> bool {
+        let is_new = !self.has(Name::Parcel(niche, version));
+        self.add(Name::Parcel(niche, version), era);
+        is_new && self.is_shared(niche)
+    }
+
+    fn is_shared(&self, niche: MessageId) -> bool {
+        self.names.range(Name::Parcel(niche, 0)..=Name::Parcel(niche, u32::MAX)).nth(1).is_some()
+    }
+
+    /// The parcels that share a niche, and have yet to go again.
+    pub(crate) fn rivals(&self, now: Era) -> impl Iterator<Item = Key> {
+        let parcels = self.names.range(Name::Parcel(MessageId::default(), 0)..);
+        parcels.filter_map(move |(name, era)| match *name {
+            Name::Parcel(niche, version) if !era.has_expired(now) => {
+                self.is_rival(niche, version).then_some(Key::Parcel { niche, version })
+            }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn is_rival(&self, niche: MessageId, version: u32) -> bool {
+        self.is_shared(niche) && !self.has(Name::Reposted(niche, version))
     }
 
     /// Stops believing that a replica holds what it listed before.

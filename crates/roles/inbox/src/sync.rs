@@ -45,13 +45,15 @@ impl Inbox {
         for (key, era) in std::mem::take(&mut listing.rows) {
             match key {
                 Key::Fragment { tip, .. } if !self.has(tip.name) => {
-                    self.feeds[feed].wanted.push_back(tip)
+                    self.feeds[feed].wanted.push_back(Key::Fragment { tip, index: 0 })
                 }
                 Key::Fragment { .. } => {}
                 Key::Mark(mark) => self.register.add(Name::Mark(mark), era),
-                Key::Parcel { niche, .. } => {
+                Key::Parcel { niche, version } => {
                     self.register.add(Name::Niche(niche, feed as u8), era);
-                    self.outbox.listed(niche, key);
+                    if self.register.add_parcel(niche, version, era) {
+                        self.audited.clear();
+                    }
                 }
             }
         }
@@ -69,8 +71,12 @@ impl Inbox {
     /// replica can't spoil a tip that another holds.
     fn take_records(&mut self, records: Vec<Record>) {
         let mut open = (MessageId::default(), Assembly::default());
+        let mut has_rivals = false;
         for record in records {
-            let Body::Fragment(Fragment { name, piece }) = record.body else { continue };
+            let Body::Fragment(Fragment { name, piece }) = record.body else {
+                has_rivals |= self.outbox.take_rival(record, &self.register);
+                continue;
+            };
             if open.0 != name {
                 open = (name, Assembly::default());
             }
@@ -80,6 +86,7 @@ impl Inbox {
                 self.take_tip(name, &sealed);
             }
         }
+        self.events.extend(has_rivals.then_some(Event::LettersLost));
     }
 
     fn take_tip(&mut self, id: MessageId, sealed: &[u8]) {
@@ -178,7 +185,8 @@ impl Inbox {
         self.caught_up
     }
 
-    /// Looks for lost letters whenever a replica has gone, come back or listed everything again.
+    /// Looks for lost and hidden letters whenever a replica has gone, come back or listed everything
+    /// again.
     fn audit(&mut self, now: Steady) {
         let params = &self.config.network.params;
         let whole =
@@ -186,6 +194,11 @@ impl Inbox {
         let whole: Vec<u8> = whole.map(|(place, _)| place).collect();
         if whole != self.audited && whole.len() >= copies(self.feeds.len()) {
             self.lost = self.register.lost(&whole, self.era());
+            let rivals: Vec<Key> = self.register.rivals(self.era()).collect();
+            for place in &whole {
+                let wanted = &mut self.feeds[usize::from(*place)].wanted;
+                wanted.extend(Vec::from_iter(rivals.iter().filter(|key| !wanted.contains(key))));
+            }
             self.audited = whole;
             if !self.lost.is_empty() {
                 self.events.push(Event::LettersLost);
@@ -225,10 +238,8 @@ impl Inbox {
             || unsynced.is_some();
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
-            feed.fetch(
-                |tip| self.register.has_fetched(tip.name) || self.unshown.0.contains(&tip.name),
-                io,
-            );
+            let have = |tip| self.register.has_fetched(tip) || self.unshown.0.contains(&tip);
+            feed.fetch(|key| matches!(key, Key::Fragment { tip, .. } if have(tip.name)), io);
         }
     }
 }

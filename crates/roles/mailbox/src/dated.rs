@@ -1,15 +1,18 @@
 //! The keys of the mailbox's layer: one for each period, random, and erased once its last slice
 //! is out of time. A seized mailbox can't open the recorded traffic of earlier periods.
+//!
+//! Phones seal to the key that the network holds. If that one was lost with a disk, the keys of an
+//! older disk are of no use for its period, and don't count as held.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{HybridSecret, Rng, Secret};
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{
-    Digest, Identity, MailboxId, MailboxKey, Network, NodeId, Params, Round, Schedule, Signed,
-    codec,
+    Digest, Identity, KeyRing, MailboxId, MailboxKey, Network, NodeId, Params, Round, Schedule,
+    Signed, codec,
 };
 use lanternwire_store::{Error, snapshot};
 use rand::Rng as _;
@@ -34,6 +37,8 @@ pub struct DatedKeys {
     mailbox: MailboxId,
     /// Within a period, in the order that key rings prefer.
     held: BTreeMap<u64, Vec<(DatedKey, HybridSecret)>>,
+    /// The periods whose key in the network's ring is none of those.
+    outranked: BTreeSet<u64>,
     unsaved: bool,
 }
 
@@ -56,12 +61,21 @@ impl DatedKey {
 
 impl DatedKeys {
     pub fn open(network: &Network, mailbox: MailboxId, io: &mut Io) -> Result<Self, Error> {
-        let mut keys =
-            Self { network: network.clone(), mailbox, held: BTreeMap::new(), unsaved: false };
+        let (held, outranked) = Default::default();
+        let mut keys = Self { network: network.clone(), mailbox, held, outranked, unsaved: false };
         let stored: Option<Vec<DatedKey>> = snapshot::load(io.disk, FILE, 1)?;
         stored.into_iter().flatten().for_each(|key| keys.insert(key));
         keys.unsaved = false;
         Ok(keys)
+    }
+
+    /// Compares its keys with the network's. Call it with a ring that has been given its own.
+    pub fn heed(&mut self, ring: &KeyRing) {
+        let outranked = self.held.iter().filter(|(period, held)| {
+            let is_held = |key| held.iter().any(|(one, _)| &one.signed.body.key == key);
+            ring.key(self.mailbox, **period).is_some_and(|key| !is_held(key))
+        });
+        self.outranked = outranked.map(|(period, _)| *period).collect();
     }
 
     /// For a mailbox that signs its own keys, as a witness's does: makes this period's and the
@@ -76,7 +90,12 @@ impl DatedKeys {
         let period = self.network.params.key_period(now);
         let mut changed = false;
         for period in period..=period + 1 {
-            if self.held.get(&period).is_none_or(|keys| keys[0].0.signed.signer != owner.id()) {
+            let is_void = |best: &Signed<MailboxKey>| {
+                best.signer != owner.id()
+                    || self.outranked.contains(&period) && u64::from(best.body.serial) < now.0
+            };
+            if self.held.get(&period).is_none_or(|keys| is_void(&keys[0].0.signed)) {
+                self.outranked.remove(&period);
                 let slot = (self.mailbox, period);
                 self.insert(DatedKey::generate(&self.network, owner, slot, now, io.rng));
                 changed = true;
@@ -150,11 +169,12 @@ impl DatedKeys {
     }
 
     pub(crate) fn periods(&self) -> Vec<u64> {
-        self.held.keys().copied().collect()
+        self.held.keys().filter(|period| !self.outranked.contains(period)).copied().collect()
     }
 
     pub(crate) fn secrets(&self, round: Round) -> impl Iterator<Item = &HybridSecret> {
-        let keys = self.held.get(&self.network.params.key_period(round));
+        let period = self.network.params.key_period(round);
+        let keys = self.held.get(&period).filter(|_| !self.outranked.contains(&period));
         keys.into_iter().flatten().map(|(_, secret)| secret)
     }
 

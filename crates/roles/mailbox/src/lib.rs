@@ -74,6 +74,8 @@ struct Replica {
     root: NodeId,
     keys: DatedKeys,
     keys_digest: Digest,
+    /// That of the network's key ring, when the keys and the card were last compared with it.
+    ring_digest: Digest,
     papers: Papers,
     intake: Intake,
     depot: Depot,
@@ -191,7 +193,11 @@ impl Machine for Mailbox {
             let pause = self.follower.network().params.rounds(CHECKPOINT_ROUNDS);
             self.unopened = Some((error, io.now.steady + pause));
         }
-        self.replica.as_mut().map_or(wait, |replica| wait.min(replica.poll(&self.follower, io)))
+        let Some(replica) = &mut self.replica else { return wait };
+        if replica.ring_digest != self.follower.keys_digest() {
+            replica.heed(&mut self.follower, io);
+        }
+        wait.min(replica.poll(&self.follower, io))
     }
 
     fn status(&self) -> serde_json::Value {
@@ -220,6 +226,7 @@ impl Replica {
             root: newsroom.root,
             keys: DatedKeys::open(follower.network(), mailbox, io)?,
             keys_digest: Digest::default(),
+            ring_digest: Digest::default(),
             papers: Papers::load(io.disk),
             intake: Intake::new(identity.clone()),
             depot: Depot::open(io.disk, io.rng.random())?,
@@ -240,10 +247,6 @@ impl Replica {
 
     /// Hands the keys and the card to the follower, and admits the desks.
     fn publish(&mut self, follower: &mut Follower, io: &mut Io) {
-        // After a lost disk, the network may know a newer card than any replica does.
-        let mut cards = follower.keys().bundle().cards.into_iter();
-        let card = cards.find(|card| card.body.mailbox == self.mailbox);
-        self.take_papers(Papers { card, spares: None }, follower, io);
         let digests = [self.keys.digest().0, self.papers.digest().0];
         self.keys_digest = Digest::of("lanternwire/1/replica-keys", &[digests.as_flattened()]);
         follower.admit_also(self.desks().map(|id| Peer { id, address: None }).collect(), io);
@@ -251,6 +254,19 @@ impl Replica {
             Bundle { keys: self.keys.signed(), cards: self.papers.card.iter().cloned().collect() },
             io,
         );
+        self.heed(follower, io);
+    }
+
+    /// After a lost or an old disk, the network may know newer keys and a newer card than any
+    /// replica does.
+    fn heed(&mut self, follower: &mut Follower, io: &mut Io) {
+        self.ring_digest = follower.keys_digest();
+        self.keys.heed(follower.keys());
+        let mut cards = follower.keys().bundle().cards.into_iter();
+        let card = cards.find(|card| card.body.mailbox == self.mailbox);
+        if self.take_papers(Papers { card, spares: None }, follower, io) {
+            self.publish(follower, io);
+        }
     }
 
     fn is_listed_in(&self, roster: &Roster) -> bool {

@@ -18,7 +18,7 @@ pub struct Papers {
     pub spares: Option<Signed<Spares>>,
 }
 
-/// The desk's reading keys as of the card with this serial, sealed once to each of its backups.
+/// The desk's reading keys, sealed once to each of its backups. A higher serial replaces a lower.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spares {
     pub network: Digest,
@@ -31,7 +31,7 @@ pub struct Spares {
 pub type Newsroom = (Digest, MailboxId, NodeId);
 
 impl Spares {
-    pub const MAX_BACKUPS: usize = 64;
+    pub const MAX_BACKUPS: usize = 1024;
 }
 
 impl Papers {

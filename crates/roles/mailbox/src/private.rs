@@ -132,10 +132,12 @@ impl Replica {
         self.publish(follower, io);
     }
 
-    pub(crate) fn take_papers(&mut self, papers: Papers, follower: &Follower, io: &mut Io) {
-        let newsroom = (follower.network().id(), self.mailbox, self.root);
-        self.disk.papers_unsaved |= self.papers.merge(papers, newsroom);
+    /// Returns whether any were new.
+    pub(crate) fn take_papers(&mut self, papers: Papers, follower: &Follower, io: &mut Io) -> bool {
+        let is_new = self.papers.merge(papers, (follower.network().id(), self.mailbox, self.root));
+        self.disk.papers_unsaved |= is_new;
         self.save_papers(io);
+        is_new
     }
 
     /// On a full disk they serve from memory, and each checkpoint tries again.

@@ -13,7 +13,7 @@ pub struct Status {
     pub mailbox: Option<MailboxId>,
     pub round: Round,
     pub epoch: Epoch,
-    /// Whether it has caught up and holds a key for the present.
+    /// Whether it has caught up and holds a key and a card for the present.
     pub ready: bool,
     pub caught_up: bool,
     /// Whether most witnesses have told it the time since it started.
@@ -58,6 +58,8 @@ impl Replica {
     fn report(&self) -> Status {
         let totals = &self.totals;
         let keyed = self.keys.secrets(totals.round).next().is_some();
+        let card = self.papers.card.as_ref();
+        let is_readable = card.is_some_and(|card| card.body.lapses > totals.round);
         let disk_failing = self.disk.is_failing() || self.keys.is_unsaved();
         let problems = [
             (
@@ -67,11 +69,16 @@ impl Replica {
             ),
             (!self.may_answer(), "It is copying from the other replicas, or can't reach them."),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
+            (
+                keyed && !is_readable,
+                "The newsroom has no reading key, so sources can't write. Open its desk, which \
+                 sends one.",
+            ),
         ];
         Status {
             mailbox: Some(self.mailbox),
             round: totals.round,
-            ready: keyed && self.may_answer(),
+            ready: keyed && is_readable && self.may_answer(),
             caught_up: self.caught_up,
             disk_failing,
             problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),

@@ -51,6 +51,9 @@ impl Mailbox {
             None => DatedKeys::open(follower.network(), MailboxId(seat as u16), io)?,
         };
         let keys = self.keys.insert(keys);
+        if !first {
+            keys.heed(follower.keys());
+        }
         let confirmed = follower.confirmed(io.now);
         if *settled && keys.roll(identity, *round, confirmed, io) || first {
             follower.publish(Bundle { keys: keys.signed(), cards: Vec::new() }, io);

@@ -116,6 +116,13 @@ impl ThreadKey {
         )?))
     }
 
+    /// The letter in a whole parcel, for a desk that must post it again.
+    pub fn unseal(&self, params: &Params, niche: Niche, parcel: &Parcel) -> Option<Letter> {
+        let fragments = (0..=u16::MAX).map_while(|index| parcel.fragment(params, index));
+        let pieces = fragments.map(|fragment| Some(self.vouch(niche, fragment)?.bytes));
+        self.open(niche, parcel.name, &pieces.collect::<Option<Vec<_>>>()?.concat())
+    }
+
     /// The name under which mailboxes list a niche, so that a restored desk sees which are taken.
     pub fn niche_name(&self, niche: Niche) -> MessageId {
         MessageId(short("lanternwire/1/slot-name", &[&self.0.0, &codec::bare(&niche)]))

@@ -64,11 +64,11 @@ fn no_change_that_a_full_disk_refuses_seems_to_have_been_made() {
 }
 
 #[test]
-fn a_desk_on_a_full_disk_can_be_backed_up() {
+fn a_desk_on_a_full_disk_can_be_rescued() {
     let mut office = office();
     office.tip("tip");
     office.set_full(true);
-    let backup = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
+    let backup = office.with(|desk, ada, io| desk.rescue(ada, io)).unwrap();
     office.restore(&backup);
     assert_eq!(office.previews(Folder::All, ""), ["tip"]);
 }

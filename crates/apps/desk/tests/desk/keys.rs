@@ -66,8 +66,9 @@ fn an_old_backup_reads_new_tips_long_after_its_desk_is_lost_unless_it_is_cut_off
 fn no_key_is_published_before_it_is_on_the_desks_disk() {
     let mut office = office();
     let before = card(&office);
+    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
     office.rig.world.disk(office.desk).set_full(true);
-    rotate(&mut office);
+    office.rig.run(6);
     assert_eq!(card(&office), before);
     office.rig.world.disk(office.desk).set_full(false);
     office.rig.run(6);
@@ -119,4 +120,86 @@ fn a_tip_is_judged_by_the_work_of_the_card_that_it_was_written_to() {
     rig.run(4);
     assert_eq!(office.previews(Folder::Inbox, ""), ["honest"]);
     assert_eq!(office.previews(Folder::Junk, ""), ["cheat"]);
+}
+
+/// Rotates and takes a tip, and says whether a desk made from the backup then opens it.
+fn opens_a_later_tip(office: &mut Office, saved: &[u8]) -> bool {
+    rotate(office);
+    let text = format!("later{}", office.rig.round().0);
+    office.tip(&text);
+    office.restore(saved);
+    office.list(Folder::All, &text).total == 1
+}
+
+#[test]
+fn a_backup_is_refused_unless_the_desk_can_remember_to_leave_keys_for_it() {
+    let mut office = office();
+    office.rig.world.disk(office.desk).set_full(true);
+    assert!(office.with(|desk, ada, io| desk.backup(ada, io)).is_err());
+    office.rig.world.disk(office.desk).set_full(false);
+    let saved = backup(&mut office);
+    office.restart();
+    assert!(opens_a_later_tip(&mut office, &saved));
+}
+
+#[test]
+fn every_backup_opens_later_tips_whichever_was_restored_before_it() {
+    let mut office = office();
+    let mut saved = vec![backup(&mut office), backup(&mut office), backup(&mut office)];
+    office.rig.run(4);
+    office.restore(&saved[0]);
+    saved.push(backup(&mut office));
+    for next in [2, 0, 3, 1] {
+        assert!(opens_a_later_tip(&mut office, &saved[next]), "backup {next}");
+    }
+}
+
+#[test]
+fn no_backup_is_pushed_out_by_newer_ones() {
+    let mut office = office();
+    let first = backup(&mut office);
+    (0..70).for_each(|_| drop(backup(&mut office)));
+    assert!(opens_a_later_tip(&mut office, &first));
+}
+
+#[test]
+fn a_desk_leaves_its_keys_again_at_a_mailbox_that_has_lost_them() {
+    let mut office = office();
+    let saved = backup(&mut office);
+    rotate(&mut office);
+    rotate(&mut office);
+    office.rig.world.kill(office.desk);
+    let replicas = office.rig.replicas.clone();
+    replicas.iter().for_each(|replica| office.rig.world.kill(*replica));
+    replicas.iter().for_each(|replica| office.rig.wipe(*replica));
+    office.rig.run(6);
+    office.rig.world.start(office.desk).unwrap();
+    office.rig.run(8);
+    office.tip("later");
+    office.restore(&saved);
+    assert_eq!(office.previews(Folder::All, ""), ["later"]);
+}
+
+#[test]
+fn a_cut_off_that_is_asked_for_while_the_mailbox_is_away_happens_when_it_is_back() {
+    for is_restored in [false, true] {
+        let mut office = office();
+        let (stolen, own) = (backup(&mut office), backup(&mut office));
+        rotate(&mut office);
+        let away = office.rig.replicas[..2].to_vec();
+        away.iter().for_each(|replica| office.rig.world.kill(*replica));
+        office.rig.world.kill(office.rig.replicas[2]);
+        if is_restored {
+            office.restore(&own);
+        }
+        office.with(|desk, ada, io| desk.cut_off_backups(ada, io)).unwrap();
+        office.restart();
+        away.iter().for_each(|replica| office.rig.world.start(*replica).unwrap());
+        office.rig.run(12);
+        office.tip("after the theft");
+        assert_eq!(office.list(Folder::All, "theft").total, 1);
+        office.restore(&stolen);
+        assert_eq!(office.list(Folder::All, "theft").total, 0, "restored: {is_restored}");
+        assert!(office.report().warnings.concat().contains("cut off"));
+    }
 }

@@ -82,3 +82,14 @@ fn a_backup_opens_old_and_new_tips_whether_or_not_its_desk_was_upgraded_first() 
         assert_eq!(office.report().tips_shut, 0);
     }
 }
+
+#[test]
+fn a_backup_still_opens_new_tips_after_a_newer_backup_and_a_rotation() {
+    let mut office = upgraded(sample("newsroom/desk"));
+    office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
+    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+    office.rig.run(6);
+    office.tip("A new tip.");
+    office.restore(&read("desk.backup"));
+    assert_eq!((office.list(Folder::Inbox, "").total, office.report().tips_shut), (3, 0));
+}

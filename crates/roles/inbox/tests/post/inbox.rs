@@ -331,3 +331,20 @@ fn a_desk_that_is_left_with_one_replica_holds_new_tips_back() {
     rig.run(2);
     assert_eq!(desk.shown(), ["tip"]);
 }
+
+#[test]
+fn a_tip_that_is_stored_at_the_last_moment_waits_a_fortnight_and_more_for_a_locked_desk() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "slow");
+    let fragments = rig.fragments(&tip);
+    rig.ask(0, &fragments[..1]).unwrap();
+    rig.sleep(rig.params.rounds(tip.send_by.0 - rig.round().0 - 30), desk.node);
+    rig.world.kill(desk.node);
+    rig.ask(0, &fragments[1..]).unwrap();
+    assert!(rig.round() < tip.send_by && tip.send_by < rig.round() + 30);
+    rig.sleep(15 * DAY - DAY / 24, desk.node);
+    rig.world.start(desk.node).unwrap();
+    rig.run(4);
+    assert_eq!(desk.shown(), ["slow"]);
+}

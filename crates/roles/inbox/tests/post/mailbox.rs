@@ -347,3 +347,45 @@ fn slices_of_a_round_that_has_no_key_yet_crowd_out_no_others() {
     let answers = answer_after_junk(|batch| batch.round = batch.round + 1_000_000_000);
     assert_eq!(answers, Some(vec![Answer::Nothing]));
 }
+
+#[test]
+fn replicas_that_get_their_old_disks_back_after_empty_ones_ask_for_new_keys_and_store_tips() {
+    for rounds_empty in [4, 12] {
+        let (mut rig, desk) = newsroom();
+        let replicas = rig.replicas.clone();
+        let old: Vec<_> = replicas.iter().map(|one| rig.world.disk(*one).clone()).collect();
+        replicas.iter().for_each(|one| rig.world.kill(*one));
+        replicas.iter().for_each(|one| rig.wipe(*one));
+        rig.run(rounds_empty);
+        rig.world.kill(desk.node);
+        replicas.iter().for_each(|one| rig.world.kill(*one));
+        replicas.iter().zip(old).for_each(|(one, disk)| rig.restart_on(*one, disk));
+        rig.run(4);
+        let status = rig.world.status(replicas[0]);
+        assert_eq!(status["ready"], false);
+        assert!(status["problems"].to_string().contains("Open the newsroom's desk"));
+        let slice = rig.slice(&[Payload::Loop]).slice;
+        assert_eq!(
+            rig.offer_from(rig.exit, 0, &slice),
+            None,
+            "it signs for no packet that it can't open"
+        );
+        rig.world.start(desk.node).unwrap();
+        rig.run(6);
+        rig.tip(0, "later");
+        rig.run(2);
+        assert_eq!(desk.shown(), ["later"]);
+    }
+}
+
+#[test]
+fn a_desk_does_not_count_on_the_keys_of_a_replica_that_has_gone() {
+    let (mut rig, desk) = newsroom();
+    let replicas = rig.replicas.clone();
+    replicas.iter().for_each(|one| rig.world.kill(*one));
+    replicas[..2].iter().for_each(|one| rig.wipe(*one));
+    rig.run(12);
+    rig.tip(0, "later");
+    rig.run(2);
+    assert_eq!(desk.shown(), ["later"]);
+}

@@ -4,6 +4,7 @@ mod inbox;
 mod mailbox;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_inbox::{Config, Event, Inbox, Shown};
@@ -90,7 +91,9 @@ impl Desk {
         });
     }
 
+    /// A reply that goes again, in another niche, counts once.
     fn replies_stored(&self) -> usize {
-        self.events.borrow().iter().filter(|event| matches!(event, Event::ReplyStored(_))).count()
+        let id = |event: &Event| if let Event::ReplyStored(id) = event { Some(*id) } else { None };
+        self.events.borrow().iter().filter_map(id).collect::<BTreeSet<_>>().len()
     }
 }
