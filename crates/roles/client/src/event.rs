@@ -80,6 +80,12 @@ pub enum Event {
         slot: Slot,
         wait: Duration,
     },
+    /// That answer was to the slot's own payload, or would have been to a tip's fragment, and not
+    /// to cover that went in its place. It comes at most once for a slot.
+    Arrived {
+        slot: Slot,
+        wait: Duration,
+    },
     /// Every try is over, and none brought the mailbox's answer.
     Unconfirmed(Slot),
     /// A witness answered a complaint about a packet of `batch`, or every witness was tried.

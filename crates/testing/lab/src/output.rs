@@ -149,10 +149,11 @@ pub fn summarise(out: &Path, report: &Report) {
     let Report { packets, carriage, messages, sanctions, cost, .. } = report;
     let (waits, cpu) = (packets.wait_rounds, cost.cpu_us_per_packet);
     println!(
-        "packets    {} offered, {:.3}% confirmed; waits in rounds: p50 {}, p99 {}, max {}",
+        "packets    {} offered, {:.3}% confirmed; waits in rounds: p50 {}, p95 {}, p99 {}, max {}",
         packets.offered,
         100.0 * packets.confirmed_share,
         rounds(waits.p50),
+        rounds(waits.p95),
         rounds(waits.p99),
         rounds(waits.max),
     );
@@ -165,7 +166,10 @@ pub fn summarise(out: &Path, report: &Report) {
         packets.silent_losses,
     );
     println!(
-        "carriage   {:.2} uploads a packet; batches of {} (p5 {}); {:.1} cascades carrying{}",
+        "carriage   {:.2} calls a slot ({:.2} at worst) and {:.2} uploads; batches of {} (p5 {}); \
+         {:.1} cascades carrying{}",
+        carriage.calls_per_slot.mean,
+        carriage.calls_per_slot.worst,
         carriage.uploads_per_packet,
         carriage.batch_packets.p50,
         carriage.batch_packets.p5,

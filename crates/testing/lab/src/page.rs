@@ -44,13 +44,14 @@ pub fn render(run: &Run, report: &Report) -> Markup {
     }
 }
 
-fn figures(Report { packets, messages, .. }: &Report) -> Markup {
+fn figures(Report { packets, carriage, messages, .. }: &Report) -> Markup {
     let percent = |share: f64| format!("{:.3}%", (share * 1e5).floor() / 1e3);
     let figures = [
         (grouped(packets.offered), "packets offered"),
         (percent(packets.confirmed_share), "confirmed"),
         (rounds(packets.wait_rounds.p50), "rounds' wait, median"),
         (rounds(packets.wait_rounds.p99), "rounds' wait, p99"),
+        (format!("{:.2}", carriage.calls_per_slot.mean), "calls a slot"),
         (percent(messages.messages_arrived_share), "of messages arrived"),
         (grouped(packets.accepted), "tries accepted"),
         (grouped(packets.delivered), "delivered in time"),
@@ -78,6 +79,9 @@ fn charts(run: &Run, report: &Report) -> Markup {
         (timeline.chart("Packets a second", &[
             line("offered", &|one| one.offered as f64 / round_s),
             line("confirmed", &|one| one.confirmed as f64 / round_s),
+        ]))
+        (timeline.chart("Calls a slot", &[
+            line("by honest phones", &|one| one.calls as f64 / one.offered.max(1) as f64),
         ]))
         (timeline.chart("Wait in rounds (a dot means never)", &[
             line("p99", &|one| one.wait_rounds.p99),

@@ -51,9 +51,10 @@ impl Progress {
         let counts = Vec::from_iter(counts.map(|name| format!("{name} +{}", more(name))));
         let mut lines = vec![
             format!(
-                "{:>5} s  {:<8}  {} offered and {} confirmed a second; {}",
+                "{:>5} s  {:<8}  {} calls, {} offered and {} confirmed a second; {}",
                 (now_ms - run.zero_ms) / 1000,
                 format!("{phase:?}").to_lowercase(),
+                rate("calls"),
                 rate("offered"),
                 rate("confirmed"),
                 waits(run, round - self.period_ms.div_ceil(round_ms), round),
@@ -81,7 +82,8 @@ fn totals(Run { record, .. }: &Run) -> Totals {
     let tries = |part: fn(&Tries) -> u64| record.batches.values().map(part).sum();
     let own = [
         ("offered", record.slots.values().map(|slots| slots.offered).sum()),
-        ("confirmed", record.slots.values().map(|slots| slots.waits.count()).sum()),
+        ("confirmed", record.slots.values().map(|slots| slots.confirmed).sum()),
+        ("calls", record.calls.values().sum()),
         ("accepted", tries(|tries| tries.accepted)),
         ("delivered", tries(|tries| tries.delivered)),
         ("named", record.verdicts.values().map(|named| named.tries).sum()),

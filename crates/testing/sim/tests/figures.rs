@@ -31,6 +31,8 @@ fn a_healthy_network_takes_one_upload_a_packet_and_batches_hold_a_lane_each() {
     assert_eq!((carriage.uploads_per_packet, carriage.carrying_cascades), (1.0, 4.0));
     assert!((40..=60).contains(&carriage.batch_packets.p50), "{carriage:?}");
     assert!(carriage.tip_slots.is_none());
+    let calls = carriage.calls_per_slot;
+    assert!(1.0 <= calls.mean && calls.mean <= calls.worst && calls.worst < 1.5, "{calls:?}");
 }
 
 #[test]
@@ -47,6 +49,19 @@ fn blocked_public_ports_carry_nothing_and_cost_no_upload_until_they_open() {
     assert!(wait(0) > 4.0 && wait(14) < 2.0, "{:?}", report.series);
     assert!(report.carriage.carrying_cascades <= 4.0 * 10.0 / 15.0, "{:?}", report.carriage);
     assert!(report.carriage.uploads_per_packet <= 1.0, "{:?}", report.carriage);
+}
+
+#[test]
+fn a_slot_is_confirmed_only_if_a_fragment_in_it_would_have_been_stored() {
+    let fault = r#"fault = [{ at_s = 0, for_s = 8, kind = "block_public_port", role = "relay", count = 20 }]"#;
+    let report = four_cascades(12, "phones = 240, rate = 20", fault).finish();
+    // Nothing sent in the first five rounds can make a batch, and the next slot is 12 rounds on.
+    for sample in &report.series[..5] {
+        let waits = sample.wait_rounds;
+        assert!(sample.confirmed == 0 && waits.p50 > 11.0 && waits.max < 15.0, "{sample:?}");
+    }
+    let packets = report.packets;
+    assert!(packets.confirmed_share < 0.6 && packets.wait_rounds.p95 > 11.0, "{packets:?}");
 }
 
 #[test]

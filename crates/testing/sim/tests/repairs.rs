@@ -23,7 +23,7 @@ fn run(trouble: &str) -> Report {
     let report = simulation(40, trouble).finish();
     assert!(report.passed(), "{:#?}", report.broken);
     if report.sanctions.harmed == 0 {
-        assert_eq!(report.packets.confirmed_share, 1.0);
+        assert_eq!(report.packets.answered_share, 1.0);
     }
     report
 }

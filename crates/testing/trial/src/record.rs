@@ -25,6 +25,8 @@ pub struct Record {
     pub batches: BTreeMap<BatchKey, Tries>,
     /// Batches whose answers an honest witness got.
     pub returned: BTreeSet<BatchKey>,
+    /// The connections that honest phones opened in each round.
+    pub calls: BTreeMap<Round, u64>,
     /// Calls in which a phone sent a whole packet.
     pub uploads: u64,
     /// The tips that real phones wrote and, for each that was stored, its slots for 100 fragments.
@@ -146,7 +148,11 @@ plain! {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Slots {
     pub offered: u64,
-    /// For each packet whose answer came back, its wait in milliseconds.
+    /// Those whose own payload was answered.
+    pub confirmed: u64,
+    /// Those that had any answer, even to cover that went in the payload's place.
+    pub answered: u64,
+    /// In milliseconds, for each whose payload was answered in that slot or a later one.
     pub waits: Histogram,
 }
 
@@ -177,6 +183,8 @@ impl Record {
     pub fn merge(&mut self, other: Self) {
         merge(&mut self.slots, other.slots, |held, new| {
             held.offered += new.offered;
+            held.confirmed += new.confirmed;
+            held.answered += new.answered;
             held.waits.merge(&new.waits);
         });
         merge(&mut self.batches, other.batches, |held, new| {
@@ -187,6 +195,7 @@ impl Record {
         merge(&mut self.verdicts, other.verdicts, |held, new| {
             held.add(new.tries, new.first, new.last)
         });
+        merge(&mut self.calls, other.calls, |held, new| *held += new);
         merge(&mut self.proofs, other.proofs, |held, new| *held = new.min(*held));
         merge(&mut self.messages, other.messages, Message::merge);
         merge(&mut self.cheats, other.cheats, Cheat::merge);

@@ -133,10 +133,13 @@ impl Phones {
         flight.landed = true;
         match packet.0.open(&answer) {
             Ok(plain) => {
+                let wait = io.now.steady - flight.due;
                 if !std::mem::replace(&mut flight.confirmed, true) {
                     self.totals.confirmed += 1;
-                    let wait = io.now.steady - flight.due;
                     self.events.push(Event::Confirmed { slot: id.slot, wait });
+                }
+                if flight.cargo.rode_try(id.number) {
+                    self.events.push(Event::Arrived { slot: id.slot, wait });
                 }
                 // A poll that was retried into the next period asked for tags that had changed.
                 let stale = matches!(flight.cargo.purpose, Purpose::Poll(_))

@@ -1,5 +1,5 @@
-//! How the packets travelled: in how many uploads, in what company, and through how many cascades.
-//! These figures break no promise.
+//! How the packets travelled: in how many calls and uploads, in what company, and through how many
+//! cascades. These figures break no promise.
 
 use std::collections::BTreeSet;
 
@@ -9,12 +9,21 @@ use super::{NEVER, Run};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Carriage {
+    pub calls_per_slot: Calls,
     pub uploads_per_packet: f64,
     pub batch_packets: Company,
     pub carrying_cascades: f64,
     pub cascades_carrying_phones: f64,
     /// `None` if no real phone wrote a tip.
     pub tip_slots: Option<TipSlots>,
+}
+
+/// The connections that honest phones opened to any server, over the packets offered.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Calls {
+    pub mean: f64,
+    /// In the worst round of the load.
+    pub worst: f64,
 }
 
 /// How many phones' packets a packet's batch held.
@@ -50,7 +59,15 @@ impl Run<'_> {
             let slots = record.tip_slots.quantile(at, record.real_tips);
             slots.map_or(NEVER, |hundredths| f64::from(hundredths) / 100.0)
         });
+        let calls = || record.calls.iter().filter(|(round, _)| loaded.contains(round));
+        let in_round = |(round, calls): (_, &u64)| {
+            *calls as f64 / record.slots.get(round).map_or(1, |slots| slots.offered.max(1)) as f64
+        };
         Carriage {
+            calls_per_slot: Calls {
+                mean: calls().map(|(_, calls)| calls).sum::<u64>() as f64 / offered.max(1) as f64,
+                worst: calls().map(in_round).fold(0.0, f64::max),
+            },
             // Each packet of the settling is let off one upload.
             uploads_per_packet: record.uploads.saturating_sub(later) as f64 / offered.max(1) as f64,
             batch_packets: Company { p5: by_packet(&sizes, 5), p50: by_packet(&sizes, 50) },

@@ -18,7 +18,7 @@ use std::time::Duration;
 use lanternwire_protocol::{BatchId, Cascade, Epoch, Round};
 use serde::Serialize;
 
-pub use carriage::{Carriage, Company, TipSlots};
+pub use carriage::{Calls, Carriage, Company, TipSlots};
 pub use cheats::Caught;
 pub use cost::{Cost, Cpu, Sent};
 pub use messages::Messages;

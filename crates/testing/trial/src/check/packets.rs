@@ -29,7 +29,10 @@ pub struct Packets {
     pub wrongly_named: u64,
     /// Tries that failed at a newsroom with only one replica out, which the other two should hide.
     pub unmasked_replica_faults: u64,
+    /// Of the offered, those whose own payload was answered.
     pub confirmed_share: f64,
+    /// Those that had any answer, even to cover that went in the payload's place.
+    pub answered_share: f64,
     pub wait_rounds: Waits,
     /// Packets a second that phones had slots for, and that were answered.
     pub offered_rate: f64,
@@ -42,6 +45,7 @@ pub struct Packets {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Waits {
     pub p50: f64,
+    pub p95: f64,
     pub p99: f64,
     pub max: f64,
 }
@@ -52,6 +56,8 @@ pub struct Sample {
     pub at_s: f64,
     pub offered: u64,
     pub confirmed: u64,
+    /// The connections that honest phones opened in this round.
+    pub calls: u64,
     pub wait_rounds: Waits,
     /// The epoch's cascades, and those whose entry signed for a phone's packet in this round.
     pub cascades: usize,
@@ -65,10 +71,12 @@ impl Run<'_> {
         let offered = under_load().map(|slots| slots.offered).sum();
         let mut waits = Histogram::default();
         under_load().for_each(|slots| waits.merge(&slots.waits));
-        let answered_later = series.iter().any(|sample| sample.confirmed > 0);
-        if waits.count() == 0 && answered_later && self.lost_disks_left_no_cascade() {
+        let confirmed: u64 = under_load().map(|slots| slots.confirmed).sum();
+        let answered: u64 = under_load().map(|slots| slots.answered).sum();
+        let answered_later = record.slots.values().any(|slots| slots.answered > 0);
+        if answered == 0 && answered_later && self.lost_disks_left_no_cascade() {
             findings.notes.push("lost disks left no cascade until the load was over".to_owned());
-        } else if waits.count() == 0 {
+        } else if answered == 0 {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
@@ -82,10 +90,11 @@ impl Run<'_> {
             named: named.values().sum(),
             silent_losses: self.silent_losses(&named, findings),
             wrongly_named: self.wrongly_named(findings),
-            confirmed_share: if offered == 0 { 0.0 } else { share(waits.count(), offered) },
+            confirmed_share: share(confirmed, offered.max(1)),
+            answered_share: share(answered, offered.max(1)),
             wait_rounds: self.waits(&waits, offered),
             offered_rate: offered as f64 / duration,
-            confirmed_rate: waits.count() as f64 / duration,
+            confirmed_rate: confirmed as f64 / duration,
             offered_while_settling: series.iter().map(|one| one.offered).sum::<u64>() - offered,
             recovery_rounds: self.recovery_rounds(series),
         }
@@ -162,9 +171,9 @@ impl Run<'_> {
 
     fn waits(&self, waits: &Histogram, offered: u64) -> Waits {
         let round_ms = self.cast.plan.params.round_ms as f64;
-        let [p50, p99, max] = [0.5, 0.99, 1.0]
+        let [p50, p95, p99, max] = [0.5, 0.95, 0.99, 1.0]
             .map(|at| waits.quantile(at, offered).map_or(NEVER, |ms| f64::from(ms) / round_ms));
-        Waits { p50, p99, max }
+        Waits { p50, p95, p99, max }
     }
 
     pub(super) fn series(&self) -> Vec<Sample> {
@@ -175,7 +184,8 @@ impl Run<'_> {
         let sample = |(round, slots): (&Round, &crate::Slots)| Sample {
             at_s: self.seconds(*round),
             offered: slots.offered,
-            confirmed: slots.waits.count(),
+            confirmed: slots.confirmed,
+            calls: self.record.calls.get(round).copied().unwrap_or(0),
             wait_rounds: self.waits(&slots.waits, slots.offered),
             cascades: self.running(*round).map_or(0, |one| one.certified.directory.cascades.len()),
             open_cascades: open.get(round).map_or(0, |cascades| cascades.len()),

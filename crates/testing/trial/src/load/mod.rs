@@ -9,6 +9,7 @@ mod returns;
 mod slices;
 mod sources;
 mod tries;
+mod waits;
 mod writing;
 
 pub use desk::{ERASED, Journalist};

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use lanternwire_client::{
     self as client, Cohort, Ending, Event, PhoneId, Phones, Slot, State, ThreadId,
@@ -15,6 +16,7 @@ use super::fetches::Fetches;
 use super::real::Writer;
 use super::slices::{Found, Slices};
 use super::tries::Accounts;
+use super::waits::Waits;
 use super::writing::{self, Tips};
 use crate::{Backlog, Message, MessageId, Node, Plan, Record, Showing, Stage};
 
@@ -24,6 +26,9 @@ const OUTBOX_BYTES: usize = 12_000;
 
 /// While the run settles, a phone that is owed a reply asks for it again after this many rounds.
 const ASK_AGAIN_ROUNDS: u64 = 8;
+
+/// After the load, a phone whose last payload went unanswered takes up to this many more slots.
+const LAST_SLOTS: u64 = 2;
 
 /// How many neighbouring lanes a machine's phones spread over, at least. With one, a stalled
 /// cascade would hold all of a process's connections.
@@ -35,6 +40,8 @@ pub struct Sources {
     phones: Phones,
     accounts: Accounts,
     slices: Slices,
+    waits: Waits,
+    unanswered: Unanswered,
     part: Part,
     threads: BTreeMap<(PhoneId, u32), ThreadId>,
     /// The number and length of each tip that is not yet stored whole.
@@ -46,6 +53,9 @@ pub struct Sources {
     /// How many tries have been reported, accepted or not.
     tries: u64,
 }
+
+/// The phones that stay awake after the load, so that their last slots' waits can be measured.
+type Unanswered = Arc<Mutex<BTreeSet<PhoneId>>>;
 
 enum Part {
     Crowd(Box<Tips>, Fetches),
@@ -76,12 +86,15 @@ impl Sources {
             let part = Part::Crowd(Box::new(Tips::new(plan)), Fetches::default());
             (Phones::open_drawing(config, draw, io)?, part)
         };
-        phones.set_awake(wakefulness(stage.clone(), node));
+        let unanswered = Unanswered::default();
+        phones.set_awake(wakefulness(stage.clone(), node, unanswered.clone()));
         Ok(Self {
             node,
             phones,
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
+            waits: Waits::default(),
+            unanswered,
             part,
             threads: BTreeMap::new(),
             unstored: BTreeMap::new(),
@@ -139,15 +152,20 @@ impl Sources {
         written.is_ok()
     }
 
-    /// Lets the phones act, and counts the packets that they send.
+    /// Lets the phones act, and counts the calls and the packets that they send.
     fn drive<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
         let (before, whole) = (io.actions.len(), packet_len(&self.stage.cast.plan.params, 0));
         let done = act(&mut self.phones, io);
         let is_upload =
             |one: &&_| matches!(one, Action::GoOn { bytes, .. } if bytes.len() >= whole);
         let uploads = io.actions[before..].iter().filter(is_upload).count() as u64;
-        if uploads > 0 {
-            self.stage.recorder.with(|record| record.uploads += uploads);
+        let calls = io.actions[before..].iter().filter(|one| matches!(one, Action::Call { .. }));
+        let calls = calls.count() as u64;
+        if uploads + calls > 0 {
+            self.stage.recorder.with(|record| {
+                record.uploads += uploads;
+                *record.calls.entry(self.round(io)).or_default() += calls;
+            });
         }
         done
     }
@@ -184,15 +202,17 @@ impl Sources {
             (Part::Crowd(_, fetches), Event::Offered(slot), Some(roster)) => {
                 if let calls @ 1.. = fetches.at(*slot, roster, io) {
                     record.count("fetches for the crowd", calls);
+                    *record.calls.entry(slot.round).or_default() += calls;
                 }
             }
             _ => {}
         }
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
-            Event::Offered(slot) => record.slots.entry(slot.round).or_default().offered += 1,
-            Event::Confirmed { slot, wait } => {
-                record.slots.entry(slot.round).or_default().waits.add(wait.as_millis() as u32);
+            Event::Offered(slot) => self.waits.offered(slot, io.now.steady, record),
+            Event::Arrived { slot, wait } => self.waits.arrived(slot, wait, io.now.steady, record),
+            Event::Confirmed { slot, .. } => {
+                record.slots.entry(slot.round).or_default().answered += 1;
             }
             Event::Accepted { sent, .. } => {
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
@@ -254,6 +274,23 @@ impl Sources {
         phones.into_iter().for_each(|phone| self.phones.hurry(phone));
     }
 
+    /// Has the phones that the load left awake and unanswered go on, and returns how many they are.
+    fn keep_awake(&self, round: Round) -> usize {
+        let (Stage { cast, cue, .. }, mut phones) = (&self.stage, BTreeSet::new());
+        let plan = &cast.plan;
+        if let Some(Range { end, .. }) = cast.rounds_from(0.0, cue)
+            && (end..end + LAST_SLOTS * plan.params.slot_rounds).contains(&round)
+        {
+            let last = (plan.duration().saturating_sub(plan.params.round())).as_secs_f64();
+            let awake = own_share(plan, self.node, plan.crowd_for(plan.scenario.rate_at(last)));
+            phones = self.waits.unanswered(end);
+            phones.retain(|phone| phone.0 < awake);
+        }
+        let count = phones.len();
+        *self.unanswered.lock().expect("no holder panics") = phones;
+        count
+    }
+
     /// Its first report tells the conductor that it could begin.
     fn report(&mut self, round: Round, now: Steady) {
         let Stage { cast, cue, recorder, .. } = &self.stage;
@@ -262,7 +299,7 @@ impl Sources {
             return;
         }
         self.report_at = now + cast.plan.params.round() / 4;
-        let unsent = self.unstored.len() + self.phones.complaints();
+        let unsent = self.unstored.len() + self.phones.complaints() + self.keep_awake(round);
         let backlog = Backlog {
             as_of: (round, now.0.as_millis() as u64),
             in_flight: (self.phones.in_flight() + self.slices.waiting()) as u64
@@ -271,6 +308,7 @@ impl Sources {
         };
         let tries = self.phones.status()["tries"].as_u64().unwrap_or(self.tries);
         recorder.with(|record| {
+            self.waits.close(round, self.phones.in_flight() == 0, record);
             record.backlog.insert(self.node, backlog);
             record.count("tries made", tries - std::mem::replace(&mut self.tries, tries));
         });
@@ -298,10 +336,11 @@ fn own_lane(random: u32, lanes: u32, node: u32, nodes: u32) -> u32 {
 }
 
 /// Under load, the phones of the lowest ranks are awake, as many as the rate needs. While the run
-/// settles only busy phones are, and no more of them in a round than at the peak.
+/// settles the unanswered are, and busy phones, but no more of those in a round than at the peak.
 fn wakefulness(
     Stage { cast, cue, .. }: Stage,
     node: Node,
+    unanswered: Unanswered,
 ) -> impl FnMut(Slot, bool) -> bool + Send {
     let (mut round, mut awake, mut spare) = (None, 0, 0);
     move |slot, busy| {
@@ -320,7 +359,8 @@ fn wakefulness(
         }
         let is_settling = busy && spare > 0;
         spare -= u64::from(is_settling);
-        (slot.phone.0 < awake || is_settling) && !cue.is_closed()
+        let is_unanswered = || unanswered.lock().expect("no holder panics").contains(&slot.phone);
+        (slot.phone.0 < awake || is_settling || is_unanswered()) && !cue.is_closed()
     }
 }
 

@@ -1,0 +1,93 @@
+//! How long each slot's payload took, as if every slot held a tip's fragment.
+//!
+//! A fragment that fails goes again in its phone's next slot. So a slot whose own payload is never
+//! answered waits for the first later slot of that phone whose payload is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_client::{PhoneId, Slot};
+use lanternwire_machine::{Duration, Steady};
+use lanternwire_protocol::{Round, Schedule};
+
+use crate::Record;
+
+#[derive(Default)]
+pub struct Waits {
+    /// When each slot came that has had neither answer.
+    waiting: BTreeMap<(PhoneId, Round), Steady>,
+    /// The waits of slots that a later one has overtaken. Their own answers may still come.
+    overtaken: BTreeMap<Slot, Duration>,
+}
+
+impl Waits {
+    pub fn offered(&mut self, slot: Slot, now: Steady, record: &mut Record) {
+        record.slots.entry(slot.round).or_default().offered += 1;
+        self.waiting.insert((slot.phone, slot.round), now);
+    }
+
+    /// Takes the answer to a slot's own payload, which came `wait` after the slot was due.
+    pub fn arrived(&mut self, slot: Slot, wait: Duration, now: Steady, record: &mut Record) {
+        let Slot { phone, round } = slot;
+        record.slots.entry(round).or_default().confirmed += 1;
+        if self.waiting.remove(&(phone, round)).is_some() || self.overtaken.remove(&slot).is_some()
+        {
+            add(round, wait, record);
+        }
+        let earlier = self.waiting.extract_if((phone, Round(0))..(phone, round), |_, _| true);
+        self.overtaken
+            .extend(earlier.map(|((_, round), came)| (Slot { round, phone }, now - came)));
+    }
+
+    /// Records the overtaken slots that are past any answer of their own in `round`, which all
+    /// are once nothing is in flight.
+    pub fn close(&mut self, round: Round, is_idle: bool, record: &mut Record) {
+        while let Some(oldest) = self.overtaken.first_entry()
+            && (is_idle || oldest.key().round + 2 * Schedule::DELIVERY_ROUNDS < round)
+        {
+            let (slot, wait) = oldest.remove_entry();
+            add(slot.round, wait, record);
+        }
+    }
+
+    /// The phones that still wait for a slot from before `end`.
+    pub fn unanswered(&self, end: Round) -> BTreeSet<PhoneId> {
+        self.waiting.keys().filter(|(_, round)| *round < end).map(|(phone, _)| *phone).collect()
+    }
+}
+
+fn add(round: Round, wait: Duration, record: &mut Record) {
+    record.slots.entry(round).or_default().waits.add(wait.as_millis() as u32);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One phone has a slot in each of rounds 0 to 2, which last 50 ms. Each answer has its slot's
+    /// round and its own time. Gives each slot's confirmations and wait.
+    fn outcome(answers: &[(u64, u64)]) -> [(u64, Option<u32>); 3] {
+        let (mut waits, mut record) = (Waits::default(), Record::default());
+        let slot = |round| Slot { round: Round(round), phone: PhoneId(7) };
+        let at = |ms| Steady(Duration::from_millis(ms));
+        (0..3).for_each(|round| waits.offered(slot(round), at(50 * round), &mut record));
+        for &(round, ms) in answers {
+            waits.arrived(slot(round), at(ms) - at(50 * round), at(ms), &mut record);
+            waits.close(Round(ms / 50), false, &mut record);
+        }
+        waits.close(Round(5), true, &mut record);
+        [0, 1, 2]
+            .map(|round| &record.slots[&Round(round)])
+            .map(|slots| (slots.confirmed, slots.waits.quantile(1.0, 1)))
+    }
+
+    #[test]
+    fn a_slot_that_fails_is_unconfirmed_and_waits_for_the_next_that_does_not() {
+        assert_eq!(outcome(&[(1, 110)]), [(0, Some(110)), (1, Some(60)), (0, None)]);
+    }
+
+    #[test]
+    fn a_slot_that_is_overtaken_and_then_answered_waits_for_its_own_answer() {
+        let answers = [(1, 110), (2, 160), (0, 200)];
+        assert_eq!(outcome(&answers), [(1, Some(200)), (1, Some(60)), (1, Some(60))]);
+    }
+}
