@@ -50,9 +50,14 @@ impl Filing {
         }
     }
 
+    /// The packets that the complaint takes.
+    pub fn pieces(&self, params: &Params) -> u16 {
+        Piece::count(&self.bytes, Fragment::room_in(params))
+    }
+
     /// Whether the witness has had the whole complaint.
     pub fn is_filed(&self, params: &Params) -> bool {
-        self.stored >= Piece::count(&self.bytes, Fragment::room_in(params))
+        self.stored >= self.pieces(params)
     }
 
     /// Takes the answer to [`Filing::payload`].
@@ -103,7 +108,8 @@ impl Docket {
     }
 
     /// Answers any payload. `examine` is called once for each complaint, when it becomes whole. It
-    /// returns the finding if it has one at once; otherwise call [`Docket::settle`] later.
+    /// returns the finding if it has one at once; otherwise call [`Docket::settle`] later. A complaint
+    /// that ended in [`Finding::NoRecord`] is examined afresh if it is sent again.
     pub fn answer(
         &mut self,
         payload: Payload,
@@ -111,7 +117,7 @@ impl Docket {
     ) -> Answer {
         match payload {
             Payload::WantFinding { complaint, piece } => self.finding(complaint, piece),
-            Payload::Complaint(Fragment { name, .. }) if self.findings.contains_key(&name) => {
+            Payload::Complaint(Fragment { name, .. }) if self.is_taken(name) => {
                 self.finding(name, 0)
             }
             Payload::Complaint(Fragment { name, piece }) => {
@@ -133,14 +139,19 @@ impl Docket {
         }
     }
 
+    fn is_taken(&self, name: MessageId) -> bool {
+        self.findings.get(&name).is_some_and(|held| *held != Some(codec::bare(&Finding::NoRecord)))
+    }
+
     fn enter(&mut self, name: MessageId, finding: Option<Finding>) {
-        if self.by_age.len() == MAX_FINDINGS
+        if self.findings.insert(name, finding.as_ref().map(codec::bare)).is_none() {
+            self.by_age.push_back(name);
+        }
+        if self.by_age.len() > MAX_FINDINGS
             && let Some(oldest) = self.by_age.pop_front()
         {
             self.findings.remove(&oldest);
         }
-        self.by_age.push_back(name);
-        self.findings.insert(name, finding.as_ref().map(codec::bare));
     }
 
     fn finding(&self, name: MessageId, piece: u16) -> Answer {

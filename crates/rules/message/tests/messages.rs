@@ -192,6 +192,19 @@ fn a_complaint_is_examined_once_and_its_finding_comes_back_though_answers_are_lo
     assert_eq!(examined, [(MessageId::of(&codec::bare(&complaint)), complaint)]);
 }
 
+#[test]
+fn a_complaint_that_is_sent_again_is_examined_again_only_if_no_record_was_found() {
+    let (params, batch, hop) = (Params::default(), BatchId::default(), Hop::ENTRY);
+    let (packet, answer, secrets) = (vec![7; 100], vec![], vec![]);
+    let filing = Filing::new(&Complaint { batch, hop, packet, answer, secrets });
+    let mut docket = Docket::new(&params);
+    let heard = [Finding::NoRecord, Finding::Convicted, Finding::NoFault].map(|found| {
+        filing.clone().take(&params, docket.answer(filing.payload(&params), |_, _| Some(found)))
+    });
+    let expected = [Finding::NoRecord, Finding::Convicted, Finding::Convicted];
+    assert_eq!(heard, expected.map(Progress::Found));
+}
+
 proptest! {
     #[test]
     fn a_payload_that_decodes_encodes_to_the_same_bytes(kind in 0u8..6, body in prop::collection::vec(0u8..2, 0..140)) {

@@ -1,13 +1,14 @@
 //! Complaining about a damaged packet, in the ordinary packets of later slots.
 //!
-//! A phone complains alike whatever the packet held. Each witness gets a complaint at most once,
-//! and no single witness can end one: its word is checked, or must be repeated by enough others to
-//! include an honest one. A witness can link a complaint's packets, so it gets few of them. Word
-//! of a conviction is checked with the others by a question that shows no packet.
+//! A phone complains alike whatever the packet held. No single witness can end a complaint: its
+//! word is checked, or must be repeated by enough others to include an honest one. One that could
+//! not help has another turn after the rest. But a witness can link a complaint's packets, so all
+//! its turns together get no more of them than one could. Word of a conviction is checked with the
+//! others by a question that shows no packet.
 
 mod stored;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
@@ -24,7 +25,8 @@ use crate::Event;
 use crate::cargo::{Cargo, Purpose};
 use crate::mail::Context;
 
-/// The complaints that one phone holds. Past this, newer damage goes unreported.
+/// The complaints that one phone holds. Past this, newer damage takes the place of one that every
+/// witness has had a turn at, or goes unreported.
 const MAX_HELD: usize = 4;
 
 /// The mail's slots that complaints may borrow, so that a lone one goes at full speed. They are paid
@@ -37,7 +39,8 @@ const REPAID: f64 = 0.25;
 /// Slots spent on one witness in which no packet reaches it.
 const IDLE_SLOTS: u8 = 24;
 
-/// The slots let pass before each further request to a witness that has no finding yet.
+/// The slots let pass before each further request to a witness that has no finding yet, and
+/// before each of a witness's turns.
 const WAITS: [u8; 4] = [0, 2, 6, 18];
 
 /// No true finding is longer: two statements and two Merkle paths.
@@ -50,8 +53,6 @@ pub struct Complaints {
     out: bool,
     /// Cases that a witness says are won, each with the round by which a directory will show it.
     resting: Vec<(Round, Case)>,
-    /// The witnesses that have said yes to the question in hand.
-    assents: usize,
     borrowed: u8,
     /// The packet in flight has a borrowed slot, which counts only if an entry accepts it.
     on_credit: bool,
@@ -69,6 +70,24 @@ struct Case {
     patience: Patience,
     /// Witnesses that have called the matter closed, either way.
     closings: usize,
+    /// Stored apart: see [`stored`].
+    #[borsh(skip)]
+    tally: Tally,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Tally {
+    /// The witnesses that have said yes, if the case is a question.
+    assents: usize,
+    used: BTreeMap<MailboxId, Used>,
+}
+
+/// What one witness has had of a case.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Used {
+    /// Those that are over.
+    turns: u8,
+    packets: u8,
 }
 
 /// What a case needs of its batch's directory. Unlike that, it has one size.
@@ -79,7 +98,7 @@ struct Setting {
     witnesses: u16,
 }
 
-/// What the witness in hand has used up.
+/// What the turn in hand has used up.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Patience {
     idle: u8,
@@ -103,9 +122,19 @@ impl Complaints {
         self.is_empty() && self.borrowed == 0
     }
 
+    fn is_full(&self) -> bool {
+        self.queue.len() + self.resting.len() >= MAX_HELD
+    }
+
     /// `answer` is as it reached the phone, or empty.
     pub fn file(&mut self, sent: &Sent, answer: &[u8], hop: Hop, roster: Roster, rng: &mut Rng) {
-        if self.queue.len() + self.resting.len() < MAX_HELD
+        if self.is_full()
+            && let Some(stale) =
+                (self.out.into()..self.queue.len()).rfind(|at| self.queue[*at].used().turns > 0)
+        {
+            self.queue.remove(stale);
+        }
+        if !self.is_full()
             && let Ok(cascade) = roster.cascade(&sent.batch)
         {
             let (params, witnesses) = (roster.params, roster.seats.len() as u16);
@@ -136,31 +165,33 @@ impl Complaints {
             self.borrowed = self.borrowed.saturating_sub(1);
         }
         while !self.out {
+            self.queue.make_contiguous().sort_by_key(|case| case.used().turns);
             let case = self.queue.front_mut()?;
             let forgotten =
                 cx.view.confirmed.ago(case.setting.params.list_rounds) > case.complaint.batch.round;
             let credit = if case.is_cheap() { CHEAP_CREDIT } else { CREDIT };
-            match case.witnesses.last().filter(|_| !forgotten) {
+            match case.witnesses.last().copied().filter(|_| !forgotten) {
+                Some(_) if case.used().packets >= case.most_packets() => case.drop_witness(),
                 Some(_) if case.patience.pause > 0 => {
                     case.patience.pause -= 1;
                     return None;
                 }
                 Some(_) if !won && self.borrowed >= credit => return None,
-                Some(witness) if cx.reaches(*witness) => {
+                Some(witness) if cx.reaches(witness) => {
                     (self.out, self.on_credit) = (true, !won);
                     self.borrowed += u8::from(!won);
+                    case.tally.used.entry(witness).or_default().packets += 1;
                     let payload = case.filing.payload(cx.view.params());
-                    return Some(Cargo::new(*witness, Purpose::Complaint, &payload));
+                    return Some(Cargo::new(witness, Purpose::Complaint, &payload));
                 }
                 // One entry's word that a witness is down must not use that witness up.
                 Some(_) if case.patience.idle < IDLE_SLOTS => {
                     case.patience.idle += IDLE_SLOTS / 4;
                     return None;
                 }
-                Some(_) => case.next_witness(),
+                Some(_) => case.put_off_witness(),
                 None => {
                     case.report(None, cx);
-                    self.assents = 0;
                     self.queue.pop_front();
                 }
             }
@@ -174,6 +205,10 @@ impl Complaints {
         self.borrowed = self.borrowed.saturating_sub((self.on_credit && !accepted).into());
         let Some(case) = self.queue.front_mut() else { return };
         let params = cx.view.params();
+        // An entry may pass on a packet that it didn't sign for, so only one turn has those free.
+        if let Some(used) = case.used_mut().filter(|used| !accepted && used.turns == 0) {
+            used.packets = used.packets.saturating_sub(1);
+        }
         let patience = &mut case.patience;
         if let Some(Answer::Finding(_)) = answer {
             patience.finding_bytes += Fragment::room_out(params);
@@ -190,7 +225,8 @@ impl Complaints {
                 patience.pause = WAITS[patience.waits];
                 patience.waits += 1;
             }
-            Progress::Going | Progress::Pending | Progress::Lost => case.next_witness(),
+            Progress::Going => case.drop_witness(),
+            Progress::Pending | Progress::Lost => case.put_off_witness(),
             Progress::Found(finding) => self.found(finding, cx),
         }
     }
@@ -204,7 +240,7 @@ impl Complaints {
         let earlier = case.lies_earlier(&finding).then(|| case.earlier.pop()).flatten();
         let convicted = finding == Finding::Convicted;
         case.closings += usize::from(convicted || finding == Finding::NoFault);
-        case.next_witness();
+        case.heard(&finding);
         case.report(Some(finding), cx);
         if let Some(complaint) = earlier {
             self.queue.push_front(Case::new(complaint, case.earlier, case.setting, cx.rng));
@@ -225,17 +261,16 @@ impl Complaints {
     /// Takes a witness's answer to a question. Only `enough` denials wake the complaint, so that
     /// liars alone can't have it shown to one more witness.
     fn answered(&mut self, mut question: Case, finding: &Finding, enough: usize) {
-        self.assents += usize::from(*finding == Finding::Convicted);
+        question.tally.assents += usize::from(*finding == Finding::Convicted);
         question.closings += usize::from(*finding == Finding::NoFault);
-        question.next_witness();
+        question.heard(finding);
         if question.closings >= enough {
             let place = |case: &Case| (case.complaint.batch, case.complaint.hop);
             let denied = self.resting.extract_if(.., |(_, case)| place(case) == place(&question));
             denied.for_each(|(_, case)| self.queue.push_front(case));
-        } else if 1 + self.assents < enough {
-            return self.queue.push_front(question);
+        } else if 1 + question.tally.assents < enough {
+            self.queue.push_front(question);
         }
-        self.assents = 0;
     }
 }
 
@@ -244,8 +279,8 @@ impl Case {
         let mut witnesses: Vec<_> = (0..setting.witnesses).map(MailboxId).collect();
         witnesses.shuffle(rng);
         let filing = Filing::new(&complaint);
-        let patience = Patience::default();
-        Self { setting, complaint, earlier, filing, witnesses, patience, closings: 0 }
+        let (patience, tally) = Default::default();
+        Self { setting, complaint, earlier, filing, witnesses, patience, closings: 0, tally }
     }
 
     /// Whether an entry can bring it about at no risk, by keeping an answer.
@@ -253,10 +288,47 @@ impl Case {
         self.complaint.hop == Hop::ENTRY && self.complaint.answer.is_empty()
     }
 
-    fn next_witness(&mut self) {
+    /// What the witness in hand has had.
+    fn used(&self) -> Used {
+        self.witnesses.last().and_then(|one| self.tally.used.get(one)).copied().unwrap_or_default()
+    }
+
+    fn used_mut(&mut self) -> Option<&mut Used> {
+        Some(self.tally.used.entry(*self.witnesses.last()?).or_default())
+    }
+
+    /// The complaint's pieces, each wait, and the longest finding.
+    fn most_packets(&self) -> u8 {
+        let params = &self.setting.params;
+        let finding = MAX_FINDING.div_ceil(Fragment::room_out(params));
+        (usize::from(self.filing.pieces(params)) + WAITS.len() + finding - 1) as u8
+    }
+
+    /// A witness that found no record may have been busy, or cut off from the relays.
+    fn heard(&mut self, finding: &Finding) {
+        if *finding == Finding::NoRecord { self.put_off_witness() } else { self.drop_witness() }
+    }
+
+    /// Ends a witness's turn. It has another after the rest, unless that was its last.
+    fn put_off_witness(&mut self) {
+        let Some(used) = self.used_mut() else { return };
+        used.turns += 1;
+        if usize::from(used.turns) == WAITS.len() {
+            return self.drop_witness();
+        }
+        self.witnesses.rotate_right(1);
+        self.begin_turn();
+    }
+
+    fn drop_witness(&mut self) {
         self.witnesses.pop();
+        self.begin_turn();
+    }
+
+    fn begin_turn(&mut self) {
         self.filing = Filing::new(&self.complaint);
-        self.patience = Patience::default();
+        let pause = WAITS[usize::from(self.used().turns)];
+        self.patience = Patience { pause, ..Patience::default() };
     }
 
     fn report(&self, finding: Option<Finding>, cx: &mut Context) {

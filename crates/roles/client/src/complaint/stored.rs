@@ -13,7 +13,7 @@ use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::{HOPS, Params, Round, codec};
 use lanternwire_store::{Error, snapshot};
 
-use super::{Case, Complaints, MAX_FINDING, MAX_HELD};
+use super::{Case, Complaints, MAX_FINDING, MAX_HELD, Tally};
 
 const FILE: &str = "complaints";
 const VERSION: u16 = 1;
@@ -23,8 +23,16 @@ struct Stored {
     queue: VecDeque<Case>,
     out: bool,
     resting: Vec<(Round, Case)>,
-    /// The slots borrowed, and then zeros.
+    /// A [`Tail`], and then zeros.
     padding: Vec<u8>,
+}
+
+/// Files from earlier versions have zeros for whatever they lack.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Tail {
+    borrowed: u8,
+    /// One for each case, the resting ones last.
+    tallies: Vec<Tally>,
 }
 
 /// Room for the most cases, each with a complaint about every hop, a copy of one to send, and
@@ -37,21 +45,26 @@ fn room(params: &Params) -> usize {
 impl Complaints {
     pub fn save(&self, params: &Params, disk: &mut dyn Disk) -> Result<(), Error> {
         let (queue, resting) = (self.queue.clone(), self.resting.clone());
-        let mut stored = Stored { queue, out: self.out, resting, padding: Vec::new() };
-        stored.padding = vec![0; room(params).saturating_sub(codec::bare(&stored).len()).max(1)];
-        stored.padding[0] = self.borrowed;
+        let cases = queue.iter().chain(resting.iter().map(|(_, case)| case));
+        let tallies = cases.map(|case| case.tally.clone()).collect();
+        let padding = codec::bare(&Tail { borrowed: self.borrowed, tallies });
+        let mut stored = Stored { queue, out: self.out, resting, padding };
+        let zeros = room(params).saturating_sub(codec::bare(&stored).len());
+        stored.padding.resize(stored.padding.len() + zeros, 0);
         snapshot::save(disk, FILE, VERSION, &stored)
     }
 
     pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
-        let Stored { mut queue, out, resting, padding } =
+        let Stored { mut queue, out, mut resting, padding } =
             snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
-        // A piece that was on its way may have arrived, and no witness gets one twice.
+        let Tail { borrowed, tallies } = Tail::deserialize(&mut &padding[..]).unwrap_or_default();
+        let cases = queue.iter_mut().chain(resting.iter_mut().map(|(_, case)| case));
+        cases.zip(tallies).for_each(|(case, tally)| case.tally = tally);
+        // A piece that was on its way counts as lost. The same one again at once would show a restart.
         let unsure = |case: &&mut Case| out && !case.filing.is_filed(&case.setting.params);
         if let Some(case) = queue.front_mut().filter(unsure) {
-            case.next_witness();
+            case.put_off_witness();
         }
-        let borrowed = padding.first().copied().unwrap_or(0);
-        Ok(Self { queue, out: false, resting, assents: 0, borrowed, on_credit: false })
+        Ok(Self { queue, out: false, resting, borrowed, on_credit: false })
     }
 }

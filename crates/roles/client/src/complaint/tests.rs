@@ -62,11 +62,19 @@ impl Harmed {
     }
 
     fn hear(&mut self, finding: Finding) {
+        self.with(|complaints, cx| complaints.found(finding, cx));
+    }
+
+    fn with<T>(&mut self, act: impl FnOnce(&mut Complaints, &mut Context) -> T) -> T {
         let (view, rng, events) = (&self.view, &mut self.rng, &mut Vec::new());
         let (phone, round) = (PhoneId(0), Round(2));
         let mut cx =
             Context { phone, view, round, avoided: &[], backoff_slots: 1, pace: 1.0, rng, events };
-        self.complaints.found(finding, &mut cx);
+        act(&mut self.complaints, &mut cx)
+    }
+
+    fn file(&mut self) {
+        self.complaints.file(&self.sent, &[], Hop::EXIT, self.roster.clone(), &mut self.rng);
     }
 
     /// Returns what the disk held.
@@ -183,13 +191,46 @@ fn a_restart_forgets_no_finding_and_the_disk_never_holds_the_payload() {
 }
 
 #[test]
-fn only_a_restart_with_a_piece_in_flight_uses_up_a_witness() {
+fn only_a_restart_with_a_piece_in_flight_ends_a_witnesss_turn() {
     let mut phone = Harmed::new();
+    let mut order = phone.case().witnesses.clone();
     phone.restart();
-    assert_eq!(phone.case().witnesses.len(), 9);
+    assert_eq!(phone.case().witnesses, order);
     phone.complaints.out = true;
     phone.restart();
-    assert_eq!((phone.case().witnesses.len(), phone.complaints.out), (8, false));
+    order.rotate_right(1);
+    assert_eq!((&phone.case().witnesses, phone.complaints.out), (&order, false));
+}
+
+#[test]
+fn a_witness_with_no_record_has_four_turns_however_often_the_phone_restarts() {
+    let mut phone = Harmed::new();
+    for _ in 0..9 * WAITS.len() {
+        assert!(!phone.case().witnesses.is_empty());
+        phone.hear(Finding::NoRecord);
+        phone.restart();
+    }
+    assert!(phone.case().witnesses.is_empty());
+}
+
+#[test]
+fn new_damage_takes_the_place_only_of_a_complaint_that_has_been_round() {
+    let mut phone = Harmed::new();
+    (0..MAX_HELD).for_each(|_| phone.file());
+    assert_eq!(phone.case().complaint.hop.index(), HOP);
+    (0..9).for_each(|_| phone.hear(Finding::NoRecord));
+    phone.file();
+    assert_eq!((phone.case().complaint.hop, phone.complaints.active()), (Hop::EXIT, MAX_HELD));
+}
+
+#[test]
+fn a_file_that_holds_no_tally_keeps_its_complaint_and_its_debt() {
+    let mut phone = Harmed::new();
+    let (resting, padding) = (Vec::<(Round, Case)>::new(), [vec![CREDIT], vec![0; 999]].concat());
+    let (disk, released) = (&mut MemoryDisk::new(), (vec![phone.case()], false, resting, padding));
+    lanternwire_store::snapshot::save(disk, "complaints", 1, &released).unwrap();
+    phone.complaints = Complaints::open(disk).unwrap();
+    assert_eq!((phone.case().witnesses.len(), phone.complaints.borrowed), (9, CREDIT));
 }
 
 #[test]
@@ -213,6 +254,7 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
         let answer = vec![0; answer_len(&params, 0)];
         let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[]) };
         *case = Case::new(longest.clone(), vec![longest; HOPS - 1], case.setting, &mut phone.rng);
+        case.tally.used.extend(case.witnesses.iter().map(|one| (*one, Used::default())));
         let room = Fragment::room_out(&params);
         for index in 0..(MAX_FINDING / room) as u16 {
             let piece = Piece { index, count: 8, bytes: vec![1; room] };

@@ -83,6 +83,18 @@ fn a_complaint_convicts_though_the_phone_loses_power_after_every_slot() {
 }
 
 #[test]
+fn a_complaint_outlasts_a_pause_of_every_witness() {
+    let mut rig = harmed_once(2, Behaviour::AckThenDrop);
+    let phone = rig.phones(1);
+    rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
+    for witness in rig.witnesses.clone() {
+        rig.world.pause(rig.node(witness), rig.params.rounds(50));
+    }
+    rig.run(50);
+    rig.until(100, "the complaint is heard", |rig| provers(rig) == rig.witnesses.len());
+}
+
+#[test]
 fn an_unharmed_phone_never_complains_and_its_trace_shows_delivery() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
