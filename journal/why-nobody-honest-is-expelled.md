@@ -38,9 +38,9 @@ Both holes have tests in `signer/src/tests.rs`, which failed before the fixes.
 
 | Question | Where the answer was |
 | --- | --- |
-| Does anything else use the key? | The driver does, for TLS, whose signed messages are longer than a digest. The crate had called itself the only holder |
+| Does anything else use the key? | The driver does, for TLS, whose signed messages are longer than a digest, and for the public port's seal key, under a label of its own. The crate had called itself the only holder, and then left out the seal key |
 | Does the released version obey today's wider rule for two returns? | Its source: it too sealed only for a receipt of its own process |
-| Is a receipt that was read after a crash on the disk? | `store`, which syncs what it recovers |
+| Is a receipt that was read after a crash on the disk? | `store`, which syncs what it recovers. One that a neighbour had handed back was only noted, and `mix` called it durable all the same. Only the ledger's sync now makes a `Durable` |
 | What stops a second receipt after a wipe? | The relay, which signs for no round that began before it started. That needs the right time |
 
 The reader took on trust the Merkle paths, the ciphers, the driver's randomness, and that authorities expel only on a

@@ -4,6 +4,7 @@
 //! read when it is first needed, and only a few stay in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Disk;
@@ -28,6 +29,10 @@ struct Volume {
     journal: Option<Journal<Record>>,
     pages: BTreeMap<BatchId, Page>,
 }
+
+/// A statement that is on the disk. Only [`Ledger`]'s sync of that very statement makes one.
+#[derive(Debug)]
+pub struct Durable<T>(Signed<T>);
 
 /// All that the ledger holds about one batch.
 #[derive(Clone, Debug, Default)]
@@ -85,16 +90,23 @@ impl Ledger {
     }
 
     /// Makes a record durable. Only then does it show on its page, from which it may be sent.
-    pub(crate) fn commit(&mut self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
+    pub(crate) fn commit<T: Clone>(
+        &mut self,
+        kind: fn(Signed<T>) -> Record,
+        statement: Signed<T>,
+        disk: &mut dyn Disk,
+    ) -> Result<Durable<T>, Error> {
+        let record = kind(statement.clone());
         let number = record.batch().round.0 / self.span;
         let journal = self.journal(number, disk)?;
         journal.append(disk, &record)?;
         journal.sync(disk)?;
         record.enter(&mut self.volume(number, disk)?.pages);
-        Ok(())
+        Ok(Durable(statement))
     }
 
-    /// Notes a record that is safe to lose. It shows on its page even if the write fails.
+    /// Notes a record that is safe to lose. It shows on its page even if the write fails, but never
+    /// in place of a receipt or a return.
     pub fn note(&mut self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
         let number = record.batch().round.0 / self.span;
         let appended = self.journal(number, disk).and_then(|journal| journal.append(disk, &record));
@@ -164,6 +176,14 @@ fn volume_of(file: &str) -> Option<u64> {
     file.strip_prefix(PREFIX)?.split('-').next()?.parse().ok()
 }
 
+impl<T> Deref for Durable<T> {
+    type Target = Signed<T>;
+
+    fn deref(&self) -> &Signed<T> {
+        &self.0
+    }
+}
+
 impl Page {
     /// The notices and refusals that ended the whole batch.
     pub fn stalls(&self) -> impl Iterator<Item = (Hop, Stall)> {
@@ -196,8 +216,8 @@ impl Record {
     fn enter(self, pages: &mut BTreeMap<BatchId, Page>) {
         let page = pages.entry(self.batch()).or_default();
         match self {
-            Self::Receipt(one) => page.receipt = Some(one),
-            Self::Return(one) => page.returned = Some(one),
+            Self::Receipt(one) => _ = page.receipt.get_or_insert(one),
+            Self::Return(one) => _ = page.returned.get_or_insert(one),
             Self::Notice(one) => page.notices.push(one),
             Self::Refusal(one) => page.refusals.push(one),
         }

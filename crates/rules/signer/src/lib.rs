@@ -12,9 +12,10 @@
 //! | Garbling | A return's `answers_in` is hashed by an [`AnswerSet`] from the very bytes that are sealed. The sealing follows the shuffle of the receipt that the return names, since one [`Pending`] holds both |
 //! | Fork | The boot id is drawn at [`Signer::open`], so only this value can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`], which no disk holds. So no later process signs a return that names the same receipt |
 //!
-//! Its other statements have other labels, and the judge reads none of them. The driver also holds
-//! the key, for TLS, which signs only messages of over 64 bytes. A statement is signed as its
-//! 32-byte digest, which covers its signer and body but not its signature.
+//! Its other statements have other labels, and the judge reads none of them. A statement is signed
+//! as a 32-byte digest of its label, its signer and its body. The driver also holds the key, and
+//! signs two things. TLS's handshakes are over 64 bytes long, so none is a digest. The public
+//! port's seal key is signed as a digest, under a label that no statement has.
 //!
 //! The argument assumes the [`Honest`] mixer, sound memory and hashes, fresh randomness at each
 //! start, and that nobody copies a running process: the two copies would share a boot id.
@@ -28,8 +29,10 @@
 //!
 //! # What survives a crash
 //!
-//! A receipt or a return leaves only as a [`Durable`], which is made after its sync. Notices and
-//! refusals are safe to lose, and leave at once: a relay whose disk has failed must still refuse.
+//! [`Signer::mix`] and [`Signer::seal`] give a receipt or a return only as a [`Durable`], which
+//! nothing but its own sync makes. Notices and refusals are safe to lose, and leave at once: a relay
+//! whose disk has failed must still refuse. So is a receipt or a return that another server has
+//! handed back after a lost disk, since that server holds it.
 
 mod answers;
 mod keys;
@@ -41,8 +44,6 @@ mod samples;
 mod shuffle;
 #[cfg(test)]
 mod tests;
-
-use std::ops::Deref;
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixKey, Rng};
@@ -56,7 +57,7 @@ use rand::Rng as _;
 
 pub use answers::AnswerSet;
 use keys::MixKeys;
-pub use ledger::{Ledger, Page, Record};
+pub use ledger::{Durable, Ledger, Page, Record};
 use once::Once;
 pub use pile::{Input, Opened, Pile};
 pub use shuffle::{Honest, Load, Mixed, Mixer, Wiring};
@@ -71,10 +72,6 @@ pub struct Signer<M: ?Sized = Honest> {
     receipts: Once,
     mixer: M,
 }
-
-/// A statement that is on the disk.
-#[derive(Debug)]
-pub struct Durable<T>(Signed<T>);
 
 /// A mixed batch.
 pub struct Output {
@@ -170,17 +167,21 @@ impl<M: Mixer + ?Sized> Signer<M> {
         let (boot, taken, made) = (self.boot, input.commitment(), output.commitment());
         let body = Receipt { batch, hop, boot, mix_key, mailboxes, input: taken, output: made };
         let (receipt, pending) = match self.ledger.read(&batch, disk)?.receipt {
-            Some(earlier) if earlier.body == (Receipt { boot: earlier.body.boot, ..body }) => {
+            Some(earlier)
+                if earlier.check_from(self.id())
+                    == Ok(&Receipt { boot: earlier.body.boot, ..body }) =>
+            {
                 (earlier, None)
             }
             None if self.receipts.admit(batch) => {
                 let receipt = Signed::new(body, &self.identity);
-                self.ledger.commit(Record::Receipt(receipt.clone()), disk)?;
                 (receipt.clone(), Some(Pending { receipt, wiring }))
             }
             _ => return Err(Unsigned::Already),
         };
-        Ok(Output { receipt: Durable(receipt), input, output, packets, pending })
+        // An earlier one may only have been noted.
+        let receipt = self.ledger.commit(Record::Receipt, receipt, disk)?;
+        Ok(Output { receipt, input, output, packets, pending })
     }
 
     /// Seals the answers to a batch's output, and signs and syncs its return. The judge reads
@@ -203,8 +204,8 @@ impl<M: Mixer + ?Sized> Signer<M> {
         let receipt = receipt.digest();
         let body = Return { batch, hop, boot, receipt, onward, failed, answers_in, answers_out };
         let returned = Signed::new(body, &self.identity);
-        self.ledger.commit(Record::Return(returned.clone()), disk)?;
-        Ok(Sealed { returned: Durable(returned), answers, tree })
+        let returned = self.ledger.commit(Record::Return, returned, disk)?;
+        Ok(Sealed { returned, answers, tree })
     }
 
     pub fn sign<T: Harmless>(&self, body: T) -> Signed<T> {
@@ -259,13 +260,5 @@ impl<M: Mixer + ?Sized> Signer<M> {
 
     pub fn mixer_mut(&mut self) -> &mut M {
         &mut self.mixer
-    }
-}
-
-impl<T> Deref for Durable<T> {
-    type Target = Signed<T>;
-
-    fn deref(&self) -> &Signed<T> {
-        &self.0
     }
 }

@@ -120,9 +120,52 @@ fn a_restored_disk_leads_to_a_second_receipt_but_to_no_conviction() {
     let receipts = Box::new([first.receipt.clone(), second.receipt.clone()]);
     let blank = AnswerSet::blank(1, answer_len(&Params::default(), 1));
     let returns = [(signer, first), (restored, second)].map(|(mut signer, mixed)| {
-        signer.seal(mixed.pending.unwrap(), &blank, Default::default(), disk).unwrap().returned.0
+        signer
+            .seal(mixed.pending.unwrap(), &blank, Default::default(), disk)
+            .unwrap()
+            .returned
+            .clone()
     });
     for proof in [Proof::ReceiptFork(receipts), Proof::ReturnFork(Box::new(returns))] {
         assert_eq!(judge(layer.batch.network, &proof), Err(BadClaim::Unrelated));
     }
+}
+
+/// The receipt that an earlier process signed for one batch, on a disk that has since lost it.
+fn lost_receipt(disk: &mut MemoryDisk) -> (Signer, Layer, Signed<Receipt>) {
+    let (mut signer, layer) = open(disk, 1);
+    let receipt = mix(&mut signer, layer, &[1], &mut disk.clone()).unwrap().receipt.clone();
+    (open(disk, 2).0, layer, receipt)
+}
+
+#[test]
+fn a_receipt_that_was_only_noted_is_synced_before_it_is_given_again() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer, receipt) = lost_receipt(disk);
+    signer.ledger_mut().note(Record::Receipt(receipt.clone()), disk).unwrap();
+    let fails = |_: &str, change| match change {
+        DiskChange::Sync => Err(std::io::Error::other("no")),
+        _ => Ok(()),
+    };
+    let unsynced = mix(&mut signer, layer, &[1], &mut WatchedDisk::new(disk, fails));
+    assert!(matches!(unsynced, Err(Unsigned::Disk(_))));
+    assert_eq!(*mix(&mut signer, layer, &[1], disk).unwrap().receipt, receipt);
+}
+
+#[test]
+fn a_noted_receipt_of_another_signer_is_not_given_as_the_relays_own() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer, receipt) = lost_receipt(disk);
+    let foreign = Signed::new(receipt.body, &Identity::from_seed([2; 32]));
+    signer.ledger_mut().note(Record::Receipt(foreign), disk).unwrap();
+    assert!(matches!(mix(&mut signer, layer, &[1], disk), Err(Unsigned::Already)));
+}
+
+#[test]
+fn a_note_replaces_no_receipt() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer, receipt) = lost_receipt(disk);
+    let signed = mix(&mut signer, layer, &[2], disk).unwrap().receipt.clone();
+    signer.ledger_mut().note(Record::Receipt(receipt), disk).unwrap();
+    assert_eq!(signer.ledger_mut().page(&layer.batch, disk).receipt, Some(signed));
 }
