@@ -66,13 +66,13 @@ impl Clerk {
     pub fn open(network: &Network, me: NodeId, io: &mut Io) -> Result<Self, store::Error> {
         let ledger = Archive::head(network, io.disk)?;
         let mut pool = Pool::default();
-        let lasting: Option<Vec<Item>> = match snapshot::load(io.disk, POOL_FILE, VERSION) {
+        let saved: Option<Vec<Item>> = match snapshot::load(io.disk, POOL_FILE, VERSION) {
             // Peers hold the same items.
             Err(store::Error::Damaged { .. }) => None,
             other => other?,
         };
-        lasting.into_iter().flatten().for_each(|item| _ = pool.offer(&ledger, me, item));
-        pool.lasting_changed = false;
+        saved.into_iter().flatten().for_each(|item| _ = pool.offer(&ledger, me, item));
+        pool.unsaved = false;
         Ok(Self {
             me,
             ledger,
@@ -152,14 +152,13 @@ impl Clerk {
         if io.now.steady < self.next_push {
             return self.next_push - io.now.steady;
         }
-        if waiting || self.pool.lasting_changed || self.archive.is_behind() {
+        if waiting || self.pool.unsaved || self.archive.is_behind() {
             self.next_push = io.now.steady + tick(self.params()) / 8;
         }
         self.archive.flush(io.disk);
-        if self.pool.lasting_changed {
-            let lasting: Vec<_> = self.pool.lasting().collect();
-            self.pool.lasting_changed =
-                snapshot::save(io.disk, POOL_FILE, VERSION, &lasting).is_err();
+        if self.pool.unsaved {
+            let items = self.pool.to_save();
+            self.pool.unsaved = snapshot::save(io.disk, POOL_FILE, VERSION, &items).is_err();
         }
         if waiting {
             for to in self.ledger.authorities().filter(|to| *to != self.me) {

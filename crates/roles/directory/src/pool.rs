@@ -24,8 +24,8 @@ pub(crate) struct Pool {
     next: u64,
     /// The network's round, once it is known.
     pub round: Option<Round>,
-    /// Whether a proof or a change has come or gone since this was last cleared.
-    pub lasting_changed: bool,
+    /// Whether [`Pool::to_save`] has changed since this was last cleared.
+    pub unsaved: bool,
 }
 
 #[derive(Debug)]
@@ -71,7 +71,7 @@ impl Pool {
         }
         let answers =
             item.silence().map(|silence| self.answers_to(ledger, silence)).unwrap_or_default();
-        self.lasting_changed |= is_lasting(&subject);
+        self.unsaved |= is_saved(&item);
         let entry = self.entry(item);
         self.items.insert(subject, entry);
         self.voiders.remove(&subject);
@@ -89,7 +89,7 @@ impl Pool {
         self.items.retain(|subject, Entry { item, .. }| {
             let keep = ledger.subject(item) == Some(*subject)
                 && (!matches!(item, Item::Change(_)) || ledger.is_authentic(item));
-            self.lasting_changed |= !keep && is_lasting(subject);
+            self.unsaved |= !keep && is_saved(item);
             keep
         });
         self.voiders.retain(|subject, _| self.items.contains_key(subject));
@@ -125,7 +125,13 @@ impl Pool {
         self.checked().map(|entry| entry.digest)
     }
 
-    /// Proofs and changes, which nobody would send again after a restart.
+    /// What must outlive a restart, in the order in which to offer it again. A report of silence
+    /// must not come back without the answer that voids it.
+    pub fn to_save(&self) -> Vec<&Item> {
+        self.checked().map(|entry| &entry.item).filter(|item| is_saved(item)).collect()
+    }
+
+    /// Proofs and changes, which no report may wait to include.
     pub fn lasting(&self) -> impl Iterator<Item = &Item> {
         self.items.iter().filter(|(subject, _)| is_lasting(subject)).map(|(_, entry)| &entry.item)
     }
@@ -178,6 +184,7 @@ impl Pool {
         for subject in voided {
             let entry = self.entry(answer.clone());
             self.voiders.insert(subject, entry);
+            self.unsaved = true;
         }
         Unwanted::Held
     }
@@ -203,6 +210,11 @@ impl Pool {
         self.next += 1;
         Entry { number: self.next - 1, digest: item.digest(), item }
     }
+}
+
+/// Only a descriptor is sure to come again: each of its relay's pings carries it.
+fn is_saved(item: &Item) -> bool {
+    !matches!(item, Item::Descriptor(_))
 }
 
 fn is_lasting(subject: &Subject) -> bool {

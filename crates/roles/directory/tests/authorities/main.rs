@@ -9,6 +9,7 @@ mod placement;
 mod recovery;
 mod released;
 mod repairs;
+mod restarts;
 mod rig;
 mod sanctions;
 mod seats;
