@@ -26,6 +26,7 @@ mod pace;
 mod placement;
 mod produce;
 mod queries;
+mod room;
 pub mod signal;
 mod stall;
 mod status;
@@ -43,7 +44,7 @@ use lanternwire_protocol::{
 };
 
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
-pub use pace::least_room;
+pub use room::{least_room, most_room};
 pub use status::{CascadeState, CascadeStatus, Status, Totals, resting};
 
 use crate::bridge::{Through, Way};
@@ -89,6 +90,8 @@ pub struct Relay<M = Honest> {
     offered: Option<(Epoch, bool)>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
+    /// The total of that at the last chores.
+    turned_away: u64,
     now: Now,
 }
 
@@ -107,6 +110,7 @@ impl<M: Mixer + 'static> Relay<M> {
             queries: Queries::default(),
             offered: None,
             tidied: None,
+            turned_away: 0,
             now: io.now,
         })
     }
@@ -338,6 +342,8 @@ impl<M: Mixer + 'static> Relay<M> {
             Some(_) => {}
         }
         self.allowance.renew();
+        let before = std::mem::replace(&mut self.turned_away, cx.node.totals.turned_away);
+        cx.node.experience.room.refused = self.turned_away - before;
         // Witnesses call at each door of an open cascade every round or two.
         let is_open = self.placements.values().any(|one| one.door.parts(cx.round) > Some(0));
         cx.node.unreached_rounds += u64::from(is_open && cx.params().witness_loops > 0);

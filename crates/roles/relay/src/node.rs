@@ -234,8 +234,10 @@ impl Place {
     /// A process's first placement guesses, and counts the entry and the exit as neighbours. So
     /// its driver learns its line before that matters, from the two peers that it needs for it.
     pub fn expect(&self, is_first: bool, cx: &mut Cx) {
-        let (params, link, known) = (&self.roster.params, self.hop.index(), cx.node.experience);
-        let load = if is_first { PART_PACKETS.min(known.room(params) / 4) } else { known.load };
+        let (params, link, known) =
+            (&self.roster.params, self.hop.index(), &cx.node.experience.room);
+        let load =
+            if is_first { PART_PACKETS.min(known.packets(params) / 4) } else { known.load() };
         let [answers, batch] =
             [packet::answer_len, packet::packet_len].map(|len| len(params, link) * load);
         let ring = [HOPS - 1, 1].map(|on| (Some(self.relays()[(link + on) % HOPS].id), batch));

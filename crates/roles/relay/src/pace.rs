@@ -8,30 +8,24 @@ use std::collections::{BTreeMap, VecDeque};
 use lanternwire_machine::{Awake, Duration};
 use lanternwire_protocol::{BatchId, HOPS, Params, Round};
 
-/// The part of a round, in percent, that its batches may take over their slowest link. Answers
-/// and phones' connections have the rest of the line.
-const TARGET_PERCENT: u128 = 50;
-/// A slow or hostile hop can bring the room down to this fraction of `max_batch`, and no further.
-const FLOOR: usize = 64;
-/// With nothing measured, the room is this fraction of `max_batch`.
-const GUESS: usize = 3;
+use crate::room::Room;
+
+/// The part of a round, in percent, that its batches may take over their slowest link.
+const TARGET_PERCENT: u128 = 75;
 /// The rounds whose journeys and silences are remembered.
 const RECENT: usize = 4;
 
 /// What a relay takes from one placement to the next, where its own line is still the same.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Experience {
-    room: Option<usize>,
+    pub room: Room,
     silence: Option<Duration>,
-    /// The packets of the last round that had any.
-    pub load: usize,
 }
 
 #[derive(Default)]
 pub struct Pace {
     out: BTreeMap<BatchId, Out>,
     links: [Link; HOPS],
-    loaded: Option<Round>,
     /// For the last rounds that came back: how long each took, and its longest time without news.
     returns: VecDeque<(Round, Duration, Duration)>,
     last_news: Awake,
@@ -59,10 +53,7 @@ impl Pace {
             self.last_news = now;
         }
         self.out.insert(batch, Out { packets, sent: now, last_news: now, crossed: 0 });
-        if packets > 0 {
-            let same = self.loaded.replace(batch.round) == Some(batch.round);
-            known.load = packets + if same { known.load } else { 0 };
-        }
+        known.room.note_load(batch.round, packets);
     }
 
     /// Notes a later hop's receipt.
@@ -87,7 +78,7 @@ impl Pace {
             _ => link.rounds.push_back((batch.round, out.packets, time)),
         }
         link.rounds.drain(..link.rounds.len().saturating_sub(2));
-        let before = known.room(params);
+        let before = known.room.packets(params);
         let fits = |(_, packets, time): &(Round, usize, Duration)| {
             let allowed = params.round().as_micros() * TARGET_PERCENT / 100;
             let fits = (*packets as u128 * allowed / time.as_micros().max(1)) as usize;
@@ -98,7 +89,7 @@ impl Pace {
             let unconfirmed = (link.rounds.len() == 1).then_some(before);
             link.rounds.iter().map(fits).chain(unconfirmed).max()
         };
-        known.room = self.links.iter().filter_map(best).min();
+        known.room.carried = self.links.iter().filter_map(best).min();
     }
 
     pub fn returned(&mut self, batch: &BatchId, known: &mut Experience, now: Awake) {
@@ -148,20 +139,6 @@ impl Pace {
     }
 }
 
-impl Experience {
-    /// The packets that a round may take.
-    pub fn room(&self, params: &Params) -> usize {
-        let most = params.max_packets(0);
-        self.room.unwrap_or(most / GUESS).clamp(least_room(params), most)
-    }
-}
-
-/// An entry lets this many packets into a round, however slow its links seem.
-pub fn least_room(params: &Params) -> usize {
-    let most = params.max_packets(0);
-    (most / FLOOR).max(most.min(64))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -187,20 +164,20 @@ mod tests {
             news.sort();
             news.into_iter().for_each(|(at, batch)| pace.crossed(&batch, &params, &mut known, at));
         }
-        known.room(&params)
+        known.room.packets(&params)
     }
 
     #[test]
-    fn the_slowest_link_sets_the_room_between_the_floor_and_the_largest_batch() {
-        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 5000);
-        assert_eq!(room_after(2500, &[[200, 200, 200, 200]; 2]), 25_000);
-        assert_eq!(room_after(2500, &[[100; 4]; 2]), 32_000);
-        assert_eq!(room_after(100, &[[200, 3900, 200, 200]; 2]), 500);
+    fn the_slowest_link_sets_the_room() {
+        let most = crate::room::most_room(&Params::default());
+        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 7500);
+        assert_eq!(room_after(2500, &[[100; 4]; 2]), most);
     }
 
     #[test]
     fn one_slow_round_limits_nothing_and_nor_does_a_light_load() {
-        assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), 25_000);
-        assert_eq!(room_after(3, &[[90; 4]; 3]), 32_000 / GUESS);
+        let most = crate::room::most_room(&Params::default());
+        assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), most);
+        assert_eq!(room_after(3, &[[90; 4]; 3]), most);
     }
 }

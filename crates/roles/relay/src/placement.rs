@@ -69,7 +69,7 @@ impl Placement {
             batches: BTreeMap::new(),
             door: Door::new(cx),
             gate: Gate::default(),
-            tolls: Tolls::new(&place, cx.node.experience.load),
+            tolls: Tolls::new(&place, cx.node.experience.room.load()),
             pace: Pace::default(),
             early: Early::default(),
             drain: None,
@@ -252,7 +252,7 @@ impl Placement {
         self.mind_drain(cx);
         if std::mem::replace(&mut self.renewed, cx.round) != cx.round {
             self.door.renew(cx);
-            self.tolls = Tolls::new(&self.place, cx.node.experience.load);
+            self.tolls = Tolls::new(&self.place, cx.node.experience.room.load());
             self.renew_entry();
             self.repeat(cx);
         }

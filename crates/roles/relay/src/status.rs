@@ -80,6 +80,8 @@ pub struct Totals {
     pub exit_packets: u64,
     pub exit_bytes: u64,
     pub declined: u64,
+    /// Phones that its door had no room for.
+    pub turned_away: u64,
     /// Packets that phones gave this relay as a door.
     pub door_packets: u64,
     /// Batches whose phones were told that they were stalling.

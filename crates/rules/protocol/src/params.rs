@@ -161,7 +161,7 @@ impl Params {
     }
 
     pub fn schedule(&self) -> Schedule {
-        Schedule::new(self.round())
+        Schedule::new(self.round(), self.least_line)
     }
 
     /// The most packets that may cross `link` in one batch.

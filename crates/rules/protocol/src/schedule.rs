@@ -12,6 +12,8 @@ use crate::{HOPS, Hop, Round};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Schedule {
     round: Duration,
+    /// The charter's least line, in bytes a second.
+    line: u64,
 }
 
 impl Schedule {
@@ -44,13 +46,14 @@ impl Schedule {
     /// answers twice as many at once, from its ledger, whatever else it is asked.
     pub const OLD_QUESTIONS: u64 = 128;
 
-    /// The slowest link that is given time to carry a batch, in bytes a millisecond, and the most
-    /// rounds that it is given. A hop that reads slowly on purpose gains no more than that.
-    pub const SLOWEST_LINK: u64 = 6000;
+    /// A batch is given time to cross a link at this fraction of the least line, which it shares
+    /// with doors and with other batches, and at most this many rounds. A hop that reads slowly
+    /// on purpose gains no more than that.
+    pub const LINE_SHARES: u64 = 4;
     pub const TRANSIT_ROUNDS: u64 = 3;
 
-    pub(crate) fn new(round: Duration) -> Self {
-        Self { round }
+    pub(crate) fn new(round: Duration, line: u64) -> Self {
+        Self { round, line }
     }
 
     /// The receiver on `link` takes the batch. Each link gets one round more than the link before,
@@ -118,7 +121,8 @@ impl Schedule {
 
     /// The longest that this many bytes may take to cross a link, beyond the usual patience.
     pub fn transit(&self, bytes: usize) -> Duration {
-        let ms = bytes.saturating_sub(PIECE) as u64 / Self::SLOWEST_LINK;
+        let ms = (bytes.saturating_sub(PIECE) as u64).saturating_mul(1000 * Self::LINE_SHARES)
+            / self.line;
         Duration::from_millis(ms).min(self.round * Self::TRANSIT_ROUNDS as u32)
     }
 
@@ -169,7 +173,7 @@ mod tests {
 
     fn schedules() -> impl Iterator<Item = (Duration, Schedule)> {
         let rounds = [100, 300, 4000, 600_000].map(Duration::from_millis);
-        rounds.into_iter().map(|round| (round, Schedule::new(round)))
+        rounds.into_iter().map(|round| (round, Schedule::new(round, 6_000_000)))
     }
 
     #[test]

@@ -167,6 +167,7 @@ impl Door {
         // Phones that were welcomed are about to upload. Those that never do can take only so much.
         let coming = counter.welcomed.saturating_sub(counter.taken).min(offer.share / 8);
         if caller.crowded || !is_fair || counter.taken + coming >= offer.share {
+            cx.node.totals.turned_away += 1;
             return self.turn_away(caller.request, round, Decline::Busy, place, cx);
         }
         if self.unanswered.is_some_and(|since| now - since > params.schedule().nudge()) {

@@ -13,6 +13,7 @@ use crate::door::most_at_a_door;
 
 pub struct Intake {
     pub offer: Offer,
+    /// The packets that it may still take, whichever parts have closed.
     capacity: usize,
     /// The parts that have yet to close, the last first.
     parts: Vec<Part>,
@@ -76,9 +77,10 @@ impl Intake {
     pub fn take(&mut self, waiter: Waiter, part: u8, packet: Bytes, news: &mut News) {
         let arrivals = &mut self.arrivals[waiter.door.index()];
         *arrivals = arrivals.saturating_add(1);
-        if *arrivals > most_at_a_door(self.offer) || self.len() >= self.capacity {
+        if *arrivals > most_at_a_door(self.offer) || self.capacity == 0 {
             return news.declined.push((waiter, Decline::Busy));
         }
+        self.capacity -= 1;
         let Some(Part { pile, kept }) = self.part(part) else {
             return news.declined.push((waiter, Decline::WrongRound));
         };

@@ -4,7 +4,7 @@ use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{BatchId, GROUPS, Hop, Offer, Placard, Reason, Round, Says, Schedule};
+use lanternwire_protocol::{BatchId, Hop, Offer, Placard, Reason, Round, Says, Schedule};
 use lanternwire_signer::Input;
 
 use super::intake::{Intake, Kept, News};
@@ -104,7 +104,7 @@ impl Placement {
         let piles = (0..offer.parts).map(pile).collect::<Option<_>>();
         match (&mut self.position, piles) {
             (Position::Entry(entry), Some(piles)) if outlook == Outlook::Open => {
-                let room = cx.node.experience.room(&params);
+                let room = cx.node.experience.room.packets(&params);
                 let capacity = (room + room / 4).min(params.max_packets(0));
                 entry.intakes.insert(round, Intake::new(offer, capacity, piles));
                 self.post(Placard { batch, says: Says::Open(offer) }, cx);
@@ -123,20 +123,8 @@ impl Placement {
         if self.pace.oldest(now) > params.rounds(BACKLOG_ROUNDS) || self.is_backed_up(1) {
             return Offer { parts: 0, share: 0, journey };
         }
-        let share = (cx.node.experience.room(params) as u32).div_ceil(entry.doors);
-        Offer { parts: self.parts(cx), share, journey }
-    }
-
-    /// The most batches that the expected load would fill.
-    fn parts(&self, cx: &Cx) -> u8 {
-        let Position::Entry(entry) = &self.position else { unreachable!("only an entry offers") };
-        let room = cx.node.experience.room(&self.place.roster.params);
-        let gathered = entry.intakes.values().map(Intake::len).max().filter(|len| *len > 0);
-        let expected = gathered.unwrap_or(cx.node.experience.load).min(room);
-        let fits = |parts: &u8| {
-            GROUPS.is_multiple_of(*parts) && expected / usize::from(*parts) >= cx.node.part_packets
-        };
-        (1..=GROUPS).rfind(fits).unwrap_or(1)
+        let share = (cx.node.experience.room.packets(params) as u32).div_ceil(entry.doors);
+        Offer { parts: cx.node.experience.room.parts(cx.node.part_packets, params), share, journey }
     }
 
     /// Whether another round's batches, after those of `more` rounds, would be too many.

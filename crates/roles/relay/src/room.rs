@@ -1,0 +1,143 @@
+//! How many packets a round may take, and in how many batches. See `docs/spec/doors.md`.
+//!
+//! A line that is asked for more than it carries loses everything, receipts too. So the room comes
+//! from the line that the charter promises, and is known before any load has shown what that is.
+
+use std::collections::VecDeque;
+
+use lanternwire_protocol::packet::{answer_len, packet_len};
+use lanternwire_protocol::{GROUPS, HOPS, Params, Round};
+
+/// The part of the least line, in percent, that packets may take, and that they and refusals may.
+const PACKETS_PERCENT: u64 = 66;
+const ALL_PERCENT: u64 = 85;
+/// What a connection costs its door's line each way, whatever is said on it.
+const CONNECTION_BYTES: usize = 1000;
+/// The same for a phone that is turned away.
+const REFUSAL_BYTES: u64 = CONNECTION_BYTES as u64 + 400;
+/// A packet's digests, its token and its two Merkle paths.
+const PROOF_BYTES: usize = 850;
+/// A door's card, and the three statements that it shows a phone.
+const SHOWN_BYTES: usize = 2200;
+/// Slow links and refusals can bring the room down to this fraction of the most, and no further.
+const FLOOR: usize = 16;
+/// A round is divided by the least load of this many. One round of extra phones must not halve a crowd.
+const LOAD_ROUNDS: usize = 8;
+
+/// What a relay has learnt of its line and its load. It lasts from one placement to the next.
+#[derive(Clone, Default)]
+pub struct Room {
+    /// What the slowest link after it would carry in time.
+    pub carried: Option<usize>,
+    /// The phones that its own door turned away in the last round.
+    pub refused: u64,
+    /// The packets of the last rounds that had any, the newest first.
+    loads: VecDeque<(Round, usize)>,
+}
+
+impl Room {
+    pub fn packets(&self, params: &Params) -> usize {
+        let (most, left) = (most_room(params), self.left_by_refusals(params));
+        left.min(self.carried.unwrap_or(most)).clamp(most.div_ceil(FLOOR), most)
+    }
+
+    fn left_by_refusals(&self, params: &Params) -> usize {
+        let all = line(params) * ALL_PERCENT / 100;
+        all.saturating_sub(self.refused * REFUSAL_BYTES) as usize / cost(params)
+    }
+
+    pub fn note_load(&mut self, round: Round, packets: usize) {
+        match self.loads.front_mut() {
+            _ if packets == 0 => {}
+            Some((last, load)) if *last == round => *load += packets,
+            _ => self.loads.push_front((round, packets)),
+        }
+        self.loads.truncate(LOAD_ROUNDS);
+    }
+
+    /// The packets of the last round that had any.
+    pub fn load(&self) -> usize {
+        self.loads.front().map_or(0, |(_, load)| *load)
+    }
+
+    /// The most batches of at least `least` packets that every recent round would have filled.
+    pub fn parts(&self, least: usize, params: &Params) -> u8 {
+        let load = self.loads.iter().map(|(_, load)| *load).min().unwrap_or(0);
+        let load = load.min(self.packets(params));
+        let fits =
+            |parts: &u8| GROUPS.is_multiple_of(*parts) && load / usize::from(*parts) >= least;
+        (1..=GROUPS).rfind(fits).unwrap_or(1)
+    }
+}
+
+/// The bytes that the least line carries in a round.
+fn line(params: &Params) -> u64 {
+    params.least_line * params.round_ms / 1000
+}
+
+/// What one packet takes of the busiest line, which is the way out of its entry. That relay is also
+/// the door of about one packet in five.
+fn cost(params: &Params) -> usize {
+    let told = answer_len(params, 0) + PROOF_BYTES;
+    packet_len(params, 0) + told + (CONNECTION_BYTES + SHOWN_BYTES + told) / HOPS
+}
+
+/// The room of a cascade that nothing slows.
+pub fn most_room(params: &Params) -> usize {
+    let fits = (line(params) * PACKETS_PERCENT / 100) as usize / cost(params);
+    fits.clamp(1, params.max_packets(0))
+}
+
+/// An honest entry offers less than this only if a link is slow, or its own door is swamped.
+pub fn least_room(params: &Params) -> usize {
+    most_room(params) / 4
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_protocol::Schedule;
+
+    use super::*;
+
+    fn with_line(mbit: u64) -> Params {
+        Params { least_line: mbit * 125_000, ..Params::default() }
+    }
+
+    #[test]
+    fn refusals_and_the_slowest_link_each_take_from_the_room_down_to_a_floor() {
+        let (params, most) = (with_line(50), most_room(&with_line(50)));
+        let room = |carried, refused| Room { carried, refused, ..Room::default() }.packets(&params);
+        assert!((3300..3600).contains(&most), "{most}");
+        assert_eq!([room(None, 0), room(None, 2500), room(Some(9000), 0)], [most; 3]);
+        assert!((most / 2..most * 3 / 4).contains(&room(None, 7000)));
+        assert_eq!(room(Some(1000), 7000), 1000);
+        assert_eq!([room(Some(1), 0), room(None, 1 << 20)], [most.div_ceil(FLOOR); 2]);
+    }
+
+    #[test]
+    fn a_full_round_gets_through_on_the_least_line_before_any_timer_runs_out() {
+        for round_ms in [300, 4000, 60_000] {
+            for params in [2, 50, 250, 1000].map(|mbit| Params { round_ms, ..with_line(mbit) }) {
+                let (room, schedule) = (most_room(&params) as u64, params.schedule());
+                let [out, back] = [packet_len, answer_len].map(|len| room * len(&params, 0) as u64);
+                // Doors may take the rest of each line meanwhile.
+                let rounds = |bytes| bytes as f64 / (line(&params) * PACKETS_PERCENT / 100) as f64;
+                let allowed = schedule.patience(0) + schedule.transit(out as usize);
+                assert!(2.0 * rounds(out) <= allowed.div_duration_f64(params.round()));
+                assert!(HOPS as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64 + 0.25);
+            }
+        }
+    }
+
+    #[test]
+    fn one_round_of_extra_phones_divides_nothing_and_one_thin_round_joins_the_parts() {
+        let (params, mut room) = (Params::default(), Room::default());
+        let mut parts_after = |first: u64, loads: &[usize]| {
+            (first..).zip(loads).for_each(|(round, load)| room.note_load(Round(round), *load));
+            room.parts(2600, &params)
+        };
+        assert_eq!(parts_after(0, &[2700, 2700, 8000]), 1);
+        assert_eq!(parts_after(3, &[8000; LOAD_ROUNDS - 1]), 3);
+        assert_eq!(parts_after(20, &[5300]), 2);
+    }
+}
