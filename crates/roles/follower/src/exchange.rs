@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_machine::{Duration, Io, NodeId, Steady};
-use lanternwire_protocol::wire::{Message, Ping, Pong};
+use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
+use lanternwire_protocol::wire::{Message, Ping, Pong, Response};
 use lanternwire_protocol::{Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
 use rand::seq::IteratorRandom;
 
@@ -45,6 +45,16 @@ impl Follower {
             other => return Some(other),
         }
         None
+    }
+
+    /// Takes every `Input::Reply`, and ignores those to calls that aren't its own.
+    pub fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) {
+        if let Some(Response::Directory(certified)) = self.seeker.hear(call, bytes, io)
+            && self.shelf.lacks(certified.directory.epoch)
+            && let Ok(roster) = certified.verify(&self.network)
+        {
+            self.adopt(roster, io);
+        }
     }
 
     /// Asks a peer that spoke of an epoch for its directory, unless that is held.

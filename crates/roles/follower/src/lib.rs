@@ -2,19 +2,22 @@
 //!
 //! Relays, mailboxes and witnesses each embed a [`Follower`]. It pings every witness once a round
 //! and believes only what is signed, or what enough witnesses say to include an honest one. With
-//! no witness in reach it goes on with what it holds.
+//! no witness in reach it goes on with what it holds, and looks for a newer directory in public.
 
 mod bulletins;
 mod clock;
 mod confirmed;
 mod exchange;
 mod keys;
+mod seeker;
 mod shelf;
 mod wall;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Action, Allowance, Bytes, Duration, Io, NodeId, Now, Peer, Steady};
+use lanternwire_machine::{
+    Action, Allowance, Bytes, CallId, Duration, Io, NodeId, Now, Peer, Steady,
+};
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
     BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Signed, Standing,
@@ -25,6 +28,7 @@ use clock::OwnTime;
 pub use clock::RoundClock;
 pub use confirmed::Confirmed;
 use keys::Keys;
+pub use seeker::Seeker;
 use shelf::Shelf;
 use wall::{Asker, WallClock};
 
@@ -37,6 +41,9 @@ const WARNING_ROUNDS: u64 = 8;
 /// The epochs that can have batches under way: the next, the running one and the one before.
 const LIVE_EPOCHS: usize = 3;
 
+/// The one public call that a follower makes.
+const SEEKING: CallId = CallId(u64::MAX);
+
 pub struct Follower {
     network: Network,
     me: NodeId,
@@ -46,6 +53,7 @@ pub struct Follower {
     /// Whether the log has said that the wall clock is refused.
     warned: bool,
     shelf: Shelf,
+    seeker: Seeker,
     keys: Keys,
     descriptor: Option<Signed<Descriptor>>,
     /// Peers that the role admits besides those in the directories.
@@ -84,6 +92,7 @@ impl Follower {
             keys: Keys::open(io.disk, shelf.newest(), round),
             period: network.params.key_period(round),
             own_time: OwnTime::default(),
+            seeker: Seeker::new(SEEKING, me.0[0], &network, io.now),
             wall,
             warned: false,
             descriptor: None,
@@ -216,6 +225,12 @@ impl Follower {
         recent.map(|(id, heard)| (*id, &heard.pong))
     }
 
+    /// Whether over half of the seats have answered lately. A witness counts itself.
+    pub fn hears_most_witnesses(&self, now: Now) -> bool {
+        let heard = self.pongs(now).count() + usize::from(self.newest().is_witness(self.me));
+        2 * heard > self.network.seats.len()
+    }
+
     /// The cascades of `epoch` that at least one honest witness sees as closed.
     pub fn closed(&self, epoch: Epoch, now: Now) -> BTreeSet<u16> {
         let mut votes = BTreeMap::<u16, usize>::new();
@@ -307,6 +322,9 @@ impl Follower {
             self.ping(io);
         }
         self.fetch_keys(io);
+        if self.seeker.is_due(!self.hears_most_witnesses(io.now), &self.network, io) {
+            self.seeker.ask_for_directory(self.shelf.newest(), io);
+        }
         self.wall.keep(&self.clock, self.shelf.newest(), io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);
         next_round.min(self.next_ping - io.now.steady)

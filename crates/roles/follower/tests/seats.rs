@@ -1,12 +1,58 @@
 //! A follower believes enough seats, and not enough keys.
 
 use lanternwire_follower::Follower;
-use lanternwire_founding::{Coalition, Spec};
-use lanternwire_machine::{Io, Now, Rng};
-use lanternwire_protocol::wire::{Message, Pong};
+use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
+use lanternwire_machine::{Action, Io, Now, Rng};
+use lanternwire_protocol::wire::{Message, Pong, Response};
 use lanternwire_protocol::*;
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
+
+/// The first epoch's directory, in which these seats have new witness keys.
+fn rekeyed(network: &Network, authorities: &[AuthorityKeys], new: &[NodeId]) -> Certified {
+    let founding = Roster::founding(network);
+    let mut directory =
+        Directory { epoch: Epoch(1), previous: founding.digest(), ..Directory::clone(&founding) };
+    for ((seat, keys), witness) in directory.seats.iter_mut().zip(authorities).zip(new) {
+        *seat = Signed::new(Seat { serial: 1, witness: *witness, ..seat.body.clone() }, &keys.root);
+    }
+    let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
+    Certified { signatures: (0..).zip(signatures).collect(), directory }
+}
+
+#[test]
+fn a_server_that_no_witness_answers_takes_a_true_directory_from_a_public_port_and_no_other() {
+    let rng = &mut Rng::seed_from_u64(1);
+    let Coalition { network, authorities, relays, .. } =
+        Coalition::generate(Spec::named(Params::default(), 4, 5, 1), rng).unwrap();
+    let new = [(); 4].map(|()| Identity::generate(rng).id());
+    let certified = rekeyed(&network, &authorities, &new);
+    let forged = Certified { signatures: certified.signatures[..2].to_vec(), ..certified.clone() };
+
+    let disk = &mut MemoryDisk::new();
+    let io = &mut Io { now: Now::default(), disk, rng, actions: &mut Vec::new() };
+    let mut follower = Follower::open(network.clone(), relays[0].id(), io);
+    let mut asked = Vec::new();
+    for (answer, epoch) in [(forged, Epoch(0)), (certified, Epoch(1))] {
+        io.now.steady = io.now.steady + network.params.rounds(4);
+        follower.poll(io);
+        let (call, to) = (io.actions.drain(..))
+            .find_map(
+                |one| if let Action::Call { call, to, .. } = one { Some((call, to)) } else { None },
+            )
+            .expect("it asks");
+        follower.hear_reply(call, &codec::encode(&Response::Directory(Box::new(answer))), io);
+        assert_eq!(follower.newest().epoch, epoch);
+        asked.push(to);
+    }
+    assert_ne!(asked[0], asked[1]);
+
+    io.now.steady = io.now.steady + network.params.rounds(4);
+    new.iter()
+        .for_each(|witness| _ = follower.handle(*witness, Message::Pong(Pong::default()), io));
+    follower.poll(io);
+    assert!(!io.actions.iter().any(|one| matches!(one, Action::Call { .. })));
+}
 
 #[test]
 fn a_seat_that_has_just_changed_its_witness_key_is_heard_once() {
@@ -14,13 +60,7 @@ fn a_seat_that_has_just_changed_its_witness_key_is_heard_once() {
     let Coalition { network, authorities, relays, .. } =
         Coalition::generate(Spec::named(Params::default(), 4, 5, 1), rng).unwrap();
     let new = Identity::generate(rng).id();
-    let founding = Roster::founding(&network);
-    let mut directory =
-        Directory { epoch: Epoch(1), previous: founding.digest(), ..Directory::clone(&founding) };
-    let seat = Seat { serial: 1, witness: new, ..directory.seats[0].body.clone() };
-    directory.seats[0] = Signed::new(seat, &authorities[0].root);
-    let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
-    let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
+    let certified = rekeyed(&network, &authorities, &[new]);
 
     let (now, disk) = (Now::default(), &mut MemoryDisk::new());
     let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };

@@ -65,6 +65,7 @@ pub struct Mailbox {
     replica: Option<Replica>,
     /// Why the store would not open, and when to try again.
     unopened: Option<(Error, Steady)>,
+    hears_witnesses: bool,
 }
 
 struct Replica {
@@ -128,12 +129,13 @@ struct DiskHealth {
 impl Mailbox {
     pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
         let follower = Follower::open(network, identity.id(), io);
-        let mut mailbox = Self { follower, identity, replica: None, unopened: None };
+        let mut mailbox =
+            Self { follower, identity, replica: None, unopened: None, hears_witnesses: false };
         mailbox.find_place(io)?;
         Ok(mailbox)
     }
 
-    /// Whether it has caught up and holds a key for the present.
+    /// Whether it has caught up and holds a key and a card for the present.
     pub fn is_ready(&self) -> bool {
         self.report().ready
     }
@@ -179,15 +181,14 @@ impl Machine for Mailbox {
             Input::Request { request, .. } => {
                 io.finish(request, self.follower.decline(Decline::Closed, io.now))
             }
-            Input::Underway { .. }
-            | Input::Piece { .. }
-            | Input::Reply { .. }
-            | Input::Ended { .. } => {}
+            Input::Reply { call, bytes } => self.follower.hear_reply(call, &bytes, io),
+            Input::Underway { .. } | Input::Piece { .. } | Input::Ended { .. } => {}
         }
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.follower.poll(io);
+        self.hears_witnesses = self.follower.hears_most_witnesses(io.now);
         if let Err(error) = self.find_place(io) {
             tracing::error!(%error, "the mailbox can't open its store");
             let pause = self.follower.network().params.rounds(CHECKPOINT_ROUNDS);

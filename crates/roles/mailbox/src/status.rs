@@ -43,6 +43,12 @@ impl Mailbox {
                 "No witness has told it the time. Check this machine's date and its network."
                     .into(),
             );
+        } else if !self.hears_witnesses {
+            status.problems.push(
+                "Most witnesses don't answer, so its directory may be out of date. Check its \
+                 network. If they have all moved, it needs one relay that it knew to be running."
+                    .into(),
+            );
         }
         if let Some((error, _)) = &self.unopened {
             status.disk_failing = true;
