@@ -23,7 +23,7 @@ pub struct Mailbox {
     pub newsroom: String,
     pub replicas: usize,
     pub answering: usize,
-    /// Whether phones have a key to seal to in the present period.
+    /// Whether phones have what they seal to: the period's key, and a card that hasn't lapsed.
     pub has_key: bool,
     pub taking_tips: bool,
 }
@@ -39,10 +39,11 @@ impl Roll {
     pub fn of(witness: &Witness, now: Now) -> Self {
         let (follower, liaison) = (witness.follower(), witness.liaison());
         let (roster, settled) = (follower.newest(), witness.has_taken_roll());
-        let period = roster.params.key_period(follower.round(now));
+        let (keys, round) = (follower.keys(), follower.round(now));
         let mailboxes = roster.newsroom_mailboxes().map(|(id, newsroom)| {
             let answering = newsroom.replicas.iter().filter(|one| witness.hears(one.id)).count();
-            let has_key = follower.keys().key(id, period).is_some();
+            let has_key = keys.key(id, roster.params.key_period(round)).is_some()
+                && keys.card(id).is_some_and(|card| card.lapses > round);
             Mailbox {
                 newsroom: newsroom.name.clone(),
                 replicas: newsroom.replicas.len(),
@@ -69,5 +70,47 @@ impl Roll {
 
     pub fn taking_tips(&self) -> usize {
         self.mailboxes.iter().filter(|mailbox| mailbox.taking_tips).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::{HybridSecret, Rng};
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::{Duration, Input, Io, Machine, Wall};
+    use lanternwire_protocol::wire::Message;
+    use lanternwire_protocol::*;
+    use lanternwire_store::MemoryDisk;
+    use rand::SeedableRng;
+
+    use super::{Now, Roll, Witness};
+
+    #[test]
+    fn a_mailbox_has_no_key_until_it_has_a_reading_key_that_is_in_date() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let Coalition { network, authorities, newsrooms, .. } =
+            Coalition::generate(Spec::named(Params::default(), 1, 5, 1), rng).unwrap();
+        let now = Now { wall: Wall(Duration::from_millis(network.start_ms)), ..Now::default() };
+        let io = &mut Io { now, disk: &mut MemoryDisk::new(), rng, actions: &mut Vec::new() };
+        let (identity, root) = (authorities[0].witness.clone(), &newsrooms[0].root);
+        let config = lanternwire_witness::Config { network: network.clone(), identity };
+        let mut witness = Witness::open(config, io).unwrap();
+
+        let (network, mailbox) = (network.id(), MailboxId(1));
+        let key = HybridSecret::from_seed([1; 32]).public();
+        let dated = MailboxKey { network, mailbox, period: 0, serial: 0, key: key.clone() };
+        let card = |serial: u32| {
+            let (reading_key, lapses, desks) = (key.clone(), Round(serial.into()), Vec::new());
+            let card =
+                NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits: 0, desks };
+            vec![Signed::new(card, root)]
+        };
+        for (cards, has_key) in [(Vec::new(), false), (card(0), false), (card(100), true)] {
+            let bundle = Bundle { keys: vec![Signed::new(dated.clone(), root)], cards };
+            let (from, bytes) =
+                (newsrooms[0].replicas[0].id(), codec::encode(&Message::Keys(bundle)));
+            witness.handle(Input::Peer { from, bytes }, io);
+            assert_eq!(Roll::of(&witness, now).mailboxes[0].has_key, has_key);
+        }
     }
 }
