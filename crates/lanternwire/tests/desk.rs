@@ -72,6 +72,7 @@ fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
         ("set --retention-days 7", 0, "Done"),
         ("backup saved", 0, ""),
         ("backup saved", 1, "already exists"),
+        ("rotate --cut-off-backups", 1, "Not done yet."),
         ("restore short.txt --home new", 1, "not a desk's backup"),
         ("restore saved --home new", 0, "The desk is in new"),
         ("status --json --home new", 0, "\"retention_days\":7"),

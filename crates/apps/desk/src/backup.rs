@@ -24,8 +24,7 @@ impl Desk {
         self.check_admin(login)?;
         let mut own = self.inbox.keys().clone();
         let keys = own.back_up(io.rng)?;
-        self.change_settings(io, |new| new.keys = own.clone())?;
-        *self.inbox.keys_mut() = own;
+        self.change_keys(io, |new| new.keys = own)?;
         self.pack(keys, io)
     }
 

@@ -99,8 +99,10 @@ impl Desk {
         Ok(())
     }
 
-    pub fn rotate(&mut self, login: &Login) -> Result<(), Error> {
-        self.check_may_rotate(login).map(|()| self.inbox.rotate())
+    /// Replaces the reading key, as soon as the mailbox can be reached.
+    pub fn rotate(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
+        self.check_may_rotate(login)?;
+        self.change_keys(io, |new| new.keys.rotate())
     }
 
     fn check_may_rotate(&self, login: &Login) -> Result<(), Error> {
@@ -114,8 +116,7 @@ impl Desk {
         self.change_keys(io, |new| {
             new.keys.cut_off_backups();
             new.backed_up = None;
-        })?;
-        self.rotate(login)
+        })
     }
 
     /// Has new tips come to this desk, in place of the other that gets them now.
@@ -124,7 +125,7 @@ impl Desk {
         self.change_keys(io, |new| new.keys.take_over())
     }
 
-    fn change_keys(
+    pub(crate) fn change_keys(
         &mut self,
         io: &mut Io,
         change: impl FnOnce(&mut Settings),

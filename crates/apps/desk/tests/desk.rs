@@ -168,7 +168,7 @@ fn a_restored_backup_has_its_threads_and_reads_tips_sealed_to_later_keys() {
     let (_, thread) = office.tip("before");
     office.change(thread, Change::Star(true));
     let backup = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
-    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(6);
     office.rig.world.kill(office.desk);
     office.rig.tip(0, "after");

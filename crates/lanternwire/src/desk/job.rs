@@ -200,7 +200,7 @@ impl Action {
                 let text = if past.total() > 0 { gone("Deleted", &past) } else { "Done.".into() };
                 say(json, &json!({ "done": true, "deleted": past.total() }), text)
             }
-            Self::Rotate(false) => desk.rotate(login).map(done)?,
+            Self::Rotate(false) => desk.rotate(login, io).map(done)?,
             Self::Rotate(true) => {
                 desk.cut_off_backups(login, io)?;
                 say(json, &json!({ "done": true }), "Done. Now make a new backup.".into())

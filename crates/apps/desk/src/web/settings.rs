@@ -58,7 +58,7 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
     };
     let news = match form.get("verb") {
         "rotate" => {
-            visit.with(|desk, login, _| desk.rotate(login))?;
+            visit.with(|desk, login, io| desk.rotate(login, io))?;
             "A new reading key is being published."
         }
         "remove" => {

@@ -4,7 +4,7 @@ use super::*;
 use office::new_desk;
 
 fn rotate(office: &mut Office) {
-    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(6);
 }
 
@@ -66,7 +66,7 @@ fn an_old_backup_reads_new_tips_long_after_its_desk_is_lost_unless_it_is_cut_off
 fn no_key_is_published_before_it_is_on_the_desks_disk() {
     let mut office = office();
     let before = card(&office);
-    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.world.disk(office.desk).set_full(true);
     office.rig.run(6);
     assert_eq!(card(&office), before);
@@ -84,7 +84,7 @@ fn a_second_desk_gets_tips_only_by_taking_over_and_the_first_then_says_so_and_co
     let first = (office.swap(second), std::mem::replace(&mut office.ada, other));
     assert_eq!((card(&office), alarm(&mut office)), (before, (true, 1)));
     assert!(office.with(|desk, _, _| desk.is_idle()));
-    assert!(matches!(office.with(|desk, ada, _| desk.rotate(ada)), Err(Error::Displaced)));
+    assert!(matches!(office.with(|desk, ada, io| desk.rotate(ada, io)), Err(Error::Displaced)));
 
     office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
     office.rig.run(6);
@@ -201,5 +201,19 @@ fn a_cut_off_that_is_asked_for_while_the_mailbox_is_away_happens_when_it_is_back
         office.restore(&stolen);
         assert_eq!(office.list(Folder::All, "theft").total, 0, "restored: {is_restored}");
         assert!(office.report().warnings.concat().contains("cut off"));
+    }
+}
+
+#[test]
+fn a_rotation_outlives_a_crash_at_any_step() {
+    for steps in (1..40).step_by(3) {
+        let mut office = office();
+        let before = card(&office).reading_key;
+        office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+        office.rig.world.crash_after(office.desk, steps);
+        office.rig.run(3);
+        office.restart();
+        office.rig.run(6);
+        assert!(card(&office).reading_key != before, "after {steps} steps");
     }
 }

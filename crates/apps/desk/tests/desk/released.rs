@@ -71,7 +71,7 @@ fn a_backup_opens_old_and_new_tips_whether_or_not_its_desk_was_upgraded_first() 
         Desk::unpack(&read("desk.backup"), &mut restored).unwrap();
         let first = if desk_was_upgraded { sample("newsroom/desk") } else { restored.clone() };
         let mut office = upgraded(first);
-        office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+        office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
         office.rig.run(6);
         office.tip("A new tip.");
         if desk_was_upgraded {
@@ -87,7 +87,7 @@ fn a_backup_opens_old_and_new_tips_whether_or_not_its_desk_was_upgraded_first() 
 fn a_backup_still_opens_new_tips_after_a_newer_backup_and_a_rotation() {
     let mut office = upgraded(sample("newsroom/desk"));
     office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
-    office.with(|desk, ada, _| desk.rotate(ada)).unwrap();
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(6);
     office.tip("A new tip.");
     office.restore(&read("desk.backup"));
