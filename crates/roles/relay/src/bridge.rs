@@ -69,6 +69,10 @@ impl Bridges {
         }
     }
 
+    pub fn is_any_cut(&self) -> bool {
+        self.cuts.iter().any(|(count, _)| *count > 0)
+    }
+
     /// The hop that bridges the link between two neighbours, if that is cut.
     pub fn mate(&self, ends: (Hop, Hop)) -> Option<Hop> {
         let turn = self.cuts[ends.0.min(ends.1).index()].0.checked_sub(1)?;

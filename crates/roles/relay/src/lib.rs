@@ -10,6 +10,7 @@
 
 mod back;
 mod bridge;
+mod dispute;
 mod door;
 mod early;
 mod entry;
@@ -43,6 +44,7 @@ use lanternwire_protocol::{
     bulk, codec,
 };
 
+pub use dispute::{Tally, Trouble, allowance};
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
 pub use room::{least_room, most_room};
 pub use status::{CascadeState, CascadeStatus, Status, Totals, resting};
@@ -289,9 +291,8 @@ impl<M: Mixer + 'static> Relay<M> {
             if !self.placements.contains_key(&roster.epoch)
                 && ends.is_none_or(|ends| cx.round < ends + Schedule::HOLD_ROUNDS)
             {
-                let ids = |place: &Place| place.relays().each_ref().map(|relay| relay.id);
                 let before = self.placements.get(&(roster.epoch - 1));
-                let before = before.filter(|before| ids(&before.place) == ids(&place));
+                let before = before.filter(|before| before.place.ids() == place.ids());
                 let bridges = before.map(|before| before.bridges.clone()).unwrap_or_default();
                 place.expect(self.placements.is_empty(), cx);
                 self.placements.insert(roster.epoch, Placement::new(place, bridges, cx));
@@ -425,6 +426,7 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
             self.follow(io);
             self.tidy(io);
             self.offer(io);
+            dispute::poll(&self.placements, &mut Cx::new(&mut self.node, io));
         }
         let mut wait = self.node.follower.poll(io);
         let cx = &mut Cx::new(&mut self.node, io);

@@ -12,6 +12,7 @@ use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
 
 use crate::bridge::Way;
+use crate::dispute::Disputes;
 use crate::files::BatchFiles;
 use crate::pace::Experience;
 use crate::status::Totals;
@@ -40,6 +41,7 @@ pub struct Node<M: ?Sized = dyn Mixer> {
     pub part_packets: usize,
     /// The rounds in an open cascade since the public port last had a request.
     pub unreached_rounds: u64,
+    pub disputes: Disputes,
     pub draining: bool,
     /// Whether it means to leave at the next draw.
     pub retiring: bool,
@@ -76,6 +78,7 @@ impl<M: Mixer> Node<M> {
             experience: Experience::default(),
             part_packets: PART_PACKETS,
             unreached_rounds: 0,
+            disputes: Disputes::default(),
             draining: false,
             retiring: false,
             disk_failed: false,
@@ -201,6 +204,10 @@ impl Place {
 
     pub fn relays(&self) -> &Cascade {
         &self.roster.cascades[usize::from(self.cascade)]
+    }
+
+    pub fn ids(&self) -> [NodeId; HOPS] {
+        self.relays().each_ref().map(|relay| relay.id)
     }
 
     /// This relay, as the directory lists it.

@@ -41,6 +41,11 @@ impl Room {
         left.min(self.carried.unwrap_or(most)).clamp(most.div_ceil(FLOOR), most)
     }
 
+    /// Whether the phones that it turns away leave its own line less than the least room.
+    pub fn is_swamped(&self, params: &Params) -> bool {
+        self.left_by_refusals(params) < least_room(params)
+    }
+
     fn left_by_refusals(&self, params: &Params) -> usize {
         let all = line(params) * ALL_PERCENT / 100;
         all.saturating_sub(self.refused * REFUSAL_BYTES) as usize / cost(params)

@@ -81,7 +81,9 @@ impl Placement {
     /// Signs a notice. One for a slice concerns only the witnesses.
     pub fn file(&mut self, batch: BatchId, missing: Owed, cx: &mut Cx) {
         let notice = cx.node.signer.sign(Notice { batch, hop: self.place.hop, missing });
-        cx.note(Record::Notice(notice.clone()));
+        let record = Record::Notice(notice.clone());
+        self.note_failure(&record, cx);
+        cx.note(record);
         let (body, message) = (notice.body.clone(), Message::Evidence(Evidence::Notice(notice)));
         if let Owed::Slice(_) = missing {
             cx.node.totals.failed_slices += 1;
@@ -94,8 +96,9 @@ impl Placement {
     }
 
     pub fn refuse(&mut self, batch: BatchId, reason: Reason, cx: &mut Cx) {
-        let refusal = Evidence::Refusal(self.place.refusal(batch, reason, cx));
-        self.fail(batch, Message::Evidence(refusal), cx);
+        let refusal = self.place.refusal(batch, reason, cx);
+        self.note_failure(&Record::Refusal(refusal.clone()), cx);
+        self.fail(batch, Message::Evidence(Evidence::Refusal(refusal)), cx);
     }
 
     /// Acts on this relay's own notice or refusal, which has been announced.
@@ -138,11 +141,7 @@ impl Placement {
         }
         let fails = match &evidence {
             Evidence::Notice(one) if one.body.against().is_some() => self.is_out(&batch, cx),
-            // Nobody else can provoke these, and they are charged whether or not the batch exists.
-            Evidence::Refusal(one) => {
-                matches!(one.body.reason, Reason::Restarted | Reason::NoMixKey | Reason::DiskFull)
-                    || self.is_out(&batch, cx)
-            }
+            Evidence::Refusal(one) => is_lapse(one.body.reason) || self.is_out(&batch, cx),
             Evidence::Doubled(_) | Evidence::Proof(_) => true,
             _ => return self.compare(&evidence, cx),
         };
@@ -179,6 +178,12 @@ impl Placement {
             Some(previous) => cx.send(self.place.relay(previous), &message),
             None => {}
         }
+        // A later hop would otherwise hold the closed rounds against the hop before it.
+        if let Some(next) =
+            self.place.next().filter(|next| *next != from && own && record.is_some())
+        {
+            cx.send(next, &message);
+        }
         if !witness && (self.place.next() == Some(from) || closes) {
             cx.node.follower.tell_witnesses(&message, cx.io);
         }
@@ -190,6 +195,7 @@ impl Placement {
                 self.bridges.cut(&notice.body);
                 self.show_filer(notice, cx);
             }
+            self.note_failure(&record, cx);
             cx.note(record);
             self.weigh_stalls(batch, cx);
         }
@@ -208,17 +214,22 @@ impl Placement {
         }
     }
 
-    /// Only the entry acts on a drain. It tells the witnesses, since a drain is charged.
+    /// Only the entry closes rounds for a drain. A hop that is excused by one tells the witnesses,
+    /// since a drain is charged.
     pub fn take_drain(&mut self, from: NodeId, drain: Signed<Drain>, cx: &mut Cx) {
-        let Position::Entry(entry) = &mut self.position else { return };
         let latest = self.place.roster.starts.max(cx.round + Schedule::DRAIN_ROUNDS + 1);
-        if (self.place.has(from) || cx.is_witness(from))
-            && drain.body.batch.round <= latest
+        if !(self.place.has(from) || cx.is_witness(from)) || drain.body.batch.round > latest {
+            return;
+        }
+        let mut is_news = self.note_drain(&drain, cx);
+        if let Position::Entry(entry) = &mut self.position
             && entry.opening.wants(&drain.body, cx.round)
             && self.place.roster.check(&drain).is_ok()
         {
             entry.opening.drain(drain.clone());
-            entry.tell_witnesses = true;
+            (entry.tell_witnesses, is_news) = (true, true);
+        }
+        if is_news {
             cx.node.follower.tell_witnesses(&Message::Drain(Box::new(drain)), cx.io);
         }
     }
@@ -300,6 +311,11 @@ impl Placement {
     fn mark_seen(&mut self, evidence: &Evidence) {
         self.accused.extend(accusation(evidence));
     }
+}
+
+/// Nobody else can provoke such a refusal, and it is charged whether or not its batch exists.
+pub fn is_lapse(reason: Reason) -> bool {
+    matches!(reason, Reason::Restarted | Reason::NoMixKey | Reason::DiskFull)
 }
 
 fn accusation(evidence: &Evidence) -> Option<(NodeId, Accusation)> {

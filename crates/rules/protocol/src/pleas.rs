@@ -43,6 +43,8 @@ pub enum Mishap {
     /// It couldn't reach the witnesses.
     CutOff,
     Restarted,
+    /// Its disk takes no writes, or has lost its key.
+    Disk,
 }
 
 impl Dispute {

@@ -4,6 +4,7 @@
 //! may reach a hop at any later time. Hostile hops sign anything, or nothing. Honest hops crash at
 //! any step, and come back with a current, old or empty disk, or never.
 
+pub mod disputes;
 mod rules;
 mod state;
 mod witnesses;

@@ -1,0 +1,320 @@
+//! When this relay disputes a neighbour, and when it answers for a failure alone. The rules are
+//! under "Disputes" in `docs/spec/rounds.md`.
+//!
+//! Nothing here tells a slow relay from a hostile one. Invariant: if an honest relay disputes an
+//! honest neighbour whose link to it works, that neighbour pleads a setback, so they never rest as
+//! a pair.
+
+mod crossings;
+mod rounds;
+mod tally;
+mod vitals;
+
+use std::collections::BTreeMap;
+
+use lanternwire_machine::NodeId;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{
+    BatchId, Dispute, Drain, Epoch, HOPS, Hop, Mishap, Reason, Refusal, Round, Schedule, Setback,
+    Signed,
+};
+use lanternwire_signer::Record;
+
+pub use self::crossings::allowance;
+use self::rounds::Rounds;
+pub use self::tally::{Tally, Trouble};
+use self::vitals::Vitals;
+use crate::node::{Cx, Node, Place};
+use crate::placement::Placement;
+use crate::stall::is_lapse;
+
+/// A mishap may still fail a batch this many rounds later, and a failure may have been caused by a
+/// line that was full this long before.
+const AFTERMATH_ROUNDS: u64 = 4;
+
+#[derive(Default)]
+pub struct Disputes {
+    vitals: Vitals,
+    /// The last thing that befell this relay, which no neighbour is to answer for.
+    mishap: Option<(Round, Mishap)>,
+    /// When the term ends, and the round in which this relay learned that each other one had a link
+    /// fail in it.
+    term: Round,
+    failed: BTreeMap<NodeId, Round>,
+    company: Company,
+    /// The round of the last chores.
+    round: Round,
+    dispute: Option<Dispute>,
+    setback: Option<Setback>,
+}
+
+/// What it has seen of the same five relays, in the same order.
+#[derive(Default)]
+struct Company {
+    relays: [NodeId; HOPS],
+    rounds: Rounds,
+    tallies: [Tally; 2],
+    /// The round of the newest batch that it has taken.
+    newest: Option<Round>,
+    drain: Option<Signed<Drain>>,
+}
+
+/// The hops on one side of this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Side {
+    Before,
+    After,
+}
+
+impl Disputes {
+    /// What it held against its neighbours may have been its own doing.
+    fn befall(&mut self, round: Round, mishap: Mishap) {
+        (self.mishap, self.company.tallies) = (Some((round, mishap)), Default::default());
+    }
+
+    fn is_own_doing(&self, round: Round) -> bool {
+        self.mishap.is_some_and(|(last, _)| round <= last + AFTERMATH_ROUNDS)
+    }
+
+    fn count(&mut self, round: Round, side: Side, trouble: Trouble) {
+        if !self.is_own_doing(round) {
+            self.company.tallies[side as usize].add(round, trouble);
+        }
+    }
+
+    /// A link has failed, by a notice or by a refusal that was not deserved. Gives the neighbour to
+    /// dispute, if that one has had a link fail before this batch was sent.
+    fn fail(&mut self, place: &Place, ends: [Hop; 2], (round, now): (Round, Round)) -> Option<Hop> {
+        let [one, other] = ends.map(|end| *self.failed.entry(place.relay(end)).or_insert(now));
+        let (against, known) = match place.hop {
+            hop if hop == ends[0] => (ends[1], other),
+            hop if hop == ends[1] => (ends[0], one),
+            _ => return None,
+        };
+        if self.vitals.was_swamped(round - AFTERMATH_ROUNDS) {
+            self.befall(now, Mishap::Swamped);
+        }
+        (known <= round && known < now && !self.is_own_doing(round)).then_some(against)
+    }
+
+    /// The round up to which it answers for its links alone. A neighbour's tally may hold rounds
+    /// that this relay missed or made slow, and so fill before its own.
+    fn excuse(&self, now: Round) -> Option<(Round, Mishap)> {
+        let missed = self.mishap.filter(|(round, _)| *round + Tally::ROUNDS > now);
+        let (falters, cause) = self.vitals.falters();
+        let points = self.company.tallies.iter().map(Tally::points).max().unwrap_or(0);
+        match Tally::is_exposed(points, falters, missed.is_some()) {
+            true => Some((now, missed.map_or(cause, |(_, cause)| cause))),
+            false => self.mishap,
+        }
+    }
+}
+
+/// Notes this relay's own mishaps, judges the round that is due, and gives the pings its pleas. It
+/// comes before the follower's poll, so that the first ping after a mishap has the setback.
+pub fn poll(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
+    let (round, now) = (cx.round, cx.io.now);
+    let running = placements.values().rfind(|one| one.runs(round));
+    let Node { disputes, follower, disk_failed, .. } = &mut *cx.node;
+    let is_new = std::mem::replace(&mut disputes.round, round) != round;
+    let seen = disputes.vitals.take(follower, now);
+    if let Some(mishap) = seen.or(disk_failed.then_some(Mishap::Disk)) {
+        disputes.befall(round, mishap);
+    }
+    if let Some(running) = running {
+        mind_company(running, placements, is_new, cx);
+    }
+    let (disputes, follower) = (&mut cx.node.disputes, &cx.node.follower);
+    if is_new {
+        disputes.vitals.forget_old(follower, round);
+        let term = follower.running(round).due();
+        if std::mem::replace(&mut disputes.term, term) != term {
+            disputes.failed.clear();
+        }
+    }
+    plead(placements, cx);
+}
+
+fn mind_company(
+    running: &Placement,
+    placements: &BTreeMap<Epoch, Placement>,
+    is_new: bool,
+    cx: &mut Cx,
+) {
+    let (place, round) = (&running.place, cx.round);
+    let started = cx.node.follower.clock().round_at_start();
+    let disputes = &mut cx.node.disputes;
+    if disputes.company.relays != place.ids() {
+        disputes.company = Company { relays: place.ids(), ..Company::default() };
+    }
+    let same = placements.values().filter(|one| one.place.ids() == place.ids());
+    let batches = same.flat_map(|one| one.batches.values());
+    let company = &mut disputes.company;
+    company.newest = company.newest.max(batches.clone().map(|one| one.chain.batch().round).max());
+    let slow = company.rounds.follow(running, batches, (round, cx.io.now.awake));
+
+    // Until a batch comes, a relay that has restarted may have forgotten why there is none.
+    let is_lost = started >= place.roster.starts && company.newest.is_none();
+    if !running.has_key {
+        disputes.befall(round, Mishap::Disk);
+    } else if is_lost && (place.hop == Hop::ENTRY || disputes.mishap.is_none()) {
+        disputes.befall(round, Mishap::Restarted);
+    } else if disputes.vitals.was_swamped(round) && disputes.failed.contains_key(&place.entry().id)
+    {
+        // The next failure would bring a dispute, which a full line may be slow to tell of.
+        disputes.befall(round, Mishap::Swamped);
+    }
+    // A mate could slow a bridge between two sound relays. The next directory parts its ends.
+    for slow in slow.into_iter().filter(|_| !running.bridges.is_any_cut()) {
+        if !disputes.vitals.was_swamped(slow) {
+            disputes.count(slow, Side::After, Trouble::Slow);
+        }
+    }
+    if !is_new {
+        return;
+    }
+    let company = &mut disputes.company;
+    let (epoch, newest) = (place.roster.epoch, company.newest);
+    company
+        .drain
+        .take_if(|one| one.body.batch.epoch < epoch || Some(one.body.batch.round) <= newest);
+    company.tallies.iter_mut().for_each(|tally| tally.forget_old(round));
+    let drain = company.drain.clone();
+    let is_closed = is_lost || drain.is_some() || running.gate.lie.is_some();
+    if let Some((lost, side)) = company.rounds.judge(running, round, is_closed) {
+        disputes.count(lost, side, Trouble::Lost);
+    }
+    let params = &place.roster.params;
+    let offer = running.door.terms(round).filter(|_| place.hop.previous() == Some(Hop::ENTRY));
+    let room = offer.map(|offer| offer.share as usize * HOPS);
+    if room.is_some_and(|room| disputes.company.rounds.is_starved(room, params, round)) {
+        disputes.count(round, Side::Before, Trouble::Slow);
+    }
+    if cx.node.experience.room.is_swamped(params) {
+        disputes.vitals.swamp(round);
+    }
+    let [before, after] = &mut disputes.company.tallies;
+    let at = place.hop.index();
+    let before = place.hop.previous().filter(|_| before.is_due(at - 1, round));
+    let after = place.hop.next().filter(|_| after.is_due(HOPS - 2 - at, round));
+    if let Some(against) = after.or(before) {
+        dispute(place, against, round, cx);
+    }
+    // The hops after it would otherwise hold the missing batches against their neighbours.
+    let proof = running.gate.lie.as_ref().map(|(_, proof)| proof.clone());
+    if let Some((next, why)) = place.next().zip(proof.or(drain.map(Box::new).map(Message::Drain))) {
+        cx.send(next, &why);
+    }
+}
+
+fn dispute(place: &Place, against: Hop, round: Round, cx: &mut Cx) {
+    let batch = place.batch(round.max(place.roster.starts));
+    let held = cx.node.disputes.dispute.as_ref();
+    if held.is_some_and(|held| held.batch.round >= batch.round) {
+        return;
+    }
+    if held.is_none() {
+        tracing::warn!(with = %place.relay(against).short(), "a link keeps failing, so its ends will rest");
+    }
+    cx.node.disputes.company.tallies = Default::default();
+    cx.node.disputes.dispute = Some(Dispute { batch, hop: place.hop, against });
+}
+
+/// A dispute is never signed again for the same failure, or it would outlast the setback that
+/// answers it.
+fn plead(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
+    let (disputes, now) = (&mut cx.node.disputes, cx.round);
+    let wanted = disputes.excuse(now).and_then(|(round, cause)| {
+        let is_touched = |one: &&Placement| {
+            one.place.roster.starts <= round + AFTERMATH_ROUNDS
+                && one.ends.is_none_or(|ends| round < ends + Schedule::HOLD_ROUNDS)
+        };
+        let mut touched = placements.values().filter(is_touched);
+        let place = &touched
+            .clone()
+            .rfind(|one| one.place.roster.starts <= round)
+            .or(touched.next())?
+            .place;
+        Some(Setback { batch: place.batch(round.max(place.roster.starts)), hop: place.hop, cause })
+    });
+    let Disputes { dispute, setback, .. } = disputes;
+    let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
+    let held = setback.as_ref().map(|held| held.batch.round);
+    if let Some(new) =
+        wanted.filter(|new| Some(new.batch.round) > held && lasts(&new.batch, Tally::ROUNDS))
+    {
+        *setback = Some(new);
+    }
+    dispute.take_if(|one| !lasts(&one.batch, Schedule::RECENT_ROUNDS));
+    setback.take_if(|one| !lasts(&one.batch, Tally::ROUNDS));
+}
+
+impl Placement {
+    /// Takes a checked notice or refusal that is new to this relay, which may be its own.
+    pub fn note_failure(&self, record: &Record, cx: &mut Cx) {
+        let (place, me) = (&self.place, self.place.hop);
+        let (batch, ends, is_failure) = match record {
+            Record::Notice(Signed { body, .. }) => {
+                let Some(against) = body.against() else { return };
+                (body.batch, Some([body.hop, against]), true)
+            }
+            // A lapse is charged to its signer.
+            Record::Refusal(Signed { body, .. }) if is_lapse(body.reason) => {
+                (body.batch, None, false)
+            }
+            Record::Refusal(Signed { body, .. }) => {
+                let ends = [body.hop, body.hop.previous().unwrap_or(body.hop)];
+                let is_failure =
+                    ends[0] != ends[1] && ends.contains(&me) && self.is_undeserved(body, cx);
+                (body.batch, Some(ends), is_failure)
+            }
+            _ => return,
+        };
+        let ends = ends.filter(|_| self.gate.lie.is_none());
+        let disputes = &mut cx.node.disputes;
+        let side = ends.filter(|ends| !(is_failure && ends.contains(&me)));
+        let side =
+            side.map(|ends| if ends[0].max(ends[1]) > me { Side::After } else { Side::Before });
+        if disputes.company.relays == place.ids()
+            && let Some(side) =
+                disputes.company.rounds.fail(batch.round, side, self.batches.contains_key(&batch))
+        {
+            disputes.count(batch.round, side, Trouble::Lost);
+        }
+        let failed = ends.filter(|_| is_failure);
+        if let Some(against) =
+            failed.and_then(|ends| disputes.fail(place, ends, (batch.round, cx.round)))
+        {
+            dispute(place, against, batch.round.min(cx.round), cx);
+        }
+    }
+
+    /// Whether a refusal on one of this hop's links shows that the other end is at fault. A batch may
+    /// be late or one too many because of a hop further back.
+    fn is_undeserved(&self, refusal: &Refusal, cx: &Cx) -> bool {
+        let (is_own, most) =
+            (refusal.hop == self.place.hop, self.place.roster.params.max_in_flight);
+        match refusal.reason {
+            Reason::TooLate => {
+                !is_own && cx.round < Schedule::last_round(refusal.batch.round, refusal.hop.index())
+            }
+            Reason::Busy => !is_own && self.rounds_in_flight() <= most.into(),
+            _ => true,
+        }
+    }
+
+    /// Takes a drain, which explains why no batches come. Returns whether it was new and true.
+    pub fn note_drain(&self, drain: &Signed<Drain>, cx: &mut Cx) -> bool {
+        let (company, batch) = (&mut cx.node.disputes.company, drain.body.batch);
+        let held =
+            company.drain.as_ref().map(|held| (held.body.batch.epoch, held.body.batch.round));
+        let is_news = company.relays == self.place.ids()
+            && Some((batch.epoch, batch.round)) > held
+            && Some(batch.round) > company.newest
+            && self.place.roster.check(drain).is_ok();
+        if is_news {
+            company.drain = Some(drain.clone());
+        }
+        is_news
+    }
+}

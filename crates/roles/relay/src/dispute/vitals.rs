@@ -1,0 +1,95 @@
+//! What a relay can tell of its own line and machine: its pauses, and how the witnesses' pongs come.
+//!
+//! Invariant: it goes by most of the witnesses. So hostile ones can't bring it to plead a setback,
+//! and of two relays that a partition parts, at least one knows that it is cut off.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_follower::Follower;
+use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
+use lanternwire_protocol::{Mishap, Round};
+
+use super::tally::Tally;
+
+/// A pong that takes this much longer than its witness's best has waited in a full line. A pause
+/// that is this long may make a link look slow.
+const FALTER: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Vitals {
+    /// All that it has slept, and what of that fell in each recent round.
+    slept: Duration,
+    naps: BTreeMap<Round, Duration>,
+    echoes: BTreeMap<NodeId, Echo>,
+    /// The rounds in which its line was full.
+    swamped: BTreeSet<Round>,
+    /// When it last woke. Pongs to earlier pings say nothing of its line.
+    woke: Steady,
+}
+
+/// A witness's last pong.
+struct Echo {
+    sent: Steady,
+    came: Awake,
+    best: Duration,
+    is_slow: bool,
+}
+
+impl Vitals {
+    /// Gives the mishap that has just been seen, if it is enough to fail a link by itself.
+    pub fn take(&mut self, follower: &Follower, now: Now) -> Option<Mishap> {
+        let (round, length) = (follower.round(now), follower.network().params.round());
+        let slept = now.steady.0.saturating_sub(now.awake.0);
+        let nap = slept.saturating_sub(std::mem::replace(&mut self.slept, slept));
+        if !nap.is_zero() {
+            *self.naps.entry(round).or_default() += nap;
+            self.woke = now.steady;
+        }
+        // A neighbour's patience outlasts half a round.
+        let lately: Duration = self.naps.range(round - 1..).map(|(_, nap)| *nap).sum();
+        let is_paused = !nap.is_zero() && lately > length * 3 / 5;
+
+        let most = follower.newest().seats.len() / 2 + 1;
+        let is_punctual = |echo: &&Echo| now.awake - echo.came <= length * 5 / 4;
+        let is_cut_off = self.echoes.values().filter(is_punctual).count() < most;
+        for (witness, pong) in follower.pongs(now) {
+            let sent = Steady(Duration::from_micros(pong.sent));
+            let last = self.echoes.get(&witness);
+            if last.is_none_or(|last| last.sent != sent) {
+                let trip = now.steady - sent;
+                let best = last.map_or(trip, |last| last.best.min(trip));
+                let is_slow = sent >= self.woke && trip > best + FALTER;
+                self.echoes.insert(witness, Echo { sent, came: now.awake, best, is_slow });
+            }
+        }
+        if self.echoes.values().filter(|echo| echo.is_slow).count() >= most {
+            self.swamp(round);
+        }
+        match () {
+            () if is_paused => Some(Mishap::Paused),
+            () if is_cut_off && self.was_swamped(round - 1) => Some(Mishap::Swamped),
+            () => is_cut_off.then_some(Mishap::CutOff),
+        }
+    }
+
+    pub fn swamp(&mut self, round: Round) {
+        self.swamped.insert(round);
+    }
+
+    pub fn forget_old(&mut self, follower: &Follower, now: Round) {
+        self.naps.retain(|round, _| *round + Tally::ROUNDS > now);
+        self.swamped.retain(|round| *round + Tally::ROUNDS > now);
+        self.echoes.retain(|witness, _| follower.newest().is_witness(*witness));
+    }
+
+    pub fn was_swamped(&self, since: Round) -> bool {
+        self.swamped.last() >= Some(&since)
+    }
+
+    /// The recent rounds in which it may have made a link look slow, and the likelier cause.
+    pub fn falters(&self) -> (u32, Mishap) {
+        let naps = self.naps.values().filter(|nap| **nap > FALTER).count();
+        let cause = if naps > self.swamped.len() { Mishap::Paused } else { Mishap::Swamped };
+        ((naps + self.swamped.len()) as u32, cause)
+    }
+}
