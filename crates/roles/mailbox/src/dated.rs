@@ -192,3 +192,33 @@ impl DatedKeys {
 fn oldest_period(params: &Params, now: Confirmed) -> u64 {
     params.key_period(now.ago(Schedule::SLICE_ROUNDS))
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::Now;
+    use lanternwire_protocol::{Bundle, Roster};
+    use lanternwire_store::MemoryDisk;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_witness_that_gets_its_old_disk_back_after_an_empty_one_replaces_the_key_that_it_lost() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let Coalition { network, authorities, .. } =
+            Coalition::generate(Spec::named(Params::default(), 1, 5, 1), rng).unwrap();
+        let (roster, mut ring) = (Roster::founding(&network), KeyRing::default());
+        let mut disks = [MemoryDisk::new(), MemoryDisk::new()];
+        for (round, disk) in [(Round(1), 0), (Round(2), 1), (Round(3), 0)] {
+            let (now, disk) = (Now::default(), &mut disks[disk]);
+            let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };
+            let mut keys = DatedKeys::open(&network, MailboxId(0), io).unwrap();
+            keys.heed(&ring);
+            keys.roll(&authorities[0].witness, round, Confirmed::default(), io);
+            ring.merge(Bundle { keys: keys.signed(), cards: Vec::new() }, &roster, round);
+            let published = ring.key(MailboxId(0), 0).unwrap();
+            assert!(keys.secrets(round).any(|key| key.public() == *published), "in {round}");
+        }
+    }
+}
