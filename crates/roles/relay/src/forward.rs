@@ -15,6 +15,7 @@ use lanternwire_signer::{Input, Output};
 
 use crate::bridge::Way;
 use crate::held::{HeldBatch, is_overdue};
+use crate::lookup;
 use crate::loops::Loops;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
@@ -165,6 +166,7 @@ impl Placement {
 
         let count = input.leaves().len() as u64;
         let order = (*cx.node.totals.at(hop).batches, self.transit(&chain));
+        let can_seal = pending.is_some();
         let mut held = HeldBatch::new(chain, pending, loops, order);
         let way = |to| self.bridges.way(place, batch, to);
         if let Some(previous) = hop.previous() {
@@ -185,7 +187,21 @@ impl Placement {
         self.pace.sent(batch, entered([&held.chain]), &mut cx.node.experience, cx.io.now.awake);
         self.batches.insert(batch, held);
         self.weigh_stalls(batch, cx);
+        if !can_seal && self.batches[&batch].is_waiting() {
+            self.refuse(batch, Reason::Restarted, cx);
+        }
         Ok(input)
+    }
+
+    /// Whether a trail that an earlier run saved shows the answers overdue, with no word on why.
+    fn has_waited_out(&self, batch: &BatchId, cx: &mut Cx) -> bool {
+        let next = self.place.hop.next().filter(|_| is_overdue(batch.round, cx));
+        let is_awaited = |next| {
+            let mut returns = lookup::stored(batch, cx)?.back.returns.into_iter();
+            let is_settled = cx.page(batch).stalls().any(|(hop, _)| hop >= self.place.hop);
+            Some(!is_settled && returns.all(|one| one.body.hop != next))
+        };
+        next.and_then(is_awaited) == Some(true)
     }
 }
 
@@ -202,35 +218,23 @@ pub fn is_current(round: Round, cx: &Cx) -> bool {
     left <= cx.params().round() / 2 && cx.round <= round + Schedule::RECENT_ROUNDS
 }
 
-/// After a start, settles each batch that the journal shows as taken and not returned. The
-/// journal may be an old copy that lacks a return, so the relay refuses to seal any answers. It
-/// still sends the packets on, if it can get them again and they mix to the same output.
+/// After a start, takes up the batches that the ledger shows as taken and not returned. The ledger
+/// may be an old copy that lacks the return, so that alone is no ground for a refusal. The relay
+/// refuses such a batch when it has the packets to send on again, or is asked for what it owes.
 ///
 /// If it had already waited out the batch's time, it files the notice that it was about to. A
 /// refusal would name the link before it, and hide the relay that kept the answers.
 pub fn recover(placements: &mut BTreeMap<Epoch, Placement>, cx: &mut Cx) {
     for batch in cx.node.signer.ledger().unreturned() {
-        let Some(place) = cx.node.place(&batch) else { continue };
-        let settled = cx.page(&batch).stalls().any(|(hop, _)| hop >= place.hop);
-        let Some(placement) = placements.get_mut(&batch.epoch) else {
-            if !settled {
-                place.refusal(batch, Reason::Restarted, cx);
+        let placement = placements.get_mut(&batch.epoch).filter(|one| one.place.carries(&batch));
+        let Some(placement) = placement else { continue };
+        if placement.has_waited_out(&batch, cx) {
+            placement.file(batch, Owed::Return, cx);
+        } else if placement.is_in_time(batch.round, cx) {
+            match placement.place.previous() {
+                Some(previous) => cx.send(previous, &Message::Produce(batch, Owed::Batch)),
+                None => _ = placement.resend_accepted(batch, cx),
             }
-            continue;
-        };
-        let waited_out =
-            place.next().is_some() && is_overdue(batch.round, cx) && cx.node.trails.holds(&batch);
-        match (settled, waited_out) {
-            (true, _) => {}
-            (false, true) => placement.file(batch, Owed::Return, cx),
-            (false, false) => placement.refuse(batch, Reason::Restarted, cx),
-        }
-        if placement.is_in_time(batch.round, cx) && place.hop == Hop::ENTRY {
-            placement.resend_accepted(batch, cx);
-        } else if let Some(previous) =
-            place.previous().filter(|_| placement.is_in_time(batch.round, cx))
-        {
-            cx.send(previous, &Message::Produce(batch, Owed::Batch));
         }
     }
 }

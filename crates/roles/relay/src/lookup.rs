@@ -117,7 +117,9 @@ impl Lookup {
     ) -> Option<Trail> {
         let held = trail(placements, batch, cx);
         self.fetching.retain(|_, asked| cx.round <= *asked + FETCH_ROUNDS);
+        // Until the clock has settled, `recover` has yet to read the disk as it was left.
         if held.is_none()
+            && cx.node.follower.clock().is_settled(cx.io.now)
             && cx.node.began_before_start(batch.round)
             && cx.round <= batch.round + cx.params().list_rounds
             && self.fetching.len() < MAX_FETCHING
@@ -146,7 +148,7 @@ pub fn trail(placements: &Placements, batch: &BatchId, cx: &mut Cx) -> Option<Tr
     in_hand(placements, batch).map(|one| one.chain.trail().clone()).or_else(|| stored(batch, cx))
 }
 
-fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
+pub fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
     let trail: Trail = codec::decode(&cx.node.trails.load(batch, cx.io.disk)?).ok()?;
     (trail.batch == *batch).then_some(trail)
 }

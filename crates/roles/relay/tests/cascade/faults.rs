@@ -1,5 +1,7 @@
 //! Crashes, disks and partitions may cost links, but never a second signature or a silent loss.
 
+mod old_disks;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
