@@ -1,4 +1,5 @@
 //! Every experiment at its smallest size, which catches any gross leak and any enemy gone blind.
+//! The mailbox's is always at full size.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! Tells a slice with a tip from one without, by what its newsroom's three replicas and desk do.
 //!
-//! Only windows in which the one chosen phone's packet went to the newsroom count, so the slice's
-//! own size says nothing.
+//! The one phone knows no other mailbox, so every round brings one slice of one packet, and only what
+//! the packets hold differs between windows. How a tip tilts the counts is measured in `scale::slices`.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,19 +13,28 @@ use rand::Rng as _;
 
 use super::broken::{Meter, Server, Shortcut};
 use super::net::{Net, Setup};
+use super::phone::{Flaw, ME};
 use crate::game::{Trial, play, trials_for};
 use crate::report::Score;
 use crate::{Bound, Effort, Job, Kind, Row, job};
 
 const QUESTION: &str = "Did this slice hold a tip?";
 
-/// Time for the slice, the replicas' catch-up and the desk's fetch.
+/// Sealing alone takes more than a packet.
+const SHORTEST_TIP: usize = 2;
+
+/// With fewer, the bound would let through an enemy who is right 55% of the time.
+const TRIALS: usize = 2000;
+/// They are shared among this many networks, which run side by side.
+const NETWORKS: u64 = 4;
+
+/// Time for the shortest tip's slices, the replicas' catch-up and the desk's fetch.
 const WINDOW_ROUNDS: u64 = 4;
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let few = move |packets, shortcut| sample(effort.seed, effort.share(100), packets, shortcut);
     let control = move |shortcut, seen: fn(&Sample) -> Vec<f64>, case| {
-        guess(&few(1, Some(shortcut)), seen).control(QUESTION, case)
+        guess(&few(SHORTEST_TIP, Some(shortcut)), seen).control(QUESTION, case)
     };
     let long = move || {
         let case = "the links, when the desk fetches a tip of ten packets";
@@ -40,7 +49,13 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 fn watch(effort: Effort) -> Vec<Row> {
-    let samples = sample(effort.seed, effort.share(2000), 1, None);
+    let scored = effort.share(TRIALS).max(TRIALS).div_ceil(NETWORKS as usize);
+    let part =
+        |n| move || sample(effort.seed.wrapping_mul(NETWORKS) ^ n, scored, SHORTEST_TIP, None);
+    let samples: Vec<_> = std::thread::scope(|scope| {
+        let parts: Vec<_> = (0..NETWORKS).map(|n| scope.spawn(part(n))).collect();
+        parts.into_iter().flat_map(|one| one.join().expect("the network ran")).collect()
+    });
     let defence = |seen: fn(&Sample) -> Vec<f64>, case| {
         guess(&samples, seen).within(Kind::Defence, 0.5, QUESTION, case)
     };
@@ -88,7 +103,8 @@ struct Sample {
 type Links = BTreeMap<(Option<Node>, Option<Node>), Vec<(Duration, usize)>>;
 
 fn sample(seed: u64, scored: usize, packets: usize, shortcut: Option<Shortcut>) -> Vec<Sample> {
-    let mut setup = Setup { newsrooms: 1, replicas: 3, ..Setup::default() };
+    let mut setup =
+        Setup { newsrooms: 1, replicas: 3, flaw: Some(Flaw::OneMailbox), ..Setup::default() };
     // With no other packets about, the tip has the least to hide behind.
     (setup.params.relay_loops, setup.params.witness_loops) = (0, 0);
     let mut net = Net::start(&setup, seed);
@@ -109,11 +125,13 @@ fn sample(seed: u64, scored: usize, packets: usize, shortcut: Option<Shortcut>) 
     while samples.len() < trials_for(scored) {
         let (first, began) = (net.round(), net.world.elapsed());
         replicas.iter().for_each(|one| net.with(*one, |server, _| server.timed = Some(first)));
-        // Half of the cover goes to the newsroom, so this makes the two kinds equally common.
-        if net.world.rng().random_ratio(1, 3) {
+        let has_tip = net.world.rng().random();
+        if has_tip {
             net.write(phone, packets);
+            net.with(phone, |phone, _| phone.phones.hurry(ME));
         }
-        net.run(WINDOW_ROUNDS + 3 * (packets as u64 - 1));
+        let rounds = WINDOW_ROUNDS as usize + packets - SHORTEST_TIP;
+        net.run(rounds as u64);
         let sent = net.with(phone, |phone, _| {
             phone.forget();
             std::mem::take(&mut phone.sent)
@@ -121,15 +139,17 @@ fn sample(seed: u64, scored: usize, packets: usize, shortcut: Option<Shortcut>) 
         let meter =
             |one: &_| net.with(*one, |server: &mut Server, _| std::mem::take(&mut server.meter));
         let (meters, links) = (replicas.iter().map(meter).collect(), links.take());
-        if let Some(truth) =
-            sent.iter().find(|one| (one.round, one.mailbox) == (first, net.newsroom()))
-        {
-            let each = ends.iter().flat_map(|from| ends.iter().map(move |to| (*from, *to)));
-            let links =
-                each.flat_map(|link| measures(links.get(&link).map_or(&[], |all| all), began));
-            let jitter = net.world.rng().random_range(Duration::ZERO..Duration::from_millis(1));
-            samples.push(Sample { has_tip: truth.is_tip, links: links.collect(), meters, jitter });
-        }
+        // The last round's packet is accepted only as the window ends.
+        let carried = (first.0..).take(rounds - 1).map(|round| {
+            let one = sent.iter().find(|one| (one.round.0, one.mailbox) == (round, net.newsroom()));
+            one.map(|one| one.is_tip)
+        });
+        let meant = (0..rounds - 1).map(|slot| Some(has_tip && slot < packets));
+        assert!(carried.eq(meant), "a tip fills its window's first slots: {sent:?}");
+        let each = ends.iter().flat_map(|from| ends.iter().map(move |to| (*from, *to)));
+        let links = each.flat_map(|link| measures(links.get(&link).map_or(&[], |all| all), began));
+        let jitter = net.world.rng().random_range(Duration::ZERO..Duration::from_millis(1));
+        samples.push(Sample { has_tip, links: links.collect(), meters, jitter });
     }
     samples
 }

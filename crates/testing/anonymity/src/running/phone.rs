@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use lanternwire_client::{Config, Ending, Event, PhoneId, Phones, Slot, ThreadId};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::SealedTip;
-use lanternwire_protocol::{MailboxId, Network, Params, Round};
+use lanternwire_protocol::wire::Response;
+use lanternwire_protocol::{MailboxId, Network, Params, Round, codec};
 
 pub const ME: PhoneId = PhoneId(0);
 
@@ -20,11 +21,14 @@ pub enum Flaw {
     TracesCover,
     /// It resends and polls without delay.
     NoBackOff,
+    /// It is given no witness's key, so with one newsroom all its packets go there.
+    OneMailbox,
 }
 
 pub struct Phone {
     pub phones: Phones,
     flaw: Option<Flaw>,
+    witnesses: usize,
     threads: Vec<ThreadId>,
     carrying: BTreeSet<Slot>,
     /// Each accepted packet. Experiments score guesses against these, and enemies never see them.
@@ -44,12 +48,20 @@ impl Phone {
         flaw: Option<Flaw>,
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
+        let witnesses = network.seats.len();
         let mut config = Config::new(network);
         if flaw == Some(Flaw::NoBackOff) {
             config.backoff_slots = 0;
         }
         let phones = Phones::open(config, io)?;
-        Ok(Self { phones, flaw, threads: Vec::new(), carrying: BTreeSet::new(), sent: Vec::new() })
+        Ok(Self {
+            phones,
+            flaw,
+            witnesses,
+            threads: Vec::new(),
+            carrying: BTreeSet::new(),
+            sent: Vec::new(),
+        })
     }
 
     pub fn write(&mut self, to: MailboxId, params: &Params, packets: usize, io: &mut Io) {
@@ -94,7 +106,13 @@ impl Phone {
 }
 
 impl Machine for Phone {
-    fn handle(&mut self, input: Input, io: &mut Io) {
+    fn handle(&mut self, mut input: Input, io: &mut Io) {
+        if let (Some(Flaw::OneMailbox), Input::Reply { bytes, .. }) = (self.flaw, &mut input)
+            && let Ok(Response::Keys(mut bundle)) = codec::decode(bytes)
+        {
+            bundle.keys.retain(|key| usize::from(key.body.mailbox.0) >= self.witnesses);
+            *bytes = codec::encode(&Response::Keys(bundle));
+        }
         self.phones.handle(input, io);
         self.take_events();
     }
