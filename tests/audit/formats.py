@@ -266,7 +266,9 @@ TRAIL = record(
     answers=many(many(DIGEST)),
 )
 STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
-BULLETINS = many(signed("bulletin", time_ms=U64, epoch=U64, closed=blob, crowded=U8, parts=U8))
+LISTINGS = many(record(epoch=U64, round=U64, closed=blob))
+BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, crowded=U8, parts=U8)
+BULLETINS = many(BULLETIN)
 RESPONSE = choice(
     Status=STATUS,
     Directory=CERTIFIED,

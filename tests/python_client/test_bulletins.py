@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lanternwire_client.network import Network
-from lanternwire_client.placards import Bulletin
+from lanternwire_client.placards import Bulletin, Listing
 from lanternwire_client.signed import Signed
 
 *SEATS, STRANGER = [Ed25519PrivateKey.from_private_bytes(bytes([n]) * 32) for n in range(5)]
@@ -15,7 +15,7 @@ ROUND, EPOCH = 10, 3
 
 
 def bulletin(key, round=ROUND, closed=b"\x02\x02", crowded=True, parts=3):
-    body = Bulletin(1000 * round, EPOCH, closed, crowded, parts)
+    body = Bulletin(1000 * round, EPOCH, [Listing(EPOCH, ROUND, closed)], crowded, parts)
     unsigned = Signed(key.public_key().public_bytes_raw(), body, b"")
     return replace(unsigned, signature=key.sign(unsigned.digest))
 
@@ -35,10 +35,11 @@ def believed(*shown):
 
 def test_only_what_they_all_say_is_believed():
     both = believed(bulletin(SEATS[0]), bulletin(SEATS[1], ROUND - 2))
-    assert [cascade for cascade in range(99) if both.lists(EPOCH, cascade)] == [1, 9]
-    assert both.crowded and both.parts == 3 and not both.lists(EPOCH + 1, 1)
+    assert [cascade for cascade in range(99) if both.lists(EPOCH, ROUND, cascade)] == [1, 9]
+    assert both.crowded and both.parts == 3
+    assert not both.lists(EPOCH + 1, ROUND, 1) and not both.lists(EPOCH, ROUND + 1, 1)
     split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03", crowded=False, parts=1))
-    assert [cascade for cascade in range(99) if split.lists(EPOCH, cascade)] == [1]
+    assert [cascade for cascade in range(99) if split.lists(EPOCH, ROUND, cascade)] == [1]
     assert not split.crowded and split.parts is None
 
 

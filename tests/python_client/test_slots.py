@@ -13,7 +13,7 @@ from lanternwire_client.documents import read_genesis
 from lanternwire_client.messages import Nothing, Payload, cover, read_answer
 from lanternwire_client.network import Network
 from lanternwire_client.packet import packet_digest
-from lanternwire_client.placards import Bulletin, Bulletins, Closed, Offer, Placard
+from lanternwire_client.placards import Bulletin, Bulletins, Closed, Listing, Offer, Placard
 from lanternwire_client.signed import Signed
 from lanternwire_client.slots import Flight, Slots, cascade_order
 from lanternwire_client.statements import Acceptance
@@ -115,7 +115,8 @@ def test_the_payload_goes_on_from_a_closed_cascade_only_if_witnesses_list_it(
 ):
     async def close(response, _):
         batch = response.body.batch
-        listing = (is_listed << batch.cascade).to_bytes(8, "little")
+        bits = (is_listed << batch.cascade).to_bytes(8, "little")
+        listing = [Listing(batch.epoch, batch.round, bits)]
         shown.append(Bulletins([Bulletin(0, batch.epoch, listing, False, 1)], batch.round))
         closed = Placard(response.body.batch, Closed())
         signed.append(closed)

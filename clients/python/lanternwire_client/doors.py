@@ -111,7 +111,8 @@ class Try:
         await wait(self.network, self.changed, lambda: self._over or done(), until)
 
     def _is_listed(self) -> bool:
-        return bool(self.bulletins and self.bulletins.lists(self.batch.epoch, self.batch.cascade))
+        batch = self.batch
+        return bool(self.bulletins and self.bulletins.lists(batch.epoch, batch.round, batch.cascade))
 
     async def _knock(self) -> None:
         closes, failed = self.batch.round + 1, -1

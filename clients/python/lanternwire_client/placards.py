@@ -54,12 +54,23 @@ class Placard:
 
 
 @dataclass(frozen=True)
+class Listing:
+    epoch: U64
+    round: U64
+    closed: bytes
+
+
+@dataclass(frozen=True)
 class Bulletin:
     time_ms: U64
     epoch: U64
-    closed: bytes
+    listings: list[Listing]
     crowded: bool
     parts: U8
+
+    def lists(self, epoch: int, round: int, cascade: int) -> bool:
+        those = (one for one in self.listings if (one.epoch, one.round) == (epoch, round))
+        return any(int.from_bytes(one.closed, "little") >> cascade & 1 for one in those)
 
 
 @dataclass(frozen=True)
@@ -69,11 +80,8 @@ class Bulletins:
     all: list[Bulletin]
     last_round: int
 
-    def lists(self, epoch: int, cascade: int) -> bool:
-        return all(
-            one.epoch == epoch and int.from_bytes(one.closed, "little") >> cascade & 1
-            for one in self.all
-        )
+    def lists(self, epoch: int, round: int, cascade: int) -> bool:
+        return all(one.lists(epoch, round, cascade) for one in self.all)
 
     @property
     def crowded(self) -> bool:

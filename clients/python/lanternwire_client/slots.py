@@ -117,7 +117,7 @@ class Flight:
         order = cascade_order(directory, self.lane, self.spread or 0, self.round)
         for step in range(self.step, self.step + len(order)):
             cascade = order[step % len(order)]
-            if step and news and round <= news.last_round and news.lists(directory.epoch, cascade):
+            if step and news and news.lists(directory.epoch, round, cascade):
                 continue
             place = cascade, round, group_of(self.lane, directory.params.lanes)
             effort = LATE if self.rests else NEXT if step else FIRST

@@ -1,6 +1,6 @@
 //! What witnesses say of the whole network, as a door or a time server passes it on.
 
-use lanternwire_protocol::{Bulletin, Epoch, GROUPS, Roster, Signed};
+use lanternwire_protocol::{BatchId, Bulletin, Epoch, GROUPS, Roster, Signed};
 
 /// A bulletin speaks for this many rounds.
 pub const LIFE_ROUNDS: u64 = 2;
@@ -50,8 +50,8 @@ impl Consensus {
         self.0.iter().map(|one| one.epoch).min().unwrap_or_default()
     }
 
-    pub fn is_closed(&self, epoch: Epoch, cascade: u16) -> bool {
-        self.0.iter().all(|one| one.lists(epoch, cascade))
+    pub fn is_closed(&self, batch: &BatchId) -> bool {
+        self.0.iter().all(|one| one.lists(batch))
     }
 
     pub fn parts(&self) -> Option<u8> {

@@ -252,7 +252,8 @@ impl Flights {
         let news =
             flight.news.as_ref().filter(|one| one.time_ms() / round_ms + LIFE_ROUNDS >= round.0);
         let is_open = |step: &usize| {
-            *step == 0 || news.is_none_or(|one| !one.is_closed(roster.epoch, cascade(*step)))
+            *step == 0
+                || news.is_none_or(|one| !one.is_closed(&roster.batch(cascade(*step), round)))
         };
         let Some(step) = (flight.step..flight.step + count).find(is_open) else {
             flight.news = None;

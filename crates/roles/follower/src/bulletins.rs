@@ -1,8 +1,8 @@
 //! The witnesses' bulletins that a relay passes on to phones.
 
-use lanternwire_machine::{Bytes, Now, Steady};
+use lanternwire_machine::{Bytes, NodeId, Now, Steady};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Bulletin, Signed, codec};
+use lanternwire_protocol::{BatchId, Bulletin, GROUPS, Signed, codec};
 
 use crate::Follower;
 
@@ -22,6 +22,27 @@ impl Follower {
         (!self.chosen_bulletins(now).is_empty()).then(|| self.bulletins.encoded.clone())
     }
 
+    /// Whether the bulletins that it shows all list this batch's cascade for its round.
+    pub fn is_listed(&mut self, batch: &BatchId, now: Now) -> bool {
+        let chosen = self.chosen_bulletins(now);
+        !chosen.is_empty() && chosen.iter().all(|one| one.body.lists(batch))
+    }
+
+    /// How many batches most rounds have, if the bulletins that it shows agree.
+    pub fn parts(&mut self, now: Now) -> Option<u8> {
+        let (first, rest) = self.chosen_bulletins(now).split_first()?;
+        let parts = first.body.parts;
+        rest.iter().all(|one| one.body.parts == parts).then_some(parts.clamp(1, GROUPS))
+    }
+
+    /// Takes a witness's news in place of the bulletin in its last pong.
+    pub(crate) fn take_bulletin(&mut self, from: NodeId, bulletin: Signed<Bulletin>, now: Now) {
+        if let Some(heard) = self.heard.get_mut(&from) {
+            heard.pong.bulletin = Some(bulletin);
+            self.bulletins.until = now.steady;
+        }
+    }
+
     /// Takes the bulletin that this server has signed as a witness.
     pub fn post_bulletin(&mut self, own: Option<Signed<Bulletin>>) {
         self.bulletins.own = own;
@@ -39,7 +60,7 @@ impl Follower {
 
     /// A phone believes only what they all say, so it takes those that leave out least of what is agreed.
     fn select(&self, now: Now) -> Option<Vec<Signed<Bulletin>>> {
-        let (enough, epoch) = (self.network.some_honest(), self.running(self.round(now)).epoch);
+        let enough = self.network.some_honest();
         let oldest = self.clock.time(now).saturating_sub(self.network.params.round() * 3 / 2);
         let heard = self.pongs(now);
         let heard =
@@ -47,22 +68,30 @@ impl Follower {
         let is_recent =
             |one: &&Signed<Bulletin>| u128::from(one.body.time_ms) >= oldest.as_millis();
         let mut given = Vec::from_iter(heard.chain(&self.bulletins.own).filter(is_recent));
-        let (closed, crowded) = (
-            self.closed(epoch, now),
-            given.iter().filter(|one| one.body.crowded).count() >= enough,
-        );
-        let alike = |parts| given.iter().filter(|one| one.body.parts == parts).count();
-        let usual = given.iter().map(|one| one.body.parts).max_by_key(|parts| alike(*parts));
+        let count =
+            |says: &dyn Fn(&Bulletin) -> bool| given.iter().filter(|one| says(&one.body)).count();
+        let batches = [self.round(now), self.round(now) + 1].into_iter().flat_map(|round| {
+            let roster = self.running(round);
+            (0..roster.cascades.len() as u16).map(move |cascade| roster.batch(cascade, round))
+        });
+        let closed: Vec<_> =
+            batches.filter(|batch| count(&|one| one.lists(batch)) >= enough).collect();
+        let crowded = count(&|one| one.crowded) >= enough;
+        let usual = given
+            .iter()
+            .map(|one| one.body.parts)
+            .max_by_key(|parts| count(&|one| one.parts == *parts));
         given.sort_by_cached_key(|Signed { body, .. }| {
-            let left_out = closed.iter().filter(|cascade| !body.lists(epoch, **cascade)).count();
             (
+                closed.iter().filter(|batch| !body.lists(batch)).count(),
                 crowded && !body.crowded,
                 Some(body.parts) != usual,
-                left_out,
                 std::cmp::Reverse(body.time_ms),
             )
         });
-        let sound = given.into_iter().filter(|one| one.check().is_ok());
+        let sound = given
+            .into_iter()
+            .filter(|one| self.bulletins.chosen.contains(one) || one.check().is_ok());
         let chosen: Vec<_> = sound.take(enough).cloned().collect();
         (chosen.len() == enough).then_some(chosen)
     }

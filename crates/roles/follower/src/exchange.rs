@@ -17,10 +17,11 @@ pub const ALLOWANCE: u64 = 8;
 const EAGER: Duration = Duration::from_millis(500);
 
 impl Follower {
-    /// Takes pongs, directories, keys and requests for them. Gives back any other message.
+    /// Takes pongs, bulletins, directories, keys and requests for them. Gives back any other message.
     pub fn handle(&mut self, from: NodeId, message: Message, io: &mut Io) -> Option<Message> {
         match message {
             Message::Pong(pong) => self.take_pong(from, pong, io),
+            Message::Bulletin(bulletin) => self.take_bulletin(from, bulletin, io.now),
             Message::Directory(certified) => self.take_directory(from, *certified, io),
             Message::WantDirectory(epoch) => {
                 if let Some(roster) =

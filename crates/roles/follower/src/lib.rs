@@ -231,18 +231,6 @@ impl Follower {
         2 * heard > self.network.seats.len()
     }
 
-    /// The cascades of `epoch` that at least one honest witness sees as closed.
-    pub fn closed(&self, epoch: Epoch, now: Now) -> BTreeSet<u16> {
-        let mut votes = BTreeMap::<u16, usize>::new();
-        for (_, pong) in self.pongs(now).filter(|(_, pong)| pong.closed.0 == epoch) {
-            for cascade in pong.closed.1.iter().collect::<BTreeSet<_>>() {
-                *votes.entry(*cascade).or_default() += 1;
-            }
-        }
-        let enough = self.network.some_honest();
-        votes.into_iter().filter(|(_, votes)| *votes >= enough).map(|(index, _)| index).collect()
-    }
-
     /// This relay's standing, as at least one honest witness tells it.
     pub fn standing(&self, now: Now) -> Standing {
         let told: Vec<Standing> = self.pongs(now).map(|(_, pong)| pong.standing).collect();

@@ -1,4 +1,5 @@
-//! Whether a cascade is carrying, by the newest news of its batches. Every hop keeps this view.
+//! Whether a cascade is carrying, by the newest news of its batches. Every hop keeps this view,
+//! and the entry's is the one that counts: its placards follow it, and witnesses' bulletins follow those.
 
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Round};

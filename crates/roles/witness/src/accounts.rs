@@ -16,6 +16,7 @@ const STRIKES: u64 = 8;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spending {
     Pings,
+    Placards,
     Proofs,
     Slices,
     Statements,

@@ -8,6 +8,7 @@
 //! which part gets what, and `duties` in what order they work.
 
 mod accounts;
+mod bulletins;
 mod case;
 mod cases;
 mod charges;
@@ -15,6 +16,7 @@ mod duties;
 mod event;
 mod examiner;
 mod freight;
+mod listings;
 mod loops;
 mod mailbox;
 mod port;
@@ -30,12 +32,14 @@ use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_protocol::{Epoch, Identity, Network, Seat};
 
 use accounts::Accounts;
+use bulletins::Bulletins;
 use cases::Cases;
 use charges::Charges;
 pub use charges::closures::{Cause, Closed, Closing, Health};
 use event::Events;
 use examiner::Examiner;
 use freight::Freight;
+use listings::Listings;
 use loops::Loops;
 use mailbox::Mailbox;
 use port::Port;
@@ -68,8 +72,11 @@ pub struct Witness {
     examiner: Examiner,
     /// The batches in doubt, and every verdict.
     cases: Cases,
-    /// What has gone to the authority, and the cascades that it closed.
+    /// What has gone to the authority, and the last word against each cascade.
     charges: Charges,
+    /// The cascades that take no packets, round by round.
+    listings: Listings,
+    bulletins: Bulletins,
     /// The long messages that the examiner and the cases have asked for.
     freight: Freight,
     strain: Strain,
@@ -92,6 +99,8 @@ impl Witness {
             examiner: Examiner::new(&network.params),
             cases: Cases::open(&network.params, io.disk)?,
             charges: Charges::open(&network, io.disk)?,
+            listings: Listings::default(),
+            bulletins: Bulletins::default(),
             freight: Freight::new(network.params),
             strain: Strain::new(),
             events: Events::new(),
@@ -117,7 +126,10 @@ impl Witness {
     }
 
     pub fn health(&self, epoch: Epoch, cascade: u16) -> Health {
-        self.charges.closures.health(epoch, cascade)
+        let Health { closed, returned } = self.charges.closures.health(epoch, cascade);
+        let round = self.station.round;
+        let is_closed = [round, round + 1].map(|one| self.listings.is_closed(epoch, cascade, one));
+        Health { closed: closed.filter(|_| is_closed.contains(&true)), returned }
     }
 
     /// The proofs that wait for the next document.
@@ -128,6 +140,15 @@ impl Witness {
     /// For handing the authority evidence that came some other way. It is checked all the same.
     pub fn liaison_mut(&mut self) -> &mut Liaison {
         &mut self.station.liaison
+    }
+
+    /// Lists what has closed, and tells every relay at once.
+    fn mind_listings(&mut self, io: &mut Io) -> Duration {
+        let is_behind = self.is_behind(io);
+        let Self { listings, station, charges, loops, .. } = self;
+        let wait = listings.poll(&charges.closures, station, is_behind, io.now);
+        let news = (listings.current(station), loops.is_crowded, listings.parts(station));
+        wait.min(self.bulletins.poll(news, station, io))
     }
 
     /// Does what is done once a round.
@@ -182,6 +203,7 @@ impl Machine for Witness {
         // The duties come first, so that what they find goes to the authority in the same call.
         let waits = [
             self.do_duties(io),
+            self.mind_listings(io),
             self.station.liaison.poll(self.station.follower.clock().agreed(io.now), io),
             self.station.follower.poll(io),
         ];

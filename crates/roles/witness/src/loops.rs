@@ -11,14 +11,14 @@ use lanternwire_machine::{Bytes, CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Decline, Request, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Digest, GROUPS, HOPS, Hop, MailboxId, Placard, Receipt, Return, Roster,
-    Round, Says, Schedule, Signed, codec,
+    Acceptance, BatchId, Digest, GROUPS, HOPS, Hop, MailboxId, Receipt, Return, Roster, Round,
+    Says, Schedule, Signed, codec,
 };
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
 
-use crate::charges::closures::Closures;
 use crate::freight::transit_rounds;
+use crate::listings::Listings;
 
 /// The network is crowded once this percentage of cascades have most of their doors full. A third of
 /// the relays can make about 41 seem so.
@@ -47,8 +47,6 @@ pub struct Loops {
     /// What each cascade's doors have said in this round, and in the last.
     doors: [BTreeMap<u16, Doors>; 2],
     pub is_crowded: bool,
-    /// How many batches most rounds have.
-    pub parts: u8,
     calls: u64,
     /// The largest batch that was seen to take a loop in this round, and in the last.
     largest: [u32; 2],
@@ -62,7 +60,6 @@ pub struct Loops {
 struct Doors {
     open: u16,
     full: u16,
-    parts: u8,
 }
 
 struct Loop {
@@ -79,8 +76,6 @@ struct Loop {
 
 /// What a loop shows.
 pub enum Sign {
-    /// What a door showed, unchecked.
-    Placard(Box<Signed<Placard>>),
     /// All five relays sealed its answer, so its batch went the whole way and back. With the
     /// loop's digest, and the loop itself if its slice failed.
     Returned(Box<(Signed<Receipt>, Signed<Return>)>, Digest, Option<Box<Sent>>),
@@ -95,7 +90,7 @@ impl Loops {
     pub fn poll(
         &mut self,
         follower: &Follower,
-        closures: &Closures,
+        listings: &Listings,
         most: u16,
         io: &mut Io,
     ) -> (Duration, Vec<Sign>) {
@@ -115,10 +110,10 @@ impl Loops {
         self.send(follower, io);
         for _ in 0..CASCADES_A_POLL {
             let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
-            let count = match closures.closing(roster.epoch, cascade) {
-                None => self.wanted(roster),
-                // One is enough to see it reopen, or to test an entry that ignores the closing.
-                Some(_) => roster.params.witness_loops.min(1),
+            let count = match listings.is_closed(roster.epoch, cascade, round) {
+                false => self.wanted(roster),
+                // One is enough to test an entry that ignores the closing.
+                true => roster.params.witness_loops.min(1),
             };
             self.greet(roster, roster.batch(cascade, round), count.min(most), io);
         }
@@ -229,11 +224,7 @@ impl Loops {
         if self.greeting.contains_key(&call) {
             let response = codec::decode(bytes).ok();
             self.hear_door(call, response.as_ref(), io);
-            return if let Response::Placard(one) = response? {
-                Some(Sign::Placard(one))
-            } else {
-                None
-            };
+            return None;
         }
         let call = CallId(call.0 >> VISIT_BITS << VISIT_BITS);
         let one = self.flying.get_mut(&call)?;
@@ -245,7 +236,6 @@ impl Loops {
             }
             Ok(Response::Answered(answered)) if one.is_answered_by(&answered) => Some(answered),
             Ok(Response::Verdict(_)) => None,
-            Ok(Response::Placard(one)) => return Some(Sign::Placard(one)),
             // Anything else is only the door's word, and the next door will be asked.
             _ => return None,
         };
@@ -272,10 +262,6 @@ impl Loops {
         let all = || self.doors.iter().flat_map(BTreeMap::values);
         let full = all().filter(|doors| doors.full > doors.open).count();
         self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * all().count();
-        let mut parts: Vec<u8> =
-            all().filter(|doors| doors.open > 0).map(|doors| doors.parts).collect();
-        parts.sort_unstable();
-        self.parts = parts.get(parts.len() / 2).copied().unwrap_or(self.parts);
         self.doors = [BTreeMap::new(), std::mem::take(&mut self.doors[0])];
     }
 
@@ -290,7 +276,7 @@ impl Loops {
                 let due = batch.round + u64::from(offer.answered_by().div_ceil(100));
                 self.welcomed.push((call, BatchId { part, ..batch }, door, due));
                 let doors = self.doors[0].entry(batch.cascade).or_default();
-                (doors.open, doors.parts) = (doors.open + 1, offer.parts);
+                doors.open += 1;
             }
             other => {
                 if let Some(Response::Declined(Decline::Busy, _)) = other {

@@ -23,16 +23,8 @@ impl Witness {
         let Some(message) = station.follower.handle(from, message, io) else { return };
         match message {
             Message::Ping(ping) => {
-                station.answer_ping(
-                    from,
-                    &ping,
-                    (
-                        charges.closures.closed(station),
-                        self.loops.is_crowded,
-                        self.loops.parts.max(1),
-                    ),
-                    io,
-                );
+                let news = (charges.closures.spoken_against(station), self.bulletins.last.clone());
+                station.answer_ping(from, &ping, news, io);
                 if accounts.allow(from, Spending::Pings, station) {
                     station.liaison.heard(from, ping.descriptor, io);
                 }
@@ -71,6 +63,16 @@ impl Witness {
                     events.extend(charges.weigh(evidence, station, io));
                 }
             }
+            Message::Placard(placard)
+                if self.listings.wants(&placard.body, station)
+                    && accounts.allow(from, Spending::Placards, station) =>
+            {
+                if station.follower.running(placard.body.batch.round).check(&placard).is_err() {
+                    return accounts.strike(from);
+                }
+                self.listings.hear(&placard.body);
+                station.follower.tell_witnesses(&Message::Placard(placard), io);
+            }
             Message::Unaccounted(report) => events.extend(cases.hear_unaccounted(from, report)),
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
                 charges.closures.hear_drain(&drain, station, io.now);
@@ -90,9 +92,6 @@ impl Witness {
     }
 
     pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {
-        if let Sign::Placard(placard) = &sign {
-            self.charges.closures.read_placard(placard, &self.station);
-        }
         self.cases.read_sign(sign, &self.station, &mut self.events, io);
     }
 

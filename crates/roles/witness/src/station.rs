@@ -14,7 +14,6 @@ use lanternwire_protocol::{
 
 use crate::freight::trail_bytes;
 
-const BULLETINS_A_ROUND: u64 = 4;
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
 /// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
@@ -53,7 +52,6 @@ pub struct Station {
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
     announced: Epoch,
-    bulletin: Option<Signed<Bulletin>>,
 }
 
 /// What a witness knows of the present, during one call.
@@ -91,7 +89,6 @@ impl Station {
             answered: BTreeMap::new(),
             hears_relays: false,
             announced: follower.newest().epoch,
-            bulletin: None,
             follower,
         })
     }
@@ -120,30 +117,23 @@ impl Station {
             2 * placed.iter().filter(|one| late.contains(&one.id)).count() > placed.len();
     }
 
-    /// `closed` lists the running cascades that carry nothing. It goes in the bulletin with the rest.
+    /// The relays that have lately pinged, placed or not.
+    pub fn running_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.pinged.keys().copied().filter(|id| self.standing(*id) != Standing::Unknown)
+    }
+
+    /// `closed` lists the running cascades against which it holds a word.
     pub fn answer_ping(
         &mut self,
         from: NodeId,
         ping: &Ping,
-        (closed, crowded, parts): (Vec<u16>, bool, u8),
+        (closed, bulletin): (Vec<u16>, Option<Signed<Bulletin>>),
         io: &mut Io,
     ) {
-        let (epoch, time_ms) =
-            (self.follower.running(self.round).epoch, self.follower.status(io.now).time_ms);
-        let gap_ms = self.follower.network().params.round_ms / BULLETINS_A_ROUND;
-        let is_due =
-            self.bulletin.as_ref().is_none_or(|last| last.body.time_ms.abs_diff(time_ms) >= gap_ms);
-        if is_due && self.settled {
-            let closed = Bulletin::bitmap(closed.iter().copied());
-            self.bulletin = Some(Signed::new(
-                Bulletin { time_ms, epoch, closed, crowded, parts },
-                &self.identity,
-            ));
-            self.follower.post_bulletin(self.bulletin.clone());
-        }
+        let epoch = self.follower.running(self.round).epoch;
         let pong = Pong {
             closed: (epoch, closed),
-            bulletin: self.bulletin.clone(),
+            bulletin,
             standing: self.standing(from),
             ..self.follower.pong(from, ping, io.now)
         };

@@ -1,6 +1,6 @@
 //! What a witness tells its operator. It holds totals, and nothing about any one packet.
 
-use lanternwire_protocol::{Epoch, NodeId, Round};
+use lanternwire_protocol::{Epoch, Listing, NodeId, Round};
 use serde::Serialize;
 
 use crate::{Closed, Witness};
@@ -72,7 +72,9 @@ impl Witness {
             disk_failing: self.disk_failing.into(),
             problems: Vec::from_iter(self.disk_failing.then_some(DISK_ADVICE)),
             cascades: running.cascades.len(),
-            closed_cascades: charges.closures.closed(station).len(),
+            closed_cascades: (self.listings.current(station).iter())
+                .find(|one| one.round == station.round)
+                .map_or(0, Listing::count),
             loops_sent: loops.sent,
             loops_intact: loops.intact,
             loops_damaged: loops.damaged,

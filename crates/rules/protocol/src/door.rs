@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Epoch, Hop, Schedule};
+use crate::{BatchId, ByRelay, Epoch, Hop, Round, Schedule};
 
 crate::statements! {
     Placard => "placard",
@@ -44,19 +44,29 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Token(pub [u8; 16]);
 
-/// A witness's word on the whole network, signed once a round.
+/// A witness's word on the whole network, signed every quarter of a round and at any news.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bulletin {
     /// Milliseconds since round 0 began.
     pub time_ms: u64,
     pub epoch: Epoch,
-    /// Bit `n % 8` of byte `n / 8` is set if cascade `n` of that epoch is closed.
-    #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES / 8 }, _, _>")]
-    pub closed: Vec<u8>,
+    /// For the round of `time_ms` and the next, unless nothing is closed in them.
+    #[borsh(deserialize_with = "crate::codec::at_most::<2, _, _>")]
+    pub listings: Vec<Listing>,
     /// Whether so many doors are full that a refused packet is better not tried again.
     pub crowded: bool,
     /// How many batches most rounds have. A closed cascade's phones retry in as many groups.
     pub parts: u8,
+}
+
+/// The cascades that take no packets in one round. It names that round, so it never goes stale.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    pub epoch: Epoch,
+    pub round: Round,
+    /// Bit `n % 8` of byte `n / 8` is set if cascade `n` is closed.
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES / 8 }, _, _>")]
+    pub closed: Vec<u8>,
 }
 
 impl Offer {
@@ -77,18 +87,31 @@ impl Offer {
 }
 
 impl Bulletin {
-    pub fn bitmap(closed: impl IntoIterator<Item = u16>) -> Vec<u8> {
-        let mut bits = Vec::new();
-        for cascade in closed.into_iter().map(usize::from) {
-            bits.resize(bits.len().max(cascade / 8 + 1), 0);
-            bits[cascade / 8] |= 1 << (cascade % 8);
+    /// Whether it lists this batch's cascade as closed in this batch's round.
+    pub fn lists(&self, batch: &BatchId) -> bool {
+        self.listings.iter().any(|listing| {
+            (listing.epoch, listing.round) == (batch.epoch, batch.round)
+                && listing.has(batch.cascade)
+        })
+    }
+}
+
+impl Listing {
+    pub fn new(epoch: Epoch, round: Round, cascades: impl IntoIterator<Item = u16>) -> Self {
+        let mut closed = Vec::new();
+        for cascade in cascades.into_iter().map(usize::from) {
+            closed.resize(closed.len().max(cascade / 8 + 1), 0);
+            closed[cascade / 8] |= 1 << (cascade % 8);
         }
-        bits
+        Self { epoch, round, closed }
     }
 
-    pub fn lists(&self, epoch: Epoch, cascade: u16) -> bool {
-        let byte = self.closed.get(usize::from(cascade / 8));
-        self.epoch == epoch && byte.is_some_and(|byte| byte >> (cascade % 8) & 1 == 1)
+    pub fn has(&self, cascade: u16) -> bool {
+        self.closed.get(usize::from(cascade / 8)).is_some_and(|byte| byte >> (cascade % 8) & 1 == 1)
+    }
+
+    pub fn count(&self) -> usize {
+        self.closed.iter().map(|byte| byte.count_ones() as usize).sum()
     }
 }
 

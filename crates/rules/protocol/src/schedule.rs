@@ -84,7 +84,17 @@ impl Schedule {
 
     /// When in a round the entry posts the next one's placard.
     pub fn posting(&self) -> Duration {
-        self.round * 4 / 5
+        self.round * 3 / 4
+    }
+
+    /// How far into a round witnesses list a cascade whose entry has posted nothing, and stop listing.
+    pub fn listing(&self) -> Duration {
+        self.round / 4
+    }
+
+    /// How long before a round they list one whose entry posted nothing for the round before either.
+    pub fn relisting(&self) -> Duration {
+        self.round / 16
     }
 
     /// How long a door gathers packets for the entry.
@@ -181,7 +191,15 @@ mod tests {
         for (round, schedule) in schedules() {
             let wasted = schedule.greeting().max(schedule.taking());
             assert!(schedule.slots().end + wasted + 2 * schedule.gather() < round);
-            assert!(schedule.posting() + schedule.greeting() < round);
+            assert!(schedule.posting() + schedule.greeting() + schedule.relisting() < round);
+        }
+    }
+
+    #[test]
+    fn most_of_a_cohort_calls_after_its_round_is_listed() {
+        for (_, schedule) in schedules() {
+            let Range { start, end } = schedule.slots();
+            assert!(start < schedule.listing() && schedule.listing() < start + (end - start) / 5);
         }
     }
 

@@ -49,6 +49,10 @@ pub enum Message {
     /// One witness to the others.
     Unaccounted(Signed<crate::Unaccounted>),
     Forwarded(Box<Forwarded>),
+    /// An entry to the witnesses, and each of those to the others.
+    Placard(Box<Signed<Placard>>),
+    /// A witness to every relay, when it has listed a cascade as closed.
+    Bulletin(Signed<Bulletin>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,7 +76,7 @@ pub struct Pong {
     /// Its newest directory, and the digest of its key ring.
     pub epoch: Epoch,
     pub keys: Digest,
-    /// The cascades that it sees as closed, in the epoch that is running.
+    /// The running epoch's cascades against which it holds a word, which need not be sent again.
     pub closed: (Epoch, Vec<u16>),
     /// The sender's standing, if it is a relay.
     pub standing: Standing,

@@ -23,6 +23,7 @@ fn table() -> String {
     let (slots, one_round) = (schedule.slots(), params.round());
     let rows = [
         ("entry", "A round's placard", format!("{} into the round before", rounds(schedule.posting())), "Doors welcome phones"),
+        ("witness", "A round's placard", format!("{} into `r`, or {} before it if the last round had none", rounds(schedule.listing()), rounds(schedule.relisting())), "Lists the cascade as closed for that round"),
         ("phone", "Its slot", format!("{} to {} into `r`", rounds(slots.start), rounds(slots.end)), "Greets a door"),
         ("phone", "A door's first response", rounds(schedule.greeting()).to_string(), "Greets others as well"),
         ("phone", "The entry's token", format!("at least {}", rounds(schedule.taking())), "Uploads at another door"),

@@ -186,7 +186,7 @@ impl Try {
     }
 
     fn is_listed(&self) -> bool {
-        self.news.as_ref().is_some_and(|news| news.is_closed(self.batch.epoch, self.batch.cascade))
+        self.news.as_ref().is_some_and(|news| news.is_closed(&self.batch))
     }
 }
 

@@ -4,6 +4,7 @@ use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration};
 use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Hop, Offer, Placard, Reason, Round, Says, Schedule};
 use lanternwire_signer::Input;
 
@@ -44,11 +45,13 @@ impl Placement {
             .filter(|(at, one)| {
                 **at != next || next == cx.round || one.next_part() < one.offer.parts
             })
-            .map(|(at, one)| (*at, one.next_part()))
+            .map(|(at, one)| (self.place.part(*at, one.next_part()), one.offer.parts > 0))
             .collect();
-        for (round, part) in offered {
-            if round < next || self.outlook(round, cx) != Outlook::Open {
-                self.post_closed(self.place.part(round, part), cx);
+        for (batch, has_room) in offered {
+            // Honest doors leave a listed cascade, so a phone that came all the same would be alone.
+            let is_listed = has_room && cx.node.follower.is_listed(&batch, cx.io.now);
+            if batch.round < next || is_listed || self.outlook(batch.round, cx) != Outlook::Open {
+                self.post_closed(batch, cx);
             }
         }
         if next < cx.round {
@@ -92,7 +95,10 @@ impl Placement {
         }
         let outlook = self.outlook(round, cx);
         let due = match outlook {
-            Outlook::Waiting => params.rounds(round.0) + params.schedule().slots().start,
+            // A probe that leaves as the round begins may be back before the first phone calls.
+            Outlook::Waiting | Outlook::Failed => {
+                params.rounds(round.0) + params.schedule().slots().start
+            }
             _ => params.rounds(round.0 - 1) + params.schedule().posting(),
         };
         let wait = due.saturating_sub(clock.time(cx.io.now));
@@ -145,6 +151,7 @@ impl Placement {
         let body = Body::Placard(Box::new(placard.clone()));
         let signal = Signal { batch, body }.encode();
         self.place.relays()[1..].iter().for_each(|door| cx.io.send(door.id, signal.clone()));
+        cx.node.follower.tell_witnesses(&Message::Placard(Box::new(placard.clone())), cx.io);
         if self.door.wants(&placard.body) {
             self.post_at_door(placard, cx);
         }

@@ -69,7 +69,6 @@ impl Cases {
                 self.record(&batch, Verdict::Returned(pair), station, events, io);
                 events.extend(blank.map(|sent| Event::Wanted(batch, Job::Blank(sent))));
             }
-            Sign::Placard(_) => {}
             Sign::Damaged(sent, answer) => {
                 events.push_back(Event::Wanted(sent.batch, Job::Loop(sent, answer)));
             }

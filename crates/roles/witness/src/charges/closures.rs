@@ -1,13 +1,12 @@
-//! Which cascades are closed, as this witness sees them, and since when.
+//! The last word against each cascade, which tells an operator why it closed.
 //!
-//! It follows the rule that the relays do: a cascade is closed by checked evidence about a batch
-//! that is no older than its last return, and open again when a later round's batch is back, unless
-//! one of its relays is convicted. Bulletins are made from this.
+//! Whether it is closed is not decided here. Any relay can sign a word against a batch that never was,
+//! so the entry weighs each, and [`crate::listings`] follows the entry. Only a proof overrules it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Now;
-use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Placard, Round, Says, Signed};
+use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Round, Signed};
 use serde::Serialize;
 
 use crate::station::Station;
@@ -16,8 +15,6 @@ use crate::station::Station;
 const HISTORY: usize = 256;
 /// A drain may name a round this far ahead.
 const DRAIN_LEAD_ROUNDS: u64 = 16;
-/// A cascade that has brought no loop back for this many rounds counts as closed.
-const IDLE_ROUNDS: u64 = 8;
 
 #[derive(Default)]
 pub struct Closures {
@@ -32,8 +29,6 @@ struct State {
     returned: Option<Round>,
     /// The newest round of which a batch has failed.
     failed: Round,
-    /// The round of the entry's last placard, if that was a closed one.
-    shut: Option<Round>,
 }
 
 /// One cascade, as a witness sees it.
@@ -134,19 +129,12 @@ impl Closures {
         state.closed.take_if(|held| batch.round > state.failed && held.cause != Cause::Proof);
     }
 
-    /// An entry closes its cascade before any notice, or while it waits for a relay.
-    pub fn read_placard(&mut self, placard: &Signed<Placard>, station: &Station) {
-        let Placard { batch, says } = placard.body;
-        let Some(roster) = station.follower.roster_of(&batch) else { return };
-        let state = self.cascades.entry((batch.epoch, batch.cascade)).or_default();
-        let shut = (says == Says::Closed).then_some(batch.round);
-        let is_news = batch.round == station.round && says != Says::Stalling && state.shut != shut;
-        if is_news && state.shut < Some(batch.round) && roster.check(placard).is_ok() {
-            state.shut = shut;
-        }
+    /// Whether one of its relays is.
+    pub fn is_convicted(&self, epoch: Epoch, cascade: u16) -> bool {
+        self.closing(epoch, cascade).is_some_and(|closing| closing.cause == Cause::Proof)
     }
 
-    pub fn closing(&self, epoch: Epoch, cascade: u16) -> Option<Closing> {
+    fn closing(&self, epoch: Epoch, cascade: u16) -> Option<Closing> {
         self.cascades.get(&(epoch, cascade))?.closed
     }
 
@@ -160,20 +148,11 @@ impl Closures {
         Health { closed: self.closing(epoch, cascade), returned }
     }
 
-    /// The running cascades that carry nothing. One whose loops have stopped coming back counts
-    /// too, so that an outage still shows to a witness that was itself cut off from the notices.
-    pub fn closed(&self, Station { follower, round, .. }: &Station) -> Vec<u16> {
+    /// The running cascades with a word against them that no later return has answered.
+    pub fn spoken_against(&self, Station { follower, round, .. }: &Station) -> Vec<u16> {
         let roster = follower.running(*round);
-        let since = roster.starts.max(follower.clock().round_at_start());
-        let is_closed = |cascade: &u16| {
-            let Health { closed, returned } = self.health(roster.epoch, *cascade);
-            let idle = returned.unwrap_or(since).max(since) + IDLE_ROUNDS < *round;
-            // A placard is posted before the last round's probe is back.
-            let shut = self.cascades.get(&(roster.epoch, *cascade)).and_then(|state| state.shut);
-            let is_shut = shut.is_some_and(|shut| shut + 1 >= *round && returned < Some(shut - 1));
-            closed.is_some() || is_shut || idle && roster.params.witness_loops > 0
-        };
-        (0..roster.cascades.len() as u16).filter(is_closed).collect()
+        let cascades = 0..roster.cascades.len() as u16;
+        cascades.filter(|cascade| self.closing(roster.epoch, *cascade).is_some()).collect()
     }
 
     pub fn history(&self) -> Vec<Closed> {

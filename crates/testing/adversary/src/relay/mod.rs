@@ -16,7 +16,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady};
-use lanternwire_protocol::{BatchId, Bulletin, Epoch, Identity, Receipt, Round, Signed};
+use lanternwire_protocol::wire::{Message, Pong};
+use lanternwire_protocol::{
+    BatchId, Bulletin, Epoch, Hop, Identity, Listing, Receipt, Round, Signed, bulk, codec,
+};
 use lanternwire_relay::{Config, Error, Relay};
 pub use links::unwrapped;
 use mixer::Cheat;
@@ -124,8 +127,32 @@ impl HostileRelay {
     }
 }
 
+impl HostileRelay {
+    /// An entry that takes no proof against its own side doesn't let the witnesses' listing close it either.
+    fn overlook_listing(&self, input: &mut Input) {
+        let (Input::Peer { bytes, .. }, false) = (input, self.relay.mixer().plan.is_dormant())
+        else {
+            return;
+        };
+        let Ok(mut message) = bulk::decode(bytes) else { return };
+        let (Message::Bulletin(one) | Message::Pong(Pong { bulletin: Some(one), .. })) =
+            &mut message
+        else {
+            return;
+        };
+        let is_own = |listing: &mut Listing| {
+            self.own_batch(listing.round)
+                .is_some_and(|(batch, hop)| hop == Hop::ENTRY && listing.has(batch.cascade))
+        };
+        if !self.obstructs() && one.body.listings.extract_if(.., is_own).count() > 0 {
+            *bytes = codec::encode(&message);
+        }
+    }
+}
+
 impl Machine for HostileRelay {
-    fn handle(&mut self, input: Input, io: &mut Io) {
+    fn handle(&mut self, mut input: Input, io: &mut Io) {
+        self.overlook_listing(&mut input);
         if self.obstructs() && self.blocks(&input, io) {
             return;
         }

@@ -121,7 +121,7 @@ impl Samples {
                 Bulletin {
                     time_ms: 4000,
                     epoch: batch.epoch,
-                    closed: Bulletin::bitmap([1, 9]),
+                    listings: vec![Listing::new(batch.epoch, batch.round, [1, 9])],
                     crowded: false,
                     parts: 3,
                 },

@@ -1,0 +1,56 @@
+//! Signing this witness's bulletin. Pongs carry it, and news can't wait for the next ping.
+
+use lanternwire_machine::{Duration, Io, Steady};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Bulletin, Listing, Signed, codec};
+
+use crate::station::Station;
+
+/// With no news, it is signed this often for the sake of its time.
+const A_ROUND: u64 = 4;
+/// News is sent at most this often, so that placards which come together share a bulletin.
+const PUSHES_A_ROUND: u32 = 32;
+
+#[derive(Default)]
+pub struct Bulletins {
+    pub last: Option<Signed<Bulletin>>,
+    next_push: Steady,
+}
+
+impl Bulletins {
+    /// Returns the time until news that is waiting may be sent.
+    pub fn poll(
+        &mut self,
+        (listings, crowded, parts): (Vec<Listing>, bool, u8),
+        station: &mut Station,
+        io: &mut Io,
+    ) -> Duration {
+        let (params, now) = (station.follower.network().params, io.now.steady);
+        let (epoch, time_ms) = (
+            station.follower.running(station.round).epoch,
+            station.follower.status(io.now).time_ms,
+        );
+        let last = self.last.as_ref().map(|one| &one.body);
+        let is_news = last.is_none_or(|last| {
+            last.parts != parts || listings.iter().any(|one| !last.listings.contains(one))
+        });
+        let is_stale =
+            last.is_some_and(|one| one.time_ms.abs_diff(time_ms) >= params.round_ms / A_ROUND);
+        if !station.settled || !is_news && !is_stale {
+            return Duration::MAX;
+        }
+        if now < self.next_push {
+            return self.next_push - now;
+        }
+        let signed =
+            Signed::new(Bulletin { time_ms, epoch, listings, crowded, parts }, &station.identity);
+        if is_news {
+            self.next_push = now + params.round() / PUSHES_A_ROUND;
+            let message = codec::encode(&Message::Bulletin(signed.clone()));
+            station.running_relays().for_each(|relay| io.send(relay, message.clone()));
+        }
+        self.last = Some(signed);
+        station.follower.post_bulletin(self.last.clone());
+        Duration::MAX
+    }
+}

@@ -1,0 +1,129 @@
+//! Which cascades take no packets in a round. Bulletins are made from this.
+//!
+//! A phone takes its payload past a listed cascade, so whoever could have a working one listed could
+//! send one phone into another cohort's batch. So the entry alone decides, by its placard or its
+//! silence, unless one of the five is convicted. Witnesses pass placards to each other and so list
+//! alike. A listing is never taken back, and stops growing while most of a cohort has yet to call.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_machine::{Awake, Duration, Now};
+use lanternwire_protocol::{BatchId, Epoch, Listing, Placard, Round, Says};
+
+use crate::charges::closures::Closures;
+use crate::station::Station;
+
+#[derive(Default)]
+pub struct Listings(BTreeMap<(Round, Epoch), Sheet>);
+
+/// One round of one epoch.
+#[derive(Default)]
+struct Sheet {
+    /// The batches that each entry has offered. None at all means closed.
+    offered: BTreeMap<u16, u8>,
+    listed: BTreeSet<u16>,
+    /// When more entries had spoken than can be hostile. Until then a silence may be this witness's own.
+    in_touch: Option<Awake>,
+    is_final: bool,
+}
+
+impl Listings {
+    /// The cheap check: a placard is news if it is its round's first, or closes what was open.
+    pub fn wants(&self, placard: &Placard, station: &Station) -> bool {
+        let BatchId { round, epoch, cascade, .. } = placard.batch;
+        let held = self.0.get(&(round, epoch)).and_then(|sheet| sheet.offered.get(&cascade));
+        round.0.abs_diff(station.round.0) <= 1
+            && station.follower.running(round).epoch == epoch
+            && offered(placard).is_some_and(|new| held.is_none_or(|held| *held > 0 && new == 0))
+    }
+
+    /// Takes a checked placard that it wants.
+    pub fn hear(&mut self, placard: &Placard) {
+        let BatchId { round, epoch, cascade, .. } = placard.batch;
+        let sheet = self.0.entry((round, epoch)).or_default();
+        sheet.offered.extend(offered(placard).map(|parts| (cascade, parts)));
+    }
+
+    /// Lists what is due, and returns the time until more may be.
+    pub fn poll(
+        &mut self,
+        closures: &Closures,
+        station: &Station,
+        is_behind: bool,
+        now: Now,
+    ) -> Duration {
+        let (params, time) =
+            (station.follower.network().params, station.follower.clock().time(now));
+        let (schedule, mut wait) = (params.schedule(), Duration::MAX);
+        self.0.retain(|(round, _), _| round.0.abs_diff(station.round.0) <= 1);
+        for round in [station.round, station.round + 1].into_iter().filter(|_| station.settled) {
+            let (roster, starts) = (station.follower.running(round), params.rounds(round.0));
+            let before = self.0.get(&(round - 1, roster.epoch));
+            let gone = before.map(|one| one.silent().collect::<BTreeSet<_>>()).unwrap_or_default();
+            let sheet = self.0.entry((round, roster.epoch)).or_default();
+            let [early, last] =
+                [starts.saturating_sub(schedule.relisting()), starts + schedule.listing()];
+            // One that wakes late would list what the others never did.
+            sheet.is_final |= time > last + schedule.greeting();
+            if sheet.is_final {
+                continue;
+            }
+            if 3 * sheet.offered.len() > roster.cascades.len() {
+                sheet.in_touch.get_or_insert(now.awake);
+            }
+            let has_waited = sheet.in_touch.is_some_and(|at| now.awake - at >= schedule.greeting());
+            let is_closed = |cascade: &u16| {
+                let due = if gone.contains(cascade) { early } else { last };
+                let is_silent = || has_waited && !is_behind && time >= due;
+                sheet.offered.get(cascade).map_or_else(is_silent, |parts| *parts == 0)
+                    || closures.is_convicted(roster.epoch, *cascade)
+            };
+            let closed: Vec<_> = (0..roster.cascades.len() as u16).filter(is_closed).collect();
+            sheet.listed.extend(closed);
+            sheet.is_final = time >= last;
+            let next = [early, starts, last].into_iter().find(|due| *due > time);
+            wait = wait.min(next.map_or(Duration::MAX, |due| due - time));
+        }
+        wait
+    }
+
+    /// This round's and the next's, if they list anything.
+    pub fn current(&self, station: &Station) -> Vec<Listing> {
+        let listing = |round| {
+            let epoch = station.follower.running(round).epoch;
+            let listed = &self.0.get(&(round, epoch))?.listed;
+            (!listed.is_empty()).then(|| Listing::new(epoch, round, listed.iter().copied()))
+        };
+        [station.round, station.round + 1].into_iter().filter_map(listing).collect()
+    }
+
+    /// Whether a cascade is listed for a round, or has closed since it could have been.
+    pub fn is_closed(&self, epoch: Epoch, cascade: u16, round: Round) -> bool {
+        self.0.get(&(round, epoch)).is_some_and(|sheet| {
+            sheet.listed.contains(&cascade) || sheet.offered.get(&cascade) == Some(&0)
+        })
+    }
+
+    /// The median of the last round's open offers, which no placard can change while phones go by it.
+    pub fn parts(&self, station: &Station) -> u8 {
+        let last = self.0.iter().filter(|((round, _), _)| *round + 1 == station.round);
+        let offers = last.flat_map(|(_, sheet)| sheet.offered.values().copied());
+        let mut open: Vec<u8> = offers.filter(|parts| *parts > 0).collect();
+        open.sort_unstable();
+        open.get(open.len() / 2).copied().unwrap_or(1)
+    }
+}
+
+impl Sheet {
+    fn silent(&self) -> impl Iterator<Item = u16> {
+        self.listed.iter().copied().filter(|cascade| !self.offered.contains_key(cascade))
+    }
+}
+
+fn offered(placard: &Placard) -> Option<u8> {
+    match placard.says {
+        Says::Open(offer) => Some(offer.parts),
+        Says::Closed => Some(0),
+        Says::Stalling => None,
+    }
+}
