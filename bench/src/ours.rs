@@ -58,7 +58,7 @@ pub fn pass(watch: &mut Stopwatch, rng: &mut Rng) {
     let answers: Vec<Vec<u8>> = (0..BATCH).map(answer).collect();
     watch.time("sender opens the answer", BATCH, |_| {
         assert!(
-            sent.iter().zip(&answers).all(|(sent, answer)| sent.open(answer).unwrap() == reply)
+            sent.iter().zip(&answers).all(|(sent, answer)| sent.open(answer, &[]).unwrap() == reply)
         );
     });
     exchanges(watch, rng);
@@ -95,7 +95,7 @@ fn timed_hop(
     let answers_out = watch.time("  seal answers", BATCH, |_| {
         let mut sealed = vec![0; BATCH * len_out];
         for (&(_, from), answer) in order.iter().zip(answers_in.chunks(len_in)) {
-            peeled[from].key.seal_into(answer, &mut sealed[from * len_out..][..len_out]);
+            peeled[from].key.pass_into(answer, &[], &mut sealed[from * len_out..][..len_out]);
         }
         sealed
     });

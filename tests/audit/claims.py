@@ -122,7 +122,7 @@ def convicts(proof: tuple[str, Any]) -> Value:
     require_placed(body.returned.answers_out, [answer_digest(body.given)], body.given_path)
     places = (body.taken_path.first, body.given_path.first)
     require(places == (body.output.first, body.opening.path.first), "another packet's answers")
-    inner = open_answer(layer.answer_key, body.given)
+    inner = open_answer(layer.answer_key, body.given, body.returned.failed)
     require(inner is None or answer_digest(inner) != body.taken, "the answer was sealed truly")
     return receipt
 
@@ -226,7 +226,7 @@ class Batch:
                 return self.verdict(body)
             if kind == "Trail":
                 return self.follow(body, loop)
-            if kind == "Answered" and loop.is_answered_by(body.answer):
+            if kind == "Answered" and loop.is_answered_by(body.answer, body.returned.failed):
                 self.require_own(body.returned, 0)
                 require_placed(body.returned.answers_out, [answer_digest(body.answer)], body.path)
                 return Fate("answered")

@@ -275,7 +275,7 @@ RESPONSE = choice(
     Keys=BUNDLE,
     Taken=fixed(16),
     Accepted=record(receipt=RECEIPT, path=PATH),
-    Answered=record(returned=RETURN, outage=maybe(RETURN), status=STATUS, path=PATH, answer=blob),
+    Answered=record(returned=RETURN, status=STATUS, path=PATH, answer=blob),
     Verdict=VERDICT,
     Trail=TRAIL,
     Document=blob,

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import os
 import struct
+from contextlib import suppress
 from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidTag
@@ -116,11 +117,11 @@ def hybrid_layer(key: bytes, info: bytes) -> Layer:
     return Layer(0x647A, sealed + point, hashlib.sha3_256(parts).digest(), info)
 
 
-def open_answer(key: bytes, answer: bytes) -> bytes | None:
-    try:
-        return AESGCMSIV(key).decrypt(bytes(12), answer, None)
-    except InvalidTag:
-        return None
+def open_answer(key: bytes, answer: bytes, failed: list[int]) -> bytes | None:
+    for listed in (struct.pack(f"<I{len(failed)}H", len(failed), *failed), b""):
+        with suppress(InvalidTag):
+            return AESGCMSIV(key).decrypt(bytes(12), answer, listed)
+    return None
 
 
 @dataclass
@@ -135,11 +136,11 @@ class Loop:
     def token(self) -> bytes:
         return hashed("lanternwire/1/taken", self.answer_keys[0])[:16]
 
-    def is_answered_by(self, answer: bytes) -> bool:
+    def is_answered_by(self, answer: bytes, failed: list[int]) -> bool:
         """Only the mailbox can make an answer that opens to the last layer."""
         inner: bytes | None = answer
         for key in self.answer_keys:
-            inner = None if inner is None else open_answer(key, inner)
+            inner = None if inner is None else open_answer(key, inner, failed)
         return inner is not None
 
 

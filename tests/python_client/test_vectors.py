@@ -95,7 +95,8 @@ def test_answers_and_digests_match_on_every_link():
     for number, link in enumerate(LINKS):
         assert packet.packet_digest(number, link["packet"]) == link["packet_digest"]
         assert packet.answer_digest(link["answer"]) == link["answer_digest"]
-        assert Sent(b"", SENT.answer_keys[number:]).open(link["answer"]) == JOURNEY["answer"]
+        sent = Sent(b"", SENT.answer_keys[number:])
+        assert sent.open(link["answer"], JOURNEY["failed"]) == JOURNEY["answer"]
 
 
 def test_the_token_matches():
@@ -150,7 +151,7 @@ def test_a_bad_packet_is_rejected(bad):
 @pytest.mark.parametrize("bad", PACKETS["bad_answers"])
 def test_damage_is_found_at_its_layer(bad):
     with pytest.raises(Damaged) as damage:
-        SENT.open(bad["answer"])
+        SENT.open(bad["answer"], JOURNEY["failed"])
     assert damage.value.layer == bad["damaged_layer"]
 
 

@@ -290,19 +290,15 @@ class Try:
         placed = path.places([answer_digest(answered.answer)], returned.answers_out)
         require(placed, "the return lacks the answer")
         self.network.hear(answered.status)
-        answer = None
-        with suppress(Damaged):
-            answer = None if self.cargo.is_stand_in else self.sent.open(answered.answer)
+        answer, failed = None, returned.failed
+        try:
+            answer = self.sent.open(answered.answer, failed)
+        except Damaged as damage:
+            # Without every hop's seal on the list, the entry could steer each phone's next packet.
+            failed = failed if damage.layer > EXIT else []
         digest = packet_digest(0, self.sent.packet)
         receipt = ReceiptExhibit(self.certified, digest, self._acceptance)
-        return Carried(receipt, answer, self._failed(answered))
-
-    def _failed(self, answered: wire.Answered) -> list[int]:
-        """Only the exit's word counts, or the entry could steer each phone's next packet."""
-        with suppress(Invalid):
-            if answered.outage and answered.outage.body.hop == EXIT:
-                return belonging(answered.outage, self.directory, self.batch).failed
-        return []
+        return Carried(receipt, None if self.cargo.is_stand_in else answer, failed)
 
 
 async def notify(changed: asyncio.Condition) -> None:

@@ -1,6 +1,7 @@
 """Builds and peels packets, and opens their answers (docs/spec/packets.md)."""
 
 import os
+from contextlib import suppress
 from dataclasses import dataclass
 
 from cryptography.exceptions import InvalidTag
@@ -92,9 +93,9 @@ class Sent:
         """What the entry shows once it has opened its layer."""
         return digest("taken", self.answer_keys[0])[:16]
 
-    def open(self, answer: bytes) -> bytes:
+    def open(self, answer: bytes, failed: list[int]) -> bytes:
         for layer, key in enumerate(self.answer_keys):
-            opened = open_answer(key, answer)
+            opened = open_answer(key, answer, failed)
             if opened is None:
                 raise Damaged(layer)
             answer = opened
@@ -135,11 +136,12 @@ def mailbox_of(last_packet: bytes) -> int:
     return int.from_bytes(last_packet[:2], "big")
 
 
-def open_answer(key: bytes, answer: bytes) -> bytes | None:
-    try:
-        return AESGCMSIV(key).decrypt(bytes(12), answer, None)
-    except InvalidTag:
-        return None
+def open_answer(key: bytes, answer: bytes, failed: list[int]) -> bytes | None:
+    """A hop's seal covers its return's list of failed mailboxes. A mailbox's covers nothing."""
+    for covered in (encode(failed, list[U16]), None):
+        with suppress(InvalidTag):
+            return AESGCMSIV(key).decrypt(bytes(12), answer, covered)
+    return None
 
 
 def packet_digest(link: int, packet: bytes) -> bytes:

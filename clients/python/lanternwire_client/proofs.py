@@ -73,7 +73,7 @@ class Garbling:
             and path_out.places([answer_digest(sent)], returned.answers_out),
             "the relay didn't send that answer for the packet",
         )
-        opened = open_answer(key, sent)
+        opened = open_answer(key, sent, returned.failed)
         require(opened is None or answer_digest(opened) != received, "the answer is sealed truly")
         return "garbling"
 

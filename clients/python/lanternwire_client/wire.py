@@ -58,7 +58,6 @@ class Taken:
 @dataclass(frozen=True)
 class Answered:
     returned: Signed[Return]
-    outage: Signed[Return] | None
     status: Status
     path: Path
     answer: bytes

@@ -63,18 +63,18 @@ pub mod deterministic {
 
     /// # Panics
     /// Unless `sealed` is [`TAG_LEN`] bytes longer than `plain`.
-    pub fn seal_into(key: &[u8; 32], plain: &[u8], sealed: &mut [u8]) {
+    pub fn seal_into(key: &[u8; 32], aad: &[u8], plain: &[u8], sealed: &mut [u8]) {
         assert_eq!(sealed.len(), plain.len() + TAG_LEN);
         let (body, tag) = sealed.split_at_mut(plain.len());
         cipher(&AES_256_GCM_SIV, key)
-            .seal_out_of_place_scatter(Nonce::from(NONCE), Aad::empty(), plain, body, &[], tag)
+            .seal_out_of_place_scatter(Nonce::from(NONCE), Aad::from(aad), plain, body, &[], tag)
             .expect("the lengths agree");
     }
 
-    pub fn open(key: &[u8; 32], sealed: &[u8]) -> Option<Vec<u8>> {
+    pub fn open(key: &[u8; 32], aad: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let mut plain = sealed.to_vec();
         let cipher = cipher(&AES_256_GCM_SIV, key);
-        let len = cipher.open_in_place(Nonce::from(NONCE), Aad::empty(), &mut plain).ok()?.len();
+        let len = cipher.open_in_place(Nonce::from(NONCE), Aad::from(aad), &mut plain).ok()?.len();
         plain.truncate(len);
         Some(plain)
     }

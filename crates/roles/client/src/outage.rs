@@ -1,6 +1,6 @@
 //! Mailboxes that a cohort's last batches could not reach.
 //!
-//! The exit's return lists them for the whole batch, so acting on the list tells nobody anything.
+//! Every hop vouches for one list for the whole batch, so acting on it tells nobody anything.
 //! Cover and real packets avoid them alike: otherwise every packet to one would be real. Only what
 //! the last two returns both list is avoided, so one exit that fails a slice costs a tip one slot.
 

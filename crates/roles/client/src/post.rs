@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, Disk, Rng};
+use lanternwire_machine::{Disk, Rng};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Hop, Params, Roster, Round};
+use lanternwire_protocol::{Hop, MailboxId, Params, Roster, Round};
 use lanternwire_store::Error;
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
@@ -94,11 +94,11 @@ impl Post {
         &mut self,
         phone: PhoneId,
         (sent, roster): (Arc<Sent>, Roster),
-        answer: Bytes,
+        answer: (&[u8], &[MailboxId]),
         hop: Hop,
         rng: &mut Rng,
     ) {
-        self.complaints.entry(phone).or_default().file(&sent, &answer, hop, roster, rng);
+        self.complaints.entry(phone).or_default().file(&sent, answer, hop, roster, rng);
     }
 
     fn with_complaints<T>(

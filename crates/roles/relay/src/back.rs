@@ -4,7 +4,7 @@ use lanternwire_evidence::{BadTrail, List};
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, BatchId, Delivery, Evidence, Hop, MailboxId, Progress, Reason, Return, Signed, codec,
+    Answers, BatchId, Delivery, Evidence, MailboxId, Progress, Reason, Return, Signed, codec,
 };
 use lanternwire_signer::{AnswerSet, Sealed};
 
@@ -135,9 +135,7 @@ impl Placement {
             held.state = BatchState::Returned(cx.round, Some(message.clone()));
             place.carry(previous, message, cx);
         } else {
-            let exit = held.chain.returned(Hop::EXIT).filter(|one| !one.body.failed.is_empty());
-            let returns = Box::new((Signed::clone(&returned), exit.cloned()));
-            let ending = Ending::Answers(returns, tree, sealed);
+            let ending = Ending::Answers(Box::new(Signed::clone(&returned)), tree, sealed);
             self.tell(&batch, |audience, status, out| audience.end(ending, status, out), cx);
         }
         self.pace.returned(&batch, &mut cx.node.experience, cx.io.now.awake);

@@ -46,12 +46,12 @@ impl Loops {
             let Some(Ok(at)) = found else { continue };
             let len = answer_len(&chain.roster().params, link);
             let answer = answers.get(at * len..(at + 1) * len).unwrap_or_default();
-            if sent.open(answer).is_ok() {
+            if sent.open(answer, chain.failed()).is_ok() {
                 continue;
             }
             let mut hops = Hop::all().take(chain.receipts().len()).skip(link);
             proofs.extend(hops.find_map(|hop| {
-                match examine(chain, &sent.complaint(hop, answer)) {
+                match examine(chain, &sent.complaint(hop, answer, chain.failed())) {
                     Examined::Guilty(conviction) => Some(conviction.proof().clone()),
                     Examined::Reply(_) => None,
                 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_evidence::{check_acceptance, check_answered};
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Bytes, CallId, Duration, Io};
+use lanternwire_machine::{CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Decline, Request, Response};
 use lanternwire_protocol::{
@@ -79,7 +79,7 @@ pub enum Sign {
     /// All five relays sealed its answer, so its batch went the whole way and back. With the
     /// loop's digest, and the loop itself if its slice failed.
     Returned(Box<(Signed<Receipt>, Signed<Return>)>, Digest, Option<Box<Sent>>),
-    Damaged(Box<Sent>, Bytes),
+    Damaged(Box<Sent>, Box<Answered>),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
 }
@@ -246,12 +246,12 @@ impl Loops {
             return Some(Sign::Missing(Box::new(sent), Box::new(acceptance.receipt)));
         };
         let failed = answered.returned.body.failed.contains(&sent.mailbox);
-        match sent.open(&answered.answer) {
+        match sent.open(&answered.answer, &answered.returned.body.failed) {
             Ok(_) => self.intact += 1,
             Err(Damage { layer: HOPS }) if failed => {}
             Err(_) => {
                 self.damaged += 1;
-                return Some(Sign::Damaged(Box::new(sent), answered.answer));
+                return Some(Sign::Damaged(Box::new(sent), answered));
             }
         }
         let pair = Box::new((acceptance.receipt, answered.returned));

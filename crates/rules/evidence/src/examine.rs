@@ -66,7 +66,7 @@ pub fn examine_with(chain: &Chain, complaint: &Complaint, trees: &mut Trees) -> 
                 _ => {}
             }
         }
-        answer = answer.and_then(|answer| passage.peeled.key.open(&answer));
+        answer = answer.and_then(|answer| passage.peeled.key.open(&answer, chain.failed()));
         packet = passage.peeled.packet;
     }
     Examined::Reply(finding)
@@ -161,7 +161,7 @@ impl Passage<'_> {
                 answer_out: (sealed[place], trees.path(out, place)),
             }))));
         }
-        (!is_sealing(&self.peeled, answer, taken[onward])).then(|| {
+        (!is_sealing(&self.peeled, answer, taken[onward], &returned.body)).then(|| {
             let garbling = Garbling {
                 opening: opening(receipt, trees.path(input, place), packet, secret),
                 output: trees.path(output, onward),

@@ -7,7 +7,7 @@ use lanternwire_crypto::merkle::{Commitment, Path};
 use lanternwire_protocol::packet::{Layer, Peeled, answer_digest, packet_digest, peel_revealed};
 use lanternwire_protocol::{
     BadSignature, BatchId, ByRelay, Digest, Foreign, Garbling, Hop, NodeId, Omission, Opening,
-    Proof, Signed,
+    Proof, Return, Signed,
 };
 
 /// No proof that an honest party builds is longer.
@@ -96,13 +96,13 @@ fn check_garbling(garbling: &Garbling) -> Result<(), BadClaim> {
     returned.check_from(receipt.signer)?;
     let (peeled, digest) = open(opening)?;
     placed(output, &receipt.body.output, digest, "the peeled packet is in the output")?;
-    let garbled = !is_sealing(&peeled, &answer_out.0, answer_in.0);
+    let garbled = !is_sealing(&peeled, &answer_out.0, answer_in.0, &returned.body);
     require(garbled, BadClaim::NotShown("the answer was changed"))
 }
 
-/// Whether `sealed` is this layer's sealing of the answer with digest `taken`.
-pub(crate) fn is_sealing(peeled: &Peeled, sealed: &[u8], taken: Digest) -> bool {
-    peeled.key.open(sealed).is_some_and(|opened| answer_digest(&opened) == taken)
+/// Whether `sealed` is this layer's sealing of the answer with digest `taken`, by the hop's own return.
+pub(crate) fn is_sealing(peeled: &Peeled, sealed: &[u8], taken: Digest, own: &Return) -> bool {
+    peeled.key.open(sealed, &own.failed).is_some_and(|opened| answer_digest(&opened) == taken)
 }
 
 /// Checks that one relay signed two different statements for one place, under the right boot ids.

@@ -173,6 +173,11 @@ impl Chain {
         self.trail.back.returns.get(HOPS - 1 - hop.index())
     }
 
+    /// The mailboxes that every return lists as failed.
+    pub fn failed(&self) -> &[MailboxId] {
+        self.returned(Hop::EXIT).map_or(&[], |one| &one.body.failed)
+    }
+
     pub fn delivery(&self, mailbox: MailboxId) -> Option<&Signed<Delivery>> {
         self.trail.back.deliveries.iter().find(|one| one.body.mailbox == mailbox)
     }

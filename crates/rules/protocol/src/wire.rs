@@ -8,8 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, MailboxId, Owed, Placard, Pleas, Progress,
-    Proof, Receipt, Return, Roster, Round, Signed, Slice, Standing, Token, Trail, Verdict,
+    Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, Owed, Placard, Pleas, Progress, Proof,
+    Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -177,23 +177,12 @@ pub struct Status {
 /// A packet's answer, placed in the entry's return. What differs between phones comes last.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answered {
+    /// The answer opens only with its list of failed mailboxes.
     pub returned: Signed<Return>,
-    /// The exit's return, if it lists a mailbox as failed.
-    pub outage: Option<Signed<Return>>,
     /// So that a phone hears of new keys without asking.
     pub status: Status,
     pub path: Path,
     pub answer: Bytes,
-}
-
-impl Answered {
-    /// The mailboxes that failed, on the exit's word. A phone steers round them, so on its own
-    /// word an entry could choose for each phone where its next packet goes.
-    pub fn failed(&self, roster: &Roster) -> &[MailboxId] {
-        let exits = self.outage.as_ref().and_then(|outage| roster.check(outage).ok());
-        let place = (self.returned.body.batch, Hop::EXIT);
-        exits.filter(|one| (one.batch, one.hop) == place).map_or(&[], |one| &one.failed)
-    }
 }
 
 /// Why a request was turned down. Nothing was acknowledged.

@@ -184,11 +184,11 @@ impl<M: Mixer + ?Sized> Signer<M> {
         Ok(Output { receipt, input, output, packets, pending })
     }
 
-    /// Seals the answers to a batch's output, and signs and syncs its return. The judge reads
-    /// neither `onward` nor `failed`.
+    /// Seals the answers to a batch's output, and signs and syncs its return. The judge ignores
+    /// `onward`, and opens the answers with the very `failed` that they were sealed with.
     pub fn seal(
         &mut self,
-        Pending { receipt, wiring }: Pending,
+        Pending { receipt, mut wiring }: Pending,
         taken: &AnswerSet,
         (onward, failed): (Digest, Vec<MailboxId>),
         disk: &mut dyn Disk,
@@ -198,6 +198,7 @@ impl<M: Mixer + ?Sized> Signer<M> {
         if !taken.has_shape(output.count as usize, length(hop.index() + 1)) {
             return Err(Unsigned::Misfit);
         }
+        wiring.failed.clone_from(&failed);
         let answers = Bytes::from(self.mixer.unmix(&batch, &wiring, taken.bytes()));
         let tree = Tree::new(answers::digests(&answers, length(hop.index())));
         let (answers_in, answers_out) = (taken.list().commitment(), tree.commitment());

@@ -4,7 +4,7 @@
 //! in memory alone, and is dropped when the batch's answers have been sealed.
 
 use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digest};
-use lanternwire_protocol::{BatchId, Digest, Hop, Params};
+use lanternwire_protocol::{BatchId, Digest, Hop, MailboxId, Params};
 
 /// The step that a relay's receipt and return vouch for. The provided methods are the protocol,
 /// and only the test harness's hostile relays have any others.
@@ -50,6 +50,8 @@ pub struct Wiring {
     wires: Vec<Option<(usize, AnswerKey)>>,
     answer_in: usize,
     answer_out: usize,
+    /// The list of the return that is being signed, which every seal covers.
+    pub(crate) failed: Vec<MailboxId>,
 }
 
 impl Load<'_> {
@@ -78,6 +80,7 @@ impl Load<'_> {
             wires: wires.collect(),
             answer_in: answer_len(self.params, link),
             answer_out: answer_len(self.params, link - 1),
+            failed: Vec::new(),
         };
         Mixed { digests, packets, wiring }
     }
@@ -89,7 +92,8 @@ impl Wiring {
         let mut sealed = vec![0; self.wires.len() * self.answer_out];
         for (wire, out) in self.wires.iter().zip(sealed.chunks_exact_mut(self.answer_out)) {
             if let Some((place, key)) = wire {
-                key.seal_into(&answers[place * self.answer_in..][..self.answer_in], out);
+                let answer = &answers[place * self.answer_in..][..self.answer_in];
+                key.pass_into(answer, &self.failed, out);
             }
         }
         sealed

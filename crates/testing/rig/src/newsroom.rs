@@ -287,7 +287,7 @@ impl Rig {
         for ((index, sent), answer) in
             offer.sent.iter().zip(sealed.chunks(packet::answer_len(&self.params, HOPS)))
         {
-            answers[*index] = Answer::decode(&sent.open(answer).unwrap()).unwrap();
+            answers[*index] = Answer::decode(&sent.open(answer, &[]).unwrap()).unwrap();
         }
         Some(answers)
     }

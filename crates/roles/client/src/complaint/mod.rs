@@ -126,8 +126,15 @@ impl Complaints {
         self.queue.len() + self.resting.len() >= MAX_HELD
     }
 
-    /// `answer` is as it reached the phone, or empty.
-    pub fn file(&mut self, sent: &Sent, answer: &[u8], hop: Hop, roster: Roster, rng: &mut Rng) {
+    /// The answer and its list of failed mailboxes are as they reached the phone, or empty.
+    pub fn file(
+        &mut self,
+        sent: &Sent,
+        (answer, failed): (&[u8], &[MailboxId]),
+        hop: Hop,
+        roster: Roster,
+        rng: &mut Rng,
+    ) {
         if self.is_full()
             && let Some(stale) =
                 (self.out.into()..self.queue.len()).rfind(|at| self.queue[*at].used().turns > 0)
@@ -142,8 +149,9 @@ impl Complaints {
                 Setting { params, relays: cascade.each_ref().map(|one| one.id), witnesses };
             // What is too long to be an answer counts as none, or an entry could lengthen the file.
             let answer = if answer.len() > answer_len(&params, 0) { &[] } else { answer };
-            let earlier = Hop::all().take(hop.index()).map(|hop| sent.complaint(hop, answer));
-            let complaint = sent.complaint(hop, answer);
+            let earlier =
+                Hop::all().take(hop.index()).map(|hop| sent.complaint(hop, answer, failed));
+            let complaint = sent.complaint(hop, answer, failed);
             self.queue.push_back(Case::new(complaint, earlier.collect(), setting, rng));
         }
     }

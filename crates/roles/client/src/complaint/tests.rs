@@ -50,7 +50,7 @@ impl Harmed {
         let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
         let sent = build(&params, &route, SECRET, &mut rng);
         let mut complaints = Complaints::default();
-        complaints.file(&sent, &[], Hop::new(HOP).unwrap(), roster.clone(), &mut rng);
+        complaints.file(&sent, (&[], &[]), Hop::new(HOP).unwrap(), roster.clone(), &mut rng);
         let (disk, actions) = (&mut MemoryDisk::new(), &mut Vec::new());
         let mut io = Io { now: Now::default(), disk, rng: &mut rng, actions };
         let view = View::open(coalition.network.clone(), 1, 0, &mut io).unwrap();
@@ -74,7 +74,7 @@ impl Harmed {
     }
 
     fn file(&mut self) {
-        self.complaints.file(&self.sent, &[], Hop::EXIT, self.roster.clone(), &mut self.rng);
+        self.complaints.file(&self.sent, (&[], &[]), Hop::EXIT, self.roster.clone(), &mut self.rng);
     }
 
     /// Returns what the disk held.
@@ -243,7 +243,7 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
     for (hop, answer) in [(Hop::ENTRY, 1 << 20), (Hop::EXIT, 0)].repeat(2) {
         phone.complaints.file(
             &phone.sent,
-            &vec![0; answer],
+            (&vec![0; answer], &[]),
             hop,
             phone.roster.clone(),
             &mut phone.rng,
@@ -252,7 +252,7 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
     }
     for case in &mut phone.complaints.queue {
         let answer = vec![0; answer_len(&params, 0)];
-        let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[]) };
+        let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[], &[]) };
         *case = Case::new(longest.clone(), vec![longest; HOPS - 1], case.setting, &mut phone.rng);
         case.tally.used.extend(case.witnesses.iter().map(|one| (*one, Used::default())));
         let room = Fragment::room_out(&params);

@@ -297,7 +297,7 @@ impl Phones {
             };
             self.unsaved = true;
             for Omitted { phone, packet, hop } in omitted.into_iter().flatten() {
-                self.post.complain(phone, packet, Bytes::new(), hop, io.rng);
+                self.post.complain(phone, packet, (&[], &[]), hop, io.rng);
             }
         } else if call.0 >= INQUIRY_CALLS {
             self.inquiries.reply(call, response, &self.view, &mut self.events, io);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, Io, Rng};
+use lanternwire_machine::{Io, Rng};
 use lanternwire_message::period;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{HOPS, Hop, Roster, Verdict};
@@ -103,7 +103,7 @@ impl Phones {
             Outcome::Verdict(Some(verdict), size) => {
                 match &*verdict {
                     Verdict::Returned(_) => {
-                        self.post.complain(phone, packet, Bytes::new(), Hop::ENTRY, io.rng);
+                        self.post.complain(phone, packet, (&[], &[]), Hop::ENTRY, io.rng);
                     }
                     Verdict::Stalled { receipts, .. } => {
                         self.searches.consider(
@@ -128,10 +128,15 @@ impl Phones {
         };
         let slice_failed = failed.contains(&packet.0.mailbox);
         let (cohort, round) = (self.calendar.cohort(phone), packet.0.batch.round);
-        self.outages.note(cohort, self.view.params(), round, failed);
+        let opened = packet.0.open(&answer, &failed);
+        // The list is the cohort's only if every hop's seal bears it out. On its own word, an entry
+        // could choose for each phone where its next packet goes.
+        if !opened.as_ref().is_err_and(|damage| damage.layer < HOPS) {
+            self.outages.note(cohort, self.view.params(), round, failed.clone());
+        }
         let flight = self.flights.get(id.slot).expect("a flight outlives its tries");
         flight.landed = true;
-        match packet.0.open(&answer) {
+        match opened {
             Ok(plain) => {
                 let wait = io.now.steady - flight.due;
                 if !std::mem::replace(&mut flight.confirmed, true) {
@@ -159,7 +164,7 @@ impl Phones {
             }
             Err(damage) => {
                 let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
-                self.post.complain(phone, packet, answer, hop, io.rng);
+                self.post.complain(phone, packet, (&answer, &failed), hop, io.rng);
                 Ending::Damaged(damage)
             }
         }

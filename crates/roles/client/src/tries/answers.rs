@@ -54,8 +54,7 @@ impl Tries {
             && path.proves(&returned.body.answers_out, &[answer_digest(answer)]);
         let checked = &mut self.checked.entry((one.batch.round, one.batch)).or_default().returned;
         if placed && (checked.as_ref() == Some(returned) || one.is_by_entry(returned)) {
-            let (failed, size) =
-                (answered.failed(&one.roster).to_vec(), receipted.receipt.body.input.count);
+            let (failed, size) = (returned.body.failed.clone(), receipted.receipt.body.input.count);
             *checked = Some(answered.returned);
             self.finish(key, Some(Outcome::Answer { answer: answered.answer, failed, size }), io);
         }

@@ -3,7 +3,7 @@
 use lanternwire_client::{Config, Event, Phones};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Hop, Identity, MailboxId, Return, Signed, codec};
+use lanternwire_protocol::{Identity, MailboxId, Return, Signed, codec};
 use lanternwire_world::Place;
 
 use crate::rig::{Rig, params};
@@ -13,8 +13,6 @@ struct Misled {
     phones: Phones,
     relays: Vec<Identity>,
     shunned: MailboxId,
-    /// The hop that the entry writes in what it passes off as the exit's return.
-    claimed: Option<Hop>,
 }
 
 impl Machine for Misled {
@@ -24,7 +22,6 @@ impl Machine for Misled {
         {
             let entry = self.relays.iter().find(|key| key.id() == one.returned.signer).unwrap();
             let lie = Return { failed: vec![self.shunned], ..one.returned.body };
-            one.outage = self.claimed.map(|hop| Signed::new(Return { hop, ..lie.clone() }, entry));
             one.returned = Signed::new(lie, entry);
             *bytes = codec::encode(&Response::Answered(one));
         }
@@ -42,27 +39,20 @@ impl Machine for Misled {
 
 #[test]
 fn an_entry_can_not_steer_a_phone_away_from_a_newsroom() {
-    for claimed in [None, Some(Hop::ENTRY), Some(Hop::EXIT)] {
-        let mut rig = Rig::new(params(), 5);
-        let (relays, shunned) = (rig.coalition.relays.clone(), rig.newsroom());
-        let config = Config { phones: 20, ..Config::new(rig.coalition.network.clone()) };
-        let misled = rig.world.add(Place::default(), move |io| {
-            let relays = relays.clone();
-            Phones::open(config.clone(), io).map(|phones| Misled {
-                phones,
-                relays,
-                shunned,
-                claimed,
-            })
-        });
-        rig.until(60, "the phones connect", |rig| rig.world.get(misled).unwrap().phones.ready());
-        let mut sent_there = || {
-            rig.run(15);
-            let there =
-                |e: &Event| matches!(e, Event::Accepted { sent, .. } if sent.mailbox == shunned);
-            rig.world.with(misled, |one, _| one.phones.events().filter(there).count())
-        };
-        sent_there();
-        assert!(sent_there() > Some(10), "{claimed:?}");
-    }
+    let mut rig = Rig::new(params(), 5);
+    let (relays, shunned) = (rig.coalition.relays.clone(), rig.newsroom());
+    let config = Config { phones: 20, ..Config::new(rig.coalition.network.clone()) };
+    let misled = rig.world.add(Place::default(), move |io| {
+        let relays = relays.clone();
+        Phones::open(config.clone(), io).map(|phones| Misled { phones, relays, shunned })
+    });
+    rig.until(60, "the phones connect", |rig| rig.world.get(misled).unwrap().phones.ready());
+    let mut sent_there = || {
+        rig.run(15);
+        let there =
+            |e: &Event| matches!(e, Event::Accepted { sent, .. } if sent.mailbox == shunned);
+        rig.world.with(misled, |one, _| one.phones.events().filter(there).count())
+    };
+    sent_there();
+    assert!(sent_there() > Some(10));
 }

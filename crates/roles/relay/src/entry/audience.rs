@@ -22,8 +22,8 @@ pub struct Audience {
 }
 
 pub enum Ending {
-    /// With the entry's return, and the exit's if a slice failed.
-    Answers(Box<(Signed<Return>, Option<Signed<Return>>)>, Tree, Bytes),
+    /// With the entry's return.
+    Answers(Box<Signed<Return>>, Tree, Bytes),
     Verdict(Verdict),
 }
 
@@ -68,18 +68,12 @@ impl Audience {
                 &Response::Verdict(verdict.clone()),
                 true,
             ),
-            Ending::Answers(returns, tree, answers) => {
+            Ending::Answers(returned, tree, answers) => {
                 let len = answers.len() / tree.leaves().len().max(1);
                 let own = |at| (tree.path(at..at + 1), answers.slice(at * len..(at + 1) * len));
                 let answered = |(path, answer)| {
-                    let (returned, outage) = (**returns).clone();
-                    Response::Answered(Box::new(Answered {
-                        returned,
-                        outage,
-                        status,
-                        path,
-                        answer,
-                    }))
+                    let returned = Signed::clone(returned);
+                    Response::Answered(Box::new(Answered { returned, status, path, answer }))
                 };
                 out.each(waiting.map(|(waiter, at)| (waiter, own(at))), answered, true);
             }

@@ -8,7 +8,7 @@ use lanternwire_machine::{Awake, Duration, Io, NodeId, Now};
 use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{
-    BatchId, Complaint, Digest, Finding, HOPS, Hop, Params, Roster, Round, Trail,
+    BatchId, Complaint, Digest, Finding, HOPS, Hop, MailboxId, Params, Roster, Round, Trail,
 };
 
 use crate::case::statements;
@@ -183,13 +183,16 @@ fn do_job(job: Job, fetch: &mut Fetch, events: &mut Events) {
             let finding = finding(examine_all(fetch, &complaint), events);
             events.push_back(Event::Found(name, finding));
         }
-        Job::Missing(sent) => _ = finding(trace_loop(fetch, &sent, &[]), events),
+        Job::Missing(sent) => _ = finding(trace_loop(fetch, &sent, &[], &[]), events),
         Job::Blank(sent) => {
-            finding(examine_all(fetch, &sent.complaint(Hop::EXIT, &[])), events);
+            finding(examine_all(fetch, &sent.complaint(Hop::EXIT, &[], &[])), events);
         }
-        Job::Loop(sent, answer) => {
-            let is_junk = sent.open(&answer) == Err(Damage { layer: HOPS });
-            if finding(trace_loop(fetch, &sent, &answer), events) == Finding::NoFault && is_junk {
+        Job::Loop(sent, answered) => {
+            let (answer, failed) = (&answered.answer, &answered.returned.body.failed);
+            let is_junk = sent.open(answer, failed) == Err(Damage { layer: HOPS });
+            if finding(trace_loop(fetch, &sent, answer, failed), events) == Finding::NoFault
+                && is_junk
+            {
                 events.push_back(Event::Junk(sent.mailbox));
             }
         }
@@ -211,8 +214,8 @@ fn examine_all(fetch: &mut Fetch, complaint: &Complaint) -> Examined {
 }
 
 /// The witness holds every secret of its own loop, so it looks at all five hops at once.
-fn trace_loop(fetch: &mut Fetch, sent: &Sent, answer: &[u8]) -> Examined {
-    weightiest(Hop::all().map(|hop| examine_all(fetch, &sent.complaint(hop, answer))))
+fn trace_loop(fetch: &mut Fetch, sent: &Sent, answer: &[u8], failed: &[MailboxId]) -> Examined {
+    weightiest(Hop::all().map(|hop| examine_all(fetch, &sent.complaint(hop, answer, failed))))
 }
 
 fn weightiest(all: impl Iterator<Item = Examined>) -> Examined {

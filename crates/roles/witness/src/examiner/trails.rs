@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Awake, Bytes, Io, Rate, RequestId, Steady};
+use lanternwire_machine::{Awake, Io, Rate, RequestId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::wire::Answered;
 use lanternwire_protocol::{BatchId, Complaint, Evidence, NodeId, Schedule, Trail};
 
 use super::fetch::Fetch;
@@ -47,7 +48,7 @@ pub struct Means<'a> {
 pub enum Job {
     Complaint(MessageId, Box<Complaint>),
     /// One of this witness's loops, and the damaged answer that came back.
-    Loop(Box<Sent>, Bytes),
+    Loop(Box<Sent>, Box<Answered>),
     /// One of its loops in a failed slice, whose blank answer would hide a change by the exit.
     Blank(Box<Sent>),
     /// One of its loops that has had no answer.

@@ -168,6 +168,8 @@ impl Worked {
     ) {
         let link = hop.index();
         let victim = cheat.map(|_| self.sent[0].packet(link + 1));
+        let mailboxes = slices(self.chain.packets(HOPS).unwrap()).map(|(mailbox, _)| mailbox);
+        let failed: Vec<_> = mailboxes.filter(|mailbox| *mailbox == DOWN).collect();
         let seal = |peeled: Option<packet::Peeled>| {
             let peeled = peeled?;
             let place = self.packets[link + 1].iter().position(|one| *one == peeled.packet)?;
@@ -175,7 +177,7 @@ impl Worked {
                 |how| u8::from(cheat == Some(how) && victim.as_ref() == Some(&peeled.packet));
             let mut answer = self.answers[link + 1][place].clone();
             answer[0] ^= cheats(Cheat::GarbleInside);
-            let mut sealed = peeled.key.seal(&answer);
+            let mut sealed = peeled.key.pass(&answer, &failed);
             sealed[0] ^= cheats(Cheat::GarbleOutside);
             Some(sealed)
         };
@@ -185,14 +187,13 @@ impl Worked {
         self.answers[link] = sealed.collect();
         let [sealed, taken] = [link, link + 1].map(|link| answer_list(&self.answers[link]));
         let next = hop.next().and_then(|next| self.chain.returned(next));
-        let mailboxes = slices(self.chain.packets(HOPS).unwrap()).map(|(mailbox, _)| mailbox);
         let returned = Return {
             batch: *self.chain.batch(),
             hop,
             boot: BootId::new([1; 16]),
             receipt: self.chain.receipts()[link].digest(),
             onward: next.map_or(Delivery::digest_all(deliveries), Signed::digest),
-            failed: mailboxes.filter(|mailbox| *mailbox == DOWN).collect(),
+            failed,
             answers_in: taken.commitment(),
             answers_out: sealed.commitment(),
         };
@@ -222,9 +223,9 @@ impl Worked {
     /// What comes of the complaint that the first sender would make.
     pub fn complain(&self) -> Examined {
         let answer = self.answer_for(0);
-        let damage = self.sent[0].open(answer).unwrap_err();
+        let damage = self.sent[0].open(answer, self.chain.failed()).unwrap_err();
         let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap();
-        examine(&self.chain, &self.sent[0].complaint(hop, answer))
+        examine(&self.chain, &self.sent[0].complaint(hop, answer, self.chain.failed()))
     }
 
     pub fn proof(&self) -> Proof {

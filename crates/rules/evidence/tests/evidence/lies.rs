@@ -15,7 +15,7 @@ fn one_complaint_convicts_the_cheater_at_every_position() {
             let omits = matches!(cheat, Cheat::Drop | Cheat::Alter);
             let lie = if omits { Lie::Omission } else { Lie::Garbling };
             assert_eq!((conviction.relay(), conviction.lie()), (worked.relay(hop).id(), lie));
-            assert!(worked.sent[1].open(worked.answer_for(1)).is_ok());
+            assert!(worked.sent[1].open(worked.answer_for(1), worked.chain.failed()).is_ok());
         }
     }
 }
@@ -31,7 +31,10 @@ fn complaints_about_an_honest_cascade_find_no_fault() {
     let worked = work(2, 8, None);
     for (sender, sent) in worked.sent.iter().enumerate() {
         for hop in Hop::all() {
-            let examined = examine(&worked.chain, &sent.complaint(hop, worked.answer_for(sender)));
+            let examined = examine(
+                &worked.chain,
+                &sent.complaint(hop, worked.answer_for(sender), worked.chain.failed()),
+            );
             assert!(matches!(examined, Examined::Reply(Finding::NoFault)), "{examined:?}");
         }
     }
@@ -41,7 +44,7 @@ fn complaints_about_an_honest_cascade_find_no_fault() {
 fn a_complaint_past_the_loss_is_sent_back_a_link() {
     let worked = work(3, 5, Some((Hop::ENTRY, Cheat::Drop)));
     let hop = Hop::new(2).unwrap();
-    let examined = examine(&worked.chain, &worked.sent[0].complaint(hop, &[]));
+    let examined = examine(&worked.chain, &worked.sent[0].complaint(hop, &[], &[]));
     let Examined::Reply(Finding::NeverArrived { receipt, absence }) = examined else {
         panic!("{examined:?}");
     };
@@ -52,7 +55,7 @@ fn a_complaint_past_the_loss_is_sent_back_a_link() {
 fn complaints_about_one_link_share_one_tree_and_get_the_findings_that_they_would_alone() {
     let (worked, other, mut trees) = (work(3, 5, None), work(3, 9, None), Trees::default());
     for sent in &other.sent[5..] {
-        let complaint = sent.complaint(Hop::ENTRY, &[]);
+        let complaint = sent.complaint(Hop::ENTRY, &[], &[]);
         let examined = examine_with(&worked.chain, &complaint, &mut trees);
         assert!(matches!(examined, Examined::Reply(Finding::NeverArrived { .. })), "{examined:?}");
         assert_eq!(format!("{examined:?}"), format!("{:?}", examine(&worked.chain, &complaint)));
@@ -63,7 +66,8 @@ fn complaints_about_one_link_share_one_tree_and_get_the_findings_that_they_would
 #[test]
 fn a_sender_who_forges_an_answer_convicts_nobody() {
     let worked = work(4, 5, None);
-    let mut complaint = worked.sent[0].complaint(Hop::EXIT, worked.answer_for(0));
+    let mut complaint =
+        worked.sent[0].complaint(Hop::EXIT, worked.answer_for(0), worked.chain.failed());
     complaint.answer[3] ^= 1;
     let examined = examine(&worked.chain, &complaint);
     assert!(matches!(examined, Examined::Reply(Finding::OtherAnswer(_))), "{examined:?}");

@@ -81,7 +81,7 @@ proptest! {
     #[test]
     fn a_damaged_complaint_convicts_nobody_else(which in 0..2usize, hop in 0..HOPS, damages in damages()) {
         let worked = &WORKED[which];
-        let complaint = worked.sent[0].complaint(Hop::new(hop).unwrap(), worked.answer_for(0));
+        let complaint = worked.sent[0].complaint(Hop::new(hop).unwrap(), worked.answer_for(0), worked.chain.failed());
         if let Some(complaint) = damaged(&complaint, &damages)
             && let lanternwire_evidence::Examined::Guilty(guilty) = examine(&worked.chain, &complaint)
         {

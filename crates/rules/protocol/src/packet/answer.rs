@@ -1,11 +1,15 @@
 //! Sealing answers. It is deterministic, so that a judge can repeat it.
+//!
+//! Each hop's seal covers the batch's list of failed mailboxes. A phone complains of a blank answer
+//! unless its mailbox is on that list, so one that could be shown another list would complain only if
+//! it wrote there. As it is, such a phone finds the first honest hop's layer damaged, wherever it wrote.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Secret;
 use lanternwire_crypto::aead::{TAG_LEN, deterministic};
 use lanternwire_crypto::hpke::Context;
 
-use crate::{Digest, Token};
+use crate::{Digest, MailboxId, Token, codec};
 
 /// Seals the answer to one layer of one packet.
 ///
@@ -25,19 +29,38 @@ impl AnswerKey {
         Token(*digest.0.first_chunk().expect("a digest is longer"))
     }
 
+    /// A mailbox's seal, which vouches for no list.
+    ///
+    /// # Panics
+    /// Unless `sealed` is one tag longer than `answer`, as it is on the link before.
+    pub fn seal_into(&self, answer: &[u8], sealed: &mut [u8]) {
+        deterministic::seal_into(&self.0.0, &[], answer, sealed);
+    }
+
     pub fn seal(&self, answer: &[u8]) -> Vec<u8> {
         let mut sealed = vec![0; answer.len() + TAG_LEN];
         self.seal_into(answer, &mut sealed);
         sealed
     }
 
+    /// A hop's seal, which opens only with the `failed` list of the hop's return, even an empty one.
+    ///
     /// # Panics
-    /// Unless `sealed` is one tag longer than `answer`, as it is on the link before.
-    pub fn seal_into(&self, answer: &[u8], sealed: &mut [u8]) {
-        deterministic::seal_into(&self.0.0, answer, sealed);
+    /// As [`Self::seal_into`].
+    pub fn pass_into(&self, answer: &[u8], failed: &[MailboxId], sealed: &mut [u8]) {
+        deterministic::seal_into(&self.0.0, &codec::bare(&failed), answer, sealed);
     }
 
-    pub fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
-        deterministic::open(&self.0.0, sealed)
+    pub fn pass(&self, answer: &[u8], failed: &[MailboxId]) -> Vec<u8> {
+        let mut sealed = vec![0; answer.len() + TAG_LEN];
+        self.pass_into(answer, failed, &mut sealed);
+        sealed
+    }
+
+    /// Opens either seal. A hop that vouches for no list harms nobody while another does, and relays
+    /// of formats 1 and 2 vouched for none: their returns must never convict them.
+    pub fn open(&self, sealed: &[u8], failed: &[MailboxId]) -> Option<Vec<u8>> {
+        let open = |aad: &[u8]| deterministic::open(&self.0.0, aad, sealed);
+        open(&codec::bare(&failed)).or_else(|| open(&[]))
     }
 }

@@ -6,6 +6,8 @@ use lanternwire_protocol::*;
 use rand::{Rng as _, SeedableRng};
 
 pub const MAILBOXES: u16 = 300;
+/// The mailboxes that every return lists as failed.
+pub const FAILED: &[MailboxId] = &[MailboxId(1), MailboxId(2)];
 pub const MAILBOX: MailboxId = MailboxId(258);
 pub const MAILBOX_SEED: [u8; 32] = [0x6d; 32];
 
@@ -70,7 +72,8 @@ impl Fixture {
     /// The mailbox's `answer` as it stands on `link`.
     pub fn answer(&self, sent: &Sent, link: usize, answer: &[u8]) -> Vec<u8> {
         (link..=HOPS).rev().fold(answer.to_vec(), |answer, link| {
-            self.peel(link, &sent.packet(link)).unwrap().key.seal(&answer)
+            let key = self.peel(link, &sent.packet(link)).unwrap().key;
+            if link == HOPS { key.seal(&answer) } else { key.pass(&answer, FAILED) }
         })
     }
 }

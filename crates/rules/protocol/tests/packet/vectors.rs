@@ -8,7 +8,7 @@ use lanternwire_protocol::{Digest, HOPS, Hop, MailboxId, codec};
 use rand::{Rng as _, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, MAILBOX, MAILBOX_SEED, MAILBOXES, rng};
+use crate::fixture::{FAILED, Fixture, MAILBOX, MAILBOX_SEED, MAILBOXES, rng};
 use crate::hostile::forge;
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/packets.json");
@@ -55,6 +55,7 @@ fn journey(net: &Fixture, sent: &Sent) -> Value {
         "room_in": net.params.room_in,
         "payload": hex::encode(PAYLOAD),
         "answer": hex::encode(ANSWER),
+        "failed": FAILED,
         "token": hex::encode(sent.token().0),
         "mlkem_randomness": hex::encode(coins[HOPS + 1]),
         "links": (0..=HOPS).map(link).collect::<Value>(),
@@ -93,7 +94,7 @@ fn bad_answers(net: &Fixture, sent: &Sent) -> Value {
     let case = |layer: usize| {
         let garbled = flipped(net.answer(sent, layer, &ANSWER), 0);
         let key = |link| net.peel(link, &sent.packet(link)).unwrap().key;
-        let answer = (0..layer).rev().fold(garbled, |answer, link| key(link).seal(&answer));
+        let answer = (0..layer).rev().fold(garbled, |answer, link| key(link).pass(&answer, FAILED));
         json!({"answer": hex::encode(answer), "damaged_layer": layer})
     };
     [0, 3, HOPS].map(case).into()
@@ -143,7 +144,10 @@ fn the_vectors_hold() {
     }
     for case in file["bad_answers"].as_array().unwrap() {
         let layer = number(&case["damaged_layer"]);
-        assert_eq!(sent.open(&bytes(&case["answer"])), Err(Damage { layer }));
+        assert_eq!(sent.open(&bytes(&case["answer"]), FAILED), Err(Damage { layer }));
     }
-    assert_eq!(sent.open(&bytes(&file["journey"]["links"][0]["answer"])), Ok(ANSWER.to_vec()));
+    assert_eq!(
+        sent.open(&bytes(&file["journey"]["links"][0]["answer"]), FAILED),
+        Ok(ANSWER.to_vec())
+    );
 }

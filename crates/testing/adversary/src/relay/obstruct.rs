@@ -231,11 +231,11 @@ impl HostileRelay {
         }
         if let (Response::Answered(one), true) = (&mut response, self.does(Strip))
             && let batch = one.returned.body.batch
-            && one.outage.is_some()
+            && !one.returned.body.failed.is_empty()
             && self.picked.contains(&batch)
             && self.stripped.replace(batch) != Some(batch)
         {
-            one.outage = None;
+            one.returned.body.failed.clear();
         }
         let round_ms = self.relay.follower().network().params.round_ms;
         let error_ms = match self.relay.mixer().plan.behaviour {

@@ -114,28 +114,29 @@ impl Sent {
         self.answer_keys[self.first].token()
     }
 
-    /// The mailbox's answer, from the one that came back on the first link.
-    pub fn open(&self, answer: &[u8]) -> Result<Vec<u8>, Damage> {
-        self.unseal(answer, HOPS + 1)
+    /// The mailbox's answer, from the one that came back on the first link and the list of failed
+    /// mailboxes that came with it.
+    pub fn open(&self, answer: &[u8], failed: &[MailboxId]) -> Result<Vec<u8>, Damage> {
+        self.unseal(answer, failed, HOPS + 1)
     }
 
     /// A complaint about `hop` and the next, given the answer on the first link (empty if none
     /// came). It never holds the mailbox layer's secret.
-    pub fn complaint(&self, hop: Hop, answer: &[u8]) -> Complaint {
+    pub fn complaint(&self, hop: Hop, answer: &[u8], failed: &[MailboxId]) -> Complaint {
         let onion = self.rebuild(hop.index());
         Complaint {
             batch: self.batch,
             hop,
-            answer: self.unseal(answer, hop.index()).unwrap_or_default(),
+            answer: self.unseal(answer, failed, hop.index()).unwrap_or_default(),
             secrets: [hop].into_iter().chain(hop.next()).map(|hop| onion.secret(hop)).collect(),
             packet: onion.packet,
         }
     }
 
     /// Opens the answer's layers before `end`.
-    fn unseal(&self, answer: &[u8], end: usize) -> Result<Vec<u8>, Damage> {
+    fn unseal(&self, answer: &[u8], failed: &[MailboxId], end: usize) -> Result<Vec<u8>, Damage> {
         (self.first..end).try_fold(answer.to_vec(), |sealed, layer| {
-            self.answer_keys[layer].open(&sealed).ok_or(Damage { layer })
+            self.answer_keys[layer].open(&sealed, failed).ok_or(Damage { layer })
         })
     }
 
