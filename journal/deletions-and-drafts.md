@@ -35,8 +35,29 @@ A locked desk has no key with which to store a draft that arrives late. Each pag
 its reader's, and late text is sealed to that and held in memory until they sign in. A restart before
 then loses it, and the sign-in page says so.
 
-A reply's id is a hash of its page's number and its text. A token in the session would stop a double
-click, but not the same form arriving after a new sign-in.
+The key was first made from the member's name, so a new colleague of the same name opened a removed one's
+text. It now comes from the passphrase's key, and the running program follows it through changes of passphrase.
+
+A page names the last reply that it shows, and a text that its writer has sent since is neither sent nor kept again.
+A token in the session would stop a double click, but not the same form arriving after a new sign-in. An id hashed
+from the page's number and the text stopped both, but not a second tab with the same draft.
+
+## Keys between two pages
+
+Every action loaded a new document, and the browser drops the keys that fall between two. If it dropped the `r`, the
+reply that followed ran as shortcuts.
+
+| Option | Why not |
+| --- | --- |
+| Ignore shortcuts for a moment after each load | The text is still lost, and quick triage stalls |
+| Hand the keys to the next document | The browser's storage is not encrypted, and some keys reach neither document |
+| Shortcuts with a modifier | Browsers own most of those, and the text is still lost |
+
+So the script fetches each page and puts it in place, holding the keys meanwhile. The server's pages and forms are the same
+with scripts and without. The browser test types a whole triage at 30 ms a key on a link of 300 ms.
+
+The focus also passed to the next row whenever one left the list, and shortcuts followed the focus. In Unread an opened
+thread always leaves, so `h` then `m` muted its neighbour. Shortcuts now go to the open thread, and a row leaves a gap.
 
 ## Wrong guesses
 

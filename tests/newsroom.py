@@ -84,15 +84,15 @@ class Newsroom:
         return self.spare.pop()
 
     @contextmanager
-    def serving(self, *options: str) -> Iterator[str]:
-        """Gives the pages' address."""
+    def serving(self, *options: str, end: int = signal.SIGTERM) -> Iterator[str]:
+        """Gives the pages' address, and afterwards sends the desk the signal `end`."""
         command = self.command("serve", "--listen", "127.0.0.1:0", *options)
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             assert process.stdout is not None
             try:
                 yield process.stdout.readline().strip()
             finally:
-                process.terminate()
+                process.send_signal(end)
 
     @contextmanager
     def outage(self) -> Iterator[None]:

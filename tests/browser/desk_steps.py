@@ -21,8 +21,10 @@ def enter(page: Page, newsroom: Newsroom, name: str | None = None) -> Page:
 @contextmanager
 def loading(page: Page) -> Iterator[None]:
     """Waits until what is done inside it has brought a new page, with its scripts."""
-    with page.expect_event("load"):
-        yield
+    page.evaluate("document.querySelector('#desk').dataset.old = ''")
+    yield
+    expect(page.locator("[data-old]")).to_have_count(0)
+    page.wait_for_load_state()
 
 
 def click(page: Page, selector: str) -> None:
@@ -55,3 +57,11 @@ def second_tab(page: Page) -> Page:
     tab = page.context.new_page()
     tab.goto(page.url)
     return tab
+
+
+def delay(page: Page, ms: int) -> None:
+    """Makes each of the page's requests take that much longer."""
+    link = page.context.new_cdp_session(page)
+    link.send("Network.enable")
+    speed = {"offline": False, "downloadThroughput": -1, "uploadThroughput": -1}
+    link.send("Network.emulateNetworkConditions", {**speed, "latency": ms})

@@ -174,3 +174,15 @@ def test_notes_on_a_thread_that_a_colleague_deleted_are_not_called_saved_and_not
     click(page, "#save")
     expect(page.locator("#flash")).to_have_text("Notes saved.")
     expect(open_thread(colleague, word).locator(NOTES)).to_have_value("Too late")
+
+
+@pytest.mark.parametrize("sender", [0, 1])
+def test_a_reply_sent_in_one_tab_leaves_the_box_of_the_other(page: Page, sender: int) -> None:
+    type_into(page, REPLY, DRAFT)
+    tabs = [page, second_tab(page)]
+    click(tabs.pop(sender), "#send")
+    [other] = tabs
+    expect(other.locator("article.newsroom")).to_have_count(1)
+    assert other.input_value(REPLY) == ""
+    click(other, "#star")
+    assert other.input_value(REPLY) == ""

@@ -101,7 +101,8 @@ def test_the_export_menu_opens_closes_and_downloads_from_the_keyboard(
     with editor.expect_download() as download:
         for name in ("e", "ArrowUp", "Enter"):
             editor.keyboard.press(name)
-    assert download.value.suggested_filename == "thread.csv"
+    name = editor.inner_text("#head h2").lower().replace(" ", "-")
+    assert re.fullmatch(rf"{name}-\d{{4}}-\d\d-\d\d\.csv", download.value.suggested_filename)
     assert word in Path(download.value.path()).read_text()
     expect(menu).to_be_hidden()
 

@@ -3,10 +3,13 @@
 //! Nothing that someone does by hand erases a thread at once, unless they ask for just that. It
 //! first has a grace, which is counted by the network's time.
 
+use std::collections::BTreeSet;
+
 use lanternwire_crypto::Digest;
 use lanternwire_machine::{Io, Wall};
 use lanternwire_message::ThreadId;
 
+use crate::pseudonym::Pseudonym;
 use crate::search::{MAX_ROWS, Words, row};
 use crate::thread::{Grace, Thread};
 use crate::{Day, Desk, Error, Folder, Login, Query, Row};
@@ -22,6 +25,11 @@ pub struct Deletion {
     /// How many were asked for and will stay.
     pub spared: usize,
 }
+
+/// What a deletion took, as each thread's last tip's order. An id won't do, since a deleted thread
+/// gives up its own when its source writes again.
+#[derive(Clone)]
+pub(crate) struct Undo(BTreeSet<u64>);
 
 impl Deletion {
     fn of(asked: Vec<&Thread>, spare: impl Fn(&Thread) -> bool, me: &str) -> Self {
@@ -85,6 +93,31 @@ impl Desk {
         let doomed = self.those(threads, |one| !one.held && !one.deleted);
         self.edit(&doomed, io, |one| (one.deleted, one.grace) = (true, Grace::Granted))?;
         Ok(doomed.len())
+    }
+
+    pub(crate) fn plan_undo(&self, threads: &[ThreadId]) -> Undo {
+        Undo(threads.iter().filter_map(|id| self.store.get(*id)).map(|one| one.order).collect())
+    }
+
+    /// Returns how many came back.
+    pub(crate) fn undo(&mut self, login: &Login, undo: &Undo, io: &mut Io) -> Result<usize, Error> {
+        let threads = self.store.ids(|one| one.deleted && undo.0.contains(&one.order));
+        self.undelete(login, &threads, io)
+    }
+
+    /// The deleted threads that have these ids, or last had them before their sources wrote again.
+    pub(crate) fn among_deleted(&self, ids: &[ThreadId]) -> Vec<ThreadId> {
+        let meant = |id: &ThreadId| {
+            let now = self.store.get(*id)?;
+            if now.deleted {
+                return Some(*id);
+            }
+            let name = Pseudonym::of(&self.root, *id);
+            let earlier = self.store.all().filter(|one| one.deleted && one.name == name);
+            let earlier = earlier.filter(|one| one.key.id() == now.key.id());
+            earlier.max_by_key(|one| one.order).map(|one| one.id)
+        };
+        ids.iter().filter_map(meant).collect()
     }
 
     /// Returns how many came back. One whose source has written since joins that newer thread.

@@ -2,7 +2,7 @@
 //!
 //! They are kept in their thread, so they are encrypted and erased with it. Each page that is open
 //! in a browser has a draft of its own, and replaces only that and those which it was shown. So two
-//! tabs never overwrite each other.
+//! tabs never overwrite each other. What one of them sends or saves is a draft in none.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, MixSecret, hpke};
@@ -11,7 +11,7 @@ use lanternwire_message::{MAX_TEXT, MessageId, ThreadId};
 use lanternwire_protocol::codec;
 use rand::SeedableRng as _;
 
-use crate::thread::Thread;
+use crate::thread::{Author, Thread};
 use crate::triage::check_notes;
 use crate::{Desk, Error, Login};
 
@@ -40,18 +40,27 @@ pub(crate) struct Typed {
     pub(crate) page: u64,
     /// The marks of the drafts that it began with.
     pub(crate) shown: Vec<u64>,
+    /// The [`Typed::mark`] that it began with.
+    pub(crate) began: u64,
+    /// The last reply that it shows.
+    pub(crate) after: Option<MessageId>,
     pub(crate) reply: String,
     pub(crate) notes: String,
     /// The mark of the notes that it began from.
     pub(crate) base: u64,
 }
 
+/// Whose a sealed draft is: the key of a member's passphrase. A name won't do, since it can pass to
+/// someone else.
+#[derive(Clone, Copy)]
+pub(crate) struct Writer(pub(crate) MixKey);
+
 /// What to do with edited notes.
 #[derive(Clone, Copy)]
 pub(crate) enum Save {
     /// Replace the thread's notes, if they still have this mark.
     Over(u64),
-    /// Add to them each line that they lack.
+    /// Put these after them.
     Both,
     Discard,
 }
@@ -63,29 +72,36 @@ impl Desk {
         let mine = || thread.drafts.iter().filter(|one| one.by == login.name());
         let edits: Vec<_> = mine().filter_map(|one| one.notes.as_ref()).collect();
         let now = mark(&thread.notes);
-        Ok(Typed {
+        let typed = Typed {
             thread: id,
             page: rand::random(),
             shown: mine().map(Draft::mark).collect(),
+            began: 0,
+            after: thread.messages.iter().rfind(|one| !one.is_tip()).map(|one| one.id),
             reply: join(mine().map(|one| &one.reply)),
             notes: match edits[..] {
                 [] => thread.notes.clone(),
                 _ => join(edits.iter().map(|(_, text)| text)),
             },
             base: edits.iter().map(|(base, _)| *base).find(|base| *base != now).unwrap_or(now),
-        })
+        };
+        Ok(Typed { began: typed.mark(), ..typed })
     }
 
     /// A draft that the disk refuses is still shown until the desk is locked.
     pub(crate) fn keep(&mut self, login: &Login, typed: &Typed, io: &mut Io) -> Result<(), Error> {
         let by = self.member(login)?.name.clone();
         let thread = self.store.get(typed.thread).ok_or(Error::NoThread)?;
+        // A page that only shows another's draft makes no copy, which could outlast the original.
+        if typed.mark() == typed.began && thread.drafts.iter().all(|one| one.page != typed.page) {
+            return if typed.shown.is_empty() { Ok(()) } else { self.save(io) };
+        }
         let edited = ![typed.base, mark(&thread.notes)].contains(&mark(&typed.notes));
         let notes = edited.then(|| (typed.base, typed.notes.clone()));
-        let draft = Draft { by, page: typed.page, reply: typed.reply.clone(), notes };
-        let replaced = |old: &Draft| {
-            old.by == draft.by && (old.page == draft.page || typed.shown.contains(&old.mark()))
-        };
+        let sent = typed.sent_since(thread, &by).any(|text| text.starts_with(&typed.reply));
+        let reply = if sent { String::new() } else { typed.reply.clone() };
+        let draft = Draft { by, page: typed.page, reply, notes };
+        let replaced = |old: &Draft| old.by == draft.by && typed.holds(old);
         let others = thread.drafts.iter().filter(|old| old.by == draft.by && !replaced(old));
         if typed.reply.len().max(typed.notes.len()) > MAX_DRAFT || others.count() >= MAX_DRAFTS {
             return Err(Error::LongDraft);
@@ -98,13 +114,19 @@ impl Desk {
         self.save(io)
     }
 
-    /// One page sends one text once, however often its form arrives.
+    /// A text goes once, however often its form arrives and however many tabs hold it.
     pub(crate) fn send(&mut self, login: &Login, typed: &Typed, io: &mut Io) -> Result<(), Error> {
-        let form = codec::bare(&(typed.thread, typed.page, &typed.reply));
-        let digest = Digest::of("lanternwire/1/desk-reply", &[&form]);
-        let id = MessageId(*digest.0.first_chunk().expect("16 of 32"));
-        let sent = |thread: &mut Thread| clear(thread, typed, |draft| draft.reply.clear());
-        self.reply_and(login, &[(id, typed.thread, &typed.reply)], io, sent)
+        let me = self.member(login)?.name.clone();
+        if typed.sent_since(self.undeleted(typed.thread)?, &me).any(|text| text == typed.reply) {
+            return Ok(());
+        }
+        let spend = |draft: &mut Draft| {
+            if typed.holds(draft) || typed.reply.starts_with(&draft.reply) {
+                draft.reply.clear();
+            }
+        };
+        let reply = (MessageId::random(io.rng), typed.thread, &*typed.reply);
+        self.reply_and(login, &[reply], io, |thread| clear(thread, &me, spend))
     }
 
     pub(crate) fn save_notes(
@@ -118,38 +140,59 @@ impl Desk {
         let theirs = &thread.notes;
         let notes = match how {
             Save::Discard => theirs.clone(),
-            _ if [typed.base, mark(theirs)].contains(&mark(&typed.notes)) => theirs.clone(),
+            _ if mark(&typed.notes) == mark(theirs) => theirs.clone(),
             Save::Over(seen) if seen == mark(theirs) => typed.notes.clone(),
+            _ if mark(&typed.notes) == typed.base => theirs.clone(),
             Save::Over(_) => return Err(Error::NotesChanged),
-            Save::Both => {
-                let new = typed.notes.lines().filter(|line| theirs.lines().all(|old| old != *line));
-                theirs.lines().chain(new).collect::<Vec<_>>().join("\n")
-            }
+            Save::Both => both(theirs, typed),
         };
         check_notes(&notes)?;
+        let spend = |draft: &mut Draft| {
+            let held = typed.holds(draft);
+            draft.notes.take_if(|(_, text)| held || *text == typed.notes);
+        };
         self.edit(&[typed.thread], io, |thread| {
             thread.write_notes(&me, &notes);
-            clear(thread, typed, |draft| draft.notes = None);
+            clear(thread, &me, spend);
         })
     }
 
     /// What [`Typed::seal`] needs. A page carries it, since a locked desk has no key at all.
-    pub(crate) fn draft_key(&self, login: &Login) -> MixKey {
-        self.draft_secret(login).public()
+    pub(crate) fn draft_key(&self, writer: Writer) -> MixKey {
+        self.draft_secret(writer).public()
     }
 
     /// `None` if it is somebody else's.
-    pub(crate) fn unseal(&self, login: &Login, sealed: &[u8]) -> Option<Typed> {
-        borsh::from_slice(&hpke::open(&self.draft_secret(login), SEALED, sealed)?).ok()
+    pub(crate) fn unseal(&self, writer: Writer, sealed: &[u8]) -> Option<Typed> {
+        borsh::from_slice(&hpke::open(&self.draft_secret(writer), SEALED, sealed)?).ok()
     }
 
-    fn draft_secret(&self, login: &Login) -> MixSecret {
-        let parts: [&[u8]; 2] = [self.root.seed(), login.name().as_bytes()];
+    fn draft_secret(&self, writer: Writer) -> MixSecret {
+        let parts: [&[u8]; 2] = [self.root.seed(), &codec::bare(&writer.0)];
         MixSecret::from_bytes(Digest::of("lanternwire/1/desk-draft-key", &parts).0)
     }
 }
 
 impl Typed {
+    /// Tells whether anything has been typed.
+    fn mark(&self) -> u64 {
+        mark_of(&codec::bare(&(mark(&self.reply), mark(&self.notes))))
+    }
+
+    /// Whether this page stands for that draft.
+    fn holds(&self, draft: &Draft) -> bool {
+        draft.page == self.page || self.shown.contains(&draft.mark())
+    }
+
+    /// This member's replies that the page knows nothing of.
+    fn sent_since<'a>(&self, thread: &'a Thread, me: &'a str) -> impl Iterator<Item = &'a str> {
+        let after = self.after;
+        let since = thread.messages.iter().rev().take_while(move |one| Some(one.id) != after);
+        since
+            .filter(move |one| matches!(&one.from, Author::Staff(name) if name == me))
+            .map(|one| &*one.text)
+    }
+
     /// For text that arrives after its session has ended. Only its writer's next one opens it.
     pub(crate) fn seal(&self, key: &MixKey) -> Vec<u8> {
         hpke::seal(key, SEALED, &codec::bare(self), &mut lanternwire_crypto::Rng::from_os_rng())
@@ -185,9 +228,17 @@ pub(crate) fn mark_of(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(*digest.0.first_chunk().expect("8 of 32"))
 }
 
-fn clear(thread: &mut Thread, typed: &Typed, part: impl Fn(&mut Draft)) {
-    thread.drafts.iter_mut().filter(|one| one.page == typed.page).for_each(part);
+fn clear(thread: &mut Thread, me: &str, part: impl Fn(&mut Draft)) {
+    thread.drafts.iter_mut().filter(|one| one.by == me).for_each(part);
     thread.drafts.retain(|one| !one.is_empty());
+}
+
+/// Theirs, then mine. If both grew from earlier notes, the lines that both begin with stand once.
+/// Any later line may mean something else under another heading, and so stays in each.
+fn both(theirs: &str, mine: &Typed) -> String {
+    let pairs = theirs.lines().zip(mine.notes.lines());
+    let shared = pairs.take_while(|(one, other)| one == other && mine.base != mark("")).count();
+    theirs.lines().chain(mine.notes.lines().skip(shared)).collect::<Vec<_>>().join("\n")
 }
 
 /// One after another, but for any that another only carries on from.

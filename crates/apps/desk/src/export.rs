@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_web::inert;
 
-use crate::{MessageView, State, ThreadView};
+use crate::{Day, MessageView, State, ThreadView};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, BorshSerialize, BorshDeserialize,
@@ -23,6 +23,15 @@ impl Format {
             Self::Json => "json",
             Self::Csv => "csv",
         }
+    }
+
+    /// Such as `amber-heron-4127-2031-03-04.csv`. It holds nothing that a source wrote.
+    pub(crate) fn file_name(self, threads: &[ThreadView], today: Day) -> String {
+        let what = match threads {
+            [only] => only.name.to_lowercase().replace(' ', "-"),
+            several => format!("{}-threads", several.len()),
+        };
+        format!("{what}-{today}.{}", self.extension())
     }
 
     pub fn write(self, threads: &[ThreadView]) -> String {
@@ -78,21 +87,20 @@ fn text(thread: &ThreadView) -> String {
     out
 }
 
-/// The byte order mark tells spreadsheets that it is UTF-8.
+/// The byte order mark tells spreadsheets that it is UTF-8. Notes are a thread's last row.
 fn csv(threads: &[ThreadView]) -> String {
     let mut out = String::from("\u{feff}thread,day,from,by,state,text,zone\r\n");
     for thread in threads {
-        for MessageView { day, from, by, state, text, .. } in &thread.messages {
-            let fields = [
-                &thread.name,
-                &day.to_string(),
-                *from,
-                by.as_deref().unwrap_or(""),
-                state.describe(),
-                text,
-                thread.zone,
-            ];
+        let mut row = |day: &str, from, by: &Option<String>, state, text| {
+            let by = by.as_deref().unwrap_or_default();
+            let fields = [&thread.name, day, from, by, state, text, thread.zone];
             out += &(fields.map(inert::csv_field).join(",") + "\r\n");
+        };
+        for MessageView { day, from, by, state, text, .. } in &thread.messages {
+            row(&day.to_string(), from, by, state.describe(), text);
+        }
+        if !thread.notes.is_empty() {
+            row("", "notes", &thread.notes_by, "", &thread.notes);
         }
     }
     out

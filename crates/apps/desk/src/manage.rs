@@ -143,6 +143,9 @@ impl Desk {
         } else if self.settings.staff.len() >= MAX_STAFF {
             return Err(Error::TooManyStaff);
         }
+        // A removal that was cut short may have left something under this name.
+        self.disown(&member.name);
+        self.save(io)?;
         self.unsaved.keyholes = true;
         self.change_settings(io, |new| new.staff.push(member))
     }
@@ -156,18 +159,22 @@ impl Desk {
             return Err(Error::LastAdmin);
         }
         self.replace_key(io, |new| new.staff.retain(|one| one.name != name))?;
-        let gone = Some(&name);
+        self.disown(&name);
+        // If the disk fails now, a later poll or the next unlock finishes the new encryption.
+        self.save(io).ok();
+        Ok(())
+    }
+
+    /// Drops the drafts and assignments that go by a name.
+    fn disown(&mut self, name: &str) {
         let theirs = self.store.ids(|one| {
-            one.assignee.as_ref() == gone || one.drafts.iter().any(|draft| draft.by == name)
+            one.assignee.as_deref() == Some(name) || one.drafts.iter().any(|draft| draft.by == name)
         });
         for id in theirs {
             let thread = self.store.get_mut(id).expect("it was just found");
             thread.assignee.take_if(|assignee| *assignee == name);
             thread.drafts.retain(|draft| draft.by != name);
         }
-        // If the disk fails now, a later poll or the next unlock finishes the work.
-        self.save(io).ok();
-        Ok(())
     }
 
     /// A member's name as the desk spells it.

@@ -193,7 +193,10 @@ impl Desk {
     }
 
     pub fn find_deleted(&self, name: &str) -> Result<ThreadId, Error> {
-        self.find_where(name, true)
+        self.find_where(name, true).or_else(|error| {
+            let successor = self.find_where(name, false).into_iter().collect::<Vec<_>>();
+            self.among_deleted(&successor).pop().ok_or(error)
+        })
     }
 
     fn find_where(&self, name: &str, deleted: bool) -> Result<ThreadId, Error> {

@@ -12,6 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::Error;
+use crate::draft::Writer;
 
 pub(crate) const MIN_PASSPHRASE: usize = 12;
 pub(crate) const MAX_NAME: usize = 40;
@@ -59,6 +60,10 @@ impl Member {
     /// An administrator that is a program, and holds a random key in place of a passphrase.
     pub fn holding(name: &str, key: &MixSecret) -> Self {
         Self { name: tidy(name), admin: true, salt: [0; 16], key: key.public() }
+    }
+
+    pub(crate) fn writer(&self) -> Writer {
+        Writer(self.key)
     }
 
     pub(crate) fn has_passphrase_of(&self, other: &Self) -> bool {

@@ -164,3 +164,118 @@ fn text_for_a_thread_that_has_been_erased_is_given_back() {
     let answer = ada.submit(&page, "reader", &[("verb", "notes"), ("notes", "Ask the clerk")]);
     assert!(answer.contains("Nothing was sent or saved") && answer.contains("Ask the clerk"));
 }
+
+#[test]
+fn undo_brings_back_its_own_deletion_though_the_source_has_written_again() {
+    let site = site_with(&["first words"]);
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let mut delete = || {
+        let question = ada.act("delete", "");
+        ada.submit(&question, "question", &[])
+    };
+    let first = delete();
+    site.follow_up(1, "second words");
+    delete();
+    site.follow_up(2, "third words");
+    assert!(ada.submit(&first, "flash", &[("verb", "undo")]).contains("Brought back 1 thread."));
+    let thread = ada.open();
+    let shown = ["first words", "second words", "third words"].map(|text| thread.contains(text));
+    assert_eq!(shown, [true, false, true]);
+}
+
+#[test]
+fn a_page_of_a_deleted_thread_erases_and_undeletes_that_one_though_the_source_has_written_again() {
+    let site = site_with(&["first words"]);
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let question = ada.act("delete", "");
+    ada.submit(&question, "question", &[]);
+    let deleted = ada.open();
+    site.follow_up(1, "second words");
+    let question = ada.submit(&deleted, "reader", &[("verb", "erase")]);
+    assert!(question.contains("first words") && !question.contains("second words"));
+    let name = site.thread.to_string();
+    assert!(site.service.with(move |desk, _| desk.find_deleted(&name)).is_ok(), "so can a command");
+    let thread = ada.submit(&deleted, "reader", &[("verb", "undelete")]);
+    assert!(thread.contains("first words") && thread.contains("second words"));
+}
+
+#[test]
+fn keep_both_keeps_every_line_of_each_and_their_common_start_once() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    for (start, theirs, mine) in [
+        ("", "Rang\nThe clerk\nconfirms", "Rang\nThe mayor\nconfirms"),
+        ("To check\n", "The date\n\ndone", "The sum\n\ndone"),
+    ] {
+        let stale = ada.act("notes", start);
+        ada.act("notes", &format!("{start}{theirs}"));
+        let notes = format!("{start}{mine}");
+        let choice = ada.submit(&stale, "reader", &[("verb", "notes"), ("notes", &notes)]);
+        let page = ada.submit(&choice, "reader", &[("verb", "both-notes"), ("notes", &notes)]);
+        assert!(page.contains(&format!(">\n{start}{theirs}\n{mine}</textarea>")), "{start}");
+    }
+}
+
+#[test]
+fn a_reply_that_one_tab_has_sent_is_neither_kept_nor_sent_again_by_another() {
+    for (typed_there, verb) in [("Helo", "star"), ("Hello", "star"), ("Hello", "reply")] {
+        let site = site();
+        let (mut ada, _) = site.sign_in("", PASSPHRASE);
+        let here = ada.open();
+        ada.submit(&here, "reader", &[("verb", "draft"), ("reply", "Helo")]);
+        let there = ada.open();
+        ada.submit(&there, "reader", &[("verb", "hold"), ("reply", typed_there)]);
+        ada.submit(&here, "reader", &[("verb", "reply"), ("reply", "Hello")]);
+        assert!(!ada.open().contains("lo</textarea>"), "{typed_there}");
+        let page = ada.submit(&there, "reader", &[("verb", verb), ("reply", typed_there)]);
+        assert!(!page.contains("lo</textarea>"), "{typed_there}, {verb}");
+        assert_eq!(page.matches("Hello</div>").count(), 1);
+    }
+}
+
+#[test]
+fn a_new_colleague_gets_nothing_that_a_removed_one_of_the_same_name_typed() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    ada.add("Bo");
+    let (mut bo, _) = site.sign_in("Bo", PASSPHRASE);
+    let page = bo.act("draft", "Kept on Friday");
+    ada.set(&[("verb", "remove"), ("name", "Bo")]);
+    bo.submit(&page, "reader", &[("verb", "draft"), ("reply", "Late on Friday")]);
+    // In another order, since a form that comes again is not acted on again.
+    ada.set(&[("verb", "add"), ("passphrase", PASSPHRASE), ("again", PASSPHRASE), ("name", "Bo")]);
+    let (mut successor, _) = site.sign_in("Bo", PASSPHRASE);
+    assert!(!successor.open().contains("Friday"));
+    assert!(!successor.post("/logout", &[]).contains("not sent"), "nobody is left to fetch it");
+}
+
+#[test]
+fn text_that_a_change_of_passphrase_cut_off_goes_back_to_its_writer() {
+    let site = site();
+    let ((mut here, _), (mut there, _)) =
+        (site.sign_in("", PASSPHRASE), site.sign_in("", PASSPHRASE));
+    let (page, new) = (there.open(), "a quite different passphrase");
+    here.set(&[("verb", "passphrase"), ("passphrase", new), ("again", new)]);
+    assert!(is_login(&there.submit(&page, "reader", &[("verb", "draft"), ("reply", "Friday")])));
+    assert!(site.sign_in("", new).1.contains("Friday</textarea>"));
+}
+
+#[test]
+fn saving_one_setting_on_an_old_page_does_not_undo_a_change_to_the_other() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let old = ada.get("/settings");
+    ada.set(&[("verb", "rules"), ("retention_days", "365"), ("work_bits", "0")]);
+    let page = ada.submit(&old, "limits", &[("retention_days", "90"), ("work_bits", "17")]);
+    assert!(page.contains("value=\"365\"") && page.contains("value=\"17\""));
+}
+
+#[test]
+fn every_format_of_export_has_the_notes() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let page = ada.act("notes", "=Ask the clerk");
+    let mut export = |verb| ada.submit(&page, "reader", &[("verb", verb)]);
+    assert!(export("txt").contains("=Ask the clerk") && export("json").contains("=Ask the clerk"));
+    assert!(export("csv").contains(r#""notes","Ada","","'=Ask the clerk""#));
+}

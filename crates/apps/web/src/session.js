@@ -42,6 +42,7 @@ const session = (() => {
   async function saveEach() {
     for (const field of unsaved) {
       unsaved.delete(field);
+      if (!field.isConnected) continue;
       const body = new URLSearchParams(new FormData(field.form));
       const response = await ask(field.dataset.draft, { method: "POST", body }).catch(() => null);
       refused = response !== null && response.status !== 204;
@@ -95,7 +96,15 @@ const session = (() => {
     save();
   });
 
+  // For a page that follows its own links and forms. `form` is the one that it is about to send.
+  async function mayLeave(form) {
+    await saving;
+    const lost = [...unsaved].some((field) => field.isConnected && field.form !== form);
+    return reachable && (!lost || confirm(`${NOT_KEPT} Leave all the same?`));
+  }
+
   // A form or a link waits for the drafts, and goes nowhere while it would only reach an error.
+  const byBrowser = new AbortController();
   function holdBack(event, again) {
     if (event.defaultPrevented || (reachable && !saving)) return;
     event.preventDefault();
@@ -105,11 +114,11 @@ const session = (() => {
   addEventListener("submit", (event) => {
     holdBack(event, () => event.target.requestSubmit(event.submitter));
     leaving = !event.defaultPrevented && [...unsaved].every(({ form }) => form === event.target);
-  }, { capture: true });
+  }, { capture: true, signal: byBrowser.signal });
   addEventListener("click", (event) => {
     const link = event.target.closest("a[href]");
     if (link) holdBack(event, () => link.click());
-  }, { capture: true });
+  }, { capture: true, signal: byBrowser.signal });
 
   addEventListener("beforeunload", (event) => {
     if (!ended && !leaving && (saving || unsaved.size)) event.preventDefault();
@@ -121,5 +130,6 @@ const session = (() => {
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
   pulse();
-  return { ask, save, end, get reachable() { return reachable; } };
+  const leaveInPlace = () => byBrowser.abort();
+  return { ask, save, end, mayLeave, leaveInPlace, get reachable() { return reachable; } };
 })();

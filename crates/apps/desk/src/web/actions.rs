@@ -5,6 +5,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use lanternwire_crypto::MixKey;
+use lanternwire_message::MessageId;
 use lanternwire_protocol::codec;
 
 use super::confirm::{Question, Then};
@@ -60,6 +61,8 @@ fn typed(form: &Fields) -> Option<(Typed, MixKey)> {
         thread: *threads(form).first()?,
         page: form.parse("page")?,
         shown: form.all("shown").filter_map(|mark| mark.parse().ok()).collect(),
+        began: form.parse("began")?,
+        after: hex::FromHex::from_hex(form.get("after")).ok().map(MessageId),
         reply: form.text("reply"),
         notes: form.text("notes"),
         base: form.parse("base")?,
@@ -73,15 +76,20 @@ pub(super) fn key_field(key: &MixKey) -> String {
 
 fn keep(visit: &Visit, form: &Fields) -> Result<(), Error> {
     let Some((typed, key)) = typed(form) else { return Ok(()) };
+    let writer = visit.writer();
     visit.with(move |desk, login, io| {
         // The page may be a colleague's, from before this browser was signed in again.
-        if desk.draft_key(login) == key { desk.keep(login, &typed, io) } else { Err(Error::Locked) }
+        if desk.draft_key(writer) == key {
+            desk.keep(login, &typed, io)
+        } else {
+            Err(Error::Locked)
+        }
     })
 }
 
 fn keep_late(app: &Shared, form: &Fields) {
-    if let Some((typed, key)) = typed(form).filter(|(typed, _)| !typed.unsaved().is_empty()) {
-        hold(&app.late).put(typed.page, typed.seal(&key));
+    if let Some((typed, key)) = typed(form) {
+        hold(&app.late).keep(&typed, key);
     }
 }
 
@@ -113,7 +121,6 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         "their-notes" => Some(Save::Discard),
         _ => None,
     };
-    let then = if place.folder == Folder::Deleted { Then::Erase } else { Then::Delete };
     Ok(match (verb, typed, save) {
         (_, Some(typed), Some(save)) => {
             visit.with(move |desk, login, io| desk.save_notes(login, &typed, save, io))?;
@@ -124,22 +131,32 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         }
         ("draft", ..) => here.saying("Draft kept."),
         ("delete" | "erase", ..) if threads.is_empty() => return Err(Error::NoneChosen),
-        ("delete" | "erase", ..) => {
+        ("delete", ..) => {
             let deletion = visit.with(move |desk, login, _| desk.plan_deletion(login, &threads))?;
-            Question::ask(visit, deletion, if verb == "erase" { Then::Erase } else { then }, place)
+            Question::ask(visit, deletion, Then::Delete, place)
+        }
+        ("erase", ..) => {
+            let deletion = visit.with(move |desk, login, _| {
+                desk.plan_deletion(login, &desk.among_deleted(&threads))
+            })?;
+            Question::ask(visit, deletion, Then::Erase, place)
         }
         ("sweep", ..) => {
+            let then = if place.folder == Folder::Deleted { Then::Erase } else { Then::Delete };
             let (query, as_of) = (place.query(visit)?, form.parse("as_of").ok_or(Error::Stale)?);
             let deletion =
                 visit.with(move |desk, login, _| desk.plan_sweep(login, &query, as_of))?;
             Question::ask(visit, deletion, then, Place { offset: 0, ..closed })
         }
         ("undo", ..) => {
-            let deletion =
+            let undo =
                 form.parse("deletion").and_then(|it| visit.memory().deletions.get(it).cloned());
-            here.saying(undelete(visit, deletion.ok_or(Error::Stale)?)?)
+            let undo = undo.ok_or(Error::Stale)?;
+            here.with(brought_back(visit.with(move |desk, login, io| desk.undo(login, &undo, io))?))
         }
-        ("undelete", ..) => here.saying(undelete(visit, threads)?),
+        ("undelete", ..) => here.with(brought_back(visit.with(move |desk, login, io| {
+            desk.undelete(login, &desk.among_deleted(&threads), io)
+        })?)),
         _ => {
             let change = change(verb).ok_or(Error::Stale)?;
             visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
@@ -160,17 +177,21 @@ fn change(verb: &str) -> Option<Change> {
     })
 }
 
-fn undelete(visit: &Visit, threads: Vec<ThreadId>) -> Result<String, Error> {
-    let count = visit.with(move |desk, login, io| desk.undelete(login, &threads, io))?;
-    Ok(format!("Brought back {}.", parts::threads(count)))
+fn brought_back(count: usize) -> Flash {
+    match count {
+        0 => Flash::Bad("Nothing came back: it is back already, or has been erased.".into()),
+        _ => Flash::Good(format!("Brought back {}.", parts::threads(count))),
+    }
 }
 
 /// The page stays as it is, with whatever is typed in it.
 fn export(visit: &Visit, form: &Fields, format: Format) -> Result<Response, Error> {
     let threads = threads(form);
-    let views: Vec<_> = visit
-        .with(move |desk, login, _| threads.iter().map(|id| desk.thread(login, *id)).collect())?;
-    Ok(download(&format!("thread.{}", format.extension()), format.write(&views).into_bytes()))
+    let (views, today) = visit.with(move |desk, login, _| {
+        let views: Result<Vec<_>, _> = threads.iter().map(|id| desk.thread(login, *id)).collect();
+        Ok((views?, desk.today))
+    })?;
+    Ok(download(&format.file_name(&views, today), format.write(&views).into_bytes()))
 }
 
 pub(super) fn download(name: &str, bytes: Vec<u8>) -> Response {

@@ -122,14 +122,14 @@ pub(super) async fn answer(visit: Visit, Form(form): Form<Fields>) -> Result<Red
 fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> {
     let question = visit.memory().questions.get(number).cloned().ok_or(Error::Stale)?;
     let (asked, erase) = (question.clone(), erase || question.then == Then::Erase);
-    let (threads, count) = visit.with(move |desk, login, io| {
+    let (undo, count) = visit.with(move |desk, login, io| {
         let threads = desk.unchanged(&asked.deletion);
         let take = if erase { crate::Desk::erase } else { crate::Desk::delete };
         let count = take(desk, login, &threads, io)?;
         if let Then::Configure(days, bits) = asked.then {
             desk.configure(login, days, bits, io)?;
         }
-        Ok((threads, count))
+        Ok((desk.plan_undo(&threads), count))
     })?;
     let mut news =
         format!("{} {}.", if erase { "Erased" } else { "Deleted" }, parts::threads(count));
@@ -141,6 +141,6 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
         (visit.memory(), question.back(Place { thread: None, ..question.from }));
     memory.questions.take(number);
     let flash =
-        if erase { Flash::Good(news) } else { Flash::Deleted(news, memory.deletions.add(threads)) };
+        if erase { Flash::Good(news) } else { Flash::Deleted(news, memory.deletions.add(undo)) };
     Ok(Outcome::to(next).with(flash))
 }

@@ -1,6 +1,5 @@
 //! The main page: folders, a list of threads, and the thread that is open.
 
-use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Form, extract};
 use maud::{Markup, html};
@@ -9,7 +8,7 @@ use serde::Deserialize;
 use super::blocking;
 use super::parts::{self, icon};
 use super::reader::{self, Open};
-use super::visit::{Fields, Flash, Visit, is_background};
+use super::visit::{Fields, Flash, Visit};
 use crate::search::Words;
 use crate::{Day, Error, Folder, Listing, Query, Row, ThreadId};
 
@@ -45,19 +44,17 @@ impl Place {
 
 pub(super) async fn page(
     visit: Visit,
-    headers: HeaderMap,
     extract::Query(place): extract::Query<Place>,
 ) -> Result<Response, Error> {
     let Ok(query) = place.query(&visit) else {
         let inbox = Place { thread: place.thread, ..Place::default() };
         return Ok(Redirect::to(&inbox.link("./")).into_response());
     };
-    blocking(move || Ok(render(&visit, place, query, is_background(&headers))?.into_response()))
-        .await
+    blocking(move || Ok(render(&visit, place, query)?.into_response())).await
 }
 
-fn render(visit: &Visit, place: Place, query: Query, background: bool) -> Result<Markup, Error> {
-    let search = query.search.clone();
+fn render(visit: &Visit, place: Place, query: Query) -> Result<Markup, Error> {
+    let (search, background, writer) = (query.search.clone(), visit.background, visit.writer());
     let (open, listing, counts, report, version) = visit.with(move |desk, login, io| {
         // Listed before it is read, so that a follow-up stays in its place while it is open.
         let listing = desk.list(login, &query)?;
@@ -67,7 +64,7 @@ fn render(visit: &Visit, place: Place, query: Query, background: bool) -> Result
             Some(Open {
                 thread: thread.ok()?,
                 typed: desk.typed(login, id).ok()?,
-                key: desk.draft_key(login),
+                key: desk.draft_key(writer),
             })
         };
         let open = place.thread.and_then(open);
@@ -76,7 +73,7 @@ fn render(visit: &Visit, place: Place, query: Query, background: bool) -> Result
     let mut memory = visit.memory();
     let flash = memory.flash.take_if(|_| !background);
     let body = html! {
-        #desk.reading[open.is_some()] data-version=(version) {
+        #desk.reading[open.is_some()] data-version=(parts::version(version, &report)) {
             (parts::sidebar(&report, &counts, Some(place.folder), memory.login.name()))
             section #list aria-label="Threads" {
                 form #search method="post" action="./search" role="search" {
@@ -93,7 +90,7 @@ fn render(visit: &Visit, place: Place, query: Query, background: bool) -> Result
             main {
                 (parts::notices(&report, flash, place))
                 @match &open {
-                    Some(open) => (reader::thread(place, open, &report)),
+                    Some(open) => (reader::thread(place, open, &report, memory.login.name())),
                     None if place.thread.is_some() => (reader::erased()),
                     None => .empty { img src="./icon.svg" alt=""; p.muted { "Choose a thread" span.scripted { ", or press " kbd { "?" } " for the keys" } "." } },
                 }
@@ -107,7 +104,9 @@ fn render(visit: &Visit, place: Place, query: Query, background: bool) -> Result
 pub(super) async fn pulse(visit: Visit) -> Result<Markup, Error> {
     let ask = move || visit.with(|desk, login, _| Ok((desk.report(login)?, desk.version())));
     let (report, version) = blocking(ask).await?;
-    Ok(html! { div data-version=(version) { (parts::health(&report)) (parts::warnings(&report)) } })
+    Ok(
+        html! { div data-version=(parts::version(version, &report)) { (parts::health(&report)) (parts::warnings(&report)) } },
+    )
 }
 
 pub(super) async fn search(visit: Visit, Form(form): Form<Fields>) -> Redirect {

@@ -1,4 +1,5 @@
-//! The desk's pages: plain forms, rendered here, with a small script for the keyboard.
+//! The desk's pages: plain forms, rendered here, with a script that adds the keyboard
+//! and keeps an open page up to date.
 //!
 //! Nothing that a source wrote, and no search, ever goes into an address or a title, because
 //! browsers keep those. They keep a form's fields too, so every post is answered with a redirect.
@@ -6,6 +7,7 @@
 mod actions;
 mod confirm;
 mod door;
+mod late;
 mod mail;
 mod parts;
 mod reader;
@@ -32,13 +34,15 @@ pub const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 /// Room for two of the longest drafts with every byte escaped.
 const MAX_FORM: usize = 8 * MAX_DRAFT;
 
+const SCRIPT: &str =
+    concat!(include_str!("turns.js"), include_str!("keys.js"), include_str!("live.js"));
+
 type App = Arc<Shared>;
 
 struct Shared {
     service: Arc<Service>,
     sessions: Sessions<Arc<Session>>,
-    /// Sealed drafts that came after their sessions had ended, by page.
-    late: Mutex<Recent<Vec<u8>>>,
+    late: Mutex<late::Late>,
     /// Why a sign-in failed, and the name that it gave.
     refusals: Mutex<Recent<(String, String)>>,
 }
@@ -58,7 +62,7 @@ pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
         .route("/confirm", get(confirm::page).post(confirm::answer))
         .route("/settings", get(settings::page).post(settings::change))
         .route("/desk.css", asset("text/css", include_str!("desk.css")))
-        .route("/desk.js", asset("text/javascript", include_str!("desk.js")))
+        .route("/desk.js", asset("text/javascript", SCRIPT))
         .layer(DefaultBodyLimit::max(MAX_FORM))
         .with_state(Arc::new(Shared { service, sessions, late, refusals }))
         .merge(shared)

@@ -5,6 +5,7 @@ use maud::{Markup, PreEscaped, html};
 
 use super::mail::Place;
 use super::visit::{Flash, Visit};
+use crate::draft::mark_of;
 use crate::{Counts, Day, Error, Folder, Line, Report};
 
 const SHORTCUTS: [(&str, &str); 20] = [
@@ -39,15 +40,21 @@ pub(super) fn wide_page(
     visit: &Visit,
     content: impl FnOnce(&Report) -> Markup,
 ) -> Result<Markup, Error> {
-    let (report, counts) =
-        visit.with(|desk, login, _| Ok((desk.report(login)?, desk.counts(login))))?;
+    let (report, counts, threads) = visit
+        .with(|desk, login, _| Ok((desk.report(login)?, desk.counts(login), desk.version())))?;
     let mut memory = visit.memory();
+    let flash = memory.flash.take_if(|_| !visit.background);
     Ok(page(html! {
-        #desk.wide {
+        #desk.wide data-version=(version(threads, &report)) {
             (sidebar(&report, &counts, None, memory.login.name()))
-            main { (notices(&report, memory.flash.take(), Place::default())) (content(&report)) }
+            main { (notices(&report, flash, Place::default())) (content(&report)) }
         }
     }))
+}
+
+/// Changes with anything that a page may show.
+pub(super) fn version(threads: u64, report: &Report) -> u64 {
+    mark_of(&serde_json::to_vec(&(threads, report)).expect("a report is plain values"))
 }
 
 /// Tells this showing of a form from every other, so that each acts once.

@@ -18,26 +18,28 @@ pub(super) struct Open {
     pub(super) key: MixKey,
 }
 
-pub(super) fn thread(place: Place, open: &Open, report: &Report) -> Markup {
+pub(super) fn thread(place: Place, open: &Open, report: &Report, me: &str) -> Markup {
     let Open { thread, typed, key } = open;
     html! {
         form #reader method="post" action=(place.link("./act")) autocomplete="off" {
             input type="hidden" name="thread" value=(thread.id);
-            input type="hidden" name="page" value=(typed.page);
-            input type="hidden" name="base" value=(typed.base);
             input type="hidden" name="key" value=(key_field(key));
-            @for draft in &typed.shown { input type="hidden" name="shown" value=(draft); }
             (head(place, thread, report))
             #messages data-live {
+                @if let Some(reply) = typed.after { input type="hidden" name="after" value=(hex::encode(reply.0)); }
                 @if thread.junk && !thread.deleted {
                     p.notice.warn {
                         "This sender skipped the work that a first contact costs. "
                         button name="verb" value="not-junk" formnovalidate { "Not junk" }
                     }
                 }
-                @for one in &thread.messages { (message(one, &thread.name)) }
+                @for one in &thread.messages { (message(one, &thread.name, me)) }
             }
-            footer {
+            footer #boxes {
+                input type="hidden" name="page" value=(typed.page);
+                input type="hidden" name="base" value=(typed.base);
+                input type="hidden" name="began" value=(typed.began);
+                @for draft in &typed.shown { input type="hidden" name="shown" value=(draft); }
                 // A text area drops a leading line feed, so each is given one to drop.
                 #reply {
                     textarea #reply-text name="reply" rows="4" required dir="auto" placeholder={ "Reply to " (thread.name) "  ( r )" }
@@ -159,14 +161,14 @@ fn notes(thread: &ThreadView, typed: &Typed) -> Markup {
     }
 }
 
-fn message(message: &MessageView, source: &str) -> Markup {
+fn message(message: &MessageView, source: &str, me: &str) -> Markup {
     let tone = match message.state {
         State::Unread | State::Recovered | State::Queued => "warn",
         State::Seen => "good",
         State::Read | State::Stored => "",
     };
     html! {
-        article.(message.from) {
+        article.(message.from) data-mine=[(message.by.as_deref() == Some(me)).then(|| hex::encode(message.id.0))] {
             header {
                 b dir="auto" { (message.by.as_deref().unwrap_or(source)) }
                 span.muted { (message.day.in_words()) }

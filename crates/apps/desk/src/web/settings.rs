@@ -1,5 +1,7 @@
 //! The settings page: the line's health, keys, retention, staff and backups.
 
+use std::str::FromStr;
+
 use axum::Form;
 use axum::response::{IntoResponse, Response};
 use maud::{Markup, html};
@@ -10,16 +12,26 @@ use super::mail::Place;
 use super::visit::{Fields, Outcome, Visit};
 use super::{blocking, parts};
 use crate::manage::check_settings;
+use crate::service::hold;
 use crate::staff::{MIN_PASSPHRASE, same_passphrase};
 use crate::{Day, Error, Member, Report};
 
 const HERE: &str = "./settings";
 
+/// A form that was refused, to be filled in again. No page ever holds a passphrase.
+#[derive(Default)]
+pub(super) struct Refused {
+    verb: String,
+    name: String,
+    admin: bool,
+}
+
 pub(super) async fn page(visit: Visit) -> Result<Markup, Error> {
-    let content = |report: &Report| {
+    let refused = visit.memory().refused.take_if(|_| !visit.background).unwrap_or_default();
+    let content = move |report: &Report| {
         html! { #settings {
             h1 { "Settings" }
-            .cards { (line(report)) (keys(report)) (rules(report)) (backup(report)) (staff(report)) (passphrase()) }
+            .cards { (line(report)) (keys(report)) (rules(report)) (backup(report)) (staff(report, &refused)) (passphrase()) }
         } }
     };
     blocking(move || parts::wide_page(&visit, content)).await
@@ -32,7 +44,12 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
                 Ok(file) => return Ok(file),
                 Err(error) => visit.once(&form, HERE.into(), || Err(error)),
             },
-            _ => visit.once(&form, HERE.into(), || apply(&visit, &form)),
+            _ => visit.once(&form, HERE.into(), || {
+                apply(&visit, &form).inspect_err(|_| {
+                    let (verb, name) = (form.text("verb"), form.text("name"));
+                    visit.memory().refused = Some(Refused { verb, name, admin: form.has("admin") });
+                })
+            }),
         };
         answer.map(IntoResponse::into_response)
     })
@@ -72,18 +89,18 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
             "Added."
         }
         "passphrase" => {
-            let me = visit.memory().login.name().to_owned();
-            let renewed = member(&me, false)?;
+            let me = visit.memory().login.member.clone();
+            let renewed = member(&me.name, false)?;
+            hold(&visit.app.late).renew(&me, &renewed);
             let login =
                 visit.with(move |desk, login, io| desk.change_passphrase(login, renewed, io))?;
             visit.memory().login = login;
             "Your passphrase is changed."
         }
         _ => {
-            let (days, bits) = form
-                .parse("retention_days")
-                .zip(form.parse("work_bits"))
-                .ok_or(Error::BadSetting)?;
+            let now = visit.with(|desk, login, _| desk.report(login))?;
+            let days = setting(form, "retention_days", "shown_days", now.retention_days)?;
+            let bits = setting(form, "work_bits", "shown_bits", now.work_bits)?;
             check_settings(days, bits)?;
             let past = visit.with(move |desk, login, _| desk.plan_retention(login, days))?;
             if past.total() > 0 {
@@ -99,6 +116,17 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         }
     };
     Ok(Outcome::to(HERE.into()).saying(news))
+}
+
+/// A field that was left as it was shown doesn't undo what a colleague has set since.
+fn setting<T: FromStr + PartialEq>(
+    form: &Fields,
+    field: &'static str,
+    shown: &'static str,
+    now: T,
+) -> Result<T, Error> {
+    let typed = form.parse(field).ok_or(Error::BadSetting)?;
+    Ok(if form.parse(shown).is_some_and(|shown: T| shown == typed) { now } else { typed })
 }
 
 fn your_passphrase() -> Markup {
@@ -119,7 +147,7 @@ fn date(day: Option<Day>, otherwise: &str) -> String {
 
 fn line(report: &Report) -> Markup {
     html! {
-        section.card {
+        section #line.card data-live {
             h2 { "The line" }
             p.muted { "The desk sends itself a test tip through the whole network each epoch, so that a quiet day can be told from an outage." }
             table {
@@ -133,7 +161,7 @@ fn line(report: &Report) -> Markup {
 
 fn keys(report: &Report) -> Markup {
     html! {
-        form.card method="post" {
+        form #keys.card data-live method="post" {
             h2 { "Keys" } (parts::fresh())
             p.muted { "An open desk renews its keys by itself. Tips sealed to an earlier key still open." }
             table {
@@ -147,12 +175,14 @@ fn keys(report: &Report) -> Markup {
 
 fn rules(report: &Report) -> Markup {
     html! {
-        form.card method="post" {
+        form #limits.card data-live method="post" action=(HERE) {
             h2 { "Retention and floods" } (parts::fresh())
+            input type="hidden" name="shown_days" value=(report.retention_days);
+            input type="hidden" name="shown_bits" value=(report.work_bits);
             label { "Days to keep a thread after its last message, unless it is on hold"
-                input type="number" name="retention_days" value=(report.retention_days) min="1" max="3650" required; }
+                input #days type="number" name="retention_days" value=(report.retention_days) min="1" max="3650" required; }
             label { "Bits of work for a first contact: 22 is about a second on a phone, and each more doubles it"
-                input type="number" name="work_bits" value=(report.work_bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
+                input #bits type="number" name="work_bits" value=(report.work_bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
             button #rules name="verb" value="rules" disabled[!report.admin] { "Save" }
         }
     }
@@ -166,21 +196,22 @@ fn backup(report: &Report) -> Markup {
                 "One encrypted file with the newsroom's keys and every thread. It opens with today's passphrases, "
                 "and keeps threads that you delete later. Restore it with " code { "lanternwire desk restore" } "."
             }
-            table { tr { th { "Last backup" } td { (date(report.backed_up, "Never. Without one, losing this disk loses the keys.")) } } }
+            table #last-backup data-live { tr { th { "Last backup" } td { (date(report.backed_up, "Never. Without one, losing this disk loses the keys.")) } } }
             @if report.admin { (your_passphrase()) }
             button name="verb" value="backup" disabled[!report.admin] { "Download a backup" }
         }
     }
 }
 
-fn staff(report: &Report) -> Markup {
+fn staff(report: &Report, refused: &Refused) -> Markup {
+    let again = Some(refused).filter(|form| form.verb == "add");
     html! {
         section.card {
             h2 { "Staff" }
-            @for (name, admin) in &report.staff {
+            #staff data-live { @for (name, admin) in &report.staff {
                 @let who = html! { span { bdi { (name) } " " @if *admin { span.badge { "administrator" } } } };
                 @if report.admin {
-                    details {
+                    details open[refused.verb == "remove" && refused.name == *name] {
                         summary { (who) span.button.danger { "Remove…" } }
                         form method="post" {
                             (parts::fresh()) input type="hidden" name="name" value=(name);
@@ -191,13 +222,13 @@ fn staff(report: &Report) -> Markup {
                 } @else {
                     p { (who) }
                 }
-            }
+            } }
             @if report.admin {
                 form #add method="post" {
                     h3 { "Add a colleague" } (parts::fresh())
-                    label { "Name" input name="name" required autocomplete="off" dir="auto"; }
+                    label { "Name" input name="name" value=[again.map(|form| &form.name)] required autocomplete="off" dir="auto"; }
                     (new_passphrase("Their passphrase"))
-                    label.inline { input type="checkbox" name="admin"; "Administrator" }
+                    label.inline { input type="checkbox" name="admin" checked[again.is_some_and(|form| form.admin)]; "Administrator" }
                     (your_passphrase())
                     button name="verb" value="add" { "Add" }
                 }

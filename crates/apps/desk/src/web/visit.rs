@@ -13,15 +13,19 @@ use lanternwire_protocol::codec;
 use serde::Deserialize;
 
 use super::confirm::Question;
+use super::settings::Refused;
 use super::{App, parts};
-use crate::draft::mark_of;
+use crate::deletion::Undo;
+use crate::draft::{Writer, mark_of};
 use crate::service::hold;
-use crate::{Desk, Error, Login, ThreadId};
+use crate::{Desk, Error, Login};
 
 /// A request from someone who is signed in.
 pub(super) struct Visit {
     pub(super) app: App,
     session: Arc<Session>,
+    /// A page's own refresh, which nobody may be looking at.
+    pub(super) background: bool,
 }
 
 /// One browser's. Its tabs share it, so whatever a page depends on has a number in that page.
@@ -35,9 +39,10 @@ pub(super) struct Memory {
     pub(super) login: Login,
     pub(super) searches: Recent<String>,
     pub(super) questions: Recent<Arc<Question>>,
-    /// The threads of each deletion, for undoing it.
-    pub(super) deletions: Recent<Vec<ThreadId>>,
+    pub(super) deletions: Recent<Undo>,
     pub(super) flash: Option<Flash>,
+    /// Shown once, with the refusal.
+    pub(super) refused: Option<Refused>,
 }
 
 /// Where a form leads, and what is said there.
@@ -68,7 +73,8 @@ pub(super) struct Fields(Vec<(String, String)>);
 impl Session {
     pub(super) fn new(login: Login, flash: Option<Flash>) -> Arc<Self> {
         let (searches, questions, deletions, acted) = Default::default();
-        let memory = Mutex::new(Memory { login, searches, questions, deletions, flash });
+        let memory =
+            Mutex::new(Memory { login, searches, questions, deletions, flash, refused: None });
         Arc::new(Self { memory, acted })
     }
 }
@@ -84,14 +90,18 @@ impl FromRequestParts<App> for Visit {
 impl Visit {
     pub(super) fn of(app: &App, headers: &HeaderMap) -> Result<Self, Error> {
         // The page's own refreshes must not keep an abandoned session alive.
-        let sessions = &app.sessions;
-        let session =
-            if is_background(headers) { sessions.peek(headers) } else { sessions.get(headers) };
-        Ok(Self { app: app.clone(), session: session.ok_or(Error::Locked)? })
+        let (sessions, background) = (&app.sessions, headers.contains_key("x-background"));
+        let session = if background { sessions.peek(headers) } else { sessions.get(headers) };
+        Ok(Self { app: app.clone(), session: session.ok_or(Error::Locked)?, background })
     }
 
     pub(super) fn memory(&self) -> MutexGuard<'_, Memory> {
         hold(&self.session.memory)
+    }
+
+    pub(super) fn writer(&self) -> Writer {
+        let member = self.memory().login.member.clone();
+        hold(&self.app.late).writer(&member)
     }
 
     /// It blocks, so it belongs inside [`super::blocking`].
@@ -203,8 +213,4 @@ impl Fields {
     pub(super) fn text(&self, wanted: &'static str) -> String {
         self.get(wanted).replace("\r\n", "\n")
     }
-}
-
-pub(super) fn is_background(headers: &HeaderMap) -> bool {
-    headers.contains_key("x-background")
 }

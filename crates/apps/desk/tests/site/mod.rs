@@ -25,6 +25,7 @@ pub struct Site {
     /// Stands for the replicas, and never answers.
     _silent: TcpListener,
     _home: tempfile::TempDir,
+    pub service: Arc<Service>,
 }
 
 pub struct Browser<'a> {
@@ -52,18 +53,7 @@ pub fn site_with(tips: &[&str]) -> Site {
     lanternwire_desk::create(home.path(), setup, "Ada", PASSPHRASE).unwrap();
 
     let service = Arc::new(Service::new(home.path(), false).unwrap());
-    let tip = |(n, text): (u8, &&str)| {
-        Event::Tip(Shown {
-            id: MessageId([n; 16]),
-            thread: ThreadKey(Secret([n; 32])),
-            text: (*text).to_owned(),
-            fresh: true,
-            worked: true,
-            written: Era(0),
-            number: 0,
-            seen: Default::default(),
-        })
-    };
+    let tip = |(source, text): (u8, &&str)| tip(source, 0, text);
     let (tips, thread): (Vec<_>, _) =
         ((1..).zip(tips).map(tip).collect(), ThreadKey(Secret([1; 32])).id());
     service.sign_in("", PASSPHRASE).unwrap();
@@ -72,8 +62,10 @@ pub fn site_with(tips: &[&str]) -> Site {
 
     let server = lanternwire_web::Private::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let (origin, url) = (format!("http://{}", server.address()), server.url());
-    std::thread::spawn(move || server.run(web::routes(service, web::IDLE_LIMIT)));
+    let routes = web::routes(service.clone(), web::IDLE_LIMIT);
+    std::thread::spawn(move || server.run(routes));
     Site {
+        service,
         origin,
         url,
         thread,
@@ -81,6 +73,19 @@ pub fn site_with(tips: &[&str]) -> Site {
         _silent: silent,
         _home: home,
     }
+}
+
+fn tip(source: u8, number: u8, text: &str) -> Event {
+    Event::Tip(Shown {
+        id: MessageId(std::array::from_fn(|at| if at == 0 { number } else { source })),
+        thread: ThreadKey(Secret([source; 32])),
+        text: text.to_owned(),
+        fresh: true,
+        worked: true,
+        written: Era(0),
+        number: number.into(),
+        seen: Default::default(),
+    })
 }
 
 fn agent() -> ureq::Agent {
@@ -95,6 +100,12 @@ fn agent() -> ureq::Agent {
 impl Site {
     fn at(&self, path: &str) -> String {
         format!("{}{}", self.url, path.trim_start_matches(['.', '/']))
+    }
+
+    /// The first thread's source writes again, to an unlocked desk.
+    pub fn follow_up(&self, number: u8, text: &str) {
+        let tips = [tip(1, number, text)];
+        self.service.with(move |desk, io| desk.take(&tips, io)).unwrap();
     }
 
     pub fn sign_in(&self, name: &str, passphrase: &str) -> (Browser<'_>, String) {

@@ -1,0 +1,142 @@
+// The keyboard. A shortcut presses one of the page's own buttons or links.
+
+const boxes = () => all("#threads li input");
+
+// Moving doesn't open, because opening tells the source that the tip was read.
+function move(step) {
+  const at = rows().indexOf(currentRow());
+  const fromGap = Math.max(0, Math.min(turns.gap + Math.min(step, 0), rows().length - 1));
+  rows()[at < 0 ? fromGap : at + step]?.querySelector("a").focus();
+}
+
+// A key acts on the ticked threads if there are any, then on the open one, then on the row in focus.
+function press(key) {
+  const bulk = all("[data-bulk]").filter((button) => button.dataset.bulk === key);
+  const row = !one("#messages") && currentRow();
+  const control = all("[data-key]").find((it) => it.dataset.key === key);
+  if (bulk.length && boxes().some((box) => box.checked)) {
+    bulk.find((button) => button.offsetParent).click();
+  } else if (bulk.length && row) {
+    const form = one("#one");
+    form.elements.thread.value = one("input", row).value;
+    form.elements.verb.value = bulk[row.matches(`.is-${bulk[0].value}`) ? 1 : 0].value;
+    form.requestSubmit();
+  } else if (control) {
+    isField(control) ? turns.focusOn(control) : control.click();
+  } else {
+    return bulk.length > 0;
+  }
+  return true;
+}
+
+// While a menu is open it gets every key, so that the letters of a name are not shortcuts.
+const alike = new Intl.Collator(undefined, { sensitivity: "base" });
+let spelt = "";
+function pressInMenu(menu, key) {
+  const items = all("button", menu);
+  const step = { ArrowDown: 1, ArrowUp: -1 }[key];
+  if (step) {
+    spelt = "";
+    items.at((items.indexOf(document.activeElement) + step) % items.length).focus();
+  } else if (key === "Backspace" || (key.length === 1 && (spelt || key !== " "))) {
+    spelt = key === "Backspace" ? spelt.slice(0, -1) : spelt + key;
+    const begins = ({ textContent }) => !alike.compare(textContent.slice(0, spelt.length), spelt);
+    const whole = ({ textContent }) => !alike.compare(textContent, spelt);
+    (items.find(whole) ?? items.find(begins) ?? menu).focus();
+  } else {
+    return false;
+  }
+  return true;
+}
+document.addEventListener("beforetoggle", () => (spelt = ""), { capture: true });
+
+// A letter that is no shortcut shows that someone is typing, and so those that follow it without a
+// pause are none either.
+const PAUSE_MS = 1000;
+let typingUntil = 0;
+
+function pressOnPage({ key, timeStamp }) {
+  const typing = key.length === 1 && timeStamp < typingUntil;
+  typingUntil = 0;
+  if (typing) typingUntil = timeStamp + PAUSE_MS;
+  else if (key === "j" || key === "k") move(key === "j" ? 1 : -1);
+  else if (key === "x") currentRow()?.querySelector("input").click();
+  else if (key === "?") one("#help").showModal();
+  else if (!press(key)) {
+    if (/^\p{L}$/u.test(key)) typingUntil = timeStamp + PAUSE_MS;
+    return false;
+  }
+  return true;
+}
+
+// Returns whether the key is spent. If not, it does what it does in any page.
+function pressKey(event) {
+  const [{ key }, focus, menu] = [event, document.activeElement, one(":popover-open")];
+  const chord = event.ctrlKey || event.metaKey;
+  if (isField(focus)) {
+    const button = key === "Enter" && chord && focus.closest("#reply, #notes")?.querySelector("button");
+    if (key === "Escape") focus.blur();
+    if (button) button.click();
+    return Boolean(button);
+  }
+  if (chord || event.altKey || one("dialog[open]")) return false;
+  return menu ? pressInMenu(menu, key) : pressOnPage(event);
+}
+
+const insert = (text) => isField(document.activeElement) && document.execCommand("insertText", false, text);
+
+// The browser's own part in a key, for one that was held.
+function finish({ key, shiftKey }) {
+  const focus = document.activeElement;
+  if (key === "Tab") {
+    const stops = all("a[href], button:enabled, input, textarea, summary").filter((it) => it.offsetParent);
+    stops.at((stops.indexOf(focus) + (shiftKey ? -1 : 1)) % stops.length).focus();
+  } else if (key === "Escape") {
+    one(":popover-open")?.hidePopover();
+    one("dialog[open]")?.close();
+  } else if (!isField(focus)) {
+    if (key === "Enter" || (key === " " && !focus.matches("a"))) focus.click();
+  } else if (key === "Enter") {
+    focus.matches("textarea") ? insert("\n") : focus.form.requestSubmit(one("button", focus.form));
+  } else if (key === "Backspace") {
+    document.execCommand("delete");
+  } else if (key.length === 1) {
+    insert(key);
+  }
+}
+
+const HELD = ["Enter", "Backspace", "Tab", "Escape", "ArrowUp", "ArrowDown"];
+const MODIFIERS = ["Shift", "Control", "Alt", "AltGraph", "Meta", "CapsLock", "Dead"];
+document.addEventListener("keydown", (event) => {
+  const { key } = event;
+  if (event.isComposing || MODIFIERS.includes(key)) return;
+  if (!turns.busy) return void (pressKey(event) && event.preventDefault());
+  const isChord = (event.ctrlKey || event.metaKey || event.altKey) && key !== "Enter";
+  if (isChord || (key.length > 1 && !HELD.includes(key))) return;
+  event.preventDefault();
+  turns.inTurn(() => pressKey(event) || finish(event));
+});
+
+// Text also comes without a key: pasted, or composed. The box that it reached is about to go.
+document.addEventListener("beforeinput", (event) => {
+  if (!turns.busy || !event.cancelable || !isField(event.target)) return;
+  event.preventDefault();
+  if (event.data) turns.inTurn(() => insert(event.data));
+});
+document.addEventListener("compositionend", ({ target, data }) => {
+  if (turns.busy) turns.inTurn(() => target.isConnected || insert(data));
+});
+document.addEventListener("input", (event) => turns.busy && event.stopPropagation());
+
+// Here the box that selects a page ticks the others, and so needn't name them itself.
+document.addEventListener("change", ({ target }) => {
+  if (target.id === "all") boxes().forEach((box) => (box.checked = target.checked));
+  else if (target.matches("#threads li input") && !target.checked) one("#all").checked = false;
+});
+document.addEventListener("formdata", ({ formData }) => formData.delete("all"), { capture: true });
+
+function measure(box) {
+  const over = new TextEncoder().encode(box.value).length - Number(box.dataset.limit);
+  box.setCustomValidity(over > 0 ? `This is ${over} bytes too long. Send it in two parts.` : "");
+}
+document.addEventListener("input", ({ target }) => target.dataset.limit && measure(target));

@@ -1,0 +1,73 @@
+// Keeps an open page up to date, without touching what someone is typing or choosing in it.
+
+async function fetchPage(address) {
+  const signal = AbortSignal.timeout(20_000);
+  const response = await session.ask(address, { headers: { "x-background": "1" }, signal });
+  // This member has been removed, or has changed their passphrase elsewhere.
+  if (isLockScreen(response)) await session.end();
+  return parse(response);
+}
+
+const isEdited = (field) => isField(field) && field.value !== field.defaultValue;
+const isInUse = (part) => one(":popover-open, details[open]", part) || all("input, textarea", part).some(isEdited);
+
+// Keeps the focus, the scrolling and the ticks. A ticked row stays even if newer ones push it out.
+function replace(id, page) {
+  const [old, fresh] = [document.getElementById(id), page.getElementById(id)];
+  if (!old || !fresh || old.outerHTML === fresh.outerHTML) return;
+  const focus = old.contains(document.activeElement) && document.activeElement.id;
+  const atEnd = old.scrollHeight - old.scrollTop - old.clientHeight < 40;
+  const [top, rowsTop] = [old.scrollTop, one("ul", old)?.scrollTop];
+  for (const box of all(":checked", old)) {
+    const again = page.getElementById(box.id);
+    again ? (again.checked = true) : one("ul", fresh).append(box.parentElement);
+  }
+  old.replaceWith(fresh);
+  fresh.scrollTop = atEnd ? fresh.scrollHeight : top;
+  if (rowsTop) one("ul", fresh).scrollTop = rowsTop;
+  const again = focus && document.getElementById(focus);
+  if (again) again.focus({ preventScroll: true });
+  if (again && again.matches("textarea")) again.selectionStart = again.value.length;
+}
+
+// Boxes that nobody has typed in follow the thread. One whose text another tab has sent empties.
+function followBoxes(page) {
+  const [old, fresh, reply] = [one("#boxes"), one("#boxes", page), one("#reply-text")];
+  if (!old || !fresh) return;
+  const isNew = ({ dataset }) => !one(`[data-mine="${dataset.mine}"]`);
+  const sent = all("[data-mine]", page).filter(isNew).map((it) => one(".text", it).textContent);
+  if (!isInUse(old)) {
+    if (old.textContent !== fresh.textContent) replace("boxes", page);
+  } else if (reply.value && sent.some((text) => text.startsWith(reply.value))) {
+    reply.value = "";
+    reply.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+}
+
+async function refresh() {
+  const [desk, { count }] = [one("#desk"), turns];
+  const isOvertaken = () => turns.busy || turns.count !== count;
+  if (isOvertaken()) return;
+  const pulse = await fetchPage("./pulse");
+  ["health", "warnings"].forEach((id) => replace(id, pulse));
+  if (isOvertaken() || desk.dataset.version === one("[data-version]", pulse).dataset.version) return;
+  const page = await fetchPage(turns.address);
+  if (isOvertaken()) return;
+  followBoxes(page);
+  const parts = all("[data-live]").filter((part) => !isInUse(part));
+  const whole = parts.length === all("[data-live]").length;
+  parts.forEach(({ id }) => replace(id, page));
+  if (whole) desk.dataset.version = one("#desk", page).dataset.version;
+}
+
+function showCutOff() {
+  const health = one("#health");
+  if (!health) return;
+  health.className = "bad";
+  one("b", health).textContent = "The desk isn't answering";
+  one("small", health).textContent = "This page may be out of date";
+}
+
+(function keepFresh() {
+  setTimeout(() => refresh().catch(showCutOff).finally(keepFresh), 2000);
+})();
