@@ -83,7 +83,6 @@ impl Placement {
         };
         // A hop that is still sending hasn't heard, or has chosen not to.
         if let Some((_, proof)) = &self.gate.lie {
-            self.gate.warned.get_or_insert(round);
             self.place.previous().into_iter().for_each(|previous| cx.send(previous, proof));
         }
         let of_round = self.batches.iter().filter(|(other, _)| other.round == round);
@@ -107,14 +106,9 @@ impl Placement {
         // Each hop allows more than the one before, so that only the first honest hop after a
         // hostile one ever refuses.
         let most = usize::from(self.place.roster.params.max_in_flight) + 2 + link;
-        // A cascade goes on after a proof only if its entry is hostile too. An entry gets a round
-        // to hear of the proof, unless it is the liar.
-        let defied = self.gate.lie.as_ref().is_some_and(|(heard, ground)| {
+        let entry_lied = self.gate.lie.as_ref().is_some_and(|(_, ground)| {
             let Message::Evidence(Evidence::Proof(proof)) = ground else { return false };
-            let is_entry = accused(proof).0 == self.place.relay(Hop::ENTRY);
-            // The hop before may have forgotten it in a restart.
-            let heard = self.gate.warned.filter(|_| link > 1).unwrap_or(*heard).max(*heard);
-            round >= heard + link.saturating_sub(is_entry.into()) as u64
+            accused(proof).0 == self.place.relay(Hop::ENTRY)
         });
         let reasons = [
             (!self.has_key, Reason::NoMixKey),
@@ -122,7 +116,7 @@ impl Placement {
             (!self.is_in_time(round, cx), Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
             (self.rounds_in_flight() > most, Reason::Busy),
-            (defied, Reason::Invalid),
+            (self.gate.is_defied(round, self.place.hop, entry_lied), Reason::Invalid),
         ];
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }
@@ -186,6 +180,7 @@ impl Placement {
         *totals.batches += 1;
         self.pace.sent(batch, entered([&held.chain]), &mut cx.node.experience, cx.io.now.awake);
         self.batches.insert(batch, held);
+        self.gate.took(batch.round);
         self.weigh_stalls(batch, cx);
         if !can_seal && self.batches[&batch].is_waiting() {
             self.refuse(batch, Reason::Restarted, cx);

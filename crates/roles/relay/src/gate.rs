@@ -1,8 +1,10 @@
 //! Whether a cascade is carrying, by the newest news of its batches. Every hop keeps this view,
 //! and the entry's is the one that counts: its placards follow it, and witnesses' bulletins follow those.
 
+use std::collections::BTreeSet;
+
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Round};
+use lanternwire_protocol::{BatchId, Hop, Round};
 
 #[derive(Default)]
 pub struct Gate {
@@ -12,8 +14,8 @@ pub struct Gate {
     failed: Option<(BatchId, Message)>,
     /// A proof against one of the five, and the round in which it came. Nothing opens it again.
     pub lie: Option<(Round, Message)>,
-    /// The first batch that came after the proof, whose sender was then shown it.
-    pub warned: Option<Round>,
+    /// The rounds after that one whose batches this hop has still taken.
+    indulged: BTreeSet<Round>,
 }
 
 impl Gate {
@@ -47,6 +49,29 @@ impl Gate {
             self.failed = Some((batch, ground));
         }
         news
+    }
+
+    /// Whether the hop before `hop` must know of the proof, and has sent this round's batch anyway.
+    ///
+    /// The entry gets a round to hear of it, unless it is the liar. A later hop counts rounds that
+    /// come, not time, and takes two more than the hop before it could have. So however late or
+    /// seldom batches come, the first honest hop is the one that refuses.
+    pub fn is_defied(&self, round: Round, hop: Hop, entry_lied: bool) -> bool {
+        let Some((heard, _)) = self.lie else { return false };
+        match hop.index() {
+            0 => round >= heard,
+            1 => round >= heard + u64::from(!entry_lied),
+            link => {
+                round > heard
+                    && !self.indulged.contains(&round)
+                    && self.indulged.len() >= 2 * (link - 1)
+            }
+        }
+    }
+
+    /// Notes that a batch of this round was taken.
+    pub fn took(&mut self, round: Round) {
+        self.indulged.extend(self.lie.iter().filter(|(heard, _)| round > *heard).map(|_| round));
     }
 
     /// The statement that has it closed, if one has. A later round's return opens it.

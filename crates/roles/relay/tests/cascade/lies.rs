@@ -2,8 +2,12 @@
 
 use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_machine::{Input, Machine};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{HOPS, Params, Round};
+use lanternwire_protocol::{
+    BootId, Evidence, HOPS, Hop, Params, Proof, Receipt, Round, Signed, codec,
+};
 use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -174,6 +178,63 @@ fn an_entry_that_ignores_a_proof_is_stopped_by_the_first_honest_hop() {
     rig.run(6);
     assert_eq!(rig.score(1).harmed, harmed);
     rig.assert_blame_stops_at(&[1]);
+}
+
+/// Two receipts of the entry's for one batch.
+fn fork(rig: &Rig) -> Message {
+    let [first, second] = [1, 2].map(|mailboxes| {
+        let (batch, boot) = (rig.roster.batch(0, rig.roster.starts), BootId::default());
+        let (mix_key, input) = (Default::default(), Tree::new(Vec::new()).commitment());
+        let receipt =
+            Receipt { batch, hop: Hop::ENTRY, boot, mix_key, mailboxes, input, output: input };
+        Signed::new(receipt, &rig.identities[&rig.id(0)])
+    });
+    Message::Evidence(Evidence::Proof(Proof::ReceiptFork(Box::new([first, second]))))
+}
+
+/// The hop after the entry forgets the proof, or hears of it late.
+#[test]
+fn a_batch_that_passes_long_after_a_proof_cuts_no_link_further_on() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 2000, ..params() }, 5, 4);
+    rig.corrupt_one(0, Accomplice);
+    // The proof overtakes a batch on the last link.
+    let (second, exit) = (rig.at(1), rig.at(HOPS - 1));
+    rig.meddle(move |passing, message| match message {
+        Message::Batch(_) if passing.to == exit.into() => Fate::Delay(ROUND / 4),
+        _ => Fate::Pass,
+    });
+    rig.run_into_round(ROUND / 8);
+    let (from, bytes) = (rig.network.seats[0].body.witness, codec::encode(&fork(&rig)));
+    rig.world.with(exit, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+    rig.run(8);
+    rig.run_into_round(ROUND / 2);
+
+    let signed = |rig: &Rig| rig.tap().receipts.keys().filter(|(id, _)| *id == rig.id(1)).count();
+    let before = signed(&rig);
+    rig.meddle(move |passing, message| match message {
+        Message::Evidence(Evidence::Proof(_)) if passing.to == second.into() => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.world.crash(second);
+    rig.world.start(second).unwrap();
+    rig.run_until(20, |rig| signed(rig) > before);
+    rig.meddle(|_, _| Fate::Pass);
+    rig.run(8);
+    rig.assert_blame_stops_at(&[0]);
+}
+
+#[test]
+fn colluders_that_ignore_a_proof_are_stopped_by_the_first_honest_hop_and_by_no_later_one() {
+    at_each(2..HOPS, |honest| {
+        let mut rig = Rig::with(1, Params { epoch_rounds: 2000, ..params() }, 5, 4);
+        rig.corrupt((0..honest).map(|hop| (hop, Plan::new(Accomplice))));
+        let (from, bytes) = (rig.network.seats[0].body.witness, codec::encode(&fork(&rig)));
+        rig.world.with(rig.at(HOPS - 1), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+        rig.run(2 * honest as u32 + 1);
+        assert_eq!(rig.tap().cuts(), [honest].into());
+        rig.run(8);
+        assert_eq!(rig.tap().cuts(), [honest].into());
+    });
 }
 
 #[test]
