@@ -105,3 +105,17 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 7164 (`7564f9f`): a garbler at the second hop was not expelled. The entry had lost power, so its answers reached no
   sender. Two witnesses had carried them, with their own loops' among them, and now check those as they pass
   (`garbled_answers_convict_though_only_their_carriers_see_them`).
+- Seed 4821 (`d2aa94f`): a targeted dropper escaped. The witnesses were paused three quarters of the time, and the phone gave each one
+  turn. A witness now has up to four. A fresh allowance for each turn would have given a hostile witness four times as many packets to
+  link, so the turns share one (`a_complaint_outlasts_a_pause_of_every_witness`).
+- Seed 5000630 (`d2aa94f`): a withholder "lost no link". Every authority and witness restarted between the notice and the document, and
+  they saved only proofs and changes. Lapses, doubled receipts and reports of silence were lost in the same way. They now save everything but
+  descriptors, with the answers that void those reports (`no_kind_of_evidence_is_forgotten_when_every_seat_restarts`).
+- Seeds 5936, 9767 and 6059 (`d2aa94f`): a relay on an old disk refused, as it started, every batch that its ledger showed no return for. In 6059
+  the ledger didn't even hold the batch: a witness's question had fetched the receipt from the next hop a moment before. An age limit on those refusals
+  would have missed that seed, whose batch was 6 rounds old. The relay now waits to be asked, or to be handed the packets again
+  (`a_batch_that_returned_after_the_copy_was_made_costs_no_link`).
+- Seed 5000033 (`d2aa94f`): the exit refused an honest fourth hop. Each hop timed its refusal from the first batch that came after a proof. The
+  proof had overtaken one batch on the last link, so the exit's time was up ten rounds before the others' began. Saving the proof would have
+  hidden this seed, but a hostile second hop could have done the same on purpose. Hops now count the rounds that come
+  (`a_batch_that_passes_long_after_a_proof_cuts_no_link_further_on`).

@@ -11,6 +11,19 @@ fn drawn_scenarios_keep_every_promise() {
     assert!(failures.is_empty(), "{}\n{replay}", failures.join("\n"));
 }
 
+/// Each is kept as a scenario, so that a change to what seeds draw doesn't lose it.
+#[test]
+fn every_seed_that_has_failed_now_passes() {
+    let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/seeds")).unwrap();
+    let files: Vec<_> = folder.map(|file| file.unwrap().path()).collect();
+    let run =
+        |at| Simulation::of(&std::fs::read_to_string(&files[at as usize]).unwrap()).finish().broken;
+    let failures = run_seeds(0..files.len() as u64, threads(), run);
+    let failures =
+        Vec::from_iter(failures.iter().map(|one| (&files[one.seed as usize], &one.broken)));
+    assert!(!files.is_empty() && failures.is_empty(), "{failures:#?}");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
