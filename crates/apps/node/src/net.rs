@@ -85,7 +85,7 @@ impl Net {
     }
 
     pub fn origin(&self, caller: SocketAddr) -> Origin {
-        self.options.origins.of(caller.ip())
+        self.options.origins.of(caller)
     }
 
     /// Reads once into the scratch buffer. Zero bytes means "not now"; the end is an error.

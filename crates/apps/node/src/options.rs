@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, Identity};
@@ -47,14 +48,26 @@ pub struct Options {
 
 /// Names callers under a random key. Clones name them alike.
 #[derive(Clone, Debug, Default)]
-pub struct Origins(RandomState);
+pub struct Origins {
+    key: RandomState,
+    crowds: Vec<Range<Ipv4Addr>>,
+}
 
 impl Origins {
+    /// For a test whose few hosts play many phones: each connection from these addresses counts as
+    /// a caller of its own.
+    pub fn with_crowds(crowds: Vec<Range<Ipv4Addr>>) -> Self {
+        Self { crowds, ..Self::default() }
+    }
+
     /// An IPv6 caller is known by its /56, since one subscriber commonly has all of it.
-    pub fn of(&self, caller: IpAddr) -> Origin {
-        Origin(match caller.to_canonical() {
-            IpAddr::V4(ip) => self.0.hash_one(ip),
-            IpAddr::V6(ip) => self.0.hash_one(ip.to_bits() >> 72),
+    pub fn of(&self, caller: SocketAddr) -> Origin {
+        Origin(match caller.ip().to_canonical() {
+            IpAddr::V4(ip) if self.crowds.iter().any(|crowd| crowd.contains(&ip)) => {
+                self.key.hash_one((ip, caller.port()))
+            }
+            IpAddr::V4(ip) => self.key.hash_one(ip),
+            IpAddr::V6(ip) => self.key.hash_one(ip.to_bits() >> 72),
         })
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lanternwire_machine::{Disk, Machine, Wall};
-use lanternwire_node::{Handle, Options};
+use lanternwire_node::{Handle, Options, Origins};
 use lanternwire_store::FileDisk;
 use lanternwire_trial::{Cast, Cue, FaultKind, Node, Phase, Role, Stage, Usage};
 use lanternwire_world::{Cache, Flaky};
@@ -53,10 +53,11 @@ impl Args {
         // Only with several hosts can the power fail under a desk while the run goes on.
         let synced = node.role == Role::Desk && setup.layout.hosts.len() > 1;
         let recorder = tape::recorder(&folder.tapes(), &node.to_string(), synced)?;
-        let options = options(&cast, &setup, node);
         let witnesses = cast.plan.nodes_of(Role::Witness).filter(|_| !cast.plan.is_honest(node));
-        let witnesses = witnesses.flat_map(|witness| setup.layout.callers(witness));
-        let witnesses = Arc::new(witnesses.map(|caller| options.origins.of(caller)).collect());
+        let witnesses = Vec::from_iter(witnesses.flat_map(|witness| setup.layout.callers(witness)));
+        let origins = Origins::with_crowds(setup.layout.crowds(&cast.plan, &witnesses));
+        let witnesses = Arc::new(witnesses.into_iter().map(|one| origins.of(one)).collect());
+        let options = Options { origins, ..options(&cast, &setup, node) };
         let stage = Stage { cast: cast.clone(), cue: Cue::default(), recorder, witnesses };
         follow(&stage.cue, &roundup);
 

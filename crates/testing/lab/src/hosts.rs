@@ -1,7 +1,8 @@
 //! Which host runs each node, and on which ports. Every host derives the same answer.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr, TcpListener, ToSocketAddrs as _};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs as _};
+use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -198,7 +199,7 @@ impl Layout {
     }
 
     /// The first of the addresses that a node's phones call from, and how many there are. With many,
-    /// a crowd never runs out of ports, and an entry's share for each address sees a crowd.
+    /// a crowd never runs out of ports.
     pub fn sources(&self, node: Node, is_crowd: bool) -> (Ipv4Addr, u32) {
         let (first, count) = LOOPBACK_SOURCES;
         match self.wired(node) {
@@ -209,10 +210,27 @@ impl Layout {
     }
 
     /// The addresses that a server's calls may come from.
-    pub fn callers(&self, node: Node) -> impl Iterator<Item = IpAddr> + use<> {
+    pub fn callers(&self, node: Node) -> impl Iterator<Item = SocketAddr> + use<> {
         let found = (self.endpoint(node).peers.host, 0).to_socket_addrs().into_iter().flatten();
         // A call to any loopback address comes from the first.
-        found.map(|one| if one.ip().is_loopback() { Ipv4Addr::LOCALHOST.into() } else { one.ip() })
+        found.map(|one| if one.ip().is_loopback() { (Ipv4Addr::LOCALHOST, 0).into() } else { one })
+    }
+
+    /// The addresses from which crowds call. A network may let a host use no address but its own,
+    /// so that one is among them, unless one of `apart` calls from it.
+    pub fn crowds(&self, plan: &Plan, apart: &[SocketAddr]) -> Vec<Range<Ipv4Addr>> {
+        let (mut blocks, mut hosts) = (BTreeSet::new(), BTreeMap::new());
+        for node in plan.nodes().filter(|node| plan.is_crowd(*node)) {
+            blocks.insert(self.sources(node, true));
+            hosts.insert(self.places[&node].0, node);
+        }
+        let own = hosts.into_values().flat_map(|node| self.callers(node));
+        blocks.extend(own.filter(|one| !apart.contains(one)).filter_map(|one| match one.ip() {
+            IpAddr::V4(ip) if !ip.is_loopback() => Some((ip, 1)),
+            _ => None,
+        }));
+        let range = |(first, count): (Ipv4Addr, u32)| first..(first.to_bits() + count).into();
+        blocks.into_iter().map(range).collect()
     }
 
     pub fn nodes_on(&self, host: usize) -> impl Iterator<Item = Node> {
@@ -281,5 +299,35 @@ impl FromStr for OutsideFault {
         let seconds = times.filter(|(from, to)| from <= to);
         let seconds = seconds.ok_or("write its times as FROM-TO, such as 3-5@60-90")?;
         Ok(Self { hosts: hosts.parse()?, seconds: Some(seconds) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser as _;
+    use lanternwire_node::Origins;
+    use lanternwire_trial::Scenario;
+
+    use super::*;
+
+    #[derive(clap::Parser)]
+    struct Command {
+        #[command(flatten)]
+        hosts: Args,
+    }
+
+    #[test]
+    fn each_call_from_a_host_of_phones_is_a_caller_of_its_own() {
+        let line = "lab --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --host-index 1 --phone-hosts 2";
+        let plan = Scenario::parse(include_str!("../../../../scenarios/small.toml"));
+        let plan = plan.and_then(Plan::new).unwrap();
+        let (layout, _) = Command::parse_from(line.split(' ')).hosts.lay_out(&plan).unwrap();
+        let are_apart = |host: u8, apart: &[SocketAddr]| {
+            let origins = Origins::with_crowds(layout.crowds(&plan, apart));
+            let [one, other] = [1, 2].map(|port| origins.of(([192, 0, 2, host], port).into()));
+            one != other
+        };
+        assert_eq!([1, 2, 3].map(|host| are_apart(host, &[])), [false, false, true]);
+        assert!(!are_apart(3, &[([192, 0, 2, 3], 0).into()]), "a witness there must stay known");
     }
 }

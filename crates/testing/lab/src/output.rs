@@ -157,6 +157,15 @@ pub fn summarise(out: &Path, report: &Report) {
         rounds(waits.p99),
         rounds(waits.max),
     );
+    if let Some(spike) = report.spike {
+        let well = |after| format!("; well again {} rounds after it", rounds(after));
+        println!(
+            "spike      {:.0} offered and {:.0} confirmed a second{}",
+            spike.offered_rate,
+            spike.confirmed_rate,
+            spike.recovery_rounds.map(well).unwrap_or_default(),
+        );
+    }
     println!(
         "tries      {} accepted: {} delivered, {} named ({} wrongly), {} lost in silence",
         packets.accepted,
@@ -193,9 +202,9 @@ pub fn summarise(out: &Path, report: &Report) {
         sanctions.cuts.len(),
     );
     println!(
-        "cost       µs a packet: entry {:.1}, middle {:.1}, exit {:.1}, mailbox {:.1}, phone {:.1}; \
-         {:.0} MiB a relay",
-        cpu.entry, cpu.middle, cpu.exit, cpu.mailbox, cpu.phone, cost.relay_peak_mib,
+        "cost       µs a packet: entry {:.1}, middle {:.1}, exit {:.1}, all relays {:.1}, \
+         mailbox {:.1}, phone {:.1}; {:.0} MiB a relay",
+        cpu.entry, cpu.middle, cpu.exit, cpu.relays, cpu.mailbox, cpu.phone, cost.relay_peak_mib,
     );
     report.notes.iter().for_each(|note| println!("note       {note}"));
     report.broken.iter().for_each(|broken| println!("BROKEN     {broken}"));

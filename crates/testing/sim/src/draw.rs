@@ -39,6 +39,7 @@ pub fn draw(seed: u64) -> Scenario {
         traffic: Traffic {
             phones: 24,
             real_phones: 0,
+            awake_s: Traffic::USUAL_AWAKE_S,
             rate: PACKETS_A_ROUND / round_s,
             tip_share: 0.15,
             reply_share: 0.4,

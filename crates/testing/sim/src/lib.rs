@@ -102,9 +102,10 @@ impl Simulation {
         let plan = &self.stage.cast.plan;
         if let Some(limits) = plan.scenario.limits {
             self.world.set_line(handle, Line::new(limits.mbit_s(node)));
-            if plan.is_crowd(node) {
-                self.world.set_crowd(handle);
-            }
+            self.world.set_round_trip(handle, limits.round_trip(node));
+        }
+        if plan.is_crowd(node) {
+            self.world.set_crowd(handle);
         }
         self.tap.borrow_mut().name(handle.into(), node);
         self.nodes.insert(node, handle);

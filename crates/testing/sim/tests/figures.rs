@@ -65,6 +65,33 @@ fn a_slot_is_confirmed_only_if_a_fragment_in_it_would_have_been_stored() {
 }
 
 #[test]
+fn a_spike_has_its_own_rates_and_the_rounds_until_all_is_well_after_it() {
+    let more = r#"spike = [{ at_s = 2, for_s = 4, rate = 60 }]
+        fault = [{ at_s = 4, for_s = 5, kind = "block_public_port", role = "relay", count = 20 }]"#;
+    let spike = four_cascades(20, "phones = 60, rate = 20", more).finish().spike.unwrap();
+    assert_eq!(spike.offered_rate, 60.0);
+    // Two of its four rounds were open, and the second's answers may have been cut off.
+    assert!((15.0..=30.0).contains(&spike.confirmed_rate), "{spike:?}");
+    assert!((3.0..=5.0).contains(&spike.recovery_rounds.unwrap()), "{spike:?}");
+}
+
+#[test]
+fn one_waking_in_ten_asks_for_the_time_in_the_crowd_and_on_real_phones() {
+    for real_phones in [0, 24] {
+        let calls = |awake_s: f64| {
+            let phones = format!("phones = 24, real_phones = {real_phones}");
+            let traffic = format!("{phones}, rate = 2, awake_s = {awake_s:?}");
+            let report = four_cascades(200, &traffic, "").finish();
+            assert_eq!((report.packets.confirmed_share, &report.broken[..]), (1.0, &[][..]));
+            report.carriage.calls_per_slot.mean
+        };
+        // Two wakings a slot lose the time before 18% of slots, and a survey is seven calls.
+        let added = calls(6.0) - calls(1e9);
+        assert!((0.8..1.8).contains(&added), "{added} with {real_phones} real phones");
+    }
+}
+
+#[test]
 fn real_phones_keep_writing_and_take_about_a_slot_a_fragment() {
     let traffic = "phones = 16, real_phones = 6, rate = 4, tip_bytes = [3000, 3000]";
     let report = four_cascades(80, traffic, "").finish();

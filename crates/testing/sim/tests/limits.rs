@@ -27,6 +27,16 @@ fn lines_lengthen_the_wait_and_leave_the_bytes_as_they_were() {
 }
 
 #[test]
+fn a_phones_own_round_trip_lengthens_its_wait_once_and_not_at_every_hop() {
+    let [near, far] = [80, 380].map(|ms| {
+        let limits = format!("limits = {{ rtt_ms = 80, phone_rtt_ms = {ms} }}");
+        two_cascades(&limits).finish().packets.wait_rounds.p50
+    });
+    // The answer's last crossing takes 0.04 rounds more. All eleven would take 0.4.
+    assert!((0.02..0.3).contains(&(far - near)), "{near} {far}");
+}
+
+#[test]
 fn threads_change_no_result_with_limits_or_without() {
     let fault = r#"fault = [{ at_s = 9, kind = "restart", role = "relay", count = 1 }]"#;
     for limits in ["", "limits = { relay_mbit_s = 20, rtt_ms = 80 }"] {

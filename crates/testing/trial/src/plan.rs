@@ -165,7 +165,7 @@ impl Plan {
     }
 }
 
-/// The defaults, with the slot period, lanes and batch limit that suit the scenario's load.
+/// The defaults, with the slot period, lanes, batch limit and least line that suit the scenario.
 fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     let (sizes, usual) = (&scenario.network, Params::default());
     let lanes = sizes.relays / HOPS as u32;
@@ -173,6 +173,7 @@ fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     let longest_period = (f64::from(scenario.traffic.phones) / peak_round) as u64;
     let loops = sizes.authorities * u32::from(usual.witness_loops);
     let batch = (LANES_IN_A_BATCH * peak_round / f64::from(lanes)).clamp(2000.0, 190_000.0);
+    let line = scenario.limits.and_then(|limits| limits.relay_mbit_s);
     let chosen = Params {
         round_ms: sizes.round_ms,
         epoch_rounds: sizes.epoch_rounds,
@@ -180,6 +181,7 @@ fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
         slot_rounds: longest_period.clamp(1, usual.slot_rounds),
         lanes: lanes as u16,
         max_batch: batch as u32 + loops,
+        least_line: line.map_or(usual.least_line, |mbit_s| (mbit_s * 1e6 / 8.0) as u64),
         ..usual
     };
     chosen.check()?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{HOPS, MAX_AUTHORITIES, MAX_MAILBOXES, MAX_RELAYS};
@@ -62,6 +63,9 @@ pub struct Limits {
     pub connection_bytes: u32,
     #[serde(default)]
     pub rtt_ms: f64,
+    /// The round trip between an honest phone and any server, if that is longer.
+    #[serde(default)]
+    pub phone_rtt_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +75,9 @@ pub struct Traffic {
     /// How many of the phones run alone and as shipped, and keep writing tips.
     #[serde(default)]
     pub real_phones: u32,
+    /// How often, on average, each phone is put to sleep and woken.
+    #[serde(default = "usual_awake_s")]
+    pub awake_s: f64,
     pub rate: f64,
     #[serde(default)]
     pub tip_share: f64,
@@ -124,6 +131,14 @@ pub struct Adversary {
     /// A hostile relay harms one packet, answer or batch, and no more.
     #[serde(default)]
     pub once: bool,
+}
+
+impl Traffic {
+    pub const USUAL_AWAKE_S: f64 = 300.0;
+}
+
+fn usual_awake_s() -> f64 {
+    Traffic::USUAL_AWAKE_S
 }
 
 fn usual_per_epoch() -> u32 {
@@ -308,6 +323,7 @@ impl Scenario {
         within("traffic.phones", traffic.phones, 1.0, MAX_PHONES)?;
         let most_real = traffic.phones.min(MAX_REAL_PHONES);
         within("traffic.real_phones", traffic.real_phones, 0.0, most_real.into())?;
+        within("traffic.awake_s", traffic.awake_s, 0.1, 1e9)?;
         within("traffic.rate", traffic.rate, 0.0, MAX_RATE)?;
         within("traffic.tip_share", traffic.tip_share, 0.0, 1.0)?;
         within("traffic.reply_share", traffic.reply_share, 0.0, 1.0)?;
@@ -341,7 +357,14 @@ impl Limits {
         self.relay_mbit_s.filter(|_| node.role == crate::Role::Relay)
     }
 
+    /// The least round trip between a node and any other.
+    pub fn round_trip(&self, node: crate::Node) -> Duration {
+        let own = if node.role == crate::Role::Phones { self.phone_rtt_ms } else { 0.0 };
+        Duration::from_secs_f64(self.rtt_ms.max(own) / 1000.0)
+    }
+
     fn check(&self) -> Result<(), BadScenario> {
+        within("limits.phone_rtt_ms", self.phone_rtt_ms, 0.0, 10_000.0)?;
         let mbit_s = |rate| within("limits.relay_mbit_s", rate, 0.1, 100_000.0);
         self.relay_mbit_s.map_or(Ok(()), mbit_s)?;
         within("limits.connection_bytes", self.connection_bytes, 0.0, 65_536.0)?;

@@ -55,6 +55,12 @@ fn a_mistake_in_a_scenario_is_named() {
 }
 
 #[test]
+fn the_least_line_is_the_relays_own_unless_the_scenario_states_one() {
+    let line = |more| small_with(&format!("[limits]\nrelay_mbit_s = 8\n{more}")).params.least_line;
+    assert_eq!((line(""), line("[params]\nleast_line = 50000")), (1_000_000, 50_000));
+}
+
+#[test]
 fn a_byte_order_mark_and_carriage_returns_change_nothing() {
     let saved = format!("\u{feff}{}", SMALL.replace('\n', "\r\n"));
     assert_eq!(Scenario::parse(&saved).unwrap(), Scenario::parse(SMALL).unwrap());

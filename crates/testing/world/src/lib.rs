@@ -94,7 +94,12 @@ impl World {
         self.wires.as_mut().expect("the world has limits").set_line(node.into(), line);
     }
 
-    /// Lets a node stand for many, each with its own address and processor, in a world with limits.
+    /// Puts a node at least this far from every other, in a world with limits.
+    pub fn set_round_trip(&mut self, node: impl Into<Node>, trip: Duration) {
+        self.wires.as_mut().expect("the world has limits").set_round_trip(node.into(), trip);
+    }
+
+    /// Lets a node stand for many, each with its own address and processor.
     pub fn set_crowd(&mut self, node: impl Into<Node>) {
         self.servers[node.into().0].is_crowd = true;
     }

@@ -83,7 +83,7 @@ impl Wires {
         let made = std::thread::spawn(move || (0..count).map(plug).collect::<Result<Vec<_>>>());
         let made = made.join().expect("making namespaces doesn't panic").context(REFUSED)?;
         let (namespaces, devices): (Vec<_>, Vec<_>) = made.into_iter().unzip();
-        let port = |(node, device): (&Node, _)| Port::new(device, limits.mbit_s(*node));
+        let port = |(node, device): (&Node, _)| Port::new(device, *node, &limits);
         let ports = nodes.iter().zip(devices).map(port).collect();
         Ok(Self {
             _switch: Switch::start(ports, limits, recorder)?,

@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lanternwire_trial::{Limits, Recorder};
+use lanternwire_trial::{Limits, Node, Recorder};
 use lanternwire_world::Line;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::resource::{UsageWho, getrusage};
@@ -44,6 +44,7 @@ pub struct Port {
     up: Line,
     down: Line,
     flows: Flows,
+    trip: Duration,
 }
 
 struct Packet {
@@ -64,6 +65,8 @@ struct Worker {
     serial: u64,
     began: Instant,
     limits: Limits,
+    /// Each node's round trip, by its place. A packet takes half the longer of its two ends'.
+    trips: Vec<Duration>,
     totals: Totals,
 }
 
@@ -75,8 +78,9 @@ struct Totals {
 }
 
 impl Port {
-    pub fn new(device: SyncDevice, mbit_s: Option<f64>) -> Self {
-        Self { device, up: Line::new(mbit_s), down: Line::new(mbit_s), flows: Flows::default() }
+    pub fn new(device: SyncDevice, node: Node, limits: &Limits) -> Self {
+        let (line, trip) = (Line::new(limits.mbit_s(node)), limits.round_trip(node));
+        Self { device, up: line, down: line, flows: Flows::default(), trip }
     }
 }
 
@@ -84,6 +88,7 @@ impl Switch {
     pub fn start(ports: Vec<Port>, limits: Limits, recorder: Recorder) -> Result<Self> {
         let count = lanternwire_sim::threads().div_ceil(CORES_A_THREAD).min(ports.len());
         let (workers, inboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
+        let trips = Vec::from_iter(ports.iter().map(|port| port.trip));
         let mut shares = Vec::from_iter((0..count).map(|_| Vec::new()));
         (0..).zip(ports).for_each(|(place, port)| shares[place % count].push(port));
         let (began, mut switch) =
@@ -94,8 +99,18 @@ impl Switch {
                 readable.add(&*port.device, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
             }
             let (workers, (due, serial, totals)) = (workers.clone(), Default::default());
-            let worker =
-                Worker { ports, readable, workers, inbox, due, serial, began, limits, totals };
+            let worker = Worker {
+                ports,
+                readable,
+                workers,
+                inbox,
+                due,
+                serial,
+                began,
+                limits,
+                trips: trips.clone(),
+                totals,
+            };
             let (stop, recorder) = (switch.stop.clone(), recorder.clone());
             let thread = std::thread::Builder::new().name("switch".into());
             switch.threads.push(thread.spawn(move || worker.run(&stop, &recorder))?);
@@ -138,7 +153,6 @@ impl Worker {
     /// Puts a turn's packets through a node's line. Returns whether it may have more.
     fn read(&mut self, index: usize, scratch: &mut [u8]) -> bool {
         let (port, now) = (&mut self.ports[index], self.began.elapsed());
-        let one_way = Duration::from_secs_f64(self.limits.rtt_ms / 2000.0);
         for _ in 0..TURN_PACKETS {
             let Ok(len) = port.device.recv(scratch) else { return false };
             let Some(header) = Header::of(&scratch[..len], &mut port.flows) else { continue };
@@ -151,7 +165,8 @@ impl Worker {
             let (place, count) = (super::place_of(header.to), self.workers.len());
             let packet =
                 Packet { port: place / count, unpaid: Some(bytes), frame: scratch[..len].into() };
-            self.workers[place % count].send((left + one_way, packet)).ok();
+            let trip = self.trips.get(place).map_or(port.trip, |far| port.trip.max(*far));
+            self.workers[place % count].send((left + trip / 2, packet)).ok();
         }
         true
     }

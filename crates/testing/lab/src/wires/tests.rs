@@ -50,6 +50,16 @@ fn a_stream_waits_for_the_round_trip_and_the_line_in_each_direction() {
 }
 
 #[test]
+fn a_phone_may_be_further_away_than_any_server() {
+    on_wires("rtt_ms = 2\nphone_rtt_ms = 300", |wires| {
+        let _listener = within(&wires, RELAY, || TcpListener::bind("0.0.0.0:1000"));
+        let began = Instant::now();
+        within(&wires, PHONES, || TcpStream::connect((address(0), 1000)));
+        assert!(began.elapsed() >= Duration::from_millis(300));
+    });
+}
+
+#[test]
 fn datagrams_beyond_the_buffer_are_lost_and_each_new_flow_is_charged() {
     on_wires("relay_mbit_s = 0.8\nconnection_bytes = 4000", |wires| {
         let relay = within(&wires, RELAY, || UdpSocket::bind("0.0.0.0:1000"));

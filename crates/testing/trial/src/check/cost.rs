@@ -24,6 +24,8 @@ pub struct Cpu {
     pub entry: f64,
     pub middle: f64,
     pub exit: f64,
+    /// All relays together, whatever their places. With no spares it is one cascade's five.
+    pub relays: f64,
     pub mailbox: f64,
     pub phone: f64,
 }
@@ -63,6 +65,7 @@ impl Run<'_> {
                 entry: entry.cpu(),
                 middle: middle.cpu(),
                 exit: exit.cpu(),
+                relays: whole_role(Role::Relay, accepted as f64),
                 mailbox: whole_role(Role::Mailbox, accepted as f64 * to_newsrooms),
                 phone: whole_role(Role::Phones, accepted as f64),
             },

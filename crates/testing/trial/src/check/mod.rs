@@ -10,6 +10,7 @@ mod excuse;
 mod messages;
 mod packets;
 mod sanctions;
+mod spikes;
 mod timing;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub use cost::{Cost, Cpu, Sent};
 pub use messages::Messages;
 pub use packets::{NEVER, Packets, Sample, Waits};
 pub use sanctions::{Sanction, Sanctions};
+pub use spikes::Spiked;
 pub use timing::Timing;
 
 use crate::{BatchKey, Cast, Document, Node, Record, Role};
@@ -42,6 +44,7 @@ pub struct Report {
     pub notes: Vec<String>,
     #[serde(flatten)]
     pub packets: Packets,
+    pub spike: Option<Spiked>,
     #[serde(flatten)]
     pub carriage: Carriage,
     #[serde(flatten)]
@@ -90,6 +93,7 @@ impl<'a> Run<'a> {
             name: scenario.name.clone(),
             seed: scenario.seed,
             packets: self.packets(&series, &mut findings),
+            spike: self.spiked(&series),
             carriage: self.carriage(),
             messages: self.messages(&mut findings),
             sanctions: self.sanctions(&mut findings),

@@ -81,6 +81,7 @@ impl Run<'_> {
         }
         let named = self.named(findings);
         let duration = self.cast.plan.scenario.duration_s;
+        let ends = self.cast.plan.faults.iter().filter_map(|fault| fault.end);
         Packets {
             offered,
             accepted: record.batches.values().map(|tries| tries.accepted).sum(),
@@ -96,7 +97,7 @@ impl Run<'_> {
             offered_rate: offered as f64 / duration,
             confirmed_rate: confirmed as f64 / duration,
             offered_while_settling: series.iter().map(|one| one.offered).sum::<u64>() - offered,
-            recovery_rounds: self.recovery_rounds(series),
+            recovery_rounds: self.recovery_rounds(series, ends.map(|end| end.as_secs_f64())),
         }
     }
 
@@ -193,10 +194,14 @@ impl Run<'_> {
         self.record.slots.iter().map(sample).collect()
     }
 
-    fn recovery_rounds(&self, series: &[Sample]) -> Option<f64> {
+    /// The rounds from the last of some times until the network is well, if the load outlasts them.
+    pub(super) fn recovery_rounds(
+        &self,
+        series: &[Sample],
+        ends_s: impl Iterator<Item = f64>,
+    ) -> Option<f64> {
         let plan = &self.cast.plan;
-        let ends = plan.faults.iter().filter_map(|fault| fault.end);
-        let healed = ends.max().filter(|end| *end < plan.duration())?.as_secs_f64();
+        let healed = ends_s.reduce(f64::max).filter(|end| *end < plan.scenario.duration_s)?;
         let round_s = plan.params.round().as_secs_f64();
         let mut loaded = series.iter().filter(|sample| sample.at_s < plan.scenario.duration_s);
         let last_poor = loaded.rfind(|sample| share(sample.confirmed, sample.offered) < RECOVERED);

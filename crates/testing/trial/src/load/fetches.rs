@@ -1,7 +1,8 @@
 //! The requests that a crowd's phones would have made, had they not shared one view.
 //!
 //! At a slot, a shipped phone takes the keys if a key period has begun, and the time if its reading
-//! is old. Responses are thrown away. The client itself has each phone learn of its directories.
+//! is old or it has lost it in its sleep. Responses are thrown away.
+//! The client itself has each phone learn of its directories.
 
 use std::collections::VecDeque;
 
@@ -11,11 +12,13 @@ use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{Roster, Round, codec};
 use rand::seq::IndexedRandom as _;
 
+use super::sleep::Sleep;
+
 /// The client's calls and the slices' have lower ids.
 const FIRST_CALL: u64 = 3 << 62;
 
-#[derive(Default)]
 pub struct Fetches {
+    sleep: Sleep,
     /// Each phone's last slot. All are up to date when the load begins.
     last: Vec<Round>,
     first: Option<Round>,
@@ -25,6 +28,10 @@ pub struct Fetches {
 }
 
 impl Fetches {
+    pub fn new(sleep: Sleep) -> Self {
+        Self { sleep, last: Vec::new(), first: None, calls: 0, open: VecDeque::new() }
+    }
+
     pub fn owns(call: CallId) -> bool {
         call.0 >= FIRST_CALL
     }
@@ -36,9 +43,10 @@ impl Fetches {
         self.last.resize(self.last.len().max(index + 1), first);
         let last = std::mem::replace(&mut self.last[index], round);
         let survey = |round: Round| (round.0 + u64::from(phone.0)) / SURVEY_ROUNDS;
+        let lost_time = self.sleep.loses_time(params.rounds((round - last.0).0));
         let wanted = [
             (params.key_period(last) < params.key_period(round), Request::KeysSince(last), 1),
-            (survey(last) < survey(round), Request::Time, SURVEYED),
+            (lost_time || survey(last) < survey(round), Request::Time, SURVEYED),
         ];
         let before = self.calls;
         for (_, request, servers) in wanted.into_iter().filter(|one| one.0) {

@@ -6,6 +6,7 @@ mod fetches;
 mod observer;
 mod real;
 mod returns;
+mod sleep;
 mod slices;
 mod sources;
 mod tries;

@@ -5,6 +5,7 @@ use lanternwire_client::{Event, State};
 use lanternwire_machine::Steady;
 use lanternwire_message::SealedTip;
 
+use super::sleep::Sleep;
 use super::writing;
 use crate::{MessageId, Node, Plan, Record};
 
@@ -13,6 +14,9 @@ pub struct Writer {
     /// The number of its latest tip. The crowd's tips have lower numbers.
     number: u64,
     open: Option<Open>,
+    sleep: Sleep,
+    /// It is to sleep once its slot is over, and to wake without the time.
+    pub is_sleepy: bool,
 }
 
 /// The tip that is on its way.
@@ -24,7 +28,8 @@ struct Open {
 impl Writer {
     pub fn new(plan: &Plan, node: Node) -> Self {
         let newsroom = writing::newsroom(plan, &mut plan.rng(&format!("newsroom of {node}")));
-        Self { newsroom, number: u64::from(node.index + 1) << 40, open: None }
+        let (number, sleep) = (u64::from(node.index + 1) << 40, Sleep::new(plan, node));
+        Self { newsroom, number, open: None, sleep, is_sleepy: false }
     }
 
     /// The number of the tip to write now, if there is one.
@@ -39,6 +44,8 @@ impl Writer {
     }
 
     pub fn see(&mut self, event: &Event, plan: &Plan, now: Steady, record: &mut Record) {
+        self.is_sleepy |=
+            matches!(event, Event::Offered(_)) && self.sleep.loses_time(plan.slot_period());
         let Some(open) = &mut self.open else { return };
         match event {
             Event::Offered(_) => open.slots += 1,

@@ -14,6 +14,7 @@ use lanternwire_protocol::packet::packet_len;
 
 use super::fetches::Fetches;
 use super::real::Writer;
+use super::sleep::Sleep;
 use super::slices::{Found, Slices};
 use super::tries::Accounts;
 use super::waits::Waits;
@@ -58,8 +59,8 @@ pub struct Sources {
 type Unanswered = Arc<Mutex<BTreeSet<PhoneId>>>;
 
 enum Part {
-    Crowd(Box<Tips>, Fetches),
-    Real(Writer),
+    Crowd(Box<Tips>, Box<Fetches>),
+    Real(Box<Writer>),
 }
 
 impl Sources {
@@ -67,7 +68,7 @@ impl Sources {
         let (plan, network) = (&stage.cast.plan, stage.cast.network());
         let shipped = client::Config::new(network.clone());
         let (mut phones, part) = if plan.is_real_phone(node) {
-            (Phones::open(shipped, io)?, Part::Real(Writer::new(plan, node)))
+            (Phones::open(shipped, io)?, Part::Real(Writer::new(plan, node).into()))
         } else {
             let config = client::Config {
                 phones: own_phones(plan, node),
@@ -83,7 +84,8 @@ impl Sources {
                 let group = Cohort { lane: phase.swap_bytes(), phase }.group(&plan.params);
                 Cohort { lane: own + lanes * u32::from(group), phase }
             };
-            let part = Part::Crowd(Box::new(Tips::new(plan)), Fetches::default());
+            let part =
+                Part::Crowd(Box::new(Tips::new(plan)), Fetches::new(Sleep::new(plan, node)).into());
             (Phones::open_drawing(config, draw, io)?, part)
         };
         let unanswered = Unanswered::default();
@@ -150,6 +152,19 @@ impl Sources {
             Err(refused) => record.count(&format!("tips unwritten: {refused}"), 1),
         });
         written.is_ok()
+    }
+
+    /// Starts a real phone again from its disk and its mail, as after a sleep that no clock counted.
+    fn wake(&mut self, io: &mut Io) {
+        let Part::Real(writer) = &mut self.part else { return };
+        if self.phones.in_flight() > 0 || !std::mem::take(&mut writer.is_sleepy) {
+            return;
+        }
+        let shipped = client::Config::new(self.stage.cast.network().clone());
+        let mut woken = Phones::open(shipped, io).expect("no fault falls on a phone's disk");
+        std::mem::swap(woken.mail(PhoneId(0)), self.phones.mail(PhoneId(0)));
+        woken.set_awake(wakefulness(self.stage.clone(), self.node, self.unanswered.clone()));
+        (self.phones, self.tries) = (woken, 0);
     }
 
     /// Lets the phones act, and counts the calls and the packets that they send.
@@ -379,11 +394,15 @@ impl Machine for Sources {
         let Stage { cast, cue, .. } = self.stage.clone();
         self.write_due(io);
         let round = self.round(io);
-        if cast.rounds_from(0.0, &cue).is_some_and(|loaded| round >= loaded.end) {
+        let is_settling = cast.rounds_from(0.0, &cue).is_some_and(|loaded| round >= loaded.end);
+        if is_settling {
             self.settle(round);
         }
         let wait = self.drive(io, Phones::poll);
         self.take_events(io);
+        if !is_settling {
+            self.wake(io);
+        }
         if let Part::Crowd(_, fetches) = &mut self.part {
             fetches.expire(io);
         }

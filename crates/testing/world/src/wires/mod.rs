@@ -52,6 +52,8 @@ pub struct Wires {
 struct End {
     up: Line,
     down: Line,
+    /// The least round trip to any other.
+    trip: Duration,
     port: Port,
     links: Links,
     held: Held<RequestId>,
@@ -131,6 +133,14 @@ impl Wires {
     pub fn set_line(&mut self, node: Node, line: Line) {
         let end = self.end(node);
         (end.up, end.down) = (line, line);
+    }
+
+    pub fn set_round_trip(&mut self, node: Node, trip: Duration) {
+        self.end(node).trip = trip;
+    }
+
+    fn trip(&mut self, one: Node, other: Node) -> Duration {
+        self.limits.round_trip.max(self.end(one).trip).max(self.end(other).trip)
     }
 
     pub fn set_mates(&mut self, node: Node, mates: Vec<NodeId>) {
@@ -217,7 +227,7 @@ impl Wires {
 
     fn open(&mut self, from: Node, to: Node, request: Option<RequestId>, state: State) -> FlowId {
         self.serial += 1;
-        let (id, stream) = (FlowId(self.serial), Stream::new(state, self.limits.round_trip));
+        let (id, stream) = (FlowId(self.serial), Stream::new(state, self.trip(from, to)));
         self.flows.insert(id, Flow { from, to, request, stream, is_paced: false });
         id
     }
@@ -258,12 +268,13 @@ impl Wires {
     }
 
     fn launch(&mut self, id: FlowId, segment: Segment, way: Way) {
-        let (Some((from, _, bytes)), now) = (self.route(id, segment, way), self.now) else {
+        let (Some((from, to, bytes)), now) = (self.route(id, segment, way), self.now) else {
             return;
         };
         match self.end(from).up.carry(now, bytes) {
             Some(left) => {
-                self.set(left + self.limits.round_trip / 2, Event::Reach(id, segment, way))
+                let reaches = left + self.trip(from, to) / 2;
+                self.set(reaches, Event::Reach(id, segment, way))
             }
             None => self.lose(id, segment),
         }
@@ -305,7 +316,8 @@ impl Wires {
                 }
             }
         }
-        self.set(self.now + self.limits.round_trip / 2, Event::Acknowledge(id, segment));
+        let back = self.now + self.trip(from, to) / 2;
+        self.set(back, Event::Acknowledge(id, segment));
     }
 
     fn acknowledge(&mut self, id: FlowId, segment: Segment) {

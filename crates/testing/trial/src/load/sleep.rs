@@ -1,0 +1,33 @@
+//! When phones are put to sleep and woken.
+//!
+//! A sleep falls between two slots, when a phone holds no connection. So only the wakings that
+//! have no clock which counted the sleep are drawn: those phones must ask for the time.
+
+use lanternwire_crypto::Rng;
+use lanternwire_machine::Duration;
+use rand::Rng as _;
+
+use crate::{Node, Plan};
+
+/// The share of wakings that have no clock which counted the sleep.
+const UNCOUNTED: f64 = 0.1;
+
+pub struct Sleep {
+    rng: Rng,
+    awake: Duration,
+    slot_period: Duration,
+}
+
+impl Sleep {
+    pub fn new(plan: &Plan, node: Node) -> Self {
+        let awake = Duration::from_secs_f64(plan.scenario.traffic.awake_s);
+        Self { rng: plan.rng(&format!("sleep of {node}")), awake, slot_period: plan.slot_period() }
+    }
+
+    /// Whether a phone has lost the time in the gap between two of its slots. One that missed a
+    /// slot has surely slept.
+    pub fn loses_time(&mut self, gap: Duration) -> bool {
+        let chance = 1.0 - (-UNCOUNTED * gap.div_duration_f64(self.awake)).exp();
+        self.rng.random_bool(if gap > self.slot_period { chance.max(UNCOUNTED) } else { chance })
+    }
+}
