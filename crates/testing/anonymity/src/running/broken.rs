@@ -13,7 +13,8 @@ use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::{self, AnswerKey};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, HOPS, Identity, MailboxKey, Network, Params, Round, Signed, Slice, codec,
+    BatchId, Bulletin, Delivery, HOPS, Identity, MailboxKey, Network, Params, Round, Signed, Slice,
+    codec,
 };
 use lanternwire_store::snapshot;
 
@@ -32,6 +33,8 @@ pub struct Server {
     identity: Identity,
     pub intruder: Option<Intruder>,
     pub shortcut: Option<Shortcut>,
+    /// A witness lists no cascade as closed, so that a convicted relay can go on cheating.
+    pub lists_nothing: bool,
     pub meter: Meter,
     /// The round whose slice the meter times.
     pub timed: Option<Round>,
@@ -68,6 +71,7 @@ impl Server {
             identity: identity.clone(),
             intruder: None,
             shortcut: None,
+            lists_nothing: true,
             meter: Meter::default(),
             timed: None,
             secrets: BTreeMap::new(),
@@ -154,6 +158,14 @@ impl Server {
                     }
                     _ => {}
                 },
+                Ok(Message::Bulletin(_)) if self.lists_nothing => return,
+                Ok(Message::Pong(mut pong)) if self.lists_nothing => {
+                    if let Some(one) = pong.bulletin.take_if(|one| !one.body.listings.is_empty()) {
+                        let body = Bulletin { listings: Vec::new(), ..one.body };
+                        pong.bulletin = Some(Signed::new(body, &self.identity));
+                        *bytes = codec::encode(&Message::Pong(pong));
+                    }
+                }
                 Ok(Message::Delivery(signed, answers)) => {
                     if let Some(arrived) = self.meter.arrived.filter(|_| !self.meter.delivered) {
                         self.meter.delay += io.now.steady - arrived;

@@ -1,7 +1,7 @@
 //! A network of one cascade, in which every phone is a node of its own.
 //!
-//! Its first epoch never ends and all evidence is lost, so a hostile relay may cheat for as long as
-//! an experiment needs. On a real network it would be expelled.
+//! Its first epoch never ends and all evidence and listings are lost, so a hostile relay may cheat for as
+//! long as an experiment needs. On a real network it would be expelled.
 
 use std::cell::RefCell;
 use std::rc::Rc;
