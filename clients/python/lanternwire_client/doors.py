@@ -112,7 +112,9 @@ class Try:
 
     def _is_listed(self) -> bool:
         batch = self.batch
-        return bool(self.bulletins and self.bulletins.lists(batch.epoch, batch.round, batch.cascade))
+        return bool(
+            self.bulletins and self.bulletins.lists(batch.epoch, batch.round, batch.cascade)
+        )
 
     async def _knock(self) -> None:
         closes, failed = self.batch.round + 1, -1
