@@ -68,3 +68,13 @@ built into the phone. Each cell is the median of 200 conversations, with the wei
   to build. It is not built because entries would have to hold packets for many rounds before they accept them, and
   answers until a phone wakes. Half an hour ahead also makes a sleepy phone cost as much as one that is always awake,
   and delays each tip by that half hour.
+
+## A leak that was in the experiment
+
+After tips were sealed with X-Wing, the mailbox's enemy was right 58.1% of the time by messages and 59.2% by writes, in 2,000 trials. The tests ran 60, whose
+bound was 76%. I first suspected the replicas' catch-up, which can race with a new record. Comparing each measure's mean showed otherwise: a window with a tip had
+6.89 messages from outside and one without had 6.53. The shortest tip had become two packets, and the experiment matched only the first one's mailbox. So the
+enemy was counting a lone phone's slices, which is the tilt that another row measures.
+
+Now the phone knows no mailbox but the newsroom's, so every round has one slice either way. That is stricter: the whole tip and the desk's fetch fall in the window,
+and no chance slice adds noise. The same enemy gets 49.9% and 50.0%. Every window now counts, where half were thrown away, and the tests run all 2,000.
