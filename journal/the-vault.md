@@ -7,7 +7,7 @@ Of the rejected options below, only those marked *0.1.0* were built.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| When to write | Whole, at each start, before each slot's packet and on stopping | On each change: the file's time would show use. On a slow timer: a fragment could leave before its key was stored |
+| When to write | Whole, at each start, before each slot's packet and on stopping. Changes go [in a steady beat of small writes](confirming-without-showing.md) | On each change: the file's time would show use. On a slow timer: a fragment could leave before its key was stored |
 | Size | 256 KiB, which holds the longest tip, its sealed copy and the longest reply | 1 MiB: a phone that is awake all day would write 1.9 GB, where it now writes 470 MB |
 | Where queued tips wait | In the vault, and in memory while it is locked | A file outside the vault, so that sending survives a restart. It would have to say which entries are real and where they go |
 | Where pending complaints wait | In a file of their own, as the complaints that witnesses may be shown | In the vault: only a source who had unlocked it would go on complaining after a restart, and a witness would see that. As the packet's seed: that opens the payload |

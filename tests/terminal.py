@@ -47,7 +47,7 @@ class Phone:
         return [message["text"] for thread in self.json("list") for message in thread["messages"]]
 
     @contextmanager
-    def serving(self, *options: str) -> Iterator[str]:
+    def serving(self, *options: str, end: int = signal.SIGTERM) -> Iterator[str]:
         """Gives the page's address."""
         command = self.command("--json", "serve", *options)
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
@@ -56,7 +56,7 @@ class Phone:
             try:
                 yield json.loads(process.stdout.readline())["url"]
             finally:
-                process.send_signal(signal.SIGTERM)
+                process.send_signal(end)
 
 
 def answer(demo: Demo, word: str, text: str) -> None:

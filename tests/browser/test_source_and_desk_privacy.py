@@ -74,7 +74,7 @@ def test_without_scripts_a_page_is_covered_when_its_session_ends(
 
 @pytest.mark.parametrize(
     ("url", "field"),
-    [("desk_url", "[name=name]"), ("desk_url", "[name=passphrase]")],
+    [("desk_url", "[name=name]"), ("desk_url", "[name=passphrase]"), ("source_url", "#phrase")],
 )
 def test_words_left_on_a_lock_screen_are_wiped_but_not_while_they_are_being_typed(
     visit: Visit, demo: dict[str, str], url: str, field: str

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Page, expect
 
+from support import until
 from terminal import Demo, Phone, answer, frozen
 
 from .steps import Visit, press, send, shoot, start, type_phrase, words
@@ -302,3 +303,119 @@ def test_an_outage_is_shown_while_it_lasts(visit: Visit, own_demo: Demo) -> None
     with frozen(own_demo, "relay"):
         expect(page.locator("#connection")).to_contain_text("an outage")
     expect(page.locator("#connection")).to_have_count(0)
+
+
+def test_the_list_and_a_new_tip_say_that_a_mailbox_is_down(visit: Visit, own_demo: Demo) -> None:
+    page = visit(own_demo["source_url"])
+    start(page)
+    send(page, own_demo, "Before the outage")
+    tabs = [second_tab(page), second_tab(page, "write")]
+    with frozen(own_demo, "mailbox"):
+        for tab in tabs:
+            expect(tab.get_by_text("is not answering")).to_contain_text(own_demo["newsroom"])
+    for tab in tabs:
+        expect(tab.get_by_text("is not answering")).to_have_count(0)
+
+
+def test_a_reply_below_the_screen_is_not_seen_and_outlasts_a_clearing(
+    page: Page, demo: Demo
+) -> None:
+    send(page, demo, "overlooked" + "\nline" * 80)
+    page.evaluate("scrollTo(0, 0)")
+    answer(demo, "overlooked", "Out of sight")
+    other = second_tab(page, "clear-1")
+    look = f"{address(page)}editor"
+    ticket = page.locator("[name=ticket]").input_value()
+    form: dict[str, str | float | bool] = {"ticket": ticket, "text": "", "then": "look"}
+    page.request.post(look, form=form, headers={"Origin": address(page).rsplit("/", 2)[0]})
+    expect(page.locator("article.theirs")).to_have_count(1)
+    expect(page.locator("article.theirs")).not_to_be_in_viewport()
+    page.wait_for_timeout(1500)
+    other.reload()
+    page.close()
+    press(other, "Clear them")
+    expect(other.locator("article")).to_have_text(["Out of sight" + demo["newsroom"]])
+    expect(other.locator("[data-unseen]")).to_have_count(0)
+
+
+@pytest.mark.parametrize("scripts", [False])
+def test_without_scripts_only_the_reply_that_a_screen_opened_at_is_seen_unasked(
+    visit: Visit, owner: Phone, demo: Demo, scripts: bool
+) -> None:
+    owner.json("send", "--to", demo["newsroom"], "threefold")
+    for text in ("First" + "\nline" * 80, "Second", "Third"):
+        answer(demo, "threefold", text)
+    with owner.serving() as url:
+        page = unlock(visit(url, viewport=SMALL, java_script_enabled=scripts), owner)
+        until(lambda: "Third" in page.request.get(address(page, "live-1")).text())
+        page.click("a.thread")
+        press(page, "Look for replies")
+        expect(page.locator("[data-unseen]")).to_have_count(2)
+        press(page, "I have read these replies")
+        expect(page.locator("[data-unseen]")).to_have_count(0)
+
+
+def test_sending_a_text_leaves_an_equal_draft_elsewhere(page: Page, demo: Demo) -> None:
+    write(page, demo, "Opening")
+    press(page, "Send")
+    expect(page.locator("article.mine")).to_have_count(1)
+    page.fill("#text", "Said twice")
+    page.get_by_label("Back").click()
+    write(page, demo, "Said twice")
+    press(page, "Send")
+    expect(page.locator("article.mine .text")).to_have_text("Said twice")
+    page.goto(address(page, "thread-1"))
+    assert page.input_value("#text") == "Said twice"
+
+
+def test_a_draft_with_no_room_is_not_called_saved(visit: Visit, owner: Phone, demo: Demo) -> None:
+    with owner.serving() as url:
+        page = unlock(visit(url), owner)
+        write(page, demo, "The last that fitted")
+        settle(page)
+        page.fill("#text", "word " * 50_000)
+        settle(page)
+        assert "could not be saved" in page.inner_text("#trouble")
+        press(page, "Lock")
+        expect(page.get_by_role("alert")).to_contain_text("no room")
+    with owner.serving() as url:
+        expect_draft(unlock(visit(url), owner), "The last that fitted")
+
+
+def test_a_deletion_takes_no_draft_that_it_did_not_warn_of(page: Page, demo: Demo) -> None:
+    write(page, demo, "Asked about")
+    press(page, "Send")
+    press(page, "Delete")
+    expect(page.get_by_text("Delete for good")).to_be_visible()
+    other = second_tab(page, "thread-1")
+    other.fill("#text", "Typed since")
+    settle(other)
+    press(page, "Delete for good")
+    expect(page.get_by_role("alert")).to_contain_text("has changed")
+
+
+def test_a_full_outbox_is_named_only_while_it_is_full(visit: Visit, own_demo: Demo) -> None:
+    page = visit(own_demo["source_url"])
+    start(page)
+    send(page, own_demo, "Stored")
+    with frozen(own_demo, "relay"):
+        for number in range(8):
+            page.fill("#text", f"Waiting {number}")
+            press(page, "Send")
+            expect(page.locator("article.mine")).to_have_count(number + 2)
+        page.fill("#text", "One too many")
+        press(page, "Send")
+        expect(page.get_by_role("alert")).to_be_visible()
+        expect(page.get_by_text("on their way")).to_be_visible()
+    expect(page.get_by_text("on their way")).to_have_count(0)
+    expect(page.locator("#text")).to_have_value("One too many")
+
+
+@either_way
+def test_a_wrong_passphrase_stays_in_its_form_once(locked: Page, owner: Phone) -> None:
+    wrong = owner.passphrase + "s"
+    type_phrase(locked, wrong)
+    expect(locked.get_by_role("alert")).to_contain_text("opens nothing")
+    assert locked.input_value("#phrase") == wrong
+    locked.reload()
+    assert locked.input_value("#phrase") == ""

@@ -3,7 +3,7 @@
 //! A draft never changes. An edit is a new draft that replaces the one that it began from, so two
 //! editors of one draft end with one each, and neither loses a word.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, Rng, hpke};
@@ -30,44 +30,81 @@ pub struct Draft {
     pub text: String,
 }
 
+/// Where a message is written.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Tip { newsroom: u16 },
+    Thread(u32),
+}
+
+impl Draft {
+    pub(crate) fn is_at(&self, place: Place) -> bool {
+        match place {
+            Place::Tip { newsroom } => {
+                self.thread.is_none() && self.newsroom.is_none_or(|to| to == newsroom)
+            }
+            Place::Thread(id) => self.thread == Some(id),
+        }
+    }
+}
+
 /// Drafts that came while the vault was locked or full. They are sealed to a key that only the
-/// passphrase gives, and last until the program stops.
+/// passphrase gives, and last until the program stops. The vault keeps their last saved forms.
 pub struct Waiting {
     to: MixKey,
-    sealed: BTreeMap<u64, Vec<u8>>,
-    /// Drafts in the vault that have been replaced since it was locked.
-    replaced: BTreeSet<u64>,
+    /// The oldest first.
+    pub late: Vec<Late>,
+    /// Drafts in the vault that have been emptied or sent, and have yet to be struck out of it.
+    pub dropped: BTreeSet<u64>,
+}
+
+pub struct Late {
+    pub id: u64,
+    /// The draft in the vault whose place it is to take.
+    pub saved_as: Option<u64>,
+    pub len: usize,
+    pub had_no_room: bool,
+    sealed: Vec<u8>,
+}
+
+impl Late {
+    pub fn open(&self, key: &Key) -> Option<Draft> {
+        borsh::from_slice(&hpke::open(&key.for_drafts(), INFO, &self.sealed)?).ok()
+    }
 }
 
 impl Waiting {
     pub fn new(key: &Key) -> Self {
-        Self { to: key.for_drafts().public(), sealed: BTreeMap::new(), replaced: BTreeSet::new() }
+        Self { to: key.for_drafts().public(), late: Vec::new(), dropped: BTreeSet::new() }
     }
 
     pub fn len(&self) -> usize {
-        self.sealed.len()
+        self.late.len()
     }
 
-    pub fn add(&mut self, draft: &Draft, rng: &mut Rng) {
-        self.sealed.insert(draft.id, hpke::seal(&self.to, INFO, &codec::bare(draft), rng));
+    pub fn get(&self, id: u64) -> Option<&Late> {
+        self.late.iter().find(|late| late.id == id)
     }
 
+    /// The draft in the vault that is this one, or its last saved form.
+    pub fn saved_form(&self, id: u64) -> Option<u64> {
+        self.get(id).map_or(Some(id), |late| late.saved_as)
+    }
+
+    pub fn add(&mut self, draft: &Draft, replaces: Option<u64>, rng: &mut Rng) {
+        let saved_as = replaces.and_then(|id| self.saved_form(id));
+        self.late.retain(|late| Some(late.id) != replaces);
+        let sealed = hpke::seal(&self.to, INFO, &codec::bare(draft), rng);
+        let (id, len) = (draft.id, draft.text.len());
+        self.late.push(Late { id, saved_as, len, had_no_room: false, sealed });
+    }
+
+    /// Gives up a draft, with its last saved form.
     pub fn discard(&mut self, id: u64) {
-        if self.sealed.remove(&id).is_none() && self.replaced.len() < MAX_DRAFTS {
-            self.replaced.insert(id);
+        if self.dropped.len() < MAX_DRAFTS {
+            self.dropped.extend(self.saved_form(id));
         }
-    }
-
-    pub fn open(&self, key: &Key) -> Vec<Draft> {
-        let secret = key.for_drafts();
-        let open = |sealed: &Vec<u8>| borsh::from_slice(&hpke::open(&secret, INFO, sealed)?).ok();
-        self.sealed.values().filter_map(open).collect()
-    }
-
-    /// Strikes the replaced drafts out of `stored`, and hands over all that waits.
-    pub fn take(&mut self, key: &Key, stored: &mut Vec<Draft>) -> Vec<Draft> {
-        stored.retain(|draft| !self.replaced.contains(&draft.id));
-        std::mem::replace(self, Self::new(key)).open(key)
+        self.late.retain(|late| late.id != id);
     }
 }
 

@@ -35,6 +35,8 @@ pub enum SourceError {
     NotWiped(std::io::Error),
     #[error("{0}. Nothing is sent until that is put right")]
     Proxy(String),
+    #[error("that is not on the disk, and is undone if the program stops: {0}")]
+    NotKept(String),
 }
 
 impl SourceError {

@@ -45,6 +45,8 @@ pub struct Thread {
     pub messages: Vec<Message>,
     /// Replies that have come since `mark_seen`.
     pub unseen: u32,
+    /// Replies that came before those in `messages`, and have been cleared.
+    pub cleared_replies: u32,
     /// The newsroom's mailbox could not be reached by this phone's last batch.
     pub mailbox_down: bool,
 }
@@ -138,6 +140,10 @@ impl Record {
 
     pub fn replies(&self) -> impl Iterator<Item = &Message> {
         self.messages.iter().filter(|message| message.state == Progress::Received)
+    }
+
+    pub fn cleared_replies(&self) -> u32 {
+        self.replies().filter(|one| one.is_cleared()).count() as u32
     }
 
     /// Erases what the newsroom has, and the first `seen` replies.

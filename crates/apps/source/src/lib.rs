@@ -10,8 +10,10 @@ mod handset;
 mod history;
 #[cfg(feature = "page")]
 pub mod page;
+mod patch;
 mod phrase;
 mod proxy;
+mod recent;
 mod source;
 mod trace;
 mod vault;

@@ -16,6 +16,10 @@ use crate::SourceError;
 
 /// 66 bits, each guess of which costs a run of Argon2.
 const PASSPHRASE_WORDS: usize = 6;
+const RESTORE_WORDS: usize = 15;
+
+/// The lengths of the listed words.
+const WORD_LETTERS: std::ops::RangeInclusive<usize> = 3..=8;
 
 /// Six random words.
 #[cfg_attr(feature = "bindings", uniffi::export)]
@@ -27,7 +31,8 @@ pub fn new_passphrase() -> String {
 
 /// The letters alone: what a key is made from.
 pub fn normalised(phrase: &str) -> Zeroizing<String> {
-    Zeroizing::new(words(phrase).replace(' ', ""))
+    let folded = Zeroizing::new(fold(phrase));
+    Zeroizing::new(folded.chars().filter(|c| c.is_alphabetic()).collect())
 }
 
 /// Everything that a vault's key may have been made from. Version 1 counted digits too.
@@ -40,16 +45,27 @@ pub fn spellings(phrase: &str) -> Vec<Zeroizing<String>> {
 
 /// Refuses what [`new_passphrase`] can't have made, so that a slip doesn't become a passphrase.
 pub fn check_generated(phrase: &str) -> Result<(), SourceError> {
-    let words = words(phrase);
-    let listed = |word| Language::English.find_word(word).is_some();
-    let generated = words.split(' ').count() == PASSPHRASE_WORDS && words.split(' ').all(listed);
-    generated.then_some(()).ok_or(SourceError::WeakPassphrase)
+    let generated = read(&normalised(phrase), PASSPHRASE_WORDS, &mut Vec::new(), &|_| Some(()));
+    generated.ok_or(SourceError::WeakPassphrase)
 }
 
-fn words(phrase: &str) -> Zeroizing<String> {
-    let folded = Zeroizing::new(fold(phrase));
-    let words = folded.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty());
-    Zeroizing::new(words.collect::<Vec<_>>().join(" "))
+/// Offers `take` each way of cutting `letters` into `count` listed words, until it takes one.
+fn read<'a, T>(
+    letters: &'a str,
+    count: usize,
+    so_far: &mut Vec<&'a str>,
+    take: &impl Fn(&[&str]) -> Option<T>,
+) -> Option<T> {
+    if letters.is_empty() || so_far.len() == count {
+        return (letters.is_empty() && so_far.len() == count).then(|| take(so_far))?;
+    }
+    WORD_LETTERS.filter_map(|len| letters.split_at_checked(len)).find_map(|(word, rest)| {
+        Language::English.find_word(word)?;
+        so_far.push(word);
+        let taken = read(rest, count, so_far, take);
+        so_far.pop();
+        taken
+    })
 }
 
 /// All that one conversation follows from.
@@ -78,14 +94,16 @@ impl Seed {
     }
 
     pub fn from_phrase(phrase: &str, network: Digest) -> Result<Self, SourceError> {
-        let parse = || {
-            let mnemonic = Mnemonic::parse_in(Language::English, &**words(phrase)).ok()?;
+        let parse = |words: &[&str]| {
+            let spaced = Zeroizing::new(words.join(" "));
+            let mnemonic = Mnemonic::parse_in(Language::English, &**spaced).ok()?;
             let entropy = Zeroizing::new(mnemonic.to_entropy());
             let (secret, rest) = entropy.split_first_chunk()?;
             let mailbox = MailboxId(u16::from_le_bytes(*rest.first_chunk()?));
             Some(Self { secret: *secret, mailbox }).filter(|seed| seed.entropy(network) == entropy)
         };
-        parse().ok_or(SourceError::BadRestorePhrase)
+        read(&normalised(phrase), RESTORE_WORDS, &mut Vec::new(), &parse)
+            .ok_or(SourceError::BadRestorePhrase)
     }
 
     fn entropy(&self, network: Digest) -> Zeroizing<Vec<u8>> {
@@ -107,6 +125,15 @@ mod tests {
     }
 
     #[test]
+    fn any_restore_phrase_may_be_typed_without_spaces() {
+        for secret in (0..500).map(|n: u128| n.wrapping_mul(u128::MAX / 1009).to_le_bytes()) {
+            let seed = Seed { secret, mailbox: MailboxId(9) };
+            let typed = seed.phrase(Digest::default()).replace(' ', "");
+            assert!(Seed::from_phrase(&typed, Digest::default()).unwrap() == seed);
+        }
+    }
+
+    #[test]
     fn no_wrong_word_or_network_makes_a_new_identity() {
         let phrase = Seed { secret: [7; 16], mailbox: MailboxId(9) }.phrase(Digest::default());
         assert!(Seed::from_phrase(&phrase, Digest([1; 32])).is_err());
@@ -119,6 +146,7 @@ mod tests {
     #[test]
     fn only_a_generated_passphrase_makes_a_vault() {
         assert!(check_generated(&new_passphrase().to_uppercase()).is_ok());
+        assert!(check_generated(&new_passphrase().replace(' ', "")).is_ok());
         for weak in ["", "hunter two", "zoo zoo zoo zoo zoo zooo"] {
             assert!(check_generated(weak).is_err());
         }

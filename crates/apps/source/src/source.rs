@@ -1,5 +1,8 @@
 //! The calls that an app makes. Each blocks its caller, and none holds up the phone's thread for
 //! long: a slot that left late would show that its owner was writing.
+//!
+//! One that changes the vault returns once the change is on disk, which takes up to a second, and
+//! one more for each 8 KiB. Only `keep_draft` and `mark_seen` don't wait for that.
 
 use std::panic::resume_unwind;
 
@@ -11,6 +14,7 @@ use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
 use lanternwire_store::FileDisk;
 use zeroize::Zeroizing;
 
+use crate::drafts::Place;
 use crate::handset::forget;
 use crate::phrase::{Seed, check_generated, normalised, spellings};
 use crate::vault::Key;
@@ -60,10 +64,11 @@ impl Source {
     pub fn create(&self, passphrase: String) -> Result<(), SourceError> {
         let passphrase = Zeroizing::new(passphrase);
         check_generated(&passphrase)?;
-        self.with_key(&normalised(&passphrase), |phone, key, _| {
-            phone.create(key);
+        self.with_key(&normalised(&passphrase), |phone, key, io| {
+            phone.create(key, io);
             Ok(())
-        })
+        })?;
+        self.await_kept()
     }
 
     /// Opens the vault, and looks for replies in the next slots. If it is open already, this only
@@ -93,15 +98,16 @@ impl Source {
     /// Queues a first contact, and returns its conversation. The newsroom's work takes about a
     /// second on a phone.
     pub fn send(&self, newsroom: u16, text: String) -> Result<u32, SourceError> {
-        let text = self.with(|phone, _| phone.check_room(&text).map(|()| text))?;
+        let place = Place::Tip { newsroom };
+        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
         let thread = self.start(|| Ok(Seed::draw(MailboxId(newsroom))))?;
-        self.reply(thread, text).inspect_err(|_| drop(self.delete(thread)))?;
+        self.write(thread, place, text).inspect_err(|_| drop(self.delete(thread)))?;
         Ok(thread)
     }
 
     /// Queues a further message in a conversation.
     pub fn reply(&self, thread: u32, text: String) -> Result<(), SourceError> {
-        self.with(move |phone, io| phone.write(id(thread), text, io))
+        self.write(thread, Place::Thread(thread), text)
     }
 
     pub fn threads(&self) -> Result<Vec<Thread>, SourceError> {
@@ -118,24 +124,37 @@ impl Source {
 
     /// Notes that the first `replies` of those that `threads` gave have been shown.
     pub fn mark_seen(&self, thread: u32, replies: u32) -> Result<(), SourceError> {
-        self.with(move |phone, _| phone.mark_seen(id(thread), replies))
+        self.with(move |phone, _| {
+            let cleared = phone.record(id(thread))?.cleared_replies();
+            phone.mark_seen(id(thread), cleared.saturating_add(replies))
+        })
     }
 
     /// Makes room by erasing the messages that the newsroom has, and the replies that were seen.
     /// The conversation goes on.
     pub fn clear(&self, thread: u32) -> Result<(), SourceError> {
-        self.with(move |phone, _| phone.clear(id(thread)))
+        self.with(move |phone, _| phone.clear(id(thread)))?;
+        self.await_kept()
     }
 
     /// Erases a conversation and its drafts. A message that is still leaving never arrives.
     pub fn delete(&self, thread: u32) -> Result<(), SourceError> {
-        self.with(move |phone, io| phone.delete(id(thread), io))
+        self.with(move |phone, _| phone.delete(id(thread)))?;
+        self.await_kept()
     }
 
     /// Keeps an unfinished text in place of the draft that it `replaces`, and returns its id. A
-    /// blank one only removes that draft, and so does sending the text. It works after a lock too.
+    /// blank one only removes that draft, and so does sending the text from its place. It works after
+    /// a lock too.
     pub fn keep_draft(&self, draft: Draft, replaces: Option<u64>) -> Result<u64, SourceError> {
         self.and_forget(move |phone, io| phone.keep_draft(draft, replaces, io))
+    }
+
+    /// Returns once that draft is on disk. Call it before saying that a draft is saved. `Full` and
+    /// `Locked` mean that it lasts only until the program stops, and then its last saved form is back.
+    pub fn await_draft(&self, id: u64) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.check_filed(id))?;
+        self.await_kept()
     }
 
     pub fn drafts(&self) -> Result<Vec<Draft>, SourceError> {
@@ -155,7 +174,7 @@ impl Source {
         let thread =
             self.start(|| Seed::from_phrase(&Zeroizing::new(phrase), self.network.id()))?;
         self.check_now()?;
-        Ok(thread)
+        self.await_kept().map(|()| thread)
     }
 
     /// The verdict on a conversation's last packet. Unlike everything else here, asking is
@@ -187,6 +206,29 @@ impl Source {
             std::process::exit(i32::from(!saved));
         };
         self.node.stop_on_signal(exit).map_err(SourceError::system)
+    }
+
+    fn write(&self, thread: u32, place: Place, text: String) -> Result<(), SourceError> {
+        self.with(move |phone, io| phone.write(id(thread), place, text, io))?;
+        // If the disk has only just failed, the message is on its way, and `status` has the problem.
+        self.await_kept().ok();
+        Ok(())
+    }
+
+    fn await_kept(&self) -> Result<(), SourceError> {
+        // A wipe leaves it unanswered.
+        let answer = self.with(|phone, _| Ok(phone.when_kept()))?.recv();
+        answer
+            .map_err(|_| SourceError::Locked)?
+            .map_or(Ok(()), |why| Err(SourceError::NotKept(why)))
+    }
+
+    /// Like `mark_seen`, but it counts cleared replies too, so that a clearing since the screen was
+    /// made changes nothing. It waits for the disk.
+    #[cfg(feature = "page")]
+    pub(crate) fn mark_seen_through(&self, thread: u32, reply: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.mark_seen(id(thread), reply))?;
+        self.await_kept()
     }
 
     fn with<R: Send + 'static>(

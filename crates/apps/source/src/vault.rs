@@ -20,11 +20,15 @@ pub const CAPACITY: usize = 256 * 1024;
 const ARGON2: (u32, u32, u32) = (64 * 1024, 3, 1);
 
 pub type Salt = [u8; 16];
+pub type Nonce = [u8; 12];
+
+/// What a vault holds, in the clear.
+pub type Contents = Zeroizing<Vec<u8>>;
 
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Vault {
     pub salt: Salt,
-    nonce: [u8; 12],
+    pub nonce: Nonce,
     sealed: Vec<u8>,
 }
 
@@ -41,6 +45,11 @@ impl Key {
             .hash_password_into(letters.as_bytes(), &salt, &mut key.0)
             .expect("the salt and the key have valid lengths");
         Self(key, salt)
+    }
+
+    /// Seals the changes that follow the vault with this nonce.
+    pub fn for_pages(&self, vault: Nonce) -> Secret {
+        Secret(Digest::of("lanternwire/1/recent-key", &[&self.0.0, &vault]).0)
     }
 
     pub fn for_drafts(&self) -> MixSecret {
@@ -64,14 +73,14 @@ impl Vault {
     }
 
     /// The contents, followed by zeros.
-    pub fn open(&self, key: &Key) -> Option<Zeroizing<Vec<u8>>> {
+    pub fn open(&self, key: &Key) -> Option<Contents> {
         aead::open(&key.0.0, &self.nonce, &self.salt, &self.sealed).map(Zeroizing::new)
     }
 
     /// `None` if the contents don't fit.
-    pub fn seal(key: &Key, contents: &impl borsh::BorshSerialize, rng: &mut Rng) -> Option<Self> {
+    pub fn seal(key: &Key, contents: &[u8], rng: &mut Rng) -> Option<Self> {
         let mut plain = Zeroizing::new(vec![0; CAPACITY]);
-        contents.serialize(&mut &mut plain[..]).ok()?;
+        plain.get_mut(..contents.len())?.copy_from_slice(contents);
         let nonce = rng.random();
         Some(Self { salt: key.1, nonce, sealed: aead::seal(&key.0.0, &nonce, &key.1, &plain) })
     }

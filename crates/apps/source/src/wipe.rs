@@ -12,8 +12,8 @@ use rand::{Rng as _, SeedableRng};
 
 use crate::SourceError;
 
-/// All that is this phone's own: its vault, its lane and phase, and its complaints.
-const OWN: [&str; 3] = ["vault", "cohorts", "complaints"];
+/// All that is this phone's own: its vault and recent changes, its lane and phase, and its complaints.
+const OWN: [&str; 4] = ["vault", crate::recent::FILE, "cohorts", "complaints"];
 
 /// An empty file of this name asks the process that has the folder to wipe it. Anything else would
 /// be undone when that process next wrote its vault.

@@ -129,15 +129,11 @@ impl Session {
 
     pub fn send(&self, to: &str, text: String) -> Result<()> {
         check_message(&text)?;
-        // A phone that can't keep a message's keys must not send it.
-        self.source.save()?;
         self.see_off(self.source.send(self.newsroom(to)?.id, text)?)
     }
 
     pub fn reply(&self, id: u32, text: String) -> Result<()> {
         check_message(&text)?;
-        // A phone that can't keep a message's keys must not send it.
-        self.source.save()?;
         self.newsroom(&self.thread(id)?.newsroom)?;
         self.source.reply(id, text)?;
         self.see_off(id)

@@ -1,9 +1,6 @@
 //! One real phone with its vault, as a machine.
-//!
-//! The vault is written whole at each start, before each slot's packet leaves, and when the host
-//! asks, and at no other time: never because something was written or received. So a fragment never
-//! leaves before its keys are on disk, and a reply is stored with the keys that have consumed it.
 
+mod keeping;
 mod room;
 mod writing;
 
@@ -22,12 +19,14 @@ use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Schedule};
 use lanternwire_store::Error;
 use rand::SeedableRng;
 
+use self::keeping::Waiter;
 use self::room::MESSAGE_COST;
 pub use self::writing::check_message;
 use crate::connection::Signs;
 use crate::drafts::Waiting;
 use crate::history::{self, History, Notes, Record};
-use crate::vault::{Key, Salt, Vault};
+use crate::recent::Recent;
+use crate::vault::{Contents, Key, Salt, Vault};
 use crate::{Connection, Message, Progress, SourceError, Thread, Trace, trace, wipe};
 
 const ME: PhoneId = PhoneId(0);
@@ -42,7 +41,13 @@ pub struct Handset {
     /// `None` until the vault has been open.
     waiting: Option<Waiting>,
     full: bool,
-    written: Steady,
+    recent: Recent,
+    beat_at: Steady,
+    /// Those who wait for a change that is not in `recent` yet, and for one that is.
+    asking: Vec<Waiter>,
+    covered: Vec<Waiter>,
+    /// The most messages that may be on their way.
+    outbox: usize,
     problem: Option<String>,
     rosters: VecDeque<Roster>,
     carrying: BTreeMap<Slot, MessageId>,
@@ -56,6 +61,8 @@ struct Unlocked {
     key: Key,
     history: History,
     notes: Notes,
+    /// What the disk will hold once `recent` is written.
+    noted: Contents,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -65,6 +72,8 @@ pub struct Newsroom {
     pub name: String,
     /// Its current key is here, checked against its root in the directory.
     pub open: bool,
+    /// Its mailbox could not be reached by this phone's last batch.
+    pub mailbox_down: bool,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -87,6 +96,8 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Replies wait at the newsroom until a conversation is cleared or deleted.
     pub full: bool,
+    /// No further message is taken until one of those on their way is stored.
+    pub outbox_full: bool,
     /// Drafts that the vault has no room for, which last only until the program stops.
     pub unsaved_drafts: u32,
     /// The proxy through which the phone connects, without its password.
@@ -106,13 +117,17 @@ impl Handset {
         let mut phone = Self {
             phones: open_phones(&network, io)?,
             rosters: [Roster::founding(&network)].into(),
+            outbox: Config::new(network.clone()).outbox,
             network,
+            recent: Recent::read(vault.nonce, io.disk, io.rng)?,
             vault,
             damaged,
             unlocked: None,
             waiting: None,
             full: false,
-            written: io.now.steady,
+            beat_at: io.now.steady,
+            asking: Vec::new(),
+            covered: Vec::new(),
             problem: None,
             carrying: BTreeMap::new(),
             tracing: Vec::new(),
@@ -121,6 +136,7 @@ impl Handset {
             last_answer: io.now.awake,
         };
         phone.save(io).ok();
+        phone.keep_beat(io);
         Ok(phone)
     }
 
@@ -129,11 +145,17 @@ impl Handset {
     }
 
     /// Replaces whatever the vault held with an empty history.
-    pub(crate) fn create(&mut self, key: Key) {
+    pub(crate) fn create(&mut self, key: Key, io: &mut Io) {
         self.phones.forget(ME);
         self.carrying.clear();
-        (self.damaged, self.problem, self.waiting) = (false, None, Some(Waiting::new(&key)));
-        self.unlocked = Some(Unlocked { key, history: History::new(), notes: Notes::default() });
+        self.recent.resume(&key);
+        self.waiting = Some(Waiting::new(&key));
+        let (history, notes, noted) = Default::default();
+        self.unlocked = Some(Unlocked { key, history, notes, noted });
+        // No change can follow a damaged vault, and such a phone is unlike others already.
+        if std::mem::take(&mut self.damaged) {
+            self.save(io).ok();
+        }
     }
 
     pub(crate) fn unlock(&mut self, key: Key, io: &mut Io) -> Result<(), SourceError> {
@@ -141,15 +163,18 @@ impl Handset {
             return Err(SourceError::Damaged);
         }
         self.seal(io)?;
-        let plain = self.vault.open(&key).ok_or(SourceError::WrongPassphrase)?;
         if self.unlocked.is_some() {
-            return Ok(());
+            return self.vault.open(&key).map(drop).ok_or(SourceError::WrongPassphrase);
         }
-        let contents = &mut plain.chain(std::io::repeat(0));
+        let mut noted = self.recover(&key).ok_or(SourceError::WrongPassphrase)?;
+        let contents = &mut noted.chain(std::io::repeat(0));
         let (stored, mut history, notes) = <(Mail, History, Notes)>::deserialize_reader(contents)
             .map_err(|_| {
             SourceError::system("this vault is from a newer Lanternwire; upgrade")
         })?;
+        // A change must not refer to the zeros that fill the vault, since changes leave them out.
+        let used = noted.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        noted.truncate(used);
         let mail = self.phones.mail(ME);
         mail.unlock(stored);
         for (id, record) in &mut history {
@@ -158,13 +183,14 @@ impl Handset {
             }
         }
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
-        self.unlocked = Some(Unlocked { key, history, notes });
-        self.file_drafts(|_| true, io);
+        self.unlocked = Some(Unlocked { key, history, notes, noted });
+        self.file_drafts();
         self.phones.poll_now(ME);
         Ok(())
     }
 
     pub(crate) fn lock(&mut self, io: &mut Io) -> Result<(), SourceError> {
+        self.note_change(io);
         let sealed = self.seal(io);
         self.unlocked = None;
         let mail = self.phones.mail(ME);
@@ -181,28 +207,10 @@ impl Handset {
         if let Err(cause) = wipe::erase(io.disk, io.rng) {
             self.damaged = false;
             self.phones.drop_complaints(io).ok();
-            self.vault.write(io.disk).ok();
+            self.save(io).ok();
             return Err(SourceError::NotWiped(cause));
         }
         *self = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
-        Ok(())
-    }
-
-    pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), SourceError> {
-        let sealed = self.seal(io);
-        let saved = match self.damaged {
-            true => Err(SourceError::Damaged),
-            false => self.vault.write(io.disk).map_err(SourceError::system).and(sealed),
-        };
-        self.written = io.now.steady;
-        self.problem = saved.as_ref().err().map(ToString::to_string);
-        saved
-    }
-
-    fn seal(&mut self, io: &mut Io) -> Result<(), SourceError> {
-        let Some(Unlocked { key, history, notes }) = &self.unlocked else { return Ok(()) };
-        let contents = (&*self.phones.mail(ME), history, notes);
-        self.vault = Vault::seal(key, &contents, io.rng).ok_or(SourceError::Full)?;
         Ok(())
     }
 
@@ -224,9 +232,13 @@ impl Handset {
 
     pub(crate) fn newsrooms(&self) -> Vec<Newsroom> {
         let newsrooms = self.roster().newsroom_mailboxes();
-        let open = |id| self.phones.card(id).is_ok();
         newsrooms
-            .map(|(id, one)| Newsroom { id: id.0, name: one.name.clone(), open: open(id) })
+            .map(|(id, one)| Newsroom {
+                id: id.0,
+                name: one.name.clone(),
+                open: self.phones.card(id).is_ok(),
+                mailbox_down: self.phones.mailboxes_down(ME).contains(&id),
+            })
             .collect()
     }
 
@@ -240,6 +252,7 @@ impl Handset {
                 .map(|one| one.name.clone())
                 .unwrap_or_default(),
             messages: record.messages.iter().filter(|one| !one.is_cleared()).cloned().collect(),
+            cleared_replies: record.cleared_replies(),
             unseen: record.replies().skip(notes.seen(*id)).count() as u32,
             mailbox_down: self.phones.mailboxes_down(ME).contains(&record.seed.mailbox),
         };
@@ -271,6 +284,8 @@ impl Handset {
         };
         let connection = Connection::judge(&signs, reach);
         let waiting = self.waiting.as_ref().filter(|_| self.unlocked.is_some());
+        let records = self.unlocked.iter().flat_map(|open| open.history.values());
+        let leaving = records.flat_map(|one| &one.messages).filter(|one| one.is_leaving()).count();
         Status {
             network: self.network.name.clone(),
             ready: self.phones.ready(),
@@ -283,6 +298,7 @@ impl Handset {
             connection,
             trouble: connection.trouble().map(str::to_owned),
             full: self.full,
+            outbox_full: leaving >= self.outbox,
             unsaved_drafts: waiting.map_or(0, Waiting::len) as u32,
             proxy: None,
         }
@@ -293,8 +309,7 @@ impl Handset {
     }
 
     fn take_events(&mut self, io: &mut Io) {
-        // With no network there are no slots, and what was queued should still reach the disk.
-        let mut due = io.now.steady - self.written > 2 * self.slot();
+        let mut due = false;
         for event in self.phones.events().collect::<Vec<_>>() {
             match event {
                 Event::Directory(roster) => {
@@ -400,7 +415,7 @@ impl Machine for Handset {
         }
         let wait = self.phones.poll(io);
         self.take_events(io);
-        wait
+        wait.min(self.keep_beat(io))
     }
 
     fn status(&self) -> serde_json::Value {

@@ -27,8 +27,9 @@ impl Handset {
         CAPACITY.saturating_sub(used.unwrap_or(CAPACITY) + open.history.len() * piece)
     }
 
-    pub(super) fn room_to_write(&mut self) -> usize {
-        self.spare().saturating_sub(LONGEST_REPLY)
+    /// The room for the source's own writing, were `freed` bytes given up for it.
+    pub(super) fn room_to_write(&mut self, freed: usize) -> usize {
+        (self.spare() + freed).saturating_sub(LONGEST_REPLY)
     }
 
     /// Call it after anything that changes what the vault holds.

@@ -5,8 +5,11 @@ use lanternwire_machine::{Disk, DiskChange, Now, Rng, WatchedDisk};
 use lanternwire_protocol::Params;
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
 
 use super::*;
+use crate::Draft;
+use crate::drafts::Place;
 use crate::phrase::{Seed, normalised};
 
 /// A disk that notes each write's time, file, offset and length.
@@ -47,8 +50,8 @@ fn key(phone: &Handset) -> Key {
     Key::derive(&normalised("six words"), phone.salt())
 }
 
-fn begin_conversation(phone: &mut Handset) {
-    phone.create(key(phone));
+fn begin_conversation(disk: &mut Watched, phone: &mut Handset) {
+    disk.lend(|io| phone.create(key(phone), io));
     let seed = Seed::draw(MailboxId(1));
     phone.start(seed.clone(), seed.conversation()).unwrap();
 }
@@ -58,7 +61,7 @@ fn a_used_vault_is_written_exactly_as_an_unused_one() {
     let (mut used, mut unused) = (Watched::default(), Watched::default());
     let (mut writer, mut idler) = (used.start(), unused.start());
     used.run(&mut writer, 30);
-    begin_conversation(&mut writer);
+    begin_conversation(&mut used, &mut writer);
     used.run(&mut writer, 200);
     used.lend(|io| writer.lock(io)).unwrap();
     used.run(&mut writer, 170);
@@ -78,14 +81,14 @@ fn a_used_vault_is_written_exactly_as_an_unused_one() {
 fn a_phone_that_has_never_sent_has_the_complaints_file_of_one_that_has() {
     let mut unused = Watched::default();
     unused.start();
-    assert_eq!(unused.disk.list().unwrap(), ["cohorts", "complaints", "vault"]);
+    assert_eq!(unused.disk.list().unwrap(), ["cohorts", "complaints", "recent", "vault"]);
 }
 
 #[test]
 fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
-    begin_conversation(&mut phone);
+    begin_conversation(&mut disk, &mut phone);
     disk.disk.set_full(true);
     disk.run(&mut phone, 100);
     assert!(phone.problem.as_ref().is_some_and(|problem| problem.contains("free space")));
@@ -101,7 +104,7 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
 fn a_wipe_works_on_a_full_disk() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
-    begin_conversation(&mut phone);
+    begin_conversation(&mut disk, &mut phone);
     let old_key = key(&phone);
     disk.lend(|io| phone.save(io)).unwrap();
     disk.disk.set_full(true);
@@ -116,7 +119,7 @@ fn a_wipe_works_on_a_full_disk() {
 fn polls_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
-    begin_conversation(&mut phone);
+    begin_conversation(&mut disk, &mut phone);
     let mut is_held_after = |phone: &mut Handset, bytes| {
         let reply = Message::new("x".repeat(bytes), Progress::Received);
         phone.record(ThreadId(0)).unwrap().messages.push(reply);
@@ -137,6 +140,134 @@ fn polls_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
     assert_eq!((thread.messages.len(), thread.unseen), (2, 2), "unseen replies are not cleared");
 }
 
+fn draft(text: &str) -> Draft {
+    Draft { text: text.to_owned(), ..Draft::default() }
+}
+
+fn texts(phone: &Handset) -> Vec<String> {
+    phone.drafts().unwrap().into_iter().map(|draft| draft.text).collect()
+}
+
+impl Watched {
+    fn keep(&mut self, phone: &mut Handset, text: &str, replaces: Option<u64>) -> u64 {
+        self.lend(|io| phone.keep_draft(draft(text), replaces, io)).unwrap()
+    }
+
+    /// Runs the phone until it says that all is on disk, and returns the seconds that this took.
+    fn confirm(&mut self, phone: &mut Handset) -> u64 {
+        let (answer, began) = (phone.when_kept(), self.now);
+        while answer.try_recv() != Ok(None) {
+            assert!(self.now - began < Duration::from_secs(100));
+            self.run(phone, 1);
+        }
+        (self.now - began).as_secs()
+    }
+
+    fn after_power_cut(&mut self, seed: u64) -> Handset {
+        self.disk.crash(&mut Rng::seed_from_u64(seed));
+        let mut phone = self.start();
+        // A locked phone must keep what it can't read, however long it runs.
+        self.run(&mut phone, seed % 2 * 70);
+        self.lend(|io| phone.unlock(key(&phone), io)).unwrap();
+        phone
+    }
+}
+
+#[test]
+fn what_was_confirmed_outlasts_any_run_of_power_cuts() {
+    let (mut disk, rng) = (Watched::default(), &mut Rng::seed_from_u64(1));
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    assert_eq!(disk.confirm(&mut phone), 1);
+    phone = disk.after_power_cut(0);
+    let mut id = None;
+    for seed in 0..12 {
+        let mut text = |len| Alphanumeric.sample_string(rng, len);
+        let (confirmed, cut_short) = (text([40, 30_000][seed as usize / 2 % 2]), text(30_000));
+        id = Some(disk.keep(&mut phone, &confirmed, id));
+        if seed % 3 == 0 {
+            disk.lend(|io| phone.lock(io)).unwrap();
+        }
+        disk.confirm(&mut phone);
+        disk.keep(&mut phone, &cut_short, id);
+        disk.run(&mut phone, 2);
+        phone = disk.after_power_cut(seed);
+        assert!(texts(&phone) == [confirmed], "cut {seed}");
+    }
+    phone.delete(ThreadId(0)).unwrap();
+    disk.confirm(&mut phone);
+    assert!(disk.after_power_cut(0).threads().unwrap().is_empty());
+}
+
+#[test]
+fn typing_and_waiting_for_the_disk_bring_no_write_that_an_unused_phone_lacks() {
+    let (mut used, mut unused) = (Watched::default(), Watched::default());
+    let (mut writer, mut idler) = (used.start(), unused.start());
+    begin_conversation(&mut used, &mut writer);
+    let mut id = None;
+    for len in 1..150 {
+        id = Some(used.keep(&mut writer, &"more ".repeat(len), id));
+        assert_eq!(used.confirm(&mut writer), 1);
+        unused.run(&mut idler, 1);
+    }
+    assert_eq!(used.writes, unused.writes);
+}
+
+#[test]
+fn writing_the_vault_makes_what_the_pages_held_unreadable() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.confirm(&mut phone);
+    let key = key(&phone);
+    assert_eq!(disk.start().recent.resume(&key).len(), 1);
+    disk.lend(|io| phone.save(io)).unwrap();
+    assert!(disk.start().recent.resume(&key).is_empty());
+}
+
+#[test]
+fn nothing_is_confirmed_or_sent_on_a_full_disk() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.disk.set_full(true);
+    disk.lend(|io| phone.save(io)).unwrap_err();
+    assert!(phone.when_kept().try_recv().unwrap().is_some_and(|why| why.contains("free space")));
+    assert!(phone.check_room(Place::Thread(1), "more").is_err());
+}
+
+#[test]
+fn a_draft_that_outgrows_the_vault_keeps_its_last_saved_form() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    let (saved, huge) = (disk.keep(&mut phone, "Short", None), "x".repeat(250_000));
+    let grown = disk.keep(&mut phone, &huge, Some(saved));
+    let grown = disk.keep(&mut phone, &huge, Some(grown));
+    assert!(matches!(phone.check_filed(grown), Err(SourceError::Full)));
+    assert!(texts(&phone) == [huge]);
+    disk.lend(|io| phone.save(io)).unwrap();
+    assert_eq!(texts(&disk.after_power_cut(0)), ["Short"]);
+
+    let cut_down = disk.keep(&mut phone, "Shorter", Some(grown));
+    phone.check_filed(cut_down).unwrap();
+    assert_eq!(texts(&phone), ["Shorter"]);
+}
+
+#[test]
+fn a_draft_that_had_no_room_is_saved_once_there_is_some() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    let reply = Message::new("x".repeat(200_000), Progress::Received);
+    phone.record(ThreadId(0)).unwrap().messages.push(reply);
+    let late = disk.keep(&mut phone, "No room", None);
+    phone.check_filed(late).unwrap_err();
+    phone.mark_seen(ThreadId(0), 1).and_then(|()| phone.clear(ThreadId(0))).unwrap();
+    disk.confirm(&mut phone);
+    assert_eq!(texts(&disk.after_power_cut(0)), ["No room"]);
+}
+
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1/phone/vault");
 
 #[test]
@@ -153,10 +284,38 @@ fn the_vault_of_version_one_still_opens() {
 fn write_sample() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
-    begin_conversation(&mut phone);
+    begin_conversation(&mut disk, &mut phone);
     let reply = Message::new("Thank you.".into(), Progress::Received);
     phone.record(ThreadId(0)).unwrap().messages.push(reply);
     disk.lend(|io| phone.save(io)).unwrap();
     let len = disk.disk.size("vault").unwrap().unwrap() as usize;
     std::fs::write(SAMPLE, disk.disk.read("vault", 0, len).unwrap()).unwrap();
+}
+
+/// One page of `recent`, which follows the sample vault.
+const SAMPLE_PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/recent-page");
+
+fn with_sample_vault(recent: &[u8]) -> (Watched, Handset) {
+    let mut disk = Watched::default();
+    disk.disk.write("vault", 0, &std::fs::read(SAMPLE).unwrap()).unwrap();
+    disk.disk.write("recent", 0, &[recent, &vec![0; (512 << 10) - recent.len()]].concat()).unwrap();
+    let mut phone = disk.start();
+    disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
+    (disk, phone)
+}
+
+#[test]
+fn a_stored_change_to_that_vault_is_still_read() {
+    let (_, phone) = with_sample_vault(&std::fs::read(SAMPLE_PAGE).unwrap());
+    assert_eq!(phone.threads().unwrap()[0].messages[0].text, "Thank you.");
+    assert_eq!(texts(&phone), ["One more thing"]);
+}
+
+#[test]
+#[ignore = "writes the sample; run it only to add a new format version's"]
+fn write_sample_page() {
+    let (mut disk, mut phone) = with_sample_vault(&[]);
+    disk.keep(&mut phone, "One more thing", None);
+    disk.confirm(&mut phone);
+    std::fs::write(SAMPLE_PAGE, disk.disk.read("recent", 8 << 10, 8 << 10).unwrap()).unwrap();
 }

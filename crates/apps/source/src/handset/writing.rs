@@ -8,7 +8,7 @@ use rand::Rng as _;
 
 use super::room::MESSAGE_COST;
 use super::{Handset, ME};
-use crate::drafts::{MAX_DRAFT, MAX_DRAFTS};
+use crate::drafts::{MAX_DRAFT, MAX_DRAFTS, Place};
 use crate::history::Record;
 use crate::phrase::Seed;
 use crate::{Draft, Message, Progress, SourceError};
@@ -24,13 +24,28 @@ fn is_blank(text: &str) -> bool {
 }
 
 impl Handset {
-    /// A draft of the same text gives its room to the message.
-    pub(crate) fn check_room(&mut self, text: &str) -> Result<(), SourceError> {
+    /// A phone that can't keep a message's keys must not send it. A draft gives its room to the
+    /// message that it becomes.
+    pub(crate) fn check_room(&mut self, place: Place, text: &str) -> Result<(), SourceError> {
         check_message(text)?;
-        let drafted = self.open_vault()?.notes.drafts.iter().any(|draft| draft.text == text);
-        let copies = if drafted { 1 } else { 2 };
-        let fits = copies * text.len() + MESSAGE_COST <= self.room_to_write();
+        let draft = self.draft_of(place, text)?;
+        if let Some(problem) = &self.problem {
+            return Err(SourceError::system(format!("nothing can be sent, since {problem}")));
+        }
+        let freed = self.saved_len(draft.and_then(|id| self.waiting.as_ref()?.saved_form(id)));
+        let fits = 2 * text.len() + MESSAGE_COST <= self.room_to_write(freed);
         fits.then_some(()).ok_or(SourceError::Full)
+    }
+
+    /// The draft that a message is made from: the newest in its place that has its text.
+    fn draft_of(&self, place: Place, text: &str) -> Result<Option<u64>, SourceError> {
+        let is_it = |draft: &Draft| draft.is_at(place) && draft.text == text;
+        Ok(self.drafts()?.into_iter().rfind(is_it).map(|draft| draft.id))
+    }
+
+    fn saved_len(&self, id: Option<u64>) -> usize {
+        let mut saved = self.unlocked.iter().flat_map(|open| &open.notes.drafts);
+        saved.find(|draft| Some(draft.id) == id).map_or(0, |draft| draft.text.len())
     }
 
     /// Adds a conversation, unless the vault has it already.
@@ -55,21 +70,23 @@ impl Handset {
     pub(crate) fn write(
         &mut self,
         id: ThreadId,
+        place: Place,
         text: String,
         io: &mut Io,
     ) -> Result<(), SourceError> {
-        self.check_room(&text)?;
+        self.check_room(place, &text)?;
         self.phones.follow_up(ME, id, &text, io)?;
-        self.discard_drafts(|draft| draft.text == text, io)?;
+        let draft = self.draft_of(place, &text)?;
         self.record(id)?.messages.push(Message::new(text, Progress::Queued));
+        self.discard_drafts(draft);
         Ok(())
     }
 
+    /// Notes that a conversation's first `seen` replies have been shown, counting cleared ones.
     pub(crate) fn mark_seen(&mut self, thread: ThreadId, seen: u32) -> Result<(), SourceError> {
         let replies = self.record(thread)?.replies().count() as u32;
-        let cleared = self.record(thread)?.replies().filter(|one| one.is_cleared()).count() as u32;
         let held = self.open_vault()?.notes.seen.entry(thread).or_default();
-        *held = cleared.saturating_add(seen).min(replies).max(*held);
+        *held = seen.min(replies).max(*held);
         Ok(())
     }
 
@@ -79,19 +96,23 @@ impl Handset {
         Ok(())
     }
 
-    pub(crate) fn delete(&mut self, thread: ThreadId, io: &mut Io) -> Result<(), SourceError> {
+    pub(crate) fn delete(&mut self, thread: ThreadId) -> Result<(), SourceError> {
         let open = self.open_vault()?;
         open.history.remove(&thread).ok_or(Refused::UnknownThread)?;
         open.notes.seen.remove(&thread);
         self.phones.mail(ME).remove(thread);
-        self.discard_drafts(|draft| draft.thread == Some(thread.0 + 1), io)
+        let own = self.drafts()?.into_iter().filter(|one| one.is_at(Place::Thread(thread.0 + 1)));
+        self.discard_drafts(own.map(|draft| draft.id));
+        Ok(())
     }
 
-    /// The oldest first, then any that the vault has no room for.
+    /// The oldest first, then any that the vault has no room for, in place of their saved forms.
     pub(crate) fn drafts(&self) -> Result<Vec<Draft>, SourceError> {
         let open = self.unlocked.as_ref().ok_or(SourceError::Locked)?;
-        let waiting = self.waiting.iter().flat_map(|waiting| waiting.open(&open.key));
-        Ok(open.notes.drafts.iter().cloned().chain(waiting).collect())
+        let late = || self.waiting.iter().flat_map(|waiting| &waiting.late);
+        let is_current = |draft: &&Draft| late().all(|late| late.saved_as != Some(draft.id));
+        let saved = open.notes.drafts.iter().filter(is_current).cloned();
+        Ok(saved.chain(late().filter_map(|late| late.open(&open.key))).collect())
     }
 
     pub(crate) fn keep_draft(
@@ -104,48 +125,56 @@ impl Handset {
         if draft.text.len() > MAX_DRAFT {
             return Err(Refused::from(BadText::TooLong(draft.text.len())).into());
         }
-        replaces.into_iter().for_each(|id| waiting.discard(id));
-        let stored = self.unlocked.as_ref().map_or(&[][..], |open| &open.notes.drafts);
-        let others = stored.iter().filter(|held| Some(held.id) != replaces).count();
         draft.id = io.rng.random();
-        if !is_blank(&draft.text) {
-            if others + waiting.len() >= MAX_DRAFTS {
-                return Err(SourceError::TooManyDrafts(MAX_DRAFTS));
-            }
-            waiting.add(&draft, io.rng);
+        if is_blank(&draft.text) {
+            self.discard_drafts(replaces);
+            return Ok(draft.id);
         }
-        self.file_drafts(|_| true, io);
+        let saved = self.unlocked.iter().flat_map(|open| &open.notes.drafts).map(|one| one.id);
+        let current = saved.filter(|id| waiting.late.iter().all(|late| late.saved_as != Some(*id)));
+        let all = current.chain(waiting.late.iter().map(|late| late.id));
+        if all.filter(|id| Some(*id) != replaces).count() >= MAX_DRAFTS {
+            return Err(SourceError::TooManyDrafts(MAX_DRAFTS));
+        }
+        waiting.add(&draft, replaces, io.rng);
+        self.file_drafts();
         Ok(draft.id)
     }
 
-    fn discard_drafts(
-        &mut self,
-        unwanted: impl Fn(&Draft) -> bool,
-        io: &mut Io,
-    ) -> Result<(), SourceError> {
-        self.open_vault()?.notes.drafts.retain(|draft| !unwanted(draft));
-        self.file_drafts(|draft| !unwanted(draft), io);
-        Ok(())
+    /// Says why a draft is not in the vault, if it isn't.
+    pub(crate) fn check_filed(&self, id: u64) -> Result<(), SourceError> {
+        match self.waiting.as_ref().and_then(|waiting| waiting.get(id)) {
+            None => Ok(()),
+            Some(late) if late.had_no_room => Err(SourceError::Full),
+            Some(_) => Err(SourceError::Locked),
+        }
     }
 
-    /// Moves into an open vault those waiting drafts that are wanted and that it has room for.
-    pub(super) fn file_drafts(
-        &mut self,
-        wanted: impl Fn(&Draft) -> bool,
-        io: &mut Io,
-    ) -> Option<()> {
-        let open = self.unlocked.as_mut()?;
-        let taken = self.waiting.as_mut()?.take(&open.key, &mut open.notes.drafts);
-        for mut draft in taken.into_iter().filter(wanted) {
-            let fits = draft.text.len() + MESSAGE_COST <= self.room_to_write();
+    fn discard_drafts(&mut self, ids: impl IntoIterator<Item = u64>) {
+        if let Some(waiting) = &mut self.waiting {
+            ids.into_iter().for_each(|id| waiting.discard(id));
+        }
+        self.file_drafts();
+    }
+
+    /// Moves into an open vault those waiting drafts that it has room for.
+    pub(super) fn file_drafts(&mut self) -> Option<()> {
+        let (open, waiting) = (self.unlocked.as_mut()?, self.waiting.as_mut()?);
+        let dropped = std::mem::take(&mut waiting.dropped);
+        open.notes.drafts.retain(|draft| !dropped.contains(&draft.id));
+        for mut late in std::mem::take(&mut waiting.late) {
+            let freed = self.saved_len(late.saved_as);
+            if late.len > freed && late.len + MESSAGE_COST > self.room_to_write(freed) {
+                late.had_no_room = true;
+                self.waiting.as_mut()?.late.push(late);
+                continue;
+            }
             let open = self.unlocked.as_mut()?;
+            let Some(mut draft) = late.open(&open.key) else { continue };
             // If its conversation was deleted meanwhile, it is kept as a new tip.
             draft.thread.take_if(|id| !open.history.keys().any(|held| held.0 + 1 == *id));
-            if fits {
-                open.notes.drafts.push(draft);
-            } else {
-                self.waiting.as_mut()?.add(&draft, io.rng);
-            }
+            open.notes.drafts.retain(|saved| Some(saved.id) != late.saved_as);
+            open.notes.drafts.push(draft);
         }
         Some(())
     }

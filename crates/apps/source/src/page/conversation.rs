@@ -1,7 +1,7 @@
 //! The list of conversations, one conversation, and what can be done to it.
 
 use axum::extract::{Form, Path, Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use lanternwire_client::Refused;
 use maud::Markup;
@@ -18,6 +18,14 @@ type Screen = Result<Markup, SourceError>;
 #[derive(serde::Deserialize)]
 pub struct Confirmed {
     messages: usize,
+    /// The draft that it warned of.
+    draft: Option<u64>,
+}
+
+/// The number of the last reply that has been on the screen, as have all before it.
+#[derive(serde::Deserialize)]
+pub struct Seen {
+    through: u32,
 }
 
 impl SignedIn {
@@ -26,11 +34,9 @@ impl SignedIn {
         Ok(all.into_iter().find(|one| one.id == id).ok_or(Refused::UnknownThread)?)
     }
 
-    /// The conversation as it was before this showing.
-    fn show(&self, id: u32) -> Result<Thread, SourceError> {
-        let thread = self.thread(id)?;
-        self.page.source.mark_seen(id, thread.replies())?;
-        Ok(thread)
+    fn newest_draft(&self, id: u32) -> Result<Option<u64>, SourceError> {
+        let all = self.page.source.drafts()?;
+        Ok(all.iter().rfind(|draft| draft.thread == Some(id)).map(|draft| draft.id))
     }
 
     fn list(&self) -> Screen {
@@ -50,7 +56,7 @@ impl SignedIn {
 pub async fn home(State(page): Shared, headers: HeaderMap) -> Screen {
     match page.signed_in(&headers).map(|visit| visit.list()) {
         None | Some(Err(SourceError::Locked)) => {
-            Ok(views::locked(&page.source.status()?, page.take_notice()))
+            Ok(views::locked(&page.source.status()?, &page.take_mistyped(""), page.take_notice()))
         }
         Some(list) => Ok(views::home(list?, page.take_notice())),
     }
@@ -61,29 +67,33 @@ pub async fn live_home(visit: SignedIn) -> Screen {
 }
 
 pub async fn thread(visit: SignedIn, Path(id): Path<u32>, Query(which): Query<Which>) -> Screen {
-    let (page, thread) = (&visit.page, visit.show(id)?);
+    let (page, thread) = (&visit.page, visit.thread(id)?);
     views::thread(&page.source, &thread, &page.sheet(Some(id), which)?, page.take_notice())
 }
 
 pub async fn live_thread(visit: SignedIn, Path(id): Path<u32>) -> Screen {
-    Ok(views::messages(&visit.page.source.status()?, &visit.show(id)?, false))
+    Ok(views::messages(&visit.page.source.status()?, &visit.thread(id)?, false))
+}
+
+/// For the page's script, since only a browser knows what is on its screen.
+pub async fn seen(
+    State(page): Shared,
+    headers: HeaderMap,
+    Path(id): Path<u32>,
+    Form(Seen { through }): Form<Seen>,
+) -> Result<StatusCode, SourceError> {
+    SignedIn::of(&page, page.sessions.peek(&headers)).ok_or(SourceError::Locked)?;
+    block_in_place(|| page.source.mark_seen_through(id, through)).map(|()| StatusCode::NO_CONTENT)
 }
 
 pub async fn ask_restore(visit: SignedIn) -> Markup {
-    let typed = match held(&visit.once).take() {
-        Some(Once::MistypedPhrase(typed)) => typed,
-        _ => String::new(),
-    };
-    views::restore(&typed, visit.page.take_notice())
+    views::restore(&visit.page.take_mistyped("restore"), visit.page.take_notice())
 }
 
 pub async fn restore(visit: SignedIn, Form(Typed { phrase }): Form<Typed>) -> Response {
     match block_in_place(|| visit.page.source.restore(phrase.clone())) {
         Ok(id) => go(&format!("thread-{id}")),
-        Err(why) => {
-            *held(&visit.once) = Some(Once::MistypedPhrase(phrase));
-            visit.page.refuse(why, "restore")
-        }
+        Err(why) => visit.page.refuse_words(why, phrase, "restore"),
     }
 }
 
@@ -91,15 +101,19 @@ pub async fn restore(visit: SignedIn, Form(Typed { phrase }): Form<Typed>) -> Re
 pub async fn show_phrase(visit: SignedIn, Path(id): Path<u32>) -> Screen {
     match held(&visit.once).take() {
         Some(Once::Phrase(of, phrase)) if of == id => Ok(views::phrase(id, &phrase)),
-        _ => Ok(views::ask_phrase(visit.thread(id)?.id, visit.page.take_notice())),
+        _ => {
+            let typed = visit.page.take_mistyped(&format!("phrase-{id}"));
+            Ok(views::ask_phrase(visit.thread(id)?.id, &typed, visit.page.take_notice()))
+        }
     }
 }
 
 pub async fn phrase(visit: SignedIn, Path(id): Path<u32>, Form(typed): Form<Typed>) -> Response {
-    let source = &visit.page.source;
-    let phrase =
-        block_in_place(|| source.unlock(typed.phrase)).and_then(|()| source.restore_phrase(id));
-    visit.leave(phrase.map(|phrase| Once::Phrase(id, phrase)), &format!("phrase-{id}"))
+    let (source, screen) = (&visit.page.source, format!("phrase-{id}"));
+    if let Err(why) = block_in_place(|| source.unlock(typed.phrase.clone())) {
+        return visit.page.refuse_words(why, typed.phrase, &screen);
+    }
+    visit.leave(source.restore_phrase(id).map(|phrase| Once::Phrase(id, phrase)), &screen)
 }
 
 pub async fn show_receipts(visit: SignedIn, Path(id): Path<u32>) -> Screen {
@@ -119,8 +133,7 @@ pub async fn ask_clear(visit: SignedIn, Path(id): Path<u32>) -> Screen {
 }
 
 pub async fn ask_delete(visit: SignedIn, Path(id): Path<u32>) -> Screen {
-    let drafted = visit.page.source.drafts()?.iter().any(|draft| draft.thread == Some(id));
-    Ok(views::ask_delete(&visit.thread(id)?, drafted, visit.page.take_notice()))
+    Ok(views::ask_delete(&visit.thread(id)?, visit.newest_draft(id)?, visit.page.take_notice()))
 }
 
 const CHANGED: &str = "the conversation has changed since you were asked; look again";
@@ -129,16 +142,17 @@ pub async fn clear(visit: SignedIn, Path(id): Path<u32>, Form(asked): Form<Confi
     if visit.thread(id)?.messages.len() > asked.messages {
         return Ok(visit.page.refuse(CHANGED, &format!("clear-{id}")));
     }
-    visit.page.source.clear(id)?;
+    block_in_place(|| visit.page.source.clear(id))?;
     Ok(visit.page.say(Notice::Done("the old messages are erased".into()), &format!("thread-{id}")))
 }
 
 pub async fn delete(visit: SignedIn, Path(id): Path<u32>, Form(asked): Form<Confirmed>) -> Reply {
+    let has_new_draft = visit.newest_draft(id)?.is_some_and(|draft| Some(draft) != asked.draft);
     match visit.thread(id) {
-        Ok(thread) if thread.messages.len() > asked.messages => {
+        Ok(thread) if thread.messages.len() > asked.messages || has_new_draft => {
             return Ok(visit.page.refuse(CHANGED, &format!("delete-{id}")));
         }
-        Ok(_) => visit.page.source.delete(id)?,
+        Ok(_) => block_in_place(|| visit.page.source.delete(id))?,
         // A second press.
         Err(SourceError::Refused(Refused::UnknownThread)) => {}
         Err(other) => return Err(other),

@@ -50,6 +50,9 @@ pub struct Written {
     text: String,
     #[serde(default)]
     then: Then,
+    /// Without scripts: the reply at which the screen opened, and the last that it had.
+    opened_at: Option<u32>,
+    last_reply: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -61,6 +64,7 @@ enum Then {
     Home,
     Lock,
     Look,
+    Seen,
     Phrase,
     Receipts,
     Clear,
@@ -99,6 +103,21 @@ impl Page {
         Ok(())
     }
 
+    /// Returns once a draft is on disk, or says why it won't be.
+    fn await_draft(&self, draft: Option<u64>) -> Result<(), String> {
+        draft.map_or(Ok(()), |id| self.source.await_draft(id)).map_err(|why| match why {
+            SourceError::Locked => {
+                "your latest text is not in the vault yet; unlock the page before \
+                                    you stop the program, and it will be there"
+                    .into()
+            }
+            SourceError::Full => "the vault has no room for your latest text, so it lasts only \
+                                  until the program stops; send it, copy it or make room"
+                .into(),
+            other => other.to_string(),
+        })
+    }
+
     fn has_sent(&self, editor: &Editor, text: &str) -> bool {
         let threads = || self.source.threads().into_iter().flatten();
         editor.spent
@@ -109,7 +128,14 @@ impl Page {
     }
 
     fn send(&self, editor: &mut Editor, written: &Written) -> Result<(), Notice> {
-        let (text, refused) = (written.text(), |why: SourceError| Notice::Refused(why.to_string()));
+        let text = written.text();
+        let refused = |why| match why {
+            // The screen gives the reason for as long as it holds.
+            SourceError::Refused(Refused::OutboxFull(_)) => {
+                Notice::Refused("that was not sent, and is kept as a draft".into())
+            }
+            other => Notice::Refused(other.to_string()),
+        };
         if editor.spent {
             let why = "that form had been used already, so this text was not sent; it is a draft";
             return self.has_sent(editor, &text).then_some(()).ok_or(Notice::Refused(why.into()));
@@ -143,6 +169,11 @@ pub async fn compose(visit: SignedIn, Query(which): Query<Which>) -> Result<Mark
     views::compose(&page.source, &page.sheet(None, which)?, page.take_notice())
 }
 
+pub async fn live_compose(visit: SignedIn) -> Result<Markup, SourceError> {
+    let source = &visit.page.source;
+    Ok(views::outlook(&source.status()?, &source.newsrooms()?))
+}
+
 /// For the page's script, which counts only 204 as kept.
 pub async fn autosave(
     State(page): Shared,
@@ -152,7 +183,15 @@ pub async fn autosave(
     let signed_in = SignedIn::of(&page, page.sessions.peek(&headers)).is_some();
     let kept = block_in_place(|| {
         let mut editors = held(&page.editors);
-        page.keep(Page::editor(&mut editors, written.ticket, signed_in)?, &written).ok()
+        let editor = Page::editor(&mut editors, written.ticket, signed_in)?;
+        let draft = page.keep(editor, &written).map(|()| editor.draft).ok()?;
+        drop(editors);
+        let kept = page.await_draft(draft);
+        // This screen is about to go, so the lock screen has to say it.
+        if let (Err(why), false) = (&kept, signed_in) {
+            *held(&page.notice) = Some(Notice::Refused(why.clone()));
+        }
+        kept.ok()
     });
     kept.map_or(StatusCode::CONFLICT, |()| StatusCode::NO_CONTENT)
 }
@@ -163,41 +202,67 @@ pub async fn submit(
     Form(written): Form<Written>,
 ) -> Reply {
     let signed_in = page.signed_in(&headers).is_some();
-    let next = block_in_place(|| act(&page, &written, signed_in));
+    let outcome = block_in_place(|| act(&page, &written, signed_in));
+    // A lock doesn't wait for the disk.
     if written.then == Then::Lock {
         page.lock()?;
     }
-    next
+    let Outcome { next, notice, draft, seen } = outcome?;
+    let kept = block_in_place(|| {
+        if let Some((thread, reply)) = seen {
+            page.source.mark_seen_through(thread, reply).ok();
+        }
+        page.await_draft(draft)
+    });
+    Ok(match (notice, kept) {
+        (None, Ok(())) => go(&next),
+        (Some(notice), Ok(())) => page.say(notice, &next),
+        (Some(Notice::Refused(first)), Err(why)) => page.refuse(format!("{first}; {why}"), &next),
+        (_, Err(why)) => page.refuse(why, &next),
+    })
 }
 
-fn act(page: &Page, written: &Written, signed_in: bool) -> Reply {
+/// What a button has led to, and what must be on disk before the browser is told.
+#[derive(Default)]
+struct Outcome {
+    next: String,
+    notice: Option<Notice>,
+    draft: Option<u64>,
+    /// A conversation, and the last of its replies that has been shown.
+    seen: Option<(u32, u32)>,
+}
+
+fn act(page: &Page, written: &Written, signed_in: bool) -> Result<Outcome, SourceError> {
+    let refused =
+        |why: &str| Outcome { notice: Some(Notice::Refused(why.into())), ..Outcome::default() };
     let mut editors = held(&page.editors);
     let Some(editor) = Page::editor(&mut editors, written.ticket, signed_in) else {
-        return Ok(page.refuse("that page was from before a wipe, so its text was not kept", ""));
+        return Ok(refused("that page was from before a wipe, so its text was not kept"));
     };
     if let Err(why) = page.keep(editor, written) {
-        return Ok(
-            page.refuse(format!("that text was neither sent nor kept: {why}"), &editor.place())
-        );
+        let why = format!("that text was neither sent nor kept: {why}");
+        return Ok(Outcome { next: editor.place(), ..refused(&why) });
     }
-    if !signed_in && !written.text.is_empty() {
-        let words = "the page had locked, so nothing was sent; unlock it before you stop the \
-                     program, and your text will be there";
-        return Ok(page.refuse(words, ""));
+    if !signed_in {
+        let late = refused("the page had locked, so nothing was sent");
+        let notice = late.notice.filter(|_| !written.text.is_empty());
+        return Ok(Outcome { notice, draft: editor.draft, ..late });
     }
+    let notice = match written.then {
+        Then::Stay => Some(Notice::Done("your draft is kept".into())),
+        Then::Send => page.send(editor, written).err(),
+        _ => None,
+    };
     let about = |verb: &str| editor.thread.map_or(String::new(), |id| format!("{verb}-{id}"));
-    Ok(match written.then {
-        _ if !signed_in => go(""),
-        Then::Home | Then::Lock => go(""),
-        Then::Stay => page.say(Notice::Done("your draft is kept".into()), &editor.place()),
-        Then::Send => match page.send(editor, written) {
-            Ok(()) => go(&editor.place()),
-            Err(why) => page.say(why, &editor.place()),
-        },
-        Then::Look => page.source.check_now().map(|()| go(&editor.place()))?,
-        Then::Phrase => go(&about("phrase")),
-        Then::Receipts => go(&about("receipts")),
-        Then::Clear => go(&about("clear")),
-        Then::Delete => go(&about("delete")),
-    })
+    let next = match written.then {
+        Then::Home | Then::Lock => String::new(),
+        Then::Stay | Then::Send | Then::Seen => editor.place(),
+        Then::Look => page.source.check_now().map(|()| editor.place())?,
+        Then::Phrase => about("phrase"),
+        Then::Receipts => about("receipts"),
+        Then::Clear => about("clear"),
+        Then::Delete => about("delete"),
+    };
+    let seen = if written.then == Then::Seen { written.last_reply } else { written.opened_at };
+    Ok(Outcome { next, notice, draft: editor.draft, seen: editor.thread.zip(seen) })
 }

@@ -31,7 +31,9 @@ pub async fn begin(State(page): Shared, headers: HeaderMap) -> Response {
 
 pub async fn show_words(State(page): Shared, headers: HeaderMap) -> Response {
     match page.sessions.get(&headers) {
-        Some(Session::Choosing(words)) => views::start(&words, page.take_notice()).into_response(),
+        Some(Session::Choosing(words)) => {
+            views::start(&words, &page.take_mistyped("start"), page.take_notice()).into_response()
+        }
         _ => go(""),
     }
 }
@@ -48,9 +50,11 @@ pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Ty
             });
         };
         if normalised(&typed.phrase) != normalised(&words) {
-            return Ok(page.refuse("those are not the words above; try again", "start"));
+            let why = "those are not the words above; try again";
+            return Ok(page.refuse_words(why, typed.phrase, "start"));
         }
-        page.sessions.retain(|_| false);
+        // This session lasts until the next begins, or its screen would leave before the answer.
+        page.sessions.retain(|session| !session.is_signed_in());
         held(&page.editors).clear();
         page.source.create(words.to_string())?;
         Ok(sign_in(&page))
@@ -60,8 +64,10 @@ pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Ty
 pub async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
     block_in_place(|| {
         let _door = held(&page.door);
-        page.source.unlock(typed.phrase)?;
-        Ok(sign_in(&page))
+        match page.source.unlock(typed.phrase.clone()) {
+            Err(why @ SourceError::WrongPassphrase) => Ok(page.refuse_words(why, typed.phrase, "")),
+            unlocked => unlocked.map(|()| sign_in(&page)),
+        }
     })
 }
 

@@ -10,7 +10,7 @@ mod entry;
 mod views;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
@@ -21,12 +21,16 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use lanternwire_web::{Sessions, asset};
 use tokio::task::block_in_place;
+use zeroize::Zeroizing;
 
 use self::editor::Editors;
 use crate::drafts::MAX_DRAFT;
 use crate::{Source, SourceError, Trace};
 
 const IDLE_CHECK: Duration = Duration::from_millis(500);
+
+/// Mistyped words wait this long for the screen that shows them again.
+const MISTYPED_FOR: Duration = Duration::from_secs(5);
 
 /// The longest draft, with every byte escaped.
 const MAX_FORM: usize = 4 * MAX_DRAFT;
@@ -39,6 +43,14 @@ struct Page {
     editors: Mutex<Editors>,
     /// For the next screen. It never quotes a text.
     notice: Mutex<Option<Notice>>,
+    mistyped: Mutex<Option<Mistyped>>,
+}
+
+/// Words that a form refused, which it shows once more so that they can be put right.
+struct Mistyped {
+    screen: String,
+    words: Zeroizing<String>,
+    at: Instant,
 }
 
 #[derive(Clone)]
@@ -52,7 +64,6 @@ enum Session {
 enum Once {
     Phrase(u32, String),
     Receipts(u32, Trace),
-    MistypedPhrase(String),
 }
 
 enum Notice {
@@ -65,9 +76,9 @@ type Reply = Result<Response, SourceError>;
 
 /// The page's routes, for a [`Private`](lanternwire_web::Private) server.
 pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
-    let (door, editors, notice) = Default::default();
-    let page =
-        Arc::new(Page { source, sessions: Sessions::new(idle_limit), door, editors, notice });
+    let (door, editors, notice, mistyped) = Default::default();
+    let sessions = Sessions::new(idle_limit);
+    let page = Arc::new(Page { source, sessions, door, editors, notice, mistyped });
     let watched = Arc::downgrade(&page);
     std::thread::spawn(move || lock_when_idle(&watched));
     Router::new()
@@ -89,6 +100,8 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .layer(map_response_with_state(page.clone(), put_in_words))
         .route("/draft", post(editor::autosave))
         .route("/live", get(conversation::live_home))
+        .route("/live-write", get(editor::live_compose))
+        .route("/seen-{id}", post(conversation::seen))
         .route("/live-{id}", get(conversation::live_thread))
         .route("/source.css", asset("text/css", include_str!("source.css")))
         .route("/source.js", asset("text/javascript", include_str!("source.js")))
@@ -106,6 +119,7 @@ fn lock_when_idle(page: &Weak<Page>) {
             page.sessions.retain(|session| !session.is_signed_in());
             page.source.lock().ok();
         }
+        held(&page.mistyped).take_if(|mistyped| mistyped.at.elapsed() > MISTYPED_FOR);
         drop(door);
         drop(page);
         std::thread::sleep(IDLE_CHECK);
@@ -132,6 +146,7 @@ impl Page {
         block_in_place(|| {
             let _door = held(&self.door);
             self.sessions.retain(|_| false);
+            held(&self.mistyped).take();
             self.source.lock()
         })
     }
@@ -147,6 +162,17 @@ impl Page {
 
     fn refuse(&self, why: impl ToString, then: &str) -> Response {
         self.say(Notice::Refused(why.to_string()), then)
+    }
+
+    fn refuse_words(&self, why: impl ToString, words: String, screen: &str) -> Response {
+        let (words, at) = (Zeroizing::new(words), Instant::now());
+        *held(&self.mistyped) = Some(Mistyped { screen: screen.to_owned(), words, at });
+        self.refuse(why, screen)
+    }
+
+    fn take_mistyped(&self, screen: &str) -> Zeroizing<String> {
+        let taken = held(&self.mistyped).take().filter(|mistyped| mistyped.screen == screen);
+        taken.map(|mistyped| mistyped.words).unwrap_or_default()
     }
 }
 

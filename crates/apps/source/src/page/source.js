@@ -2,6 +2,7 @@
 "use strict";
 
 const REFRESH_MS = 700;
+const LONGEST_PRESS_MS = 20_000;
 
 function duration(ms) {
   const seconds = Math.ceil(ms / 1000);
@@ -23,9 +24,32 @@ function measure(field) {
   document.getElementById("send").disabled = over > 0;
 }
 
+// The new replies whose ends have been on the screen, by number, and the last that was reported.
+const looked = new Set();
+let reported = 0;
+
+function reportSeen() {
+  const part = document.querySelector("[data-seen]");
+  if (!part || document.hidden) return;
+  const top = document.querySelector("header").getBoundingClientRect().bottom;
+  const ends = [...part.querySelectorAll("[data-unseen]")];
+  for (const end of ends) {
+    const box = end.getBoundingClientRect();
+    if (box.top >= top && box.top <= innerHeight) looked.add(end.dataset.unseen);
+  }
+  let through = 0;
+  for (const { dataset } of ends) {
+    if (!looked.has(dataset.unseen)) break;
+    through = Number(dataset.unseen);
+  }
+  if (through <= reported) return;
+  reported = through;
+  const request = { method: "POST", body: new URLSearchParams({ through }), keepalive: true };
+  fetch(part.dataset.seen, request).catch(() => (reported = 0));
+}
+
 async function refresh(part, last) {
   let shown = last;
-  // A reply that reaches a hidden tab has not been seen.
   const response = document.hidden ? null : await session.ask(part.dataset.live).catch(() => null);
   if (response?.redirected) return session.end();
   if (response?.ok) shown = await response.text().catch(() => last);
@@ -38,6 +62,7 @@ async function refresh(part, last) {
     part.innerHTML = shown;
     if (atEnd && document.activeElement.id !== "text") replies()[before]?.scrollIntoView();
   }
+  reportSeen();
   setTimeout(refresh, REFRESH_MS, part, shown);
 }
 
@@ -55,5 +80,15 @@ for (const field of document.querySelectorAll("[data-enter-submits]")) {
 }
 for (const part of document.querySelectorAll("[data-live]")) setTimeout(refresh, REFRESH_MS, part, null);
 
-// A browser may keep a whole page for Back, with a passphrase still typed in it.
-addEventListener("pagehide", () => document.getElementById("phrase")?.form.reset());
+// A press is answered once it is on disk. Until then the text must stay as it was when pressed.
+addEventListener("click", async ({ target }) => {
+  const [button, field] = [target.closest("button"), document.getElementById("text")];
+  if (!field || button?.form !== field.form) return;
+  if (!button.formNoValidate && !field.form.checkValidity()) return;
+  field.readOnly = true;
+  await session.save();
+  setTimeout(() => (field.readOnly = false), session.reachable ? LONGEST_PRESS_MS : 0);
+});
+addEventListener("scroll", reportSeen, { passive: true });
+// By the second frame the screen has opened at its `autofocus`.
+requestAnimationFrame(() => requestAnimationFrame(reportSeen));

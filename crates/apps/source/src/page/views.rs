@@ -2,15 +2,18 @@
 //!
 //! A screen opens at its first `autofocus`, which needs neither a script nor a fragment.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use lanternwire_client::PACE;
 use lanternwire_message::{Fragment, SealedTip};
-use lanternwire_web::{inert, page, signed_in_page, text};
+use lanternwire_web::{inert, locked_page, signed_in_page, text};
 use maud::{Markup, html};
 
 use super::Notice;
 use super::editor::Sheet;
 use crate::{
-    Connection, Draft, MAX_TEXT, Message, Progress, Source, SourceError, Status, Thread, Trace,
+    Connection, Draft, MAX_TEXT, Message, Newsroom, Progress, Source, SourceError, Status, Thread,
+    Trace,
 };
 
 const STEPS: [Progress; 4] =
@@ -54,7 +57,7 @@ fn screen(heading: &str, frame: Frame, body: Markup) -> Markup {
             (body)
         }
     };
-    let frame = if matches!(frame, Frame::Locked(_)) { page } else { signed_in_page };
+    let frame = if matches!(frame, Frame::Locked(_)) { locked_page } else { signed_in_page };
     frame("Lanternwire", &["./source.css", "./source.js"], content)
 }
 
@@ -114,9 +117,29 @@ fn health_when_open(status: &Status) -> Markup {
         @if status.full {
             p.notice.bad { "The vault is full, so replies are waiting at the newsroom. Open a conversation, and clear its old messages or delete it." }
         }
+        @if status.outbox_full {
+            p #outbox .notice.warn { "As many messages are on their way as this phone can hold. You can send again when one is stored." }
+        }
         @if status.unsaved_drafts > 0 {
             p.notice.warn { "The vault has no room for a draft, so it is kept only until the program stops." }
         }
+    }
+}
+
+fn mailbox_down(newsroom: &str) -> Markup {
+    html! {
+        p.notice.warn {
+            "The mailbox of " bdi { (newsroom) } " is not answering. Messages and replies will wait, \
+             and the phone will keep trying."
+        }
+    }
+}
+
+/// What may hold up a new tip.
+pub fn outlook(status: &Status, newsrooms: &[Newsroom]) -> Markup {
+    html! {
+        (health_when_open(status))
+        @for one in newsrooms.iter().filter(|one| one.mailbox_down) { (mailbox_down(&one.name)) }
     }
 }
 
@@ -125,7 +148,7 @@ pub fn failure(why: &str) -> Markup {
     screen("That didn't work", Frame::Locked(Some("")), body)
 }
 
-pub fn locked(status: &Status, notice: Option<Notice>) -> Markup {
+pub fn locked(status: &Status, typed: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
         h2.lead { "Tell a newsroom something, without saying who you are." }
         p.muted {
@@ -136,7 +159,7 @@ pub fn locked(status: &Status, notice: Option<Notice>) -> Markup {
         form method="post" action="./begin" { button.primary.wide { "Get a new passphrase" } }
         form.card method="post" action="./unlock" {
             (told(notice.as_ref(), false))
-            (phrase_field("Or enter your six words", "", 2))
+            (phrase_field("Or enter your six words", typed, 2))
             button.wide { "Unlock" }
         }
         footer { a href="./wipe" { "Wipe this phone" } }
@@ -144,13 +167,13 @@ pub fn locked(status: &Status, notice: Option<Notice>) -> Markup {
     screen("Lanternwire", Frame::Locked(None), body)
 }
 
-pub fn start(passphrase: &str, notice: Option<Notice>) -> Markup {
+pub fn start(passphrase: &str, typed: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
         p { "Once you have typed them below, these six words are the only way back to your messages. Nobody can reset them." }
         (words(passphrase))
         form method="post" action="./start" {
             (told(notice.as_ref(), false))
-            (phrase_field("Type them, to be sure that you have them", "", 2))
+            (phrase_field("Type them, to be sure that you have them", typed, 2))
             p.notice.warn { "This erases any messages kept here under an earlier passphrase." }
             button.primary.wide { "Use this passphrase" }
         }
@@ -178,8 +201,11 @@ pub fn home(list: Markup, notice: Option<Notice>) -> Markup {
 }
 
 pub fn thread_list(status: &Status, threads: &[Thread], drafts: &[Draft]) -> Markup {
+    let down: BTreeSet<_> =
+        threads.iter().filter(|one| one.mailbox_down).map(|one| &one.newsroom).collect();
     html! {
         (health_when_open(status))
+        @for newsroom in down { (mailbox_down(newsroom)) }
         @if threads.is_empty() && drafts.is_empty() { p.muted.empty { "You haven't written to anyone yet." } }
         @for draft in drafts.iter().rev().filter(|draft| draft.thread.is_none()) {
             (draft_card("New tip", "write", draft))
@@ -258,18 +284,18 @@ pub fn compose(
     sheet: &Sheet,
     notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
-    let (status, chosen) = (source.status()?, sheet.draft.newsroom);
+    let (status, newsrooms, chosen) = (source.status()?, source.newsrooms()?, sheet.draft.newsroom);
     let advice = html! {
         p.muted.small { "Only that newsroom can read it. Leave out details that only you could know." }
     };
     let body = html! {
-        (health_when_open(&status))
+        div data-live="./live-write" { (outlook(&status, &newsrooms)) }
         form #editor method="post" action="./editor" {
             (told(notice.as_ref(), true))
             label for="newsroom" { "Newsroom" }
             select #newsroom name="newsroom" required autocomplete="off" {
                 option value="" disabled selected[chosen.is_none()] { "Choose one" }
-                @for one in source.newsrooms()? {
+                @for one in &newsrooms {
                     option value=(one.id) selected[chosen == Some(one.id)] {
                         (one.name) @if !one.open { " (not reachable yet)" }
                     }
@@ -288,7 +314,7 @@ pub fn thread(
     sheet: &Sheet,
     notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
-    let status = source.status()?;
+    let (status, unseen) = (source.status()?, unseen_numbers(thread));
     let actions = html! {
         footer {
             (then("look", "Look for replies", "link"))
@@ -299,8 +325,16 @@ pub fn thread(
         }
     };
     let body = html! {
-        div data-live={ "./live-" (thread.id) } aria-live="polite" { (messages(&status, thread, notice.is_none())) }
+        div data-live={ "./live-" (thread.id) } data-seen={ "./seen-" (thread.id) } aria-live="polite" { (messages(&status, thread, notice.is_none())) }
         form #editor method="post" action="./editor" {
+            // Without scripts, all that is known to have been shown is where the screen opened.
+            @if let (Some(first), Some(last)) = (unseen.clone().next(), unseen.clone().next_back()) {
+                noscript {
+                    @if notice.is_none() { input type="hidden" name="opened_at" value=(first); }
+                    input type="hidden" name="last_reply" value=(last);
+                    (then("seen", "I have read these replies", "wide"))
+                }
+            }
             (told(notice.as_ref(), true))
             (editor(source, &status, "Write again", sheet, 3))
         }
@@ -309,11 +343,18 @@ pub fn thread(
     Ok(screen(&thread.newsroom, Frame::Editing, body))
 }
 
+/// Replies are numbered from 1, and keep their numbers when earlier ones are cleared.
+fn unseen_numbers(thread: &Thread) -> std::ops::Range<u32> {
+    let end = thread.cleared_replies + thread.replies() + 1;
+    end - thread.unseen..end
+}
+
 /// With `focus`, the screen opens at the first new reply, or else at the end.
 pub fn messages(status: &Status, thread: &Thread, focus: bool) -> Markup {
     let is_reply = |place: &usize| thread.messages[*place].state == Progress::Received;
-    let first_new =
-        (0..thread.messages.len()).rev().filter(is_reply).take(thread.unseen as usize).last();
+    let places = (0..thread.messages.len()).rev().filter(is_reply);
+    let new: BTreeMap<_, _> = places.zip(unseen_numbers(thread).rev()).collect();
+    let first_new = new.keys().next().copied();
     let here = html! { @if focus { span.here tabindex="-1" autofocus {} } };
     html! {
         @for (place, message) in thread.messages.iter().enumerate() {
@@ -321,13 +362,11 @@ pub fn messages(status: &Status, thread: &Thread, focus: bool) -> Markup {
             article.theirs[theirs].mine[!theirs] data-state=(message.state.label()) {
                 @if first_new == Some(place) { (here) }
                 (text(&message.text))
-                @if theirs { p.from { bdi { (thread.newsroom) } } } @else { (steps(message)) }
+                @if theirs { p.from data-unseen=[new.get(&place)] { bdi { (thread.newsroom) } } } @else { (steps(message)) }
             }
         }
         (health_when_open(status))
-        @if thread.mailbox_down {
-            p.notice.warn { "This newsroom's mailbox is not answering. Messages and replies will wait, and the phone will keep trying." }
-        }
+        @if thread.mailbox_down { (mailbox_down(&thread.newsroom)) }
         @if thread.leaving() > 0 {
             p.notice.small { "Leave this running until the tip is stored. You can lock it meanwhile." }
         } @else if status.busy && status.trouble.is_none() {
@@ -369,10 +408,10 @@ fn ask(heading: &str, verb: &str, id: u32, notice: Option<Notice>, question: Mar
     about(heading, id, body)
 }
 
-pub fn ask_phrase(id: u32, notice: Option<Notice>) -> Markup {
+pub fn ask_phrase(id: u32, typed: &str, notice: Option<Notice>) -> Markup {
     let question = html! {
         p { "Anyone who sees a restore phrase can read this conversation's replies, and write as you." }
-        (phrase_field("Enter your six words again", "", 2))
+        (phrase_field("Enter your six words again", typed, 2))
         button.primary.wide { "Show the restore phrase" }
     };
     ask("Restore phrase", "phrase", id, notice, question)
@@ -400,13 +439,14 @@ pub fn ask_clear(thread: &Thread, notice: Option<Notice>) -> Markup {
     ask("Clear old messages", "clear", thread.id, notice, question)
 }
 
-pub fn ask_delete(thread: &Thread, drafted: bool, notice: Option<Notice>) -> Markup {
+pub fn ask_delete(thread: &Thread, draft: Option<u64>, notice: Option<Notice>) -> Markup {
     let count = thread.messages.len();
     let question = html! {
         input type="hidden" name="messages" value=(count);
+        @if let Some(draft) = draft { input type="hidden" name="draft" value=(draft); }
         p {
             "This erases your conversation with " strong { bdi { (thread.newsroom) } } " from this phone for good: "
-            (count) @if count == 1 { " message" } @else { " messages" } @if drafted { " and a draft" }
+            (count) @if count == 1 { " message" } @else { " messages" } @if draft.is_some() { " and a draft" }
             ". You will get no more replies. The newsroom keeps what it has."
         }
         @if let Some(first) = thread.messages.first() { p.card.muted dir="auto" { (inert::line(&first.text, 90)) } }

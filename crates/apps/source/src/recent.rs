@@ -1,0 +1,164 @@
+//! What has changed since the vault was last written whole.
+//!
+//! The file is a fixed run of pages that look like random bytes. Each beat writes the next one: with
+//! a piece of a change if one waits, and otherwise with the bytes that it had. So a change is on
+//! disk within a beat, and a phone that was never used makes the same writes.
+//!
+//! Pages are sealed under the passphrase and the nonce of the vault that they follow. Writing a
+//! changed vault erases that nonce, and so all that they held. A page that is still needed is never
+//! given other bytes, so a torn write loses nothing that was confirmed.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Rng, aead};
+use lanternwire_machine::Disk;
+use lanternwire_store::Error;
+use rand::Rng as _;
+
+use crate::vault::{Key, Nonce};
+
+pub const FILE: &str = "recent";
+
+/// A short tip to a new newsroom takes one page.
+const PAGE: usize = 8 << 10;
+
+/// More than the beats in a slot, at the default settings.
+const PAGES: usize = 64;
+
+const PLAIN: usize = PAGE - size_of::<Nonce>() - aead::TAG_LEN;
+
+/// What is left of a page after the other fields of its [`Piece`].
+const ROOM: usize = PLAIN - 24;
+
+pub struct Recent {
+    pages: Vec<u8>,
+    /// The file has all its pages.
+    is_laid_out: bool,
+    needed: [bool; PAGES],
+    next: usize,
+    unwritten: VecDeque<Vec<u8>>,
+    /// The vault that is on the disk, and the last change since.
+    follows: Nonce,
+    last: u64,
+}
+
+/// Each change names the one before, so the pieces of one that a crash cut short are passed over.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Piece {
+    /// 0 for the vault itself.
+    after: u64,
+    change: u64,
+    index: u16,
+    count: u16,
+    bytes: Vec<u8>,
+}
+
+impl Recent {
+    /// A file that is missing or has the wrong size is made afresh at the first beat.
+    pub fn read(follows: Nonce, disk: &mut dyn Disk, rng: &mut Rng) -> Result<Self, Error> {
+        let is_laid_out = disk.size(FILE).map_err(failed)? == Some((PAGES * PAGE) as u64);
+        let mut pages = vec![0; PAGES * PAGE];
+        match is_laid_out {
+            true => pages = disk.read(FILE, 0, pages.len()).map_err(failed)?,
+            false => rng.fill(&mut pages[..]),
+        }
+        let (needed, unwritten) = ([false; PAGES], VecDeque::new());
+        Ok(Self { pages, is_laid_out, needed, next: 0, unwritten, follows, last: 0 })
+    }
+
+    pub fn follows(&self) -> Nonce {
+        self.follows
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.unwritten.is_empty()
+    }
+
+    /// Every page has had its beat, so the vault is due.
+    pub fn is_spent(&self) -> bool {
+        self.next == PAGES
+    }
+
+    /// Starts again at the first page, after the vault with this nonce has been written.
+    pub fn follow(&mut self, vault: Nonce) {
+        self.next = 0;
+        if std::mem::replace(&mut self.follows, vault) != vault {
+            (self.needed, self.last) = ([false; PAGES], 0);
+            self.unwritten.clear();
+        }
+    }
+
+    /// The changes that the file holds under this key, in order. Further ones will follow them.
+    pub fn resume(&mut self, key: &Key) -> Vec<Vec<u8>> {
+        let secret = key.for_pages(self.follows);
+        let open = |(place, page): (usize, &[u8])| {
+            let (nonce, sealed) = page.split_first_chunk()?;
+            let plain = aead::open(&secret.0, nonce, &[], sealed)?;
+            Some((place, Piece::deserialize(&mut &plain[..]).ok()?))
+        };
+        let pieces: Vec<_> = self.pages.chunks(PAGE).enumerate().filter_map(open).collect();
+        let whole = |first: &Piece| -> Option<Vec<_>> {
+            let is = |one: &Piece, index| (one.change, one.index) == (first.change, index);
+            (0..first.count).map(|index| pieces.iter().find(|one| is(&one.1, index))).collect()
+        };
+        let after =
+            |last| pieces.iter().filter(|one| one.1.after == last).find_map(|one| whole(&one.1));
+        (self.needed, self.last) = ([false; PAGES], 0);
+        self.unwritten.clear();
+        let mut changes = Vec::new();
+        while let Some(change) = after(self.last) {
+            change.iter().for_each(|(place, _)| self.needed[*place] = true);
+            changes.push(change.iter().flat_map(|(_, piece)| &piece.bytes).copied().collect());
+            self.last = change[0].1.change;
+        }
+        changes
+    }
+
+    pub fn add(&mut self, bytes: &[u8], key: &Key, rng: &mut Rng) {
+        let (secret, change) = (key.for_pages(self.follows), rng.random_range(1..=u64::MAX));
+        let (after, count) =
+            (std::mem::replace(&mut self.last, change), bytes.len().div_ceil(ROOM));
+        for (index, bytes) in (0..).zip(bytes.chunks(ROOM)) {
+            let piece = Piece { after, change, index, count: count as u16, bytes: bytes.to_vec() };
+            let (mut plain, nonce) = (vec![0; PLAIN], rng.random::<Nonce>());
+            piece.serialize(&mut &mut plain[..]).expect("a page has room for its piece");
+            self.unwritten
+                .push_back([&nonce, &*aead::seal(&secret.0, &nonce, &[], &plain)].concat());
+        }
+    }
+
+    /// Writes the next page.
+    pub fn beat(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        let place = self.next % PAGES;
+        self.next = place + 1;
+        self.lay_out(disk)?;
+        let page = &mut self.pages[place * PAGE..][..PAGE];
+        let news = self.unwritten.front().filter(|_| !self.needed[place]);
+        news.inspect(|news| page.copy_from_slice(news));
+        write(disk, place * PAGE, page)?;
+        if news.is_some() {
+            self.needed[place] = true;
+            self.unwritten.pop_front();
+        }
+        Ok(())
+    }
+
+    fn lay_out(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        if !self.is_laid_out {
+            disk.remove(FILE).map_err(failed)?;
+            // On a full disk, part of this file would take the room that the vault needs.
+            write(disk, 0, &self.pages).inspect_err(|_| drop(disk.remove(FILE)))?;
+            self.is_laid_out = true;
+        }
+        Ok(())
+    }
+}
+
+fn write(disk: &mut dyn Disk, at: usize, bytes: &[u8]) -> Result<(), Error> {
+    disk.write(FILE, at as u64, bytes).and_then(|()| disk.sync(FILE)).map_err(failed)
+}
+
+fn failed(cause: std::io::Error) -> Error {
+    Error::Disk { file: FILE.to_owned(), cause }
+}

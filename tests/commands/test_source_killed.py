@@ -1,0 +1,113 @@
+"""The source's page is killed as soon as it has confirmed something, which must then be on disk."""
+
+import re
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlencode
+from urllib.request import HTTPCookieProcessor, HTTPErrorProcessor, build_opener
+
+import pytest
+
+from support import until
+from terminal import Demo, Phone, answer
+
+
+class Unfollowed(HTTPErrorProcessor):
+    """Stops at a redirect, which is the first that a browser hears of success."""
+
+    def http_response(self, request, response):
+        return response
+
+
+class Screens:
+    """The page, as a browser without scripts uses it."""
+
+    def __init__(self, url: str) -> None:
+        self.url, self.browser = url, build_opener(HTTPCookieProcessor, Unfollowed)
+        self.browser.addheaders = [("Origin", url.rsplit("/", 2)[0])]
+
+    def get(self, screen: str = "") -> str:
+        return self.browser.open(self.url + screen).read().decode()
+
+    def post(self, screen: str, **fields: str) -> None:
+        assert self.browser.open(self.url + screen, urlencode(fields).encode()).status in (204, 303)
+
+    def submit(self, screen: str, to: str, **fields: str) -> None:
+        hidden = re.findall(r'type="hidden" name="(\w+)" value="(\w*)"', self.get(screen))
+        self.post(to, **dict(hidden), **fields)
+
+    def newsroom(self) -> str:
+        until(lambda: "Connecting" not in self.get() and "not reachable" not in self.get("write"))
+        return re.findall(r'option value="(\d+)"', self.get("write"))[0]
+
+
+@pytest.fixture
+def phone(demo: Demo, tmp_path: Path) -> Phone:
+    return Phone(demo, tmp_path / "phone")
+
+
+@contextmanager
+def killed_after(phone: Phone) -> Iterator[Screens]:
+    with phone.serving(end=signal.SIGKILL) as url:
+        page = Screens(url)
+        page.post("unlock", phrase=phone.passphrase)
+        yield page
+
+
+def test_a_new_passphrase_opens_the_vault(phone: Phone) -> None:
+    with phone.serving(end=signal.SIGKILL) as url:
+        page = Screens(url)
+        page.post("begin")
+        phone.passphrase = " ".join(re.findall(r"<li>(\w+)</li>", page.get("start")))
+        page.post("start", phrase=phone.passphrase)
+    assert phone.json("list") == []
+
+
+@pytest.mark.parametrize(
+    ("to", "then"), [("draft", "stay"), ("editor", "stay"), ("editor", "lock")]
+)
+def test_a_draft_is_kept_and_an_emptied_one_is_gone(phone: Phone, to: str, then: str) -> None:
+    with killed_after(phone) as page:
+        page.submit("write", to, text="Half a thought", then=then)
+    with killed_after(phone) as page:
+        assert "Half a thought" in page.get()
+        page.submit("write", to, text="", then=then)
+    with killed_after(phone) as page:
+        assert "written to anyone yet" in page.get()
+
+
+def test_a_tip_and_its_follow_up_are_kept_and_a_deleted_one_is_gone(phone: Phone) -> None:
+    longest = "x" * 65536
+    with killed_after(phone) as page:
+        page.submit("write", "editor", text=longest, then="send", newsroom=page.newsroom())
+    assert phone.texts() == [longest]
+    with killed_after(phone) as page:
+        page.newsroom()
+        page.submit("thread-1", "editor", text="And more", then="send")
+    assert phone.texts() == [longest, "And more"]
+    with killed_after(phone) as page:
+        page.submit("delete-1", "delete-1")
+    assert phone.json("list") == []
+
+
+def test_a_restoring_a_reading_a_clearing_and_a_wipe_all_hold(demo: Demo, phone: Phone) -> None:
+    phone.json("send", "--to", demo["newsroom"], "unkillable")
+    answer(demo, "unkillable", "Go on")
+    phrase = phone.json("phrase", "1")["phrase"]
+    phone.json("delete", "1")
+    with killed_after(phone) as page:
+        page.newsroom()
+        page.post("restore", phrase=phrase)
+    assert len(phone.json("list")) == 1
+    with killed_after(phone) as page:
+        until(lambda: "Go on" in page.get())
+        page.submit("thread-2", "editor", text="", then="seen")
+    assert (phone.texts(), phone.json("list")[0]["unseen"]) == (["Go on"], 0)
+    with killed_after(phone) as page:
+        page.submit("clear-2", "clear-2")
+    assert phone.texts() == []
+    with killed_after(phone) as page:
+        page.post("wipe")
+    assert "opens nothing" in phone.error("list")
