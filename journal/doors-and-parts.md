@@ -51,5 +51,6 @@ Each came from treating a retry as harmless.
 - A proof went again only to witnesses that didn't list the cascade as closed. One that was cut off when the proof came, and
   listed the cascade for another reason, never heard of it (seed 1243). Each hop now repeats it to one witness a round.
 - When bridges came, we narrowed `a_burst_of_held_batches…` from a slow uplink to one slow link. With the uplink, the slow relay is also
-  the bridge, carries each batch twice, and two sound links are named. The shaper now sends a relay's own batches before
-  forwarded ones, but that test delays messages outside the shaper, so nothing shows yet that this is enough.
+  the bridge, carries each batch twice, and two sound links are named. The uplink is back in the test. Its own batch waited 1.8 rounds
+  behind two bridged ones. Half a round's more patience was not enough, and neither was more patience in that round alone, since the line stayed behind
+  for several. A mate now waits 1⅞ rounds until it has caught up. A longer queue of bridged batches is left to the shaper, which sends a relay's own first.

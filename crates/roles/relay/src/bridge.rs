@@ -35,10 +35,15 @@ pub struct Through {
 pub struct Bridges {
     /// For the link after each hop, the rounds that it has been named for, and the last of them.
     cuts: [(usize, Option<Round>); HOPS],
+    /// The last round in which this relay's line may have been behind with a batch that it bridged.
+    laden: Option<Round>,
 }
 
 /// What this relay has forwarded for its mates in this round.
-pub struct Tolls(Allowance<Hop>);
+pub struct Tolls {
+    bytes: Allowance<Hop>,
+    has_batch: bool,
+}
 
 impl Way {
     /// The server whose link proves who it is.
@@ -73,6 +78,16 @@ impl Bridges {
         self.cuts.iter().any(|(count, _)| *count > 0)
     }
 
+    /// Whether this relay's own batches may be in line behind one that it bridged. That lasts into
+    /// the next round, and for as long as one of its own `is_late` on the link.
+    pub fn is_laden(&mut self, tolls: &Tolls, is_late: bool, now: Round) -> bool {
+        let was_laden = self.laden.is_some_and(|last| now <= last + 1);
+        if tolls.has_batch && self.is_any_cut() || was_laden && is_late {
+            self.laden = Some(now);
+        }
+        was_laden || self.laden == Some(now)
+    }
+
     /// The hop that bridges the link between two neighbours, if that is cut.
     pub fn mate(&self, ends: (Hop, Hop)) -> Option<Hop> {
         let turn = self.cuts[ends.0.min(ends.1).index()].0.checked_sub(1)?;
@@ -93,17 +108,18 @@ impl Tolls {
         let params = &place.roster.params;
         let packets = load.min(params.max_packets(HOPS));
         let each = packet_len(params, 0) + answer_len(params, 0) + LIST_BYTES;
-        Self(Allowance::new((SPARE_BYTES + 2 * packets * each) as u64))
+        Self { bytes: Allowance::new((SPARE_BYTES + 2 * packets * each) as u64), has_batch: false }
     }
 
     pub fn take(&mut self, from: Hop, bytes: usize) -> bool {
-        self.0.take(from, bytes as u64)
+        self.bytes.take(from, bytes as u64)
     }
 
     /// Passes on a mate's message for its neighbour, unread.
     pub fn forward(&mut self, place: &Place, (from, to): (Hop, Hop), bytes: Bytes, cx: &mut Cx) {
         if self.take(from, bytes.len()) {
             cx.node.totals.forwarded += 1;
+            self.has_batch |= bulk::batch_of(&bytes).is_some();
             place.carry(place.relay(to), bytes, cx);
         }
     }

@@ -51,6 +51,10 @@ impl Placement {
 
     pub fn mind_batch(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
+        let is_late = held.is_waiting()
+            && batch.round + 1 < cx.round
+            && held.chain.receipts().len() == self.place.hop.index() + 1;
+        let is_laden = self.bridges.is_laden(&self.tolls, is_late, cx.round);
         held.mind_overdue(cx);
         let wait = held.mind_trail(cx);
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };
@@ -63,8 +67,11 @@ impl Placement {
             0 => (Owed::Receipt, params.schedule().nudge()),
             _ => (Owed::Return, params.schedule().nudge() * 3 + waiting.transit),
         };
-        let patience = params.schedule().patience(distance)
-            + params.schedule().unseen(waiting.transit, distance);
+        let patience = match distance {
+            // As long as it can, while its notice still comes before the previous hop's.
+            0 if is_laden => params.schedule().patience(1) - params.schedule().nudge() / 2,
+            _ => params.schedule().patience(distance),
+        } + params.schedule().unseen(waiting.transit, distance);
         let mut due = waiting.watch.read(cx.io.now.awake, gap, patience);
         if cx.round > Schedule::last_wait(batch.round) {
             let most = params.schedule().patience(Hop::EXIT.index() - self.place.hop.index());
