@@ -209,3 +209,29 @@ fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes
     carry_a_tip(&it);
     audit(&it);
 }
+
+#[test]
+fn a_charter_with_a_blank_name_or_a_start_in_other_units_is_refused_at_every_step() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, charter) = (folder.path(), folder.path().join("ceremony/charter.toml"));
+    let join = "coalition join ceremony --keys keys --name Ada --authority a.example:1 \
+                --witness a.example:2 --public-port 3";
+    passes(folder, "coalition begin ceremony --name Test");
+    passes(folder, join);
+    let good = fs::read_to_string(&charter).unwrap();
+    let start = good.lines().find(|line| line.starts_with("start_ms")).unwrap();
+    for (right, wrong, said) in [
+        ("Test", "", "for its name"),
+        ("Test", " \u{200b}", "for its name"),
+        ("Test", "Two\\nlines", "for its name"),
+        (start, &start[..start.len() - 3], "milliseconds"),
+        (start, &format!("{start}000"), "milliseconds"),
+    ] {
+        fs::write(&charter, good.replace(right, wrong)).unwrap();
+        for step in
+            [join, "coalition deal ceremony --keys keys", "coalition sign ceremony --keys keys"]
+        {
+            assert!(fails(folder, step).contains(said), "{wrong:?}: {step}");
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_crypto::Signature;
 use lanternwire_founding::{BeaconShare, Card, Ceremony, Charter};
 use lanternwire_node::{Home, files};
@@ -14,6 +14,8 @@ use super::keys::Keys;
 use super::{Founder, make_folder, now_ms, quoted, read_value};
 
 const CHARTER: &str = "charter.toml";
+
+const YEAR_MS: u64 = 365 * 86_400_000;
 
 pub fn begin(ceremony: &Path, name: String) -> Result<()> {
     let path = ceremony.join(CHARTER);
@@ -27,9 +29,22 @@ pub fn begin(ceremony: &Path, name: String) -> Result<()> {
     Ok(())
 }
 
+/// Nothing in a charter can change once it is signed, so it is held to all that `begin` would write.
+fn checked(charter: Charter) -> Result<Charter> {
+    let name = super::name(&charter.name).map_err(|advice| anyhow!("for its name, {advice}"))?;
+    let (start_ms, now) = (charter.start_ms, now_ms());
+    ensure!(
+        start_ms.abs_diff(now) <= YEAR_MS,
+        "start_ms is {start_ms}, which is over a year from now; it counts milliseconds since 1970, \
+         and by this machine's clock now is {now}"
+    );
+    charter.params.check()?;
+    Ok(Charter { name, ..charter })
+}
+
 impl Founder {
     pub fn join(&self, name: String, authority: Address, witness: Endpoint) -> Result<()> {
-        self.charter()?.params.check().context("the charter is wrong")?;
+        self.charter()?;
         let keys = Keys(&self.keys);
         ensure!(
             !self.keys.join(Home::GENESIS).exists(),
@@ -103,7 +118,9 @@ impl Founder {
     }
 
     fn charter(&self) -> Result<Charter> {
-        files::read_toml(&self.ceremony.join(CHARTER)).context("the ceremony needs its charter")
+        let path = self.ceremony.join(CHARTER);
+        let charter = files::read_toml(&path).context("the ceremony needs its charter")?;
+        checked(charter).with_context(|| format!("{} is wrong", path.display()))
     }
 
     fn ceremony(&self) -> Result<Ceremony> {
