@@ -1,6 +1,13 @@
-"""Where a relay listens. Each runs in a network namespace that holds nothing else."""
+"""Where a relay listens, and what it and `doctor` say of its machine.
 
+Each runs in a network namespace that holds nothing else.
+"""
+
+import json
+import os
+import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -49,10 +56,20 @@ def running(home: Path) -> Iterator[int]:
             relay.kill()
 
 
+def beside(pid: int) -> list[str]:
+    return ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
+
+
+def doctor(pid: int, home: Path, check: str) -> tuple[str, str]:
+    command = [*beside(pid), PROGRAM, "doctor", "--json", "--home", str(home)]
+    checks = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+    [found] = [(one["result"], one["detail"]) for one in checks if one["name"] == check]
+    return found
+
+
 def connects(pid: int, host: str, port: int) -> bool:
-    beside = ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
     call = ["bash", "-c", f"exec 3<>/dev/tcp/{host}/{port}"]
-    return subprocess.run([*beside, *call], check=False).returncode == 0
+    return subprocess.run([*beside(pid), *call], check=False).returncode == 0
 
 
 def test_a_relay_with_a_name_is_reached_in_both_families(
@@ -76,6 +93,68 @@ def test_doctor_names_an_ipv6_address_that_nothing_listens_at(
     make_relay(demo, tmp_path, "[::1]:7400")
     settings = tmp_path / "node.toml"
     settings.write_text(settings.read_text().replace('listen = "[::1]', 'listen = "0.0.0.0'))
-    doctor = [*ALONE, PROGRAM, "doctor", "--home", str(tmp_path)]
-    said = subprocess.run(doctor, capture_output=True, text=True, check=False).stdout
+    command = [*ALONE, PROGRAM, "doctor", "--home", str(tmp_path)]
+    said = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     assert 'takes only IPv4; write "[::]:7400"' in said
+
+
+def test_with_the_packaged_settings_the_kernel_keeps_no_callers_address_and_doctor_knows(
+    demo: dict[str, str], tmp_path: Path
+) -> None:
+    def kept_after_a_call() -> bool:
+        assert connects(pid, "127.0.0.9", 7401)
+        time.sleep(1)
+        return b"127.0.0.9" in subprocess.check_output([*beside(pid), "ip", "tcp_metrics"])
+
+    def take_the_settings() -> None:
+        subprocess.run([*beside(pid), "sysctl", "-qp", ROOT / "packaging/sysctl.conf"], check=True)
+
+    make_relay(demo, tmp_path, "192.0.2.1:7400")
+    with running(tmp_path) as pid:
+        assert kept_after_a_call()
+        result, detail = doctor(pid, tmp_path, "addresses")
+        assert result == "fail" and "tcp_no_metrics_save = 1" in detail
+        take_the_settings()
+        result, detail = doctor(pid, tmp_path, "addresses")
+        assert result == "fail" and "flush all" in detail
+    (tmp_path / "run.json").unlink()
+    with running(tmp_path) as pid:
+        take_the_settings()
+        assert not kept_after_a_call()
+        assert doctor(pid, tmp_path, "addresses")[0] == "ok"
+
+
+def test_doctor_blames_dns_neither_for_a_router_nor_for_a_line_that_loses_packets(
+    demo: dict[str, str], tmp_path: Path
+) -> None:
+    make_relay(demo, tmp_path, "192.0.2.1:7400")
+    with running(tmp_path) as pid:
+        result, detail = doctor(pid, tmp_path, "ports")
+        assert result == "warn" and "may just not loop back" in detail
+
+        # The relay is asked for its status on the same device, so only its own port is slowed.
+        throttle = """ip addr add 192.0.2.1 dev lo
+            tc qdisc add dev lo root handle 1: htb
+            tc class add dev lo parent 1: classid 1:1 htb rate 8kbit
+            tc qdisc add dev lo parent 1:1 pfifo limit 0
+            tc filter add dev lo parent 1: u32 match ip dport 7400 0xffff flowid 1:1"""
+        subprocess.run([*beside(pid), "sh", "-ec", throttle], check=True)
+        result, detail = doctor(pid, tmp_path, "ports")
+        assert result == "fail" and "line is full" in detail and "DNS" not in detail
+
+
+def test_a_relay_that_keeps_freezing_says_so(demo: dict[str, str], tmp_path: Path) -> None:
+    def advice() -> str:
+        status = [*beside(pid), PROGRAM, "status", "--json", "--home", str(tmp_path)]
+        return str(json.loads(subprocess.check_output(status))["node"]["advice"])
+
+    make_relay(demo, tmp_path, "127.0.0.1:7400")
+    with running(tmp_path) as pid:
+        for _ in range(3):
+            time.sleep(0.5)
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(1)
+            os.kill(pid, signal.SIGCONT)
+        until(lambda: "stood still" in advice(), 10)
+        result, detail = doctor(pid, tmp_path, "process")
+        assert result == "warn" and "stood still" in detail

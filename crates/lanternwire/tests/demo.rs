@@ -29,6 +29,22 @@ fn the_demo_carries_a_tip_and_its_reply_and_leaves_nothing() {
 }
 
 #[test]
+fn the_demo_runs_though_another_program_takes_a_port_that_it_drew() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut demo = Running(lanternwire(folder.path(), "demo --once --dir .").spawn().unwrap());
+    let settings = loop {
+        assert!(demo.0.try_wait().unwrap().is_none());
+        match lanternwire_node::Home::open(&folder.path().join("authority-0")) {
+            Ok(home) => break home.settings,
+            Err(_) => std::thread::sleep(std::time::Duration::from_micros(200)),
+        }
+    };
+    // On a very busy machine the server may come first, and then this is a plain run.
+    let _taken = std::net::TcpListener::bind(settings.listen);
+    assert!(demo.0.wait().unwrap().success());
+}
+
+#[test]
 fn ctrl_c_or_a_kill_leaves_nothing_running() {
     for signal in [Signal::SIGINT, Signal::SIGKILL] {
         let (folder, mut demo, _) = demo("demo --json");

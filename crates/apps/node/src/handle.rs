@@ -13,6 +13,9 @@ use crate::{Error, Reach, Traffic};
 /// Jobs that may wait for the node. Past this their senders block.
 pub const MAX_JOBS: usize = 1024;
 
+/// How a machine's advice ends when it knows of nothing wrong.
+const ALL_IS_WELL: &str = "Nothing to do.";
+
 type Work<M> = Box<dyn FnOnce(&mut M, &mut Io) + Send>;
 
 pub enum Job<M> {
@@ -77,11 +80,18 @@ impl<M: Machine + 'static> Handle<M> {
         result.recv().map_err(|_| Stopped)
     }
 
-    /// The machine's status, with the driver's [`Traffic`] under `"driver"`.
+    /// The machine's status, with the driver's [`Traffic`] under `"driver"`. What the driver finds
+    /// wrong goes before the machine's `"advice"`, since it may be the cause of that.
     pub fn status(&self) -> Result<serde_json::Value, Stopped> {
         let mut status = self.with(|machine, _| machine.status())?;
         if let Some(fields) = status.as_object_mut() {
-            fields.insert("driver".into(), serde_json::json!(self.traffic()?));
+            let traffic = self.traffic()?;
+            fields.insert("driver".into(), serde_json::json!(traffic));
+            if let Some(found) = traffic.trouble() {
+                let own = fields.get("advice").and_then(|it| it.as_str()).unwrap_or_default();
+                let advice = format!("{found} {}", own.trim_end_matches(ALL_IS_WELL));
+                fields.insert("advice".into(), advice.trim_end().into());
+            }
         }
         Ok(status)
     }

@@ -29,6 +29,7 @@ mod ports;
 mod proxy;
 mod public;
 mod reach;
+mod strain;
 
 pub use ask::{ask, connect};
 pub use handle::{Handle, Listening, Running, Stopped};
@@ -44,6 +45,7 @@ pub use options::{Options, Origins};
 pub use ports::free_ports;
 pub use proxy::{BadProxy, BadVariable, Proxy};
 pub use reach::{Failure, Reach};
+pub use strain::Strain;
 
 use std::net::SocketAddr;
 

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use lanternwire_machine::Steady;
 
+use crate::Strain;
+
 /// Totals since the node started. Bytes are those of TCP's payload, so they include TLS.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Traffic {
@@ -25,11 +27,17 @@ pub struct Traffic {
     pub open_links: u64,
     pub open_connections: u64,
     pub descriptor_limit: u64,
+    pub strain: Strain,
 }
 
 impl Traffic {
     pub fn bytes_sent(&self) -> u64 {
         self.link_bytes_sent + self.public_bytes_sent
+    }
+
+    /// What the operator most needs to put right, if anything.
+    pub fn trouble(&self) -> Option<String> {
+        self.strain.stalls().or_else(|| self.strain.slow_line())
     }
 }
 

@@ -26,6 +26,16 @@ pub struct Fleet {
     interrupted: Arc<AtomicBool>,
 }
 
+/// A process has ended, with what it said.
+#[derive(Debug)]
+pub struct Stopped(String);
+
+impl std::fmt::Display for Stopped {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 impl Fleet {
     pub fn new(folder: &Path) -> Result<Self> {
         let interrupted = Arc::new(AtomicBool::new(false));
@@ -96,7 +106,11 @@ impl Fleet {
                 bail!("interrupted while waiting for {what}");
             }
             if let Some(name) = self.reap() {
-                bail!("{name} stopped while waiting for {what}:\n{}", self.output(&name).trim());
+                let output = self.output(&name);
+                bail!(Stopped(format!(
+                    "{name} stopped while waiting for {what}:\n{}",
+                    output.trim()
+                )));
             }
             std::thread::sleep(GLANCE);
         }
@@ -113,6 +127,15 @@ impl Fleet {
         }
     }
 
+    pub fn stop_all(&mut self) {
+        for (_, child) in &mut self.children {
+            child.kill().ok();
+        }
+        for (_, mut child) in self.children.drain(..) {
+            child.wait().ok();
+        }
+    }
+
     fn reap(&mut self) -> Option<String> {
         let ended = |(_, child): &mut (String, Child)| !matches!(child.try_wait(), Ok(None));
         self.children.extract_if(.., ended).next().map(|(name, _)| name)
@@ -121,11 +144,6 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        for (_, child) in &mut self.children {
-            child.kill().ok();
-        }
-        for (_, child) in &mut self.children {
-            child.wait().ok();
-        }
+        self.stop_all();
     }
 }

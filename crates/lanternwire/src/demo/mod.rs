@@ -17,11 +17,14 @@ use lanternwire_source::{Progress, Route, Source, new_passphrase};
 use rand::SeedableRng;
 
 use self::desk::Desk;
-use self::fleet::Fleet;
+use self::fleet::{Fleet, Stopped};
+use crate::server::Process;
 
 const NEWSROOM: &str = "The Example Herald";
 const TIP: &str = "The harbour contract was signed a week before the tender opened.";
 const REPLY: &str = "Thank you. Do you have a copy with the date on it?";
+
+const FOUNDINGS: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -173,12 +176,28 @@ impl Demo {
         })
     }
 
-    fn start_servers(&mut self) -> Result<LocalCoalition> {
+    /// The genesis names ports before their servers take them, and any program may come between.
+    /// So a network that doesn't start is founded again, on other ports.
+    fn found(&mut self, tries: u32) -> Result<LocalCoalition> {
         let local = LocalCoalition::create(&self.folder, spec(), &mut Rng::from_os_rng())?;
-        for Home { path, .. } in &local.homes {
+        let homes = || local.homes.iter().map(|home| &home.path);
+        for path in homes() {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             self.fleet.start(&name, Fleet::command()?.args(["run", "--home"]).arg(path))?;
         }
+        let all_run = |_: &Fleet| Ok(homes().all(|home| Process::has_started(home)).then_some(()));
+        match self.fleet.wait_for("the servers to start", all_run) {
+            Err(error) if error.is::<Stopped>() && tries > 1 => {
+                self.fleet.stop_all();
+                homes().try_for_each(std::fs::remove_dir_all)?;
+                self.found(tries - 1)
+            }
+            started => started.map(|()| local),
+        }
+    }
+
+    fn start_servers(&mut self) -> Result<LocalCoalition> {
+        let local = self.found(FOUNDINGS)?;
         let network = &local.coalition.network;
         let (seats, relays) = (network.seats.len(), network.relays.len());
         let replicas = network.newsrooms[0].replicas.len();

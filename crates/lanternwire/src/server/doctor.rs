@@ -1,22 +1,21 @@
 //! `doctor`: each thing that makes an honest server slow or silent, checked from its own machine.
 
-use std::io::{ErrorKind, Write};
-use std::net::SocketAddr;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use lanternwire_node::{Error, Home, Role};
+use anyhow::{Context, Error, Result, ensure};
+use lanternwire_node::{Home, Traffic, ask};
 use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
-use super::Process;
+use super::{Process, kernel, ports};
 use crate::coalition::{Witnesses, in_parallel};
 
 /// An entry holds a connection for each packet until its answer comes.
 const DESCRIPTORS: u64 = 16_384;
 
-const TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
 
 const SPARE_GB: f64 = 5.0;
 
@@ -30,23 +29,26 @@ struct Check {
     detail: String,
 }
 
-#[derive(Clone, Copy, PartialEq, serde::Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Grade {
+pub(super) enum Grade {
     Ok,
     Warn,
     Fail,
 }
 
 /// An error is a failed check.
-type Found = Result<(Grade, String)>;
+pub(super) type Found = Result<(Grade, String)>;
 
-fn graded(good: bool, fact: String, advice: &str) -> Found {
+pub(super) fn graded(good: bool, fact: String, advice: &str) -> Found {
     Ok(if good { (Grade::Ok, fact) } else { (Grade::Warn, format!("{fact}; {advice}")) })
 }
 
 pub fn run(home: &Home, json: bool) -> Result<()> {
     let running = Process::find(&home.path)?;
+    let asked =
+        running.as_ref().map(Process::traffic).transpose().map_err(|why| format!("{why:#}"));
+    let traffic = asked.as_ref().ok().and_then(Option::as_ref);
     let mut checks = Vec::new();
     let mut check = |name, found: Found| {
         let (result, detail) = found.unwrap_or_else(|error| (Grade::Fail, format!("{error:#}")));
@@ -57,8 +59,11 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         checks.push(Check { name, result, detail });
     };
     check("key", key(home));
-    check("process", process(running.as_ref()));
-    check("ports", ports(home, running.is_some()));
+    check("process", process(running.as_ref(), &asked));
+    check("ports", ports::check(home, running.is_some(), traffic));
+    if let Some(traffic) = traffic {
+        check("line", line(traffic));
+    }
     match Witnesses::find(&home.network) {
         Ok(found) => {
             check("witnesses", witnesses(&found));
@@ -68,7 +73,11 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     }
     check("disk", disk(home));
     check("sync", sync(home));
-    check("descriptors", descriptors(running.as_ref()));
+    check("descriptors", descriptors(traffic));
+    if let Some(public) = home.settings.listen_public {
+        check("addresses", kernel::addresses(public));
+        check("slow start", kernel::slow_start());
+    }
     if let Some(mbit) = home.settings.max_mbit_per_second.map(u32::from) {
         let advice = format!("a busy relay needs {SPIKE_MBIT}; prefer max_gb_per_month");
         check("bandwidth", graded(mbit >= SPIKE_MBIT, format!("capped at {mbit} Mbit/s"), &advice));
@@ -88,65 +97,19 @@ fn key(home: &Home) -> Found {
     Ok((Grade::Ok, format!("{} {}, private to its owner", home.settings.role, home.identity.id())))
 }
 
-fn process(running: Option<&Process>) -> Found {
-    let Some(process) = running else { return graded(false, "not running".into(), "start it") };
-    let paused = process.status()?["driver"]["paused_ms"].as_u64().unwrap_or(0);
-    Ok((Grade::Ok, format!("running, id {}; stalled for {paused} ms in all", process.pid)))
+fn process(running: Option<&Process>, traffic: &Result<Option<Traffic>, String>) -> Found {
+    let (Some(Process { pid, .. }), Some(traffic)) =
+        (running, traffic.clone().map_err(Error::msg)?)
+    else {
+        return graded(false, "not running".into(), "start it");
+    };
+    let well = format!("running, id {pid}; stalled for {} ms in all", traffic.paused_ms);
+    Ok(traffic.strain.stalls().map_or((Grade::Ok, well), |stalls| (Grade::Warn, stalls)))
 }
 
-/// If the server isn't running, this listens in its place for the length of the check.
-fn ports(home: &Home, running: bool) -> Found {
-    let settings = &home.settings;
-    let ours = [settings.listen].into_iter().chain(settings.listen_public);
-    let listening = ours.clone().filter(|_| !running).map(lanternwire_node::listen);
-    let _listening = match listening.collect::<Result<Vec<_>, _>>() {
-        Err(Error::Listen { address, cause }) if cause.kind() == ErrorKind::PermissionDenied => {
-            let fact = format!("this user may not listen on {address}");
-            return graded(false, fact, "the packaged service may, so start it and check again");
-        }
-        listening => listening?,
-    };
-    let addresses = advertised(home);
-    if addresses.is_empty() {
-        let advice = "connect to it from another machine";
-        return graded(
-            false,
-            format!("the genesis gives no address for {}", settings.listen),
-            advice,
-        );
-    }
-    for (address, listen) in addresses.iter().zip(ours) {
-        let found = lanternwire_node::resolve(address).unwrap_or_default();
-        ensure!(
-            listen.is_ipv6() || listen.ip().is_loopback() || found.iter().all(SocketAddr::is_ipv4),
-            "{address} has an IPv6 address, but {listen} takes only IPv4; write \"[::]:{}\" in node.toml",
-            listen.port()
-        );
-        lanternwire_node::connect(address, TIMEOUT).map_err(|cause| {
-            anyhow!("{address} doesn't lead here ({cause}); check its DNS record and the firewall")
-        })?;
-    }
-    let names: Vec<_> = addresses.iter().map(Address::to_string).collect();
-    Ok((Grade::Ok, format!("{} reached from this machine", names.join(" and "))))
-}
-
-fn advertised(home: &Home) -> Vec<Address> {
-    let (id, mut seats) = (home.identity.id(), home.network.seats.iter().map(|seat| &seat.body));
-    let both = |one: lanternwire_protocol::Endpoint| vec![one.peers.clone(), one.public()];
-    let replicas = home.network.newsrooms.iter().flat_map(|one| &one.replicas);
-    let found = match home.settings.role {
-        Role::Relay => home.settings.endpoint().map(both),
-        Role::Witness => {
-            seats.find(|one| one.witness == id).map(|one| both(one.witness_address.clone()))
-        }
-        Role::Authority => {
-            seats.find(|one| one.authority == id).map(|one| vec![one.authority_address.clone()])
-        }
-        Role::Mailbox => {
-            Some(replicas.filter(|one| one.id == id).map(|one| one.address.clone()).collect())
-        }
-    };
-    found.unwrap_or_default()
+fn line(traffic: &Traffic) -> Found {
+    let well = format!("no sign that it holds up the {} open links", traffic.open_links);
+    Ok(traffic.strain.slow_line().map_or((Grade::Ok, well), |slow| (Grade::Warn, slow)))
 }
 
 fn witnesses(found: &Witnesses) -> Found {
@@ -159,16 +122,16 @@ fn witnesses(found: &Witnesses) -> Found {
     graded(silent.is_empty(), fact, &format!("nothing from {silent:?}"))
 }
 
-/// Rounds don't depend on the wall clock once witnesses answer, but a start does.
+/// Rounds don't depend on the wall clock once witnesses answer, but a start does. A witness read
+/// its own at some moment of the call, so only what lies outside that counts as an error.
 fn clock(home: &Home, found: &Witnesses) -> Found {
-    let ahead_ms =
-        |at: &Address| match lanternwire_node::ask(&home.network, at, &Request::Status, TIMEOUT) {
-            Ok(Response::Status(status)) => {
-                let ours = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128;
-                Some(ours - i128::from(home.network.start_ms) - i128::from(status.time_ms))
-            }
-            _ => None,
-        };
+    let ours = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128;
+    let ahead_ms = |at: &Address| {
+        let (before, answer) = (ours(), ask(&home.network, at, &Request::Status, TIMEOUT));
+        let Ok(Response::Status(status)) = answer else { return None };
+        let theirs = i128::from(home.network.start_ms) + i128::from(status.time_ms);
+        Some(theirs.max(before).min(ours()) - theirs)
+    };
     let mut errors: Vec<_> =
         in_parallel(&found.addresses, ahead_ms).into_iter().flatten().collect();
     errors.sort_unstable();
@@ -200,9 +163,9 @@ fn sync(home: &Home) -> Found {
 }
 
 /// A service's limit is not this shell's, so the running process's is the one that counts.
-fn descriptors(running: Option<&Process>) -> Found {
-    let limit = match running {
-        Some(process) => process.status()?["driver"]["descriptor_limit"].as_u64().unwrap_or(0),
+fn descriptors(traffic: Option<&Traffic>) -> Found {
+    let limit = match traffic {
+        Some(traffic) => traffic.descriptor_limit,
         None => lanternwire_node::raise_descriptor_limit()?,
     };
     let advice = format!("raise the hard limit to {DESCRIPTORS} or more (LimitNOFILE in systemd)");

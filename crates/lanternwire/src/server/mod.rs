@@ -2,6 +2,8 @@
 
 mod doctor;
 mod init;
+mod kernel;
+mod ports;
 mod process;
 mod ration;
 mod run;
@@ -12,7 +14,7 @@ use std::path::PathBuf;
 use clap::{Args, Subcommand};
 use lanternwire_node::{Home, files};
 
-use self::process::Process;
+pub use self::process::Process;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -23,7 +25,7 @@ pub enum Command {
     /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link. A second signal
     /// stops it at once.
     Run(At),
-    /// Check a server's files, ports, clock, disk and limits
+    /// Check a server's files, ports, line, clock, disk, limits and kernel settings
     ///
     /// It works whether or not the server is running, and exits 1 if any check fails.
     Doctor(Report),

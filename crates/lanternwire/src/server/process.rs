@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use lanternwire_node::Listening;
+use lanternwire_node::{Listening, Traffic};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -30,6 +30,11 @@ impl Process {
         file.lock()?;
         [&home.join(FILE), home].into_iter().for_each(lanternwire_store::folder::blur);
         Ok(file)
+    }
+
+    /// Whether a server has ever had all of its ports in this home.
+    pub fn has_started(home: &Path) -> bool {
+        home.join(FILE).exists()
     }
 
     pub fn find(home: &Path) -> Result<Option<Self>> {
@@ -54,6 +59,11 @@ impl Process {
             .and_then(|mut response| response.body_mut().read_to_string())
             .with_context(|| format!("process {} doesn't answer; is it paused?", self.pid))?;
         Ok(serde_json::from_str(&text)?)
+    }
+
+    pub fn traffic(&self) -> Result<Traffic> {
+        serde_json::from_value(self.status()?["driver"].take())
+            .with_context(|| format!("process {} runs another version; restart it", self.pid))
     }
 }
 

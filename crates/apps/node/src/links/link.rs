@@ -57,6 +57,10 @@ pub struct Link {
     pub outbox: Outbox,
     /// Since when every sweep has found something in the outbox.
     pub behind_since: Option<Awake>,
+    /// A probe that has had no echo, and when a sweep first found it so.
+    unechoed: Option<(Probe, Option<Awake>)>,
+    /// Whether bytes have come since the last sweep.
+    heard: bool,
     /// Whether the socket may have bytes to read.
     pub readable: bool,
     /// Whether the other end has closed, so that a short read is not the last.
@@ -123,6 +127,8 @@ impl Link {
             broken: None,
             outbox: Outbox::default(),
             behind_since: None,
+            unechoed: None,
+            heard: false,
             readable: true,
             hung_up: false,
             listed: false,
@@ -153,12 +159,22 @@ impl Link {
         (self.reader.held() > 0).then_some(self.frame_began)
     }
 
+    /// Whether an echo is overdue though the other end is running. Called at each sweep.
+    pub fn lags(&mut self, net: &Net) -> bool {
+        let (now, heard) = (net.now.awake, std::mem::take(&mut self.heard));
+        let since = self.unechoed.as_mut().map(|(_, since)| *since.get_or_insert(now));
+        heard && since.is_some_and(|since| now - since > net.options.round / 2)
+    }
+
     pub fn push(&mut self, frame: Frame) {
         match frame {
             Frame::Short(message) => self.outbox.push(ONLY, message),
             Frame::Got(Mark { run, at, len }) => self.outbox.push(GOT, encode(&[run, at, len])),
             Frame::Padding(zeros) => self.outbox.push(PADDING, zeros),
-            Frame::Probe(Probe(probe)) => self.outbox.push(PROBE, encode(&[probe])),
+            Frame::Probe(probe) => {
+                self.unechoed.get_or_insert((probe, None));
+                self.outbox.push(PROBE, encode(&[probe.0]));
+            }
             Frame::Echo(Echo(Probe(probe), at)) => self.outbox.push(ECHO, encode(&[probe, at])),
             Frame::Piece(Mark { run, at, len }, piece) => {
                 self.outbox.push(PLACE, encode(&[run, at, len]));
@@ -205,6 +221,7 @@ impl Link {
             total += len;
             if len > 0 {
                 self.in_doubt.clear();
+                self.heard = true;
             }
             net.traffic.link_bytes_received += len as u64;
             let mut input = &net.scratch[..len];
@@ -241,6 +258,7 @@ impl Link {
                     }
                     (ECHO, None) => {
                         let [probe, at] = decode(&body)?;
+                        self.unechoed.take_if(|(first, _)| first.0 == probe);
                         self.inbox.push_back(Frame::Echo(Echo(Probe(probe), at)));
                     }
                     _ => return Err(Broken::Rule),

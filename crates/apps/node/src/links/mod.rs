@@ -17,9 +17,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_crypto::Identity;
-use lanternwire_machine::{Input, NodeId, Peer};
+use lanternwire_machine::{Awake, Input, NodeId, Peer};
 use lanternwire_protocol::bulk;
 use lanternwire_transport::freight::{Frame, SIDES};
+use lanternwire_transport::path::Probe;
 use lanternwire_transport::patience;
 use mio::Interest;
 use mio::event::Event;
@@ -32,6 +33,7 @@ use self::tls::Tls;
 use crate::Error;
 use crate::names::Lookup;
 use crate::net::{Net, Source, listen, would_block};
+use crate::strain::{Hindrances, LATELY};
 
 /// Strangers served in one turn. A handshake costs about 0.2 ms, and anyone can ask for one.
 const TURN_STRANGERS: usize = 16;
@@ -63,6 +65,8 @@ pub struct Links {
     /// Peers with room of their own. Within it they count towards no shared bound, and none costs
     /// them a message.
     reserved: BTreeSet<NodeId>,
+    hindrances: Hindrances,
+    sound_at: Awake,
 }
 
 impl Links {
@@ -84,6 +88,8 @@ impl Links {
             strangers: Vec::new(),
             held: 0,
             reserved: BTreeSet::new(),
+            hindrances: Hindrances::default(),
+            sound_at: Awake::default(),
         })
     }
 
@@ -421,6 +427,31 @@ impl Links {
         behind.min().map(|(.., slot)| slot).filter(|_| total > 4 * net.options.limits.message)
     }
 
+    fn take_stock(&mut self, net: &mut Net) {
+        let (now, round, mut dialled_in) = (net.now.awake, net.options.round, 0);
+        for (_, link) in &mut self.links {
+            let State::Open { peer, dialled } = link.state else { continue };
+            dialled_in += usize::from(!dialled);
+            if let Some(peer) = self.peers.get_mut(&peer).filter(|_| !link.side && link.lags(net)) {
+                peer.lagged = Some(now);
+            }
+        }
+        // The shaper probes only the link that we send on, and not if it is near. A mate may use any.
+        if now >= self.sound_at {
+            self.sound_at = now + round;
+            let mates = self.reserved.iter().filter_map(|id| self.peers.get(id));
+            for slot in Vec::from_iter(mates.flat_map(|mate| mate.links.iter().copied())) {
+                self.links[slot].push(Frame::Probe(Probe(rand::random())));
+                self.list(slot);
+            }
+        }
+        let lags = |peer: &&Admitted| peer.lagged.is_some_and(|at| now - at <= round * LATELY);
+        let peers = self.peers.values().filter(|peer| lags(peer) || !peer.links.is_empty());
+        let own = self.hindrances.sample(net.now, !net.may_send(), round);
+        net.traffic.strain =
+            own.with_links(peers.clone().count(), peers.filter(lags).count(), dialled_in);
+    }
+
     /// Ends slow handshakes, and links that hold too much between them. Called about once a second.
     pub fn sweep(&mut self, net: &mut Net) {
         let late = |link: &Link| {
@@ -438,6 +469,7 @@ impl Links {
                 link.behind_since.or(Some(net.now.awake)).filter(|_| !link.outbox.is_empty());
         }
         self.sweep_long(net);
+        self.take_stock(net);
         while let Some(slot) = self.furthest_behind(net) {
             self.close(slot, &Broken::Other("it is too far behind"), net);
         }

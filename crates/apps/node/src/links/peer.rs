@@ -29,6 +29,8 @@ pub struct Admitted {
     pub incoming: Incoming,
     pub dial_at: Awake,
     failures: u32,
+    /// When a link with it last lagged.
+    pub lagged: Option<Awake>,
     waiting: VecDeque<(Awake, Bytes, Try)>,
     pub waiting_len: usize,
 }

@@ -9,6 +9,7 @@ mod parked;
 mod path;
 mod proxy;
 mod public;
+mod strain;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;

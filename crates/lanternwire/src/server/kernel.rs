@@ -1,0 +1,56 @@
+//! `doctor`'s checks of the kernel's settings, which `packaging/sysctl.conf` gets right.
+
+use std::net::SocketAddr;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+use super::doctor::{Found, Grade, graded};
+
+const FLUSH: &str = "`sudo ip tcp_metrics flush all`";
+
+fn setting(name: &str) -> Result<String> {
+    let path = format!("/proc/sys/net/ipv4/{name}");
+    let value = std::fs::read_to_string(&path).with_context(|| format!("can't read {path}"))?;
+    Ok(value.trim().to_owned())
+}
+
+fn how_to_set(name: &str, value: u8) -> String {
+    format!(
+        "put `net.ipv4.{name} = {value}` in /etc/sysctl.d/50-lanternwire.conf, run `sudo sysctl --system`"
+    )
+}
+
+/// Linux notes each caller's address with the time of its last call, and shows them to any user.
+pub fn addresses(public: SocketAddr) -> Found {
+    const NAME: &str = "tcp_no_metrics_save";
+    if public.ip().is_loopback() {
+        return Ok((Grade::Ok, "only this machine can call, so tcp_metrics tells nothing".into()));
+    }
+    ensure!(
+        setting(NAME)? == "1",
+        "the kernel's tcp_metrics keeps phones' addresses, for any user to read; {}, then {FLUSH}",
+        how_to_set(NAME, 1)
+    );
+    let listed = Command::new("ip").args(["tcp_metrics", "show"]).output();
+    let listed = listed.context("can't list the kernel's tcp_metrics; install iproute2")?;
+    let why = String::from_utf8_lossy(&listed.stderr);
+    ensure!(listed.status.success(), "can't list the kernel's tcp_metrics: {}", why.trim());
+    let kept = String::from_utf8_lossy(&listed.stdout).lines().count();
+    ensure!(
+        kept == 0,
+        "addresses in the kernel's tcp_metrics: {kept}; run {FLUSH}, and if they come back, \
+         upgrade the kernel"
+    );
+    Ok((Grade::Ok, "the kernel's tcp_metrics keeps no caller's address".into()))
+}
+
+pub fn slow_start() -> Found {
+    const NAME: &str = "tcp_slow_start_after_idle";
+    let is_off = setting(NAME)? == "0";
+    let fact = format!(
+        "TCP {} after an idle moment",
+        if is_off { "keeps its speed" } else { "starts slowly" }
+    );
+    graded(is_off, fact, &how_to_set(NAME, 0))
+}
