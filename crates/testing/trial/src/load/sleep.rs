@@ -28,6 +28,7 @@ impl Sleep {
     /// slot has surely slept.
     pub fn loses_time(&mut self, gap: Duration) -> bool {
         let chance = 1.0 - (-UNCOUNTED * gap.div_duration_f64(self.awake)).exp();
-        self.rng.random_bool(if gap > self.slot_period { chance.max(UNCOUNTED) } else { chance })
+        let missed_slot = gap >= 2 * self.slot_period;
+        self.rng.random_bool(if missed_slot { chance.max(UNCOUNTED) } else { chance })
     }
 }
