@@ -87,7 +87,7 @@ impl<M: Machine + 'static> Node<M> {
             names: Names::new(waker.clone(), options.resolver),
             traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
-            shaper: Shaper::new(rand::random()),
+            shaper: Shaper::new(rand::random(), &options.limits),
             began: Instant::now(),
             now: clock.read(),
             rng: Rng::from_os_rng(),

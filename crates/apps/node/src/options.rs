@@ -110,6 +110,6 @@ impl Options {
 
     /// How long public requests gather, so that one waking serves many.
     pub(crate) fn gather(&self) -> Duration {
-        (self.round / 200).clamp(Duration::from_millis(1), Duration::from_millis(20))
+        Params { round_ms: self.round.as_millis() as u64, ..Params::default() }.schedule().step()
     }
 }

@@ -11,6 +11,7 @@ mod disk;
 mod queue;
 mod rate;
 mod time;
+mod timers;
 
 pub use address::{Address, BadAddress};
 pub use allowance::Allowance;
@@ -21,6 +22,7 @@ pub use queue::FairQueue;
 pub use rate::{Metered, Rate};
 pub use std::time::Duration;
 pub use time::{Awake, Now, Steady, Wall};
+pub use timers::Timers;
 
 /// A role's logic, without I/O.
 pub trait Machine {

@@ -2,12 +2,11 @@
 //!
 //! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. Slots fall on
 //! whole percents of a round, so that a host of many phones builds their packets together. A phone
-//! that was asleep misses its slots. One on a slow link takes them early, since a packet that misses
-//! its round can carry only cover.
+//! that was asleep misses its slots. One on a slow path calls early, and its door holds the call.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Duration, Rng, Steady};
+use lanternwire_machine::{Duration, Rng, Steady, Timers};
 use lanternwire_protocol::{Params, Round, Schedule};
 use rand::Rng as _;
 
@@ -18,38 +17,65 @@ use crate::{PhoneId, Slot};
 /// A host that falls further behind than this many rounds has been asleep.
 const CATCH_UP: u64 = 2;
 
-/// The greetings by whose quickest a phone judges its link. Slow doors alone can't then move its slots.
-const GREETINGS: usize = 4;
-
 pub struct Calendar {
     cohorts: Vec<Cohort>,
+    habits: Vec<Habit>,
     /// Phones that are given a slot in every round.
     pub hurried: BTreeSet<PhoneId>,
     slot_rounds: u64,
     by_phase: BTreeMap<u64, Vec<PhoneId>>,
     next_round: Option<Round>,
-    due: VecDeque<(Steady, Slot)>,
-    greetings: VecDeque<Duration>,
-    /// How early slots are.
-    lead: Duration,
+    /// Each slot with when it is due, by when its phone calls.
+    calls: Timers<(Slot, Steady)>,
+    /// The slowest path that a phone has had, by which rounds are laid out ahead.
+    slowest: Duration,
+}
+
+/// What one phone's calls have taught it.
+#[derive(Clone, Copy, Default)]
+struct Habit {
+    /// How long a first response takes, in milliseconds. 0 until one has come.
+    path_ms: u16,
+    is_wary: bool,
 }
 
 impl Calendar {
     pub fn new(cohorts: Vec<Cohort>) -> Self {
-        let (hurried, by_phase, due, greetings, lead) = Default::default();
-        Self { cohorts, hurried, slot_rounds: 0, by_phase, next_round: None, due, greetings, lead }
+        let (hurried, by_phase, calls, slowest) = Default::default();
+        let habits = vec![Habit::default(); cohorts.len()];
+        Self {
+            cohorts,
+            habits,
+            hurried,
+            slot_rounds: 0,
+            by_phase,
+            next_round: None,
+            calls,
+            slowest,
+        }
     }
 
-    /// Takes the time from a hello to its welcome. An upload arrives within as long again.
-    pub fn greeted(&mut self, took: Duration, params: &Params) {
-        self.greetings.truncate(GREETINGS - 1);
-        self.greetings.push_front(took);
-        let quickest = self.greetings.iter().copied().fold(took, Duration::min);
-        self.lead = (2 * quickest).saturating_sub(params.round() / 5).min(params.round() * 3 / 4);
+    /// Takes the time that a call's first response took. One slow door can only double the last.
+    pub fn note_path(&mut self, phone: PhoneId, took: Duration, params: &Params) {
+        let path = &mut self.habits[phone.0 as usize].path_ms;
+        let most =
+            if *path == 0 { u64::MAX } else { 2 * u64::from(*path).max(params.round_ms / 8) };
+        *path = (took.as_millis() as u64).clamp(1, most.min(u16::MAX.into())) as u16;
+        self.slowest = self.slowest.max(self.path(phone));
     }
 
-    /// Lays out the slots of every round that has begun.
-    pub fn advance(&mut self, clock: &Clock, slot_rounds: u64, now: Steady, rng: &mut Rng) {
+    pub fn path(&self, phone: PhoneId) -> Duration {
+        Duration::from_millis(self.habits[phone.0 as usize].path_ms.into())
+    }
+
+    /// Whether its last slot found the network crowded.
+    pub fn is_wary(&mut self, phone: PhoneId) -> &mut bool {
+        &mut self.habits[phone.0 as usize].is_wary
+    }
+
+    /// Lays out the slots of every round for which a phone may call.
+    pub fn advance(&mut self, clock: &Clock, params: &Params, now: Steady, rng: &mut Rng) {
+        let (slot_rounds, schedule) = (params.slot_rounds, params.schedule());
         if self.slot_rounds != slot_rounds {
             self.slot_rounds = slot_rounds;
             self.by_phase.clear();
@@ -57,26 +83,22 @@ impl Calendar {
                 self.by_phase.entry(u64::from(cohort.phase) % slot_rounds).or_default().push(phone);
             }
         }
-        let clock = clock.ahead_by(self.lead);
-        let current = clock.round(now);
+        let (current, last) = (clock.round(now), clock.round(now + schedule.lead(self.slowest)));
         let mut round = match self.next_round {
-            Some(next) if next.0.abs_diff(current.0) <= CATCH_UP => next,
+            Some(next) if (current - CATCH_UP..=last + CATCH_UP).contains(&next) => next,
             _ => {
-                self.due.clear();
+                self.calls = Timers::default();
                 current + u64::from(now > clock.at(current, Schedule::SLOTS.start))
             }
         };
-        while round <= current {
+        while round <= last {
             let phones = self.by_phase.get(&(round.0 % slot_rounds)).into_iter().flatten();
             let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
-            let mut slots: Vec<_> = phones
-                .chain(extra)
-                .map(|&phone| {
-                    (clock.at(round, rng.random_range(Schedule::SLOTS)), Slot { round, phone })
-                })
-                .collect();
-            slots.sort_unstable();
-            self.due.extend(slots);
+            for phone in phones.chain(extra).copied().collect::<Vec<_>>() {
+                let due = clock.at(round, rng.random_range(Schedule::SLOTS));
+                let calls = Steady(due.0.saturating_sub(schedule.lead(self.path(phone))));
+                self.calls.set(calls, (Slot { round, phone }, due));
+            }
             round = round + 1;
         }
         self.next_round = Some(round);
@@ -92,13 +114,14 @@ impl Calendar {
         phase % self.slot_rounds != slot.round.0 % self.slot_rounds
     }
 
-    /// The next slot that is due, and when it was.
-    pub fn pop(&mut self, now: Steady) -> Option<(Steady, Slot)> {
-        self.due.pop_front_if(|(due, _)| *due <= now)
+    /// The next slot whose phone is to call, and when that slot is due.
+    pub fn pop(&mut self, now: Steady) -> Option<(Slot, Steady)> {
+        self.calls.pop(now)
     }
 
-    pub fn wake(&self, clock: &Clock) -> Option<Steady> {
-        let next_round = self.next_round.map(|round| clock.ahead_by(self.lead).at(round, 1));
-        self.due.front().map(|(due, _)| *due).or(next_round)
+    pub fn wake(&self, clock: &Clock, params: &Params) -> Option<Steady> {
+        let lead = params.schedule().lead(self.slowest);
+        let next = self.next_round.map(|round| Steady(clock.at(round, 1).0.saturating_sub(lead)));
+        self.calls.wake().into_iter().chain(next).min()
     }
 }

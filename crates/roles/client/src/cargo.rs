@@ -7,14 +7,12 @@ use lanternwire_protocol::MailboxId;
 use crate::ThreadId;
 
 pub struct Cargo {
-    /// Of the next try.
     pub mailbox: MailboxId,
     pub payload: Vec<u8>,
     pub purpose: Purpose,
-    /// The try in whose packet the payload was put.
-    pub left_in: Option<u16>,
-    /// The first try that carried cover in its place.
-    dropped_at: u16,
+    /// Whether the payload has been put in a packet, and whether an entry has signed for that.
+    pub has_left: bool,
+    pub is_accepted: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,39 +25,26 @@ pub enum Purpose {
 
 impl Cargo {
     pub fn new(mailbox: MailboxId, purpose: Purpose, payload: &Payload) -> Self {
-        Self { mailbox, payload: payload.encode(), purpose, left_in: None, dropped_at: u16::MAX }
+        Self { mailbox, payload: payload.encode(), purpose, has_left: false, is_accepted: false }
     }
 
-    /// Has try `number` and every later one carry cover.
-    pub fn leave_behind(&mut self, number: u16) {
-        self.dropped_at = self.dropped_at.min(number);
-    }
-
-    /// Readies it for try `number`, given which mailboxes have a key for that try's round. It fails
-    /// only if none has, since a phone that fell silent would show where its packet was bound.
+    /// Readies it for its packet, given which mailboxes have a key for that round. Cover goes in
+    /// place of what can't, since a phone that fell silent would show what it had. That is also so
+    /// for a complaint in another cascade than its lane's own: a witness reads it, and would see that.
     pub fn ready(
         &mut self,
-        number: u16,
+        has_moved: bool,
         is_keyed: impl Fn(&MailboxId) -> bool,
         mailboxes: impl Iterator<Item = MailboxId>,
         rng: &mut Rng,
     ) -> Option<()> {
-        if !is_keyed(&self.mailbox) || self.dropped_at != u16::MAX {
+        self.has_left =
+            is_keyed(&self.mailbox) && !(has_moved && self.purpose == Purpose::Complaint);
+        if !self.has_left {
             self.mailbox = rand::seq::IteratorRandom::choose(mailboxes.filter(is_keyed), rng)?;
             self.payload = Payload::cover(rng).encode();
-            self.leave_behind(number);
         }
-        self.left_in = self.left_in.or(self.rode_try(number).then_some(number));
         Some(())
-    }
-
-    /// Whether no answer to the payload can come once try `number` is over.
-    pub fn ends_with(&self, number: u16) -> bool {
-        self.left_in.map_or(self.dropped_at != u16::MAX, |left_in| left_in == number)
-    }
-
-    pub fn rode_try(&self, number: u16) -> bool {
-        number < self.dropped_at
     }
 }
 
@@ -70,14 +55,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_retry_whose_mailbox_has_no_key_goes_out_as_cover() {
+    fn cover_goes_in_place_of_a_payload_with_no_key_and_of_a_complaint_that_has_moved() {
         let rng = &mut Rng::seed_from_u64(1);
-        let mut cargo = Cargo::new(MailboxId(2), Purpose::Poll(ThreadId(0)), &Payload::cover(rng));
-        let (real, all) = (cargo.payload.clone(), (0..3).map(MailboxId));
-        cargo.ready(1, |_| true, all.clone(), rng).unwrap();
-        assert!(cargo.payload == real && cargo.mailbox == MailboxId(2));
-        cargo.ready(2, |mailbox| mailbox.0 == 1, all, rng).unwrap();
-        assert!(cargo.payload != real && cargo.mailbox == MailboxId(1));
-        assert!(cargo.rode_try(1) && !cargo.rode_try(2));
+        let mut leaves = |purpose, has_moved, keyed: u16| {
+            let mut cargo = Cargo::new(MailboxId(2), purpose, &Payload::cover(rng));
+            let real = cargo.payload.clone();
+            cargo.ready(has_moved, |one| one.0 == keyed, (0..3).map(MailboxId), rng).unwrap();
+            assert_eq!((cargo.payload == real, cargo.mailbox.0), (cargo.has_left, keyed));
+            cargo.has_left
+        };
+        let poll = Purpose::Poll(ThreadId(0));
+        assert!(leaves(poll, true, 2) && leaves(Purpose::Complaint, false, 2));
+        assert!(!leaves(poll, false, 1) && !leaves(Purpose::Complaint, true, 2));
     }
 }

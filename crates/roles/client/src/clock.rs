@@ -9,13 +9,16 @@ use std::ops::RangeInclusive;
 use lanternwire_machine::{Duration, Now, Steady};
 use lanternwire_protocol::{Params, Round};
 
-use crate::bulletins::LIFE_ROUNDS;
+/// A bulletin that an honest server shows is under this many rounds old.
+const LIFE_ROUNDS: u64 = 2;
 
 /// Microseconds from the steady clock's zero back to the start of round 0.
 type Offset = i128;
 
 /// Honest servers' clocks are within a round divided by this of the network's time.
 const TOLERANCE: u32 = 16;
+
+const MILLI: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -47,8 +50,13 @@ impl Clock {
         time > self.time(now) + slack || asked.is_some_and(|at| time + slack < self.time(at))
     }
 
-    pub fn ahead_by(self, lead: Duration) -> Self {
-        Self { offset: self.offset + micros(lead), ..self }
+    /// Moves a little towards a time that was read somewhere after `asked`, if it doesn't fit that.
+    /// At a slot in twelve rounds, that keeps up with a drift of 600 parts a million.
+    pub fn lean(&mut self, time_ms: u64, asked: Option<Steady>, now: Steady) {
+        let (time, most) = (Duration::from_millis(time_ms), self.round / 128);
+        let early = asked.map_or(Duration::ZERO, |at| self.time(at).saturating_sub(time + MILLI));
+        self.offset +=
+            micros(time.saturating_sub(self.time(now)).min(most)) - micros(early.min(most));
     }
 
     pub fn is_near(&self, other: &Self) -> bool {
@@ -94,6 +102,11 @@ impl Survey {
         self.signed = both.max_by_key(|offsets| *offsets.end());
     }
 
+    /// How long it has run.
+    pub fn age(&self, now: Steady) -> Duration {
+        now - self.began
+    }
+
     pub fn is_over(&self) -> bool {
         self.waiting == 0
     }
@@ -137,7 +150,7 @@ impl Survey {
     }
 }
 
-/// Notices that the device slept, which stops the steady clock on most systems.
+/// Notices that the device slept and its steady clock didn't count that, or that its date was set.
 #[derive(Default)]
 pub struct SleepWatch(Option<Offset>);
 

@@ -12,19 +12,11 @@ use lanternwire_protocol::{Acceptance, BatchId, Finding, MailboxId, Roster, Roun
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PhoneId(pub u32);
 
-/// One phone's slot. It carries one packet, however often that is tried.
+/// One phone's slot. It carries one packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot {
     pub round: Round,
     pub phone: PhoneId,
-}
-
-/// One offer of a slot's packet to one entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TryId {
-    pub slot: Slot,
-    /// From 0.
-    pub number: u16,
 }
 
 /// A phone's conversations, counted from 0.
@@ -62,15 +54,15 @@ pub enum Event {
     Carries(Slot, MessageId),
     /// The last of a message's fragments is leaving for the first time.
     Left(MessageId),
-    /// An entry signed for a try. One `Ended` follows, perhaps after the slot is confirmed.
+    /// An entry signed for the slot's packet. One `Ended` follows.
     Accepted {
-        id: TryId,
+        slot: Slot,
         sent: Arc<Sent>,
         acceptance: Box<Acceptance>,
     },
     /// An accepted try is over, in round `at`.
     Ended {
-        id: TryId,
+        slot: Slot,
         sent: Arc<Sent>,
         ending: Ending,
         at: Round,
@@ -80,13 +72,7 @@ pub enum Event {
         slot: Slot,
         wait: Duration,
     },
-    /// That answer was to the slot's own payload, or would have been to a tip's fragment, and not
-    /// to cover that went in its place. It comes at most once for a slot.
-    Arrived {
-        slot: Slot,
-        wait: Duration,
-    },
-    /// Every try is over, and none brought the mailbox's answer.
+    /// The slot is over, and didn't bring the mailbox's answer.
     Unconfirmed(Slot),
     /// A witness answered a complaint about a packet of `batch`, or every witness was tried.
     Complained {

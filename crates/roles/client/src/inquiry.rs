@@ -1,21 +1,22 @@
 //! Asking what became of a whole batch. No request here names a packet.
 //!
-//! Every verdict is checked before it is kept, and all the packets of a batch share one inquiry.
+//! A failed batch has thousands of phones, and witnesses need to hear from only a few.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_evidence::{Blame, Chain, Outcome, Trees, check_verdict, trace_with};
-use lanternwire_machine::{CallId, Duration, Io, Steady};
+use lanternwire_caller::{Accepted, Checks};
+use lanternwire_evidence::{Chain, Trees, trace_with};
+use lanternwire_machine::{CallId, Duration, Io, Rng, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Receipt, Roster, Signed, Stall, Trail, Verdict};
 
 use rand::Rng as _;
 
-use crate::Event;
 use crate::errand::Errands;
 use crate::view::View;
+use crate::{Event, Slot};
 
 /// Witnesses are asked in turn, a round apart, this often. Witnessed silence takes about 12 rounds.
 const ASKS: usize = 30;
@@ -27,23 +28,27 @@ const SHOWN_WITHIN: u64 = 4;
 /// is one to two rounds, and doubles each time.
 const BUSY_PASSES: u32 = 5;
 
-/// The verdicts remembered. Past this, those of the oldest epoch go first.
-const MAX_VERDICTS: usize = 1024;
+/// About this many of a batch's phones go to the witnesses at once.
+const SAMPLE: u32 = 32;
 
 pub struct Inquiries {
     errands: Errands<(BatchId, Need)>,
-    open: BTreeMap<BatchId, Roster>,
-    verdicts: BTreeMap<BatchId, Arc<Verdict>>,
+    open: BTreeMap<Slot, (BatchId, Roster)>,
     traces: BTreeMap<BatchId, Trace>,
     /// Inquiries that have ended, for the caller to drain.
-    pub decided: Vec<(BatchId, Option<Arc<Verdict>>)>,
+    pub decided: Vec<(Slot, Option<Arc<Verdict>>)>,
+}
+
+/// Whether a phone is among those that speak for the batch of this receipt.
+pub fn is_sampled(receipt: &Signed<Receipt>, rng: &mut Rng) -> bool {
+    rng.random_ratio(SAMPLE, receipt.body.input.count.max(SAMPLE))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
-    Verdict,
+    Verdict(Slot),
     /// A witness must hear of the verdict that the entry gave.
-    Show,
+    Show(Slot),
     /// A trace's steps: the batch's directory, its trail and, if that ends early, its verdict.
     Directory,
     Trail,
@@ -62,80 +67,44 @@ struct Trace {
 
 impl Inquiries {
     pub fn new(first_call: u64) -> Self {
-        let (open, verdicts, traces, decided) = Default::default();
-        Self { errands: Errands::new(first_call), open, verdicts, traces, decided }
+        let (open, traces, decided) = Default::default();
+        Self { errands: Errands::new(first_call), open, traces, decided }
     }
 
-    /// The verdict on the batch of an entry's receipt if it is known. Otherwise it comes later.
-    pub fn ask(
-        &mut self,
-        receipt: &Signed<Receipt>,
-        roster: &Roster,
-        view: &View,
-        io: &mut Io,
-    ) -> Option<Arc<Verdict>> {
-        let batch = receipt.body.batch;
-        if !self.verdicts.contains_key(&batch) && self.open.insert(batch, roster.clone()).is_none()
-        {
-            let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
-            let request = Request::Inquire(Box::new(receipt.clone()));
-            self.errands.start((batch, Need::Verdict), &request, witnesses, 2 * view.patience());
+    /// Asks witnesses for the verdict on a packet's batch.
+    pub fn ask(&mut self, slot: Slot, packet: &Accepted, view: &View, io: &mut Io) {
+        let (receipt, batch) = (packet.receipt.signed.clone(), packet.sent.batch);
+        self.open.insert(slot, (batch, packet.roster.clone()));
+        let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
+        let request = Request::Inquire(Box::new(receipt));
+        self.errands.start((batch, Need::Verdict(slot)), &request, witnesses, 2 * view.patience());
+    }
+
+    /// Ends a slot's inquiry, if it has one.
+    pub fn withdraw(&mut self, slot: Slot, io: &mut Io) {
+        if let Some((batch, _)) = self.open.remove(&slot) {
+            self.errands.finish((batch, Need::Verdict(slot)), io);
         }
-        self.verdicts.get(&batch).cloned()
     }
 
-    /// Takes an entry's verdict on its batch, and returns it if it holds. The phone passes its
-    /// evidence to a witness: otherwise an entry could drop one packet, excuse that with a notice
-    /// that nobody else sees, and lose nothing by it.
-    pub fn offer_of_entry(
+    /// May pass the evidence in an entry's verdict to a witness. Otherwise an entry could drop
+    /// packets, excuse that with a notice that nobody else sees, and lose nothing by it.
+    pub fn show(
         &mut self,
-        batch: BatchId,
-        verdict: Verdict,
-        roster: &Roster,
+        slot: Slot,
+        packet: &Accepted,
+        verdict: &Verdict,
         view: &View,
         io: &mut Io,
-    ) -> Option<Arc<Verdict>> {
-        let is_news = self.verdicts.get(&batch).is_none_or(|known| **known != verdict);
-        let verdict = self.offer(batch, verdict, roster, view, io)?;
-        if let Some(request) = showing(&verdict).filter(|_| is_news) {
-            let key = (batch, Need::Show);
+    ) {
+        if is_sampled(&packet.receipt.signed, io.rng)
+            && let Some(request) = showing(verdict)
+        {
+            let key = (packet.sent.batch, Need::Show(slot));
             self.errands.start(key, &request, view.witnesses(io.rng), view.patience());
             let delay = view.params().rounds(SHOWN_WITHIN).mul_f32(io.rng.random());
             self.errands.delay(key, io.now.steady + delay);
         }
-        Some(verdict)
-    }
-
-    fn offer(
-        &mut self,
-        batch: BatchId,
-        verdict: Verdict,
-        roster: &Roster,
-        view: &View,
-        io: &mut Io,
-    ) -> Option<Arc<Verdict>> {
-        if let Some(known) = self.verdicts.get(&batch).filter(|known| ***known == verdict) {
-            return Some(known.clone());
-        }
-        let outcome = check_verdict(&view.network, roster, &verdict).ok()?;
-        // One packet's way, or one slice's, explains nothing about the rest of the batch.
-        let partial = matches!(
-            outcome,
-            Outcome::Delivered { .. } | Outcome::Stalled { blame: Blame::Slice { .. }, .. }
-        );
-        if *outcome.batch() != batch || partial {
-            return None;
-        }
-        if self.verdicts.len() >= MAX_VERDICTS {
-            self.verdicts.pop_first();
-        }
-        let verdict = Arc::new(verdict);
-        self.verdicts.insert(batch, verdict.clone());
-        if self.open.remove(&batch).is_some() {
-            self.errands.finish((batch, Need::Verdict), io);
-            self.decided.push((batch, Some(verdict.clone())));
-        }
-        Some(verdict)
     }
 
     pub fn trace(&mut self, sent: Arc<Sent>) {
@@ -155,22 +124,24 @@ impl Inquiries {
         &mut self,
         call: CallId,
         response: Option<Response>,
-        view: &View,
+        (view, checks): (&View, &mut Checks),
         events: &mut Vec<Event>,
         io: &mut Io,
     ) {
         let pause = |(_, need)| match need {
-            Need::Verdict | Need::Show | Need::LastResort => view.params().round(),
+            Need::Verdict(_) | Need::Show(_) | Need::LastResort => view.params().round(),
             Need::Directory | Need::Trail => Duration::ZERO,
         };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
         match (need, response) {
-            (Need::Verdict, Some(Response::Verdict(verdict))) => {
-                if let Some(roster) = self.open.get(&batch).cloned() {
-                    self.offer(batch, verdict, &roster, view, io);
+            (Need::Verdict(slot), Some(Response::Verdict(verdict))) => {
+                let roster = self.open.get(&slot).map(|(_, roster)| roster);
+                if let Some(verdict) = roster.and_then(|one| checks.verdict(batch, verdict, one)) {
+                    self.withdraw(slot, io);
+                    self.decided.push((slot, Some(verdict)));
                 }
             }
-            (Need::Show, Some(Response::Done)) => self.errands.finish((batch, need), io),
+            (Need::Show(_), Some(Response::Done)) => self.errands.finish((batch, need), io),
             (Need::Directory, Some(Response::Directory(certified))) => {
                 let roster = certified.verify(&view.network).ok();
                 if let Some(roster) = roster.filter(|roster| roster.cascade(&batch).is_ok()) {
@@ -184,8 +155,7 @@ impl Inquiries {
             }
             (Need::LastResort, Some(Response::Verdict(verdict))) => {
                 let roster = self.traces.get(&batch).and_then(|trace| trace.roster.clone());
-                if let Some(verdict) = roster.and_then(|r| self.offer(batch, verdict, &r, view, io))
-                {
+                if let Some(verdict) = roster.and_then(|r| checks.verdict(batch, verdict, &r)) {
                     self.end_trace(batch, Some(&verdict), events, io);
                 }
             }
@@ -267,11 +237,11 @@ impl Inquiries {
         fresh.into_iter().for_each(|(batch, need)| self.step(batch, need, view, io));
         for (batch, need) in self.errands.poll(io) {
             match need {
-                Need::Verdict => {
-                    self.open.remove(&batch);
-                    self.decided.push((batch, None));
+                Need::Verdict(slot) => {
+                    self.open.remove(&slot);
+                    self.decided.push((slot, None));
                 }
-                Need::Show => {}
+                Need::Show(_) => {}
                 Need::Trail => self.end_pass(batch, view, io),
                 Need::Directory | Need::LastResort => self.end_trace(batch, None, events, io),
             }

@@ -14,7 +14,6 @@ use rand::seq::IndexedRandom;
 use crate::PhoneId;
 use crate::cargo::{Cargo, Purpose};
 use crate::complaint::Complaints;
-use crate::flight::Flight;
 use crate::mail::{Context, Mail, PACE};
 
 /// Only phones that have written or been harmed have an entry.
@@ -73,17 +72,16 @@ impl Post {
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 
-    /// Hands over a flight's answer, or the lack of one. Only the first call counts.
-    pub fn settle(&mut self, flight: &mut Flight, answer: Option<&[u8]>, cx: &mut Context) {
-        let answer = || answer.and_then(Answer::decode);
-        match std::mem::replace(&mut flight.cargo.purpose, Purpose::Cover) {
+    /// Hands over a packet's answer, or the lack of one. Only the first call counts.
+    pub fn settle(&mut self, cargo: &mut Cargo, answer: Option<&[u8]>, cx: &mut Context) {
+        let answer = || answer.filter(|_| cargo.has_left).and_then(Answer::decode);
+        match std::mem::replace(&mut cargo.purpose, Purpose::Cover) {
             Purpose::Cover => {}
             Purpose::Complaint => {
-                let accepted = flight.cargo_accepted;
-                self.with_complaints(cx.phone, |held| held.settle(answer(), accepted, cx));
+                self.with_complaints(cx.phone, |held| held.settle(answer(), cargo.is_accepted, cx));
             }
             purpose => match self.mail.get_mut(&cx.phone) {
-                Some(mail) if flight.cargo.left_in.is_some() => mail.settle(purpose, answer(), cx),
+                Some(mail) if cargo.has_left => mail.settle(purpose, answer(), cx),
                 Some(mail) => _ = mail.take_back(purpose, cx.round),
                 None => {}
             },

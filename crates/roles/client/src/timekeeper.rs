@@ -1,5 +1,8 @@
 //! When a phone asks the time, of whom, and which surveys it believes.
 //!
+//! A phone that has a clock keeps it right by its doors. It surveys when it has none, and when
+//! doors contradict it.
+//!
 //! Relays are asked first. Witnesses are asked only when relays disagree or doors go on
 //! contradicting the clock, which no delay can bring about, and then ever more seldom.
 
@@ -9,8 +12,10 @@ use rand::Rng as _;
 
 use crate::clock::{Clock, SleepWatch, Survey};
 
-/// A clock that drifts by 200 parts a million is a twentieth of a round out after this many.
-pub const SURVEY_ROUNDS: u64 = 250;
+/// A clock that no door has borne out for this many rounds is in doubt at the first that contradicts it.
+const STALE_ROUNDS: u64 = 32;
+/// The longest that a path is taken to need for a first response.
+const SLOWEST_PATH: Duration = Duration::from_secs(8);
 
 /// The fewest relays whose agreement counts.
 const FEWEST: usize = 3;
@@ -47,15 +52,22 @@ pub struct Timekeeper {
     contrary: u8,
     /// The surveys that doors have brought about since one bore the clock out.
     doubts: u32,
+    /// When a door or a survey last did.
+    borne_out: Steady,
+    /// How long the last survey's first answer took. It grows with each survey that brings none.
+    pub path: Duration,
 }
 
 impl Timekeeper {
     /// Takes the time that a door gave, and when it was `asked` if that was the first thing.
-    pub fn hear_door(&mut self, time_ms: u64, asked: Option<Steady>, now: Steady) {
-        let Some(clock) = self.trusted else { return };
+    pub fn hear_door(&mut self, time_ms: u64, asked: Option<Steady>, params: &Params, now: Steady) {
+        let Some(clock) = &mut self.trusted else { return };
         if clock.is_contradicted(time_ms, asked, now) {
-            self.contrary = self.contrary.saturating_add(1);
+            let is_stale = now - self.borne_out > params.rounds(STALE_ROUNDS);
+            self.contrary = self.contrary.saturating_add(if is_stale { CONTRARY } else { 1 });
         } else {
+            clock.lean(time_ms, asked, now);
+            self.borne_out = now;
             self.contrary = self.contrary.saturating_sub(2);
             self.doubts = if self.contrary == 0 { 0 } else { self.doubts };
         }
@@ -68,13 +80,6 @@ impl Timekeeper {
 
     pub fn want(&mut self) {
         self.wanted = true;
-    }
-
-    /// Notes that a slot has come. A phone that takes no slots asks nobody for the time.
-    pub fn freshen(&mut self, params: &Params, now: Steady) {
-        if self.last.is_none_or(|last| now - last > params.rounds(SURVEY_ROUNDS)) {
-            (self.wanted, self.idle) = (true, 0);
-        }
     }
 
     /// Whom to ask now, if a survey is due. The caller then calls [`Timekeeper::begin`].
@@ -129,12 +134,17 @@ impl Timekeeper {
         let Some(survey) = &mut self.survey else { return false };
         survey.note(time_ms, signed_ms, now);
         let is_over = survey.is_over();
+        // One that brings nothing may have been too impatient.
+        if survey.answers() == usize::from(time_ms.is_some()) && (is_over || time_ms.is_some()) {
+            self.path = survey.age(now).min(SLOWEST_PATH);
+        }
         match self.believed(some_honest) {
             Some(clock) => {
                 if !self.trusted.is_some_and(|held| held.is_near(&clock)) {
                     (self.idle, self.contrary) = (0, 0);
                 }
                 (self.trusted, self.wanted, self.failures) = (Some(clock), false, 0);
+                self.borne_out = now;
             }
             None if is_over => (self.wanted, self.failures) = (true, self.failures + 1),
             None => return false,

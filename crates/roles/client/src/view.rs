@@ -4,17 +4,16 @@
 //! first, and witnesses only when no relay is known or none answers. Doors bring directories
 //! unasked, so one is fetched only when a survey shows that it was missed.
 
+use lanternwire_caller::Checks;
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, CallId, Duration, Io, Rng, Steady};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Bulletin, Bundle, HOPS, KeyRing, MailboxId, Network, NewsroomCard, Params, Roster, Round,
-    Signed,
+    Bundle, Consensus, KeyRing, MailboxId, Network, NewsroomCard, Params, Roster, Round,
 };
 use lanternwire_store::snapshot;
-use rand::seq::{SliceRandom, index};
+use rand::seq::{IteratorRandom, SliceRandom};
 
-use crate::bulletins::{Bulletins, Consensus, LIFE_ROUNDS};
 use crate::clock::Clock;
 use crate::directories::Directories;
 use crate::errand::Errands;
@@ -51,7 +50,6 @@ pub struct View {
     other_keys: u32,
     /// A round by which it had every key and card. It is a directory's, so that it marks no phone out.
     keys_until: Option<Round>,
-    bulletins: Bulletins,
     errands: Errands<Need>,
     time: Timekeeper,
     directory: Pace,
@@ -107,7 +105,6 @@ impl View {
             stored_keys,
             keys_digest: [0; 8],
             other_keys: 0,
-            bulletins: Bulletins::default(),
             errands: Errands::new(first_call),
             time: Timekeeper::default(),
             directory: Pace::default(),
@@ -135,7 +132,12 @@ impl View {
         &self.reachable.1
     }
 
+    /// How long a server is given to begin its answer.
     pub fn patience(&self) -> Duration {
+        self.usual_patience().max(2 * self.time.path)
+    }
+
+    fn usual_patience(&self) -> Duration {
         (self.params().round() / 2).max(LEAST_PATIENCE)
     }
 
@@ -147,28 +149,21 @@ impl View {
     }
 
     fn relays(&self, count: usize, rng: &mut Rng) -> Vec<Address> {
-        let cascades = &self.newest().cascades;
-        let all = cascades.len() * HOPS;
-        let address = |at: usize| cascades[at / HOPS][at % HOPS].endpoint.public();
-        index::sample(rng, all, count.min(all)).into_iter().map(address).collect()
+        let mut some = self.newest().relays().choose_multiple(rng, count);
+        some.shuffle(rng);
+        some.into_iter().map(|(_, endpoint)| endpoint.public()).collect()
     }
 
-    /// What a door's bulletins say, unless they are forged or out of date.
-    pub fn fresh_bulletins(
-        &mut self,
-        shown: Vec<Signed<Bulletin>>,
-        now: Steady,
-    ) -> Option<Consensus> {
-        let (roster, round) = (self.directories.newest(), self.clock?.round(now));
-        let news = self.bulletins.check(shown, roster, self.network.some_honest())?;
-        self.time.hear_witnesses(news.time_ms(), now);
-        (news.time_ms() / roster.params.round_ms + LIFE_ROUNDS >= round.0).then_some(news)
+    /// Takes a time that witnesses have signed.
+    pub fn hear_witnesses(&mut self, time_ms: u64, now: Steady) {
+        self.time.hear_witnesses(time_ms, now);
     }
 
-    /// Takes a door's status as a reason to ask others, and as nothing more. `asked` is when the
+    /// Takes a door's status as a nudge to the clock, or a reason to ask others. `asked` is when the
     /// hello left, if it answers one.
     pub fn hear(&mut self, status: &Status, asked: Option<Steady>, now: Steady) {
-        self.time.hear_door(status.time_ms, asked, now);
+        self.time.hear_door(status.time_ms, asked, &self.network.params, now);
+        self.clock = self.time.trusted.or(self.clock);
         self.hear_of_keys(status);
         self.silent_since = None;
     }
@@ -183,7 +178,6 @@ impl View {
 
     /// Notes that a slot has come.
     pub fn freshen(&mut self, now: Steady) {
-        self.time.freshen(&self.network.params, now);
         self.directories.part_ways();
         if now - *self.silent_since.get_or_insert(now) > self.params().rounds(SILENT_ROUNDS) {
             self.silent_since = None;
@@ -196,12 +190,20 @@ impl View {
         self.errands.arriving(call, bytes, now);
     }
 
-    /// Takes the response to one of its calls, or `None` if the call failed.
-    pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+    /// Takes the response to one of its calls, or `None` if the call failed. Gives the time that
+    /// the phone's path takes, if that ends a survey.
+    pub fn reply(
+        &mut self,
+        call: CallId,
+        response: Option<Response>,
+        checks: &mut Checks,
+        io: &mut Io,
+    ) -> Option<Duration> {
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {
             (Some(need @ Need::Time(_)), response) => {
                 self.errands.finish(need, io);
-                self.note_time(response, io);
+                let reading = self.read_time(response, checks);
+                return self.note_time(reading, io).then_some(self.time.path);
             }
             (Some(Need::Directory), Some(response)) => {
                 self.take_directory(response, None, io);
@@ -218,12 +220,18 @@ impl View {
             }
             _ => {}
         }
+        None
     }
 
-    fn note_time(&mut self, response: Option<Response>, io: &mut Io) {
-        let (mut reading, enough) = ((None, None), self.network.some_honest());
+    /// A server's time, and that of its checked bulletins.
+    fn read_time(
+        &mut self,
+        response: Option<Response>,
+        checks: &mut Checks,
+    ) -> (Option<u64>, Option<u64>) {
+        let mut reading = (None, None);
         if let Some(Response::Time(status, shown)) = response {
-            let news = self.bulletins.check(shown, self.directories.newest(), enough);
+            let news = checks.bulletins(shown, self.directories.newest());
             reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
             // Witnesses may sign with keys that only a newer directory lists.
             let said = (self.time.asked != Asked::Relays).then_some(status.epoch);
@@ -231,11 +239,18 @@ impl View {
             self.directory.wanted |= epoch > Some(self.newest().epoch);
             self.hear_of_keys(&status);
         }
-        if self.time.note(reading, enough, io.now.steady) {
+        reading
+    }
+
+    /// Returns whether the survey is over.
+    fn note_time(&mut self, reading: (Option<u64>, Option<u64>), io: &mut Io) -> bool {
+        let is_over = self.time.note(reading, self.network.some_honest(), io.now.steady);
+        if is_over {
             self.clock = self.time.trusted.or(self.clock);
             let most = SURVEYED.max(self.network.seats.len());
             (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
         }
+        is_over
     }
 
     /// Takes a `Directory` or a `Delta`. Returns false if no honest server would have sent it.
@@ -293,7 +308,7 @@ impl View {
         }
         for failed in self.errands.poll(io) {
             if let Need::Time(_) = failed {
-                self.note_time(None, io);
+                self.note_time((None, None), io);
             }
         }
         self.errands.wake()
@@ -301,7 +316,9 @@ impl View {
 
     fn survey_time(&mut self, io: &mut Io) {
         let (params, knows_relays) = (*self.params(), !self.newest().cascades.is_empty());
-        let Some(asked) = self.time.due(knows_relays, &params, self.patience(), io) else { return };
+        let Some(asked) = self.time.due(knows_relays, &params, self.usual_patience(), io) else {
+            return;
+        };
         let mut servers = match asked {
             Asked::Relays => self.relays(SURVEYED, io.rng),
             Asked::SomeWitnesses | Asked::AllWitnesses => self.witnesses(io.rng),

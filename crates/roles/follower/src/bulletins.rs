@@ -1,8 +1,7 @@
 //! The witnesses' bulletins that a relay passes on to phones.
 
-use lanternwire_machine::{Bytes, NodeId, Now, Steady};
-use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{BatchId, Bulletin, GROUPS, Signed, codec};
+use lanternwire_machine::{NodeId, Now, Steady};
+use lanternwire_protocol::{Bulletin, Consensus, Signed};
 
 use crate::Follower;
 
@@ -10,29 +9,17 @@ use crate::Follower;
 pub struct Selection {
     /// A witness's own.
     own: Option<Signed<Bulletin>>,
-    /// Enough seats' or none, the same as a response, and until when they serve.
+    /// Enough seats' or none, what they agree on, and until when they serve.
     chosen: Vec<Signed<Bulletin>>,
-    encoded: Bytes,
+    news: Option<Consensus>,
     until: Steady,
 }
 
 impl Follower {
-    /// An encoded [`Response::Bulletins`], if enough witnesses have lately given one.
-    pub fn bulletins(&mut self, now: Now) -> Option<Bytes> {
-        (!self.chosen_bulletins(now).is_empty()).then(|| self.bulletins.encoded.clone())
-    }
-
-    /// Whether the bulletins that it shows all list this batch's cascade for its round.
-    pub fn is_listed(&mut self, batch: &BatchId, now: Now) -> bool {
-        let chosen = self.chosen_bulletins(now);
-        !chosen.is_empty() && chosen.iter().all(|one| one.body.lists(batch))
-    }
-
-    /// How many batches most rounds have, if the bulletins that it shows agree.
-    pub fn parts(&mut self, now: Now) -> Option<u8> {
-        let (first, rest) = self.chosen_bulletins(now).split_first()?;
-        let parts = first.body.parts;
-        rest.iter().all(|one| one.body.parts == parts).then_some(parts.clamp(1, GROUPS))
+    /// What the bulletins that it shows agree on.
+    pub fn news(&mut self, now: Now) -> Option<&Consensus> {
+        self.bulletins(now);
+        self.bulletins.news.as_ref()
     }
 
     /// Takes a witness's news in place of the bulletin in its last pong.
@@ -48,10 +35,12 @@ impl Follower {
         self.bulletins.own = own;
     }
 
-    pub(crate) fn chosen_bulletins(&mut self, now: Now) -> &[Signed<Bulletin>] {
+    /// Recent bulletins of enough seats to include an honest one, or none.
+    pub fn bulletins(&mut self, now: Now) -> &[Signed<Bulletin>] {
         if now.steady >= self.bulletins.until {
             let chosen = self.select(now).unwrap_or_default();
-            self.bulletins.encoded = codec::encode(&Response::Bulletins(chosen.clone()));
+            let said = chosen.iter().map(|one| one.body.clone());
+            self.bulletins.news = (!chosen.is_empty()).then(|| Consensus::of(said));
             self.bulletins.chosen = chosen;
             self.bulletins.until = now.steady + self.network.params.round() / 4;
         }
@@ -76,7 +65,6 @@ impl Follower {
         });
         let closed: Vec<_> =
             batches.filter(|batch| count(&|one| one.lists(batch)) >= enough).collect();
-        let crowded = count(&|one| one.crowded) >= enough;
         let usual = given
             .iter()
             .map(|one| one.body.parts)
@@ -84,7 +72,6 @@ impl Follower {
         given.sort_by_cached_key(|Signed { body, .. }| {
             (
                 closed.iter().filter(|batch| !body.lists(batch)).count(),
-                crowded && !body.crowded,
                 Some(body.parts) != usual,
                 std::cmp::Reverse(body.time_ms),
             )

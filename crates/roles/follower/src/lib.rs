@@ -20,8 +20,8 @@ use lanternwire_machine::{
 };
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
-    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Signed, Standing,
-    codec,
+    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Schedule, Signed,
+    Standing, codec,
 };
 
 use clock::OwnTime;
@@ -266,16 +266,10 @@ impl Follower {
     }
 
     /// An encoded response with the directory of `round`, if that is newer than `epoch`'s. A round
-    /// that is neither this one nor the next counts as the nearer of the two.
+    /// that no phone may ask for now counts as the nearest that one may.
     pub fn update(&mut self, epoch: Epoch, round: Round, now: Now) -> Option<Bytes> {
-        let round = round.clamp(self.round(now), self.round(now) + 1);
+        let round = round.clamp(self.round(now), self.round(now) + Schedule::EARLY_ROUNDS);
         (self.running(round).epoch > epoch).then(|| self.shelf.after(epoch, round))?
-    }
-
-    /// The same for the slot after that of a batch, if it will need another directory.
-    pub fn update_after(&mut self, epoch: Epoch, round: Round) -> Option<Bytes> {
-        let next_slot = round + self.network.params.slot_rounds;
-        (self.running(next_slot).epoch > epoch).then(|| self.shelf.after(epoch, next_slot))?
     }
 
     /// The encoded response to a request for the time, a directory or keys, and `None` for any other.
@@ -285,10 +279,9 @@ impl Follower {
                 self.decline(Decline::Busy, now)
             }
             Request::Status => codec::encode(&Response::Status(self.status(now))),
-            Request::Time => codec::encode(&Response::Time(
-                self.status(now),
-                self.chosen_bulletins(now).to_vec(),
-            )),
+            Request::Time => {
+                codec::encode(&Response::Time(self.status(now), self.bulletins(now).to_vec()))
+            }
             Request::Directory(epoch) => {
                 let held = self.shelf.response(epoch.unwrap_or(self.newest().epoch));
                 held.unwrap_or_else(|| self.decline(Decline::Unknown, now))

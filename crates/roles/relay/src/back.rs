@@ -30,7 +30,7 @@ impl Placement {
         let taken = held.chain.take_progress(progress).map(drop);
         if let Some(first) = held.chain.receipts().get(before).map(|new| new.body.hop) {
             let sent = held.sent;
-            let (params, known) = (&self.place.roster.params, &mut cx.node.experience);
+            let (params, known) = (&self.place.roster.params, &mut cx.node.room);
             for _ in before..held.chain.receipts().len() {
                 self.pace.crossed(&batch, params, known, cx.io.now.awake);
             }
@@ -127,7 +127,7 @@ impl Placement {
         };
         pushed.map_err(|_| Reason::Invalid)?;
 
-        let (was_clean, was_doubted) = (held.is_waiting(), held.is_doubted());
+        let was_clean = held.is_waiting();
         (held.state, held.onward) = (BatchState::Returned(cx.round, None), None);
         held.save_soon(cx);
         if let Some(previous) = upstream {
@@ -136,24 +136,20 @@ impl Placement {
             place.carry(previous, message, cx);
         } else {
             let ending = Ending::Answers(Box::new(Signed::clone(&returned)), tree, sealed);
-            self.tell(&batch, |audience, status, out| audience.end(ending, status, out), cx);
+            self.tell_phones(batch, ending, cx);
         }
-        self.pace.returned(&batch, &mut cx.node.experience, cx.io.now.awake);
+        self.pace.ended(&batch);
         if was_clean {
-            self.carried(&returned, was_doubted, cx);
+            self.carried(&returned, cx);
         }
         Ok(())
     }
 
     /// A batch has come back with no word against it.
-    fn carried(&mut self, returned: &Signed<Return>, was_doubted: bool, cx: &mut Cx) {
-        let (BatchId { round, part, .. }, was_closed) =
-            (returned.body.batch, self.gate.ground().is_some());
-        self.gate.returned(round);
+    fn carried(&mut self, returned: &Signed<Return>, cx: &mut Cx) {
+        let was_closed = self.gate.ground().is_some();
+        self.gate.returned(returned.body.batch.round);
         let Position::Entry(entry) = &mut self.position else { return };
-        if was_doubted && part + 1 == self.door.parts(round).unwrap_or(0) {
-            entry.was_wrong();
-        }
         if self.gate.ground().is_none() && entry.opening.drained(cx.round).is_none() {
             entry.opening.carried(cx.round);
             if std::mem::take(&mut entry.tell_witnesses) || was_closed {

@@ -20,7 +20,6 @@ use lanternwire_signer::AnswerSet;
 use crate::back::Gathered;
 use crate::node::{Cx, Place};
 use crate::placement::{Placement, Position};
-use crate::signal::{Body, Signal};
 use crate::stowage::Goods;
 use crate::timers::Due;
 
@@ -201,10 +200,6 @@ impl Placement {
         match wait.watch.read(cx.io.now.awake, gap, patience) {
             Due::Wait(wait) => return wait,
             Due::Nudge => {
-                cx.io.send(
-                    self.place.relay(Hop::ENTRY),
-                    Signal { batch, body: Body::Waiting }.encode(),
-                );
                 for parcel in held.parcels.iter_mut().filter(|one| one.delivered.is_none()) {
                     parcel.nudges += 1;
                     if parcel.nudges == 2 {

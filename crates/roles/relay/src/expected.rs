@@ -31,7 +31,7 @@ impl Expected {
             Says::Closed => {
                 self.0.retain(|one, held| held.proven || one.round != batch.round || one < batch)
             }
-            Says::Stalling => {}
+            Says::Full => {}
         }
     }
 

@@ -178,7 +178,7 @@ impl Placement {
         let totals = cx.node.totals.at(hop);
         *totals.packets += count;
         *totals.batches += 1;
-        self.pace.sent(batch, entered([&held.chain]), &mut cx.node.experience, cx.io.now.awake);
+        self.pace.sent(batch, entered([&held.chain]), &mut cx.node.room, cx.io.now.awake);
         self.batches.insert(batch, held);
         self.gate.took(batch.round);
         self.weigh_stalls(batch, cx);

@@ -7,7 +7,6 @@ use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::{MailboxId, Owed, Round, Schedule, Verdict, codec};
 use lanternwire_signer::Pending;
 
-use crate::entry::Audience;
 use crate::exit::Parcel;
 use crate::loops::Loops;
 use crate::node::Cx;
@@ -28,8 +27,6 @@ pub struct HeldBatch {
     pub onward: Option<Goods>,
     /// At the exit, the slices that no mailbox has signed for, or all of them until it returns.
     pub parcels: Vec<Parcel>,
-    /// At the entry, the phones.
-    pub audience: Option<Audience>,
     /// The mailboxes to which this hop has passed the exit's slice, and whether each has answered.
     pub passed: BTreeMap<MailboxId, bool>,
     /// Its place in the order in which this relay sent batches on.
@@ -74,7 +71,6 @@ impl HeldBatch {
             loops,
             onward: None,
             parcels: Vec::new(),
-            audience: None,
             passed: BTreeMap::new(),
             sent,
             state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),
@@ -85,10 +81,6 @@ impl HeldBatch {
 
     pub fn is_waiting(&self) -> bool {
         matches!(self.state, BatchState::Forwarded(_))
-    }
-
-    pub fn is_doubted(&self) -> bool {
-        self.audience.as_ref().is_none_or(|audience| audience.doubted)
     }
 
     pub fn wait(&mut self) -> Option<&mut Wait> {
@@ -110,7 +102,6 @@ impl HeldBatch {
     /// `newest` is the round of the last batch that this hop took.
     pub fn is_held(&self, now: Round, newest: Round) -> bool {
         let until = match self.returned_in().filter(|_| self.parcels.is_empty()) {
-            Some(returned) if self.audience.is_some() => returned + Schedule::COLLECT_ROUNDS,
             // Batches still come, so the previous hop could have asked again by now.
             Some(returned) if newest > returned => returned + 1,
             Some(returned) => returned + RESEND_ROUNDS,

@@ -9,6 +9,7 @@
 //! - It blames a neighbour only by its own awake clock, and never because someone asked it to.
 
 mod back;
+mod board;
 mod bridge;
 mod dispute;
 mod door;
@@ -28,6 +29,7 @@ mod placement;
 mod produce;
 mod queries;
 mod room;
+mod routes;
 pub mod signal;
 mod stall;
 mod status;
@@ -50,11 +52,11 @@ pub use room::{least_room, most_room};
 pub use status::{CascadeState, CascadeStatus, Status, Totals, resting};
 
 use crate::bridge::{Through, Way};
-use crate::door::Caller;
+use crate::door::{Caller, Door};
 use crate::node::{Cx, Node, Place};
 use crate::placement::Placement;
 use crate::queries::Queries;
-use crate::signal::Signal;
+use crate::signal::{Body, Signal};
 use crate::timers::SOON;
 
 /// A server may send one message for each millisecond of a round, and at least this many.
@@ -83,6 +85,7 @@ pub enum Error {
 /// A relay's state machine.
 pub struct Relay<M = Honest> {
     node: Node<M>,
+    door: Door,
     placements: BTreeMap<Epoch, Placement>,
     queries: Queries,
     /// How much of its share of this round each server has used. What it only forwards is counted
@@ -92,8 +95,6 @@ pub struct Relay<M = Honest> {
     offered: Option<(Epoch, bool)>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
-    /// The total of that at the last chores.
-    turned_away: u64,
     now: Now,
 }
 
@@ -108,11 +109,11 @@ impl<M: Mixer + 'static> Relay<M> {
         Ok(Self {
             allowance: Allowance::new(share(&config.network.params)),
             node: Node::open(config, mixer, io)?,
+            door: Door::default(),
             placements: BTreeMap::new(),
             queries: Queries::default(),
             offered: None,
             tidied: None,
-            turned_away: 0,
             now: io.now,
         })
     }
@@ -161,6 +162,7 @@ impl<M: Mixer + 'static> Relay<M> {
         self.node.draining
             && self.offered.is_none()
             && !reporting.contains(&round)
+            && self.door.is_idle()
             && self.placements.values().all(|placement| placement.is_drained(round))
     }
 
@@ -229,6 +231,10 @@ impl<M: Mixer + 'static> Relay<M> {
             }
             Message::WantTrail(batch) => self.queries.ask(placements, from, batch, true, cx),
             Message::WantStatements(batch) => self.queries.ask(placements, from, batch, false, cx),
+            Message::Private(bytes) => match codec::decode(&bytes) {
+                Ok(signal) => self.take_signal(from, signal, io),
+                Err(_) => cx.node.totals.bad_messages += 1,
+            },
             Message::Trail(trail) => drop(self.queries.lookup.take_copy(from, *trail, cx)),
             Message::Evidence(Evidence::Receipt(own))
                 if own.signer == cx.node.signer.id() && cx.is_witness(from) =>
@@ -259,22 +265,20 @@ impl<M: Mixer + 'static> Relay<M> {
     fn take_request(&mut self, caller: Caller, request: Request, io: &mut Io) {
         let cx = &mut Cx::new(&mut self.node, io);
         cx.node.unreached_rounds = 0;
-        let (Request::Hello { epoch, round }
-        | Request::Submit { epoch, round, .. }
-        | Request::Collect { epoch, round, .. }) = request
-        else {
-            return self.queries.request(&self.placements, caller, request, cx);
-        };
-        let is_stale = matches!(request, Request::Hello { .. })
-            && cx.node.follower.running(round).epoch > epoch
-            && !self.placements.get(&epoch).is_some_and(|placement| placement.runs(round));
-        match self.placements.get_mut(&epoch) {
-            _ if is_stale => self.queries.request(&self.placements, caller, request, cx),
-            Some(placement) => placement.visit(caller, request, cx),
-            _ if cx.node.follower.running(round).epoch == epoch => {
-                cx.decline(caller.request, Decline::Closed);
+        if let Some(other) = self.door.take(caller, request, cx) {
+            self.queries.request(&self.placements, caller, other, cx);
+        }
+    }
+
+    fn take_signal(&mut self, from: NodeId, signal: Signal, io: &mut Io) {
+        let (cx, batch) = (&mut Cx::new(&mut self.node, io), signal.batch);
+        match (&signal.body, self.placements.get_mut(&batch.epoch)) {
+            (Body::Terms(..) | Body::Responses(_), _) => self.door.hear(from, signal, cx),
+            (_, Some(placement)) if placement.place.carries(&batch) => {
+                placement.take_signal(from, signal, cx)
             }
-            _ => cx.decline(caller.request, Decline::WrongEpoch),
+            (_, Some(_)) => {}
+            (_, None) => cx.node.follower.ask(from, batch.epoch, cx.io),
         }
     }
 
@@ -343,11 +347,10 @@ impl<M: Mixer + 'static> Relay<M> {
             Some(_) => {}
         }
         self.allowance.renew();
-        let before = std::mem::replace(&mut self.turned_away, cx.node.totals.turned_away);
-        cx.node.experience.room.refused = self.turned_away - before;
         // Witnesses call at each door of an open cascade every round or two.
-        let is_open = self.placements.values().any(|one| one.door.parts(cx.round) > Some(0));
-        cx.node.unreached_rounds += u64::from(is_open && cx.params().witness_loops > 0);
+        cx.node.unreached_rounds += u64::from(self.door.is_open() && cx.params().witness_loops > 0);
+        let running = self.placements.values().find(|placement| placement.runs(cx.round));
+        cx.node.hop = running.map(|placement| placement.place.hop);
         self.queries.lane.renew();
         self.placements.retain(|_, placement| !placement.is_over(cx.round));
         let newest = cx.node.follower.newest().epoch;
@@ -415,7 +418,8 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
                     placement.early.take_piece(&placement.place, (at, len), &bytes, cx);
                 }
             }
-            Input::Reply { .. } | Input::Ended { .. } => {}
+            Input::Reply { call, bytes } => self.node.follower.hear_reply(call, &bytes, io),
+            Input::Ended { .. } => {}
         }
     }
 
@@ -433,7 +437,15 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
         for placement in self.placements.values_mut() {
             wait = wait.min(placement.poll(cx));
         }
-        wait.min(self.queries.serve(&self.placements, cx)).max(SOON)
+        if settled {
+            wait = wait.min(self.door.poll(cx));
+        }
+        wait = wait.min(self.queries.serve(&self.placements, cx));
+        while let Some(signal) = self.node.own_signals.pop_front() {
+            self.take_signal(self.node.signer.id(), signal, io);
+            wait = Duration::ZERO;
+        }
+        wait.max(SOON)
     }
 
     fn status(&self) -> serde_json::Value {

@@ -1,12 +1,14 @@
 //! What all of a relay's placements share: its identity, its view of the network, and its disk.
 
+use std::collections::VecDeque;
+
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Action, Bytes, Disk, Io, NodeId, RequestId};
 use lanternwire_protocol::packet::{self, Layer};
-use lanternwire_protocol::wire::{Decline, Message};
+use lanternwire_protocol::wire::{Decline, Message, Response, Shown};
 use lanternwire_protocol::{
-    BatchId, Cascade, Endpoint, Evidence, HOPS, Hop, Params, Reason, Refusal, RelayEntry, Roster,
-    Round, Schedule, Signed, codec,
+    BatchId, Cascade, Endpoint, Evidence, HOPS, Hop, Params, Placard, Reason, Refusal, RelayEntry,
+    Roster, Round, Schedule, Signed, codec,
 };
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::snapshot;
@@ -14,7 +16,8 @@ use lanternwire_store::snapshot;
 use crate::bridge::Way;
 use crate::dispute::Disputes;
 use crate::files::BatchFiles;
-use crate::pace::Experience;
+use crate::room::Room;
+use crate::signal::{Body, Signal};
 use crate::status::Totals;
 use crate::{Config, Error};
 
@@ -36,7 +39,11 @@ pub struct Node<M: ?Sized = dyn Mixer> {
     /// Batches and slices that are stuck, and too large to wait in memory.
     pub stowed: BatchFiles,
     pub totals: Totals,
-    pub experience: Experience,
+    pub room: Room,
+    /// Its position in the running epoch, to which its door's bytes are counted.
+    pub hop: Option<Hop>,
+    /// What its door and its entry have yet to hear from each other.
+    pub own_signals: VecDeque<Signal>,
     /// An entry divides a round only into batches of at least this many packets.
     pub part_packets: usize,
     /// The rounds in an open cascade since the public port last had a request.
@@ -75,7 +82,9 @@ impl<M: Mixer> Node<M> {
             stowed: BatchFiles::open("cargo", &files),
             follower: Follower::open(network, me, io),
             totals: Totals::default(),
-            experience: Experience::default(),
+            room: Room::default(),
+            hop: None,
+            own_signals: VecDeque::new(),
             part_packets: PART_PACKETS,
             unreached_rounds: 0,
             disputes: Disputes::default(),
@@ -173,6 +182,47 @@ impl<'a, 'b> Cx<'a, 'b> {
         self.send(to, &Message::Evidence(evidence));
     }
 
+    pub fn signal(&mut self, to: NodeId, batch: BatchId, body: Body) {
+        let signal = Signal { batch, body };
+        if to == self.node.signer.id() {
+            return self.node.own_signals.push_back(signal);
+        }
+        let bytes = self.counted(signal.encode());
+        self.io.send(to, bytes);
+    }
+
+    /// How much of `room` has been let in to a round by now.
+    pub fn let_in(&self, room: u32, round: Round) -> u32 {
+        let (params, time) = (self.params(), self.node.follower.clock().time(self.io.now));
+        params.schedule().let_in(room, time.saturating_sub(params.rounds(round.0)))
+    }
+
+    /// The response that shows a phone a placard, with the bulletins if they have moved it.
+    pub fn shown(&mut self, placard: Signed<Placard>, has_moved: bool) -> Bytes {
+        let (follower, now) = (&mut self.node.follower, self.io.now);
+        let bulletins = if has_moved { follower.bulletins(now).to_vec() } else { Vec::new() };
+        let shown = Shown { status: follower.status(now), bulletins, placard };
+        codec::encode(&Response::Shown(Box::new(shown)))
+    }
+
+    /// Answers a phone at this relay's door.
+    pub fn respond(&mut self, request: RequestId, bytes: Bytes, last: bool) {
+        let bytes = self.counted(bytes);
+        self.io.actions.push(Action::Respond { request, bytes, last });
+    }
+
+    pub fn invite(&mut self, request: RequestId, bytes: Bytes) {
+        let bytes = self.counted(bytes);
+        self.io.invite(request, bytes);
+    }
+
+    fn counted(&mut self, bytes: Bytes) -> Bytes {
+        if let Some(hop) = self.node.hop {
+            *self.node.totals.at(hop).bytes += bytes.len() as u64;
+        }
+        bytes
+    }
+
     pub fn decline(&mut self, request: RequestId, why: Decline) {
         self.node.totals.declined += 1;
         self.io.finish(request, self.node.follower.decline(why, self.io.now));
@@ -241,8 +291,7 @@ impl Place {
     /// A process's first placement guesses, and counts the entry and the exit as neighbours. So
     /// its driver learns its line before that matters, from the two peers that it needs for it.
     pub fn expect(&self, is_first: bool, cx: &mut Cx) {
-        let (params, link, known) =
-            (&self.roster.params, self.hop.index(), &cx.node.experience.room);
+        let (params, link, known) = (&self.roster.params, self.hop.index(), &cx.node.room);
         let load =
             if is_first { PART_PACKETS.min(known.packets(params) / 4) } else { known.load() };
         let [answers, batch] =
@@ -271,12 +320,6 @@ impl Place {
         let to = to.into();
         *cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
         cx.io.send(to.hand(), to.wrap(bytes));
-    }
-
-    /// Answers a phone at this relay's door, which counts too.
-    pub fn respond(&self, request: RequestId, bytes: Bytes, last: bool, cx: &mut Cx) {
-        *cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
-        if last { cx.io.finish(request, bytes) } else { cx.io.respond(request, bytes) }
     }
 
     /// Sends to the rest of the cascade and to every witness.

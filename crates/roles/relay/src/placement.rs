@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Duration, NodeId, Steady};
-use lanternwire_protocol::wire::{Decline, Message, Request};
+use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, Digest, Drain, HOPS, Hop, Params, Placard, Reason, Round, Says, Schedule, Signed,
-    codec,
 };
 
+use crate::board::Board;
 use crate::bridge::{Bridges, Tolls, Way};
-use crate::door::{Caller, Door};
 use crate::early::Early;
-use crate::entry::Entry;
+use crate::entry::{Ending, Entry};
 use crate::exit::Mailboxes;
 use crate::expected::Expected;
 use crate::gate::Gate;
@@ -30,7 +29,7 @@ pub struct Placement {
     /// The first round that belongs to the next epoch, once that is known.
     pub ends: Option<Round>,
     pub batches: BTreeMap<BatchId, HeldBatch>,
-    pub door: Door,
+    pub board: Board,
     pub gate: Gate,
     pub bridges: Bridges,
     pub tolls: Tolls,
@@ -67,9 +66,9 @@ impl Placement {
             has_key: cx.node.signer.pile(place.layer(place.batch(first))).is_some(),
             ends: None,
             batches: BTreeMap::new(),
-            door: Door::new(cx),
+            board: Board::default(),
             gate: Gate::default(),
-            tolls: Tolls::new(&place, cx.node.experience.room.load()),
+            tolls: Tolls::new(&place, cx.node.room.load()),
             pace: Pace::default(),
             early: Early::default(),
             drain: None,
@@ -112,12 +111,6 @@ impl Placement {
             Message::Answers(answers) if downstream => self.take_answers(answers, cx),
             Message::Evidence(evidence) => self.take_evidence(from.peer, evidence, cx),
             _ if from.through.is_some() => cx.node.totals.bad_messages += 1,
-            Message::Private(bytes) => {
-                match (self.place.hop_of(from.peer), codec::decode(&bytes)) {
-                    (Some(hop), Ok(signal)) => self.take_signal(hop, signal, cx),
-                    _ => cx.node.totals.bad_messages += 1,
-                }
-            }
             Message::Slice(slice) => self.pass_slice(from.peer, slice, cx),
             Message::Delivery(one, answers) => self.take_delivery(from.peer, *one, answers, cx),
             Message::Drain(drain) => self.take_drain(from.peer, *drain, cx),
@@ -125,14 +118,34 @@ impl Placement {
         }
     }
 
-    fn take_signal(&mut self, from: Hop, Signal { batch, body }: Signal, cx: &mut Cx) {
-        match (body, from == Hop::ENTRY) {
-            (Body::Ready(lacks), false) => self.take_ready(from, batch.round, lacks, cx),
-            (Body::Requests(requests), false) => self.take_requests(from, requests, cx),
-            (Body::Responses(responses), true) => self.door.hand_over(responses, &self.place, cx),
-            (Body::Waiting, false) if from == Hop::EXIT => self.pace.hear(cx.io.now.awake),
-            (Body::Placard(placard), true) => self.take_placard(*placard, cx),
+    pub fn take_signal(&mut self, from: NodeId, Signal { batch, body }: Signal, cx: &mut Cx) {
+        match (&mut self.position, body, self.place.hop_of(from)) {
+            (Position::Entry(entry), Body::Knock, _) => {
+                if let Some(posted) = self.board.placard(batch.round) {
+                    entry.take_knock(from, posted, &self.place, cx);
+                }
+            }
+            (Position::Entry(entry), Body::Requests(requests), _) => {
+                entry.take_requests(from, batch.first(), requests, cx)
+            }
+            (Position::Entry(entry), Body::Ready(lacks), Some(hop)) => {
+                if batch.round <= self.place.roster.starts.max(cx.round + 1) + 1 {
+                    entry.opening.ready(hop, batch.round);
+                }
+                let rounds = [cx.round, cx.round + 1].into_iter().filter(|_| lacks);
+                for placard in rounds.filter_map(|round| self.board.placard(round)) {
+                    cx.signal(from, placard.body.batch, Body::Placard(Box::new(placard.clone())));
+                }
+            }
+            (_, Body::Placard(placard), Some(Hop::ENTRY)) => self.take_placard(*placard, cx),
             _ => cx.node.totals.bad_messages += 1,
+        }
+    }
+
+    /// Tells a batch's phones how it has ended, if this is its entry.
+    pub fn tell_phones(&mut self, batch: BatchId, ending: Ending, cx: &mut Cx) {
+        if let Position::Entry(entry) = &mut self.position {
+            entry.end(batch, ending, cx);
         }
     }
 
@@ -141,7 +154,7 @@ impl Placement {
         let near = cx.round - Schedule::DELIVERY_ROUNDS..=cx.round + 2;
         if !self.place.carries(&batch)
             || !near.contains(&batch.round)
-            || !self.door.wants(&placard.body)
+            || !self.board.wants(&placard.body)
         {
             return;
         }
@@ -156,48 +169,7 @@ impl Placement {
         if let Position::Second(expected) = &mut self.position {
             expected.follow(&placard.body);
         }
-        self.post_at_door(placard, cx);
-    }
-
-    pub fn post_at_door(&mut self, placard: Signed<Placard>, cx: &mut Cx) {
-        let round = placard.body.batch.round;
-        self.door.post(placard, &self.place, cx);
-        for caller in self.door.take_early(round) {
-            self.door.greet(caller, round, self.gate.ground().is_none(), &self.place, cx);
-        }
-    }
-
-    /// Takes a phone's `Hello`, `Submit` or `Collect`.
-    pub fn visit(&mut self, caller: Caller, request: Request, cx: &mut Cx) {
-        let place = &self.place;
-        match request {
-            Request::Hello { round, .. } if self.runs(round) => {
-                self.door.greet(caller, round, self.gate.ground().is_none(), place, cx)
-            }
-            Request::Submit { round, part, packet, .. } if self.runs(round) => {
-                self.door.submit(caller, place.part(round, part), &packet, place, cx)
-            }
-            Request::Collect { round, part, packet, .. } => {
-                self.door.collect(caller, place.part(round, part), packet, place, cx)
-            }
-            _ => cx.decline(caller.request, Decline::WrongEpoch),
-        }
-        self.mind_door(cx);
-    }
-
-    fn mind_door(&mut self, cx: &mut Cx) -> Duration {
-        match self.door.requests(cx.io.now.steady) {
-            None => {}
-            Some(requests) if self.place.hop == Hop::ENTRY => {
-                self.take_requests(Hop::ENTRY, requests, cx)
-            }
-            Some(requests) => {
-                let batch = self.place.batch(cx.round.max(self.place.roster.starts));
-                let signal = Signal { batch, body: Body::Requests(requests) };
-                self.place.carry(self.place.relay(Hop::ENTRY), signal.encode(), cx);
-            }
-        }
-        self.door.wait(cx.io.now.steady)
+        self.board.post(placard);
     }
 
     /// Learns when the next epoch starts. An entry that hears late still closes the batch that it
@@ -231,7 +203,7 @@ impl Placement {
         let stops = self.ends.into_iter().fold(drain.body.batch.round, Round::min);
         // The last round's batches have passed, or it is too late for them, or there never were any.
         let (last, roster) = (stops - 1, &self.place.roster);
-        let has_passed = self.door.parts(last).is_some_and(|parts| {
+        let has_passed = self.board.parts(last).is_some_and(|parts| {
             (0..parts).all(|part| self.batches.contains_key(&self.place.part(last, part)))
         });
         // In a cascade that has lately failed, an older batch or a probe may still be on its way.
@@ -251,9 +223,11 @@ impl Placement {
         }
         self.mind_drain(cx);
         if std::mem::replace(&mut self.renewed, cx.round) != cx.round {
-            self.door.renew(cx);
-            self.tolls = Tolls::new(&self.place, cx.node.experience.room.load());
-            self.renew_entry();
+            self.board.tidy(cx.round);
+            self.tolls = Tolls::new(&self.place, cx.node.room.load());
+            if let Position::Entry(entry) = &mut self.position {
+                entry.renew(cx.round);
+            }
             self.repeat(cx);
         }
         // Watches come before the entry's work, so that a new one starts at the next call.
@@ -265,14 +239,14 @@ impl Placement {
         self.batches.retain(|_, held| held.is_held(cx.round, newest));
         self.mind_stowage(cx);
         self.early.tidy(&self.place, cx.round);
-        wait.min(self.mind_door(cx)).min(self.mind_ready(cx)).min(self.mind_entry(cx))
+        wait.min(self.mind_ready(cx)).min(self.mind_entry(cx))
     }
 
     /// Forgets what it has noted of rounds to come. A clock steps back when witnesses first correct
     /// a wall clock that was ahead.
     fn step_back(&mut self, cx: &mut Cx) {
         self.gate.forget_rounds();
-        (self.door, self.pace) = (Door::new(cx), Pace::default());
+        (self.board, self.pace) = (Board::default(), Pace::default());
         match &mut self.position {
             Position::Entry(entry) => {
                 **entry = Entry::new(self.place.roster.starts.max(cx.round), true)
@@ -295,7 +269,7 @@ impl Placement {
         {
             return Duration::MAX;
         }
-        let gap = if self.door.placard(cx.round).is_some() {
+        let gap = if self.board.placard(cx.round).is_some() {
             params.round()
         } else {
             params.schedule().nudge()
@@ -304,11 +278,8 @@ impl Placement {
             return due - now;
         }
         self.said_ready = Some(now);
-        let ready = Signal {
-            batch: self.place.batch(round),
-            body: Body::Ready(self.door.placard(round).is_none()),
-        };
-        cx.io.send(self.place.relay(Hop::ENTRY), ready.encode());
+        let ready = Body::Ready(self.board.placard(round).is_none());
+        cx.signal(self.place.relay(Hop::ENTRY), self.place.batch(round), ready);
         gap
     }
 

@@ -222,7 +222,7 @@ fn answer_public(
         Request::Statements(batch) => {
             lookup.statements(placements, batch, &mut cost, cx).map(encode)
         }
-        Request::Hello { epoch, round } => {
+        Request::Hello { epoch, round, .. } => {
             if let Some(update) = cx.node.follower.update(*epoch, *round, cx.io.now) {
                 cost += update.len();
                 cx.io.respond(id, update);

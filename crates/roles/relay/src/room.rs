@@ -129,7 +129,7 @@ mod tests {
                 let rounds = |bytes| bytes as f64 / (line(&params) * PACKETS_PERCENT / 100) as f64;
                 let allowed = schedule.patience(0) + schedule.transit(out as usize);
                 assert!(2.0 * rounds(out) <= allowed.div_duration_f64(params.round()));
-                assert!(HOPS as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64 + 0.25);
+                assert!(1.5 * HOPS as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64);
             }
         }
     }

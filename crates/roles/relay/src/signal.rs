@@ -1,10 +1,10 @@
-//! What the relays of a cascade say to each other inside [`Message::Private`]. None of it is
-//! evidence, and all of it is safe to lose.
+//! What relays say to each other inside [`Message::Private`]. None of it is evidence, and all of it
+//! is safe to lose.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Digest, Placard, Round, Signed, codec};
+use lanternwire_protocol::{BatchId, Digest, Placard, Signed, bulk, codec};
 
 /// A signal with more packets or responses than fit this is sent as several, so that none is long.
 pub const SIGNAL_BYTES: usize = 128 << 10;
@@ -19,16 +19,19 @@ pub struct Signal {
 /// New variants go at the end.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    /// To the entry: "I can take batches from this round on." With whether it lacks the placard.
+    /// From a mate to the entry: "I can take batches from this round on." With whether it lacks the
+    /// placard.
     Ready(bool),
-    /// From the entry.
+    /// From the entry to a mate.
     Placard(Box<Signed<Placard>>),
+    /// From a door to the entry: "I have no terms for this round."
+    Knock,
+    /// From the entry to a door: a placard, and the packets that this door may take in the round.
+    Terms(Box<Signed<Placard>>, u32),
     /// From a door to the entry.
     Requests(Requests),
     /// From the entry to a door.
     Responses(Responses),
-    /// From the exit to the entry: "a mailbox is slow, and the batch will come back without it."
-    Waiting,
 }
 
 /// A door's name for one of its open requests.
@@ -36,9 +39,11 @@ pub type Ticket = u32;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Requests {
-    /// Each with its round and part. Their packets are in `packets`, in the same order.
-    pub submits: Vec<(Ticket, Round, u8)>,
-    pub collects: Vec<(Ticket, Round, u8, Digest)>,
+    /// The phones that have asked this door for the round so far, invited or not.
+    pub callers: u32,
+    /// Each with its part. Their packets are in `packets`, in the same order.
+    pub submits: Vec<(Ticket, u8)>,
+    pub collects: Vec<(Ticket, u8, Digest)>,
     pub packets: Bytes,
 }
 
@@ -60,6 +65,6 @@ impl Signal {
     }
 
     pub fn encode(&self) -> Bytes {
-        codec::encode(&Message::Private(codec::encode(self)))
+        bulk::encode(&Message::Private(Bytes::new()), &[codec::encode(self)])
     }
 }

@@ -215,7 +215,7 @@ impl Placement {
             Some(held) => held.returned_in().is_none(),
             None => {
                 batch.round < cx.round
-                    && Some(batch.part) < self.door.parts(batch.round)
+                    && Some(batch.part) < self.board.parts(batch.round)
                     && cx.page(batch).returned.is_none()
             }
         }
@@ -255,7 +255,7 @@ impl Placement {
         };
         held.state = BatchState::Stalled(verdict.clone());
         held.save_soon(cx);
-        self.pace.stalled(&batch);
+        self.pace.ended(&batch);
         if let Verdict::Stalled { stall, .. } = &verdict {
             match Stall::clone(stall) {
                 Stall::Notice(one) => {
@@ -267,7 +267,7 @@ impl Placement {
                 _ => {}
             }
         }
-        self.tell(&batch, |one, status, out| one.end(Ending::Verdict(verdict), status, out), cx);
+        self.tell_phones(batch, Ending::Verdict(verdict), cx);
         self.examine_loops(batch, &[], cx);
     }
 

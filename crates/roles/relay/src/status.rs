@@ -84,8 +84,6 @@ pub struct Totals {
     pub turned_away: u64,
     /// Packets that phones gave this relay as a door.
     pub door_packets: u64,
-    /// Batches whose phones were told that they were stalling.
-    pub doubts: u64,
     /// Messages passed between two mates whose link is cut.
     pub forwarded: u64,
     pub notices: u64,
@@ -207,7 +205,7 @@ impl<M: Mixer + 'static> Relay<M> {
 impl Placement {
     fn describe(&self, now: Round) -> CascadeStatus {
         let (place, round) = (&self.place, now.max(self.place.roster.starts));
-        let says = self.door.placard(round).map(|placard| placard.body.says);
+        let says = self.board.placard(round).map(|placard| placard.body.says);
         let by_entry = || (says == Some(Says::Closed)).then(|| "its entry has closed it".into());
         let why = self.ground(round).as_ref().map(why_closed).or_else(by_entry);
         let state = match () {

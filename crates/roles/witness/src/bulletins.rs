@@ -21,7 +21,7 @@ impl Bulletins {
     /// Returns the time until news that is waiting may be sent.
     pub fn poll(
         &mut self,
-        (listings, crowded, parts): (Vec<Listing>, bool, u8),
+        (listings, parts): (Vec<Listing>, u8),
         station: &mut Station,
         io: &mut Io,
     ) -> Duration {
@@ -42,8 +42,7 @@ impl Bulletins {
         if now < self.next_push {
             return self.next_push - now;
         }
-        let signed =
-            Signed::new(Bulletin { time_ms, epoch, listings, crowded, parts }, &station.identity);
+        let signed = Signed::new(Bulletin { time_ms, epoch, listings, parts }, &station.identity);
         if is_news {
             self.next_push = now + params.round() / PUSHES_A_ROUND;
             let message = codec::encode(&Message::Bulletin(signed.clone()));

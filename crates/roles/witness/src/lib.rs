@@ -95,7 +95,7 @@ impl Witness {
             accounts: Accounts::new(),
             port: Port::new(),
             mailbox: Mailbox::new(network.params, identity),
-            loops: Loops::default(),
+            loops: Loops::new(network.clone()),
             examiner: Examiner::new(&network.params),
             cases: Cases::open(&network.params, io.disk)?,
             charges: Charges::open(&network, io.disk)?,
@@ -145,9 +145,9 @@ impl Witness {
     /// Lists what has closed, and tells every relay at once.
     fn mind_listings(&mut self, io: &mut Io) -> Duration {
         let is_behind = self.is_behind(io);
-        let Self { listings, station, charges, loops, .. } = self;
+        let Self { listings, station, charges, .. } = self;
         let wait = listings.poll(&charges.closures, station, is_behind, io.now);
-        let news = (listings.current(station), loops.is_crowded, listings.parts(station));
+        let news = (listings.current(station), listings.parts(station));
         wait.min(self.bulletins.poll(news, station, io))
     }
 
@@ -184,12 +184,12 @@ impl Machine for Witness {
                 self.port.receive(request, origin, &bytes, &mut self.station, io)
             }
             Input::Reply { call, bytes } => {
-                if let Some(sign) = self.loops.reply(call, &bytes, io) {
-                    self.read_sign(sign, io);
-                }
+                self.station.follower.hear_reply(call, &bytes, io);
+                self.hear_door(call, Some(&bytes), io)
             }
+            Input::Ended { call } => self.hear_door(call, None, io),
             Input::Underway { peer, leaving: false, .. } => self.freight.moved(peer, io.now.awake),
-            Input::Underway { .. } | Input::Piece { .. } | Input::Ended { .. } => {}
+            Input::Underway { .. } | Input::Piece { .. } => {}
         }
         self.route(io);
     }

@@ -64,14 +64,16 @@ impl Listings {
             let [early, last] =
                 [starts.saturating_sub(schedule.relisting()), starts + schedule.listing()];
             // One that wakes late would list what the others never did.
-            sheet.is_final |= time > last + schedule.greeting();
+            sheet.is_final |= time > last + 2 * schedule.knock_gap();
             if sheet.is_final {
                 continue;
             }
             if 3 * sheet.offered.len() > roster.cascades.len() {
                 sheet.in_touch.get_or_insert(now.awake);
             }
-            let has_waited = sheet.in_touch.is_some_and(|at| now.awake - at >= schedule.greeting());
+            let left = |at| (2 * schedule.knock_gap()).saturating_sub(now.awake - at);
+            let left = sheet.in_touch.map(left);
+            let has_waited = left == Some(Duration::ZERO);
             let is_closed = |cascade: &u16| {
                 let due = if gone.contains(cascade) { early } else { last };
                 let is_silent = || has_waited && !is_behind && time >= due;
@@ -80,7 +82,10 @@ impl Listings {
             };
             let closed: Vec<_> = (0..roster.cascades.len() as u16).filter(is_closed).collect();
             sheet.listed.extend(closed);
-            sheet.is_final = time >= last;
+            // Closed entries post late, so where most are closed it is in touch only just before.
+            let left = left.filter(|left| !left.is_zero());
+            sheet.is_final = time >= last && left.is_none();
+            wait = wait.min(left.unwrap_or(Duration::MAX));
             let next = [early, starts, last].into_iter().find(|due| *due > time);
             wait = wait.min(next.map_or(Duration::MAX, |due| due - time));
         }
@@ -124,6 +129,6 @@ fn offered(placard: &Placard) -> Option<u8> {
     match placard.says {
         Says::Open(offer) => Some(offer.parts),
         Says::Closed => Some(0),
-        Says::Stalling => None,
+        Says::Full => None,
     }
 }

@@ -1,30 +1,29 @@
-//! The witness's own loops: a few into every cascade in every round, sent as a phone sends.
+//! The witness's own loops: a few into every open cascade in every round, sent as a phone sends.
 //!
 //! They catch a cheat within rounds, and they give the witness nearly every batch's verdict before
 //! anyone asks for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use lanternwire_evidence::{check_acceptance, check_answered};
+use lanternwire_caller::{Accepted, Caller, End, Plan, Report, TryId};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{CallId, Duration, Io};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
-use lanternwire_protocol::wire::{Answered, Decline, Request, Response};
+use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Digest, GROUPS, HOPS, Hop, MailboxId, Receipt, Return, Roster, Round,
-    Says, Schedule, Signed, codec,
+    BatchId, Digest, GROUPS, Group, HOPS, MailboxId, Network, Order, Receipt, Return, Roster,
+    Round, Schedule, Signed, codec,
 };
 use rand::Rng as _;
-use rand::seq::IteratorRandom as _;
+use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 
 use crate::freight::transit_rounds;
 use crate::listings::Listings;
 
-/// The network is crowded once this percentage of cascades have most of their doors full. A third of
-/// the relays can make about 41 seem so.
+/// The network is crowded once this percentage of cascades have turned loops away. A third of the
+/// relays can make about 41 seem so.
 const CROWDED_PERCENT: usize = 60;
-/// The low bits of a call's id count its loop's visits.
-const VISIT_BITS: u32 = 3;
 /// The cascades that are sent to in one poll.
 const CASCADES_A_POLL: usize = 8;
 /// In large batches, a witness sends this many times `witness_loops`.
@@ -35,19 +34,18 @@ const OVERDUE_ROUNDS: u64 = 3;
 /// How long a mailbox that signed for a junk answer gets no loops. Each would cost a trail.
 const SHUN_ROUNDS: u64 = 100;
 
-#[derive(Default)]
 pub struct Loops {
+    /// Each try is named by the cascade that it is meant for.
+    caller: Caller<u16>,
     round: Round,
-    /// This round's cascades that are still to be sent to, each with its time, the latest first.
-    plan: Vec<(Duration, u16)>,
-    /// Calls that have greeted a door, and those that it has welcomed.
-    greeting: BTreeMap<CallId, (BatchId, Hop)>,
-    welcomed: Vec<(CallId, BatchId, Hop, Round)>,
-    flying: BTreeMap<CallId, Loop>,
-    /// What each cascade's doors have said in this round, and in the last.
-    doors: [BTreeMap<u16, Doors>; 2],
+    /// This round's cascades that are still to be sent to, the latest first.
+    plan: Vec<Planned>,
+    invited: Vec<(TryId, BatchId, Roster)>,
+    /// The loops that an entry has signed for.
+    flying: BTreeMap<TryId, Loop>,
+    /// The cascades that have turned a loop away in this round, and in the last.
+    full: [BTreeSet<u16>; 2],
     pub is_crowded: bool,
-    calls: u64,
     /// The largest batch that was seen to take a loop in this round, and in the last.
     largest: [u32; 2],
     shunned: BTreeMap<MailboxId, Round>,
@@ -56,22 +54,18 @@ pub struct Loops {
     pub damaged: u64,
 }
 
-#[derive(Default)]
-struct Doors {
-    open: u16,
-    full: u16,
+struct Planned {
+    time: Duration,
+    cascade: u16,
+    /// Those whose own cascade it is.
+    lanes: Vec<u16>,
 }
 
 struct Loop {
-    sent: Sent,
-    roster: Roster,
-    acceptance: Option<Acceptance>,
-    /// The door that it went to last.
-    door: Hop,
-    visits: u64,
-    /// The round by whose start the entry's placard led it to expect the answer.
-    due: Round,
-    overdue: bool,
+    sent: Arc<Sent>,
+    receipt: Signed<Receipt>,
+    /// The round in which it is reported missing, until it has been.
+    due: Option<Round>,
 }
 
 /// What a loop shows.
@@ -85,8 +79,27 @@ pub enum Sign {
 }
 
 impl Loops {
-    /// Sends what is due. Returns the time until more is, and any overdue loops. No cascade gets
-    /// more than `most`.
+    pub fn new(network: Network) -> Self {
+        let (round, plan, invited, flying, full, largest, shunned) = Default::default();
+        let (caller, is_crowded, [sent, intact, damaged]) = (Caller::new(network), false, [0; 3]);
+        Self {
+            caller,
+            round,
+            plan,
+            invited,
+            flying,
+            full,
+            is_crowded,
+            largest,
+            shunned,
+            sent,
+            intact,
+            damaged,
+        }
+    }
+
+    /// Sends what is due. Returns the time until more is, and what loops have shown. No cascade
+    /// gets more than `most`.
     pub fn poll(
         &mut self,
         follower: &Follower,
@@ -98,26 +111,53 @@ impl Loops {
         let roster = follower.running(round);
         let mut signs = Vec::new();
         if round != self.round && follower.clock().is_settled(io.now) {
-            (self.round, self.largest) = (round, [0, self.largest[0]]);
-            self.sum_up_doors();
-            let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
-            let times = std::iter::repeat_with(|| start + io.rng.random_range(slots.clone()));
-            self.plan = times.zip(0..roster.cascades.len() as u16).collect();
-            self.plan.sort_unstable_by(|a, b| b.cmp(a));
-            self.shunned.retain(|_, until| *until > round);
+            self.begin_round(round, roster, io);
             signs = self.review(io);
         }
-        self.send(follower, io);
         for _ in 0..CASCADES_A_POLL {
-            let Some((_, cascade)) = self.plan.pop_if(|(due, _)| *due <= time) else { break };
-            let count = match listings.is_closed(roster.epoch, cascade, round) {
-                false => self.wanted(roster),
-                // One is enough to test an entry that ignores the closing.
-                true => roster.params.witness_loops.min(1),
+            let Some(Planned { cascade, lanes, .. }) = self.plan.pop_if(|one| one.time <= time)
+            else {
+                break;
             };
-            self.greet(roster, roster.batch(cascade, round), count.min(most), io);
+            let is_open = !listings.is_closed(roster.epoch, cascade, round);
+            let ends = io.now.steady + follower.clock().until(round + 1, io.now);
+            for _ in 0..if is_open { self.wanted(roster).min(most) } else { 0 } {
+                let Some(&lane) = lanes.choose(io.rng) else { break };
+                let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
+                let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
+                self.caller.begin(cascade, Plan { roster, round, ends, group, path, is_wary }, io);
+                self.sent += 1;
+            }
         }
-        (self.plan.last().map_or(Duration::MAX, |(due, _)| due.saturating_sub(time)), signs)
+        self.caller.poll(io);
+        self.send(follower, io);
+        signs.extend(self.take_reports());
+        let planned = self.plan.last().map(|one| one.time.saturating_sub(time));
+        let waits = planned.into_iter().chain(self.caller.wake().map(|at| at - io.now.steady));
+        (waits.min().unwrap_or(Duration::MAX), signs)
+    }
+
+    fn begin_round(&mut self, round: Round, roster: &Roster, io: &mut Io) {
+        (self.round, self.largest) = (round, [0, self.largest[0]]);
+        self.caller.checks.tidy(round);
+        self.shunned.retain(|_, until| *until > round);
+        let full = self.full[0].union(&self.full[1]).count();
+        self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * roster.cascades.len();
+        self.full = [BTreeSet::new(), std::mem::take(&mut self.full[0])];
+
+        let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
+        let planned = |cascade| Planned {
+            time: start + io.rng.random_range(slots.clone()),
+            cascade,
+            lanes: Vec::new(),
+        };
+        self.plan = (0..roster.cascades.len() as u16).map(planned).collect();
+        if let Some(order) = Order::new(roster, round) {
+            for lane in 0..roster.params.lanes {
+                self.plan[usize::from(order.cascade(Group { lane, index: 0 }, 0))].lanes.push(lane);
+            }
+        }
+        self.plan.sort_unstable_by_key(|one| std::cmp::Reverse((one.time, one.cascade)));
     }
 
     /// The witnesses' loops together make up half of a batch, within bounds. In a small batch few
@@ -126,195 +166,104 @@ impl Loops {
     fn wanted(&self, roster: &Roster) -> u16 {
         let share = self.largest[0].max(self.largest[1]) as usize / (2 * roster.seats.len());
         let least = roster.params.witness_loops;
+        // Each would take a phone's place.
+        let share = if self.is_crowded { 0 } else { share };
         u16::try_from(share).unwrap_or(u16::MAX).clamp(least, GROWTH * least)
-    }
-
-    /// Loops go through every door in turn, so an entry can tell only a fifth of them from phones'.
-    fn greet(&mut self, roster: &Roster, batch: BatchId, count: u16, io: &mut Io) {
-        let count = if roster.cascade(&batch).is_ok() { count } else { 0 };
-        self.sent += u64::from(count);
-        let hello = Request::Hello { epoch: batch.epoch, round: batch.round };
-        for door in Hop::all().cycle().skip(io.rng.random_range(0..HOPS)).take(count.into()) {
-            self.calls += 1;
-            let call = CallId(self.calls << VISIT_BITS);
-            visit(call, roster, (&batch, door), &hello, io);
-            self.greeting.insert(call, (batch, door));
-        }
     }
 
     /// Builds the loops that doors are waiting for.
     fn send(&mut self, follower: &Follower, io: &mut Io) {
+        let invited = std::mem::take(&mut self.invited);
         let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
-        for (call, batch, door, due) in std::mem::take(&mut self.welcomed) {
-            let route = follower.roster_of(&batch).and_then(|roster| {
-                let (period, mailboxes) =
-                    (roster.params.key_period(batch.round), roster.mailbox_count());
-                let open =
-                    roster.mailbox_ids().filter(|mailbox| !self.shunned.contains_key(mailbox));
-                let keyed = open.filter_map(|id| Some((id, follower.keys().key(id, period)?)));
-                let ((mailbox, key), relays) =
-                    (keyed.choose(io.rng)?, roster.cascade(&batch).ok()?);
-                leaving.push((call, roster, door, due));
-                Some(Route { batch, first: 0, relays, mailboxes, mailbox, key })
-            });
-            match route {
-                Some(route) => routes.push((route, &[])),
-                None => io.hang_up(call),
+        for (id, batch, roster) in &invited {
+            let period = roster.params.key_period(batch.round);
+            let open = roster.mailbox_ids().filter(|mailbox| !self.shunned.contains_key(mailbox));
+            let keyed = open.filter_map(|id| Some((id, follower.keys().key(id, period)?)));
+            match keyed.choose(io.rng) {
+                Some((mailbox, key)) => {
+                    routes.push((Route::whole(roster, *batch, mailbox, key), &[]));
+                    leaving.push(*id);
+                }
+                None => self.caller.end(*id, io),
             }
         }
         let built = build_all(&follower.network().params, &routes, io.rng);
-        for ((call, roster, door, due), mut sent) in leaving.into_iter().zip(built) {
-            let BatchId { epoch, cascade, round, part, .. } = sent.batch;
-            let submit = Request::Submit { epoch, round, part, packet: sent.take_packet().into() };
-            io.go_on(
-                call,
-                roster.cascades[usize::from(cascade)][door.index()].id,
-                codec::encode(&submit),
-            );
-            let roster = roster.clone();
-            self.flying.insert(
-                call,
-                Loop { sent, roster, acceptance: None, door, visits: 0, due, overdue: false },
-            );
-        }
+        leaving.into_iter().zip(built).for_each(|(id, sent)| self.caller.upload(id, sent, io));
     }
 
-    /// Once a round: collects, names what is overdue, and gives up on what is past hope.
+    /// Once a round: names what is overdue, and gives up on what is past hope.
     fn review(&mut self, io: &mut Io) -> Vec<Sign> {
         let mut signs = Vec::new();
-        std::mem::take(&mut self.greeting).into_keys().for_each(|call| io.hang_up(call));
-        for (call, mut one) in std::mem::take(&mut self.flying) {
-            let BatchId { epoch, round, part, .. } = one.sent.batch;
-            let packets = one.acceptance.as_ref().map(|held| held.receipt.body.input.count);
-            let slack = transit_rounds(&one.roster.params, packets.unwrap_or(0));
-            if self.round >= (one.due + 1).max(round + OVERDUE_ROUNDS) + u64::from(slack)
-                && let Some(acceptance) = one.acceptance.as_ref().filter(|_| !one.overdue)
-            {
+        for (id, one) in &mut self.flying {
+            if one.due.take_if(|due| *due <= self.round).is_some() {
                 signs.push(Sign::Missing(
-                    Box::new(one.sent.clone()),
-                    Box::new(acceptance.receipt.clone()),
+                    Box::new(Sent::clone(&one.sent)),
+                    Box::new(one.receipt.clone()),
                 ));
-                one.overdue = true;
             }
-            let patience =
-                if packets.is_some() { Schedule::DELIVERY_ROUNDS } else { OVERDUE_ROUNDS + 1 };
-            if self.round > round + patience {
-                one.hang_up(call, io);
-            } else if (one.due..one.due + HOPS as u64).contains(&self.round) {
-                // Its door may be keeping the answer.
-                one.visits += 1;
-                one.door = one.door.next().unwrap_or(Hop::ENTRY);
-                let collect = Request::Collect { epoch, round, part, packet: one.sent.digest(0) };
-                visit(
-                    CallId(call.0 + one.visits),
-                    &one.roster,
-                    (&one.sent.batch, one.door),
-                    &collect,
-                    io,
-                );
-                self.flying.insert(call, one);
-            } else {
-                self.flying.insert(call, one);
+            if self.round > one.sent.batch.round + Schedule::DELIVERY_ROUNDS {
+                self.caller.end(*id, io);
             }
         }
         signs
     }
 
-    pub fn reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Sign> {
-        if self.greeting.contains_key(&call) {
-            let response = codec::decode(bytes).ok();
-            self.hear_door(call, response.as_ref(), io);
-            return None;
-        }
-        let call = CallId(call.0 >> VISIT_BITS << VISIT_BITS);
-        let one = self.flying.get_mut(&call)?;
-        let answered = match codec::decode(bytes) {
-            Ok(Response::Accepted(new)) if one.is_accepted_by(&new) => {
-                self.largest[0] = self.largest[0].max(new.receipt.body.input.count);
-                one.acceptance = Some(*new);
-                return None;
+    /// Takes one response to a call, or `None` when the call has ended.
+    pub fn reply(&mut self, call: CallId, bytes: Option<&[u8]>, io: &mut Io) -> Vec<Sign> {
+        // What doesn't decode counts as a response that nobody was waiting for.
+        self.caller.reply(call, bytes.map(|one| codec::decode(one).unwrap_or(Response::Done)), io);
+        self.take_reports()
+    }
+
+    fn take_reports(&mut self) -> Vec<Sign> {
+        let mut signs = Vec::new();
+        while let Some((id, cascade, report)) = self.caller.report() {
+            match report {
+                Report::Invited(batch, roster, _) => self.invited.push((id, batch, roster)),
+                Report::Accepted(Accepted { sent, roster, receipt }, _) => {
+                    let (receipt, params) = (receipt.signed.clone(), &roster.params);
+                    let packets = receipt.body.input.count;
+                    let slack = u64::from(transit_rounds(params, packets));
+                    let due = Some(sent.batch.round + OVERDUE_ROUNDS + slack);
+                    self.largest[0] = self.largest[0].max(packets);
+                    self.flying.insert(id, Loop { sent, receipt, due });
+                }
+                Report::Over(End::Crowded) => _ = self.full[0].insert(cascade),
+                Report::Over(end) => {
+                    let Some(Loop { sent, receipt, .. }) = self.flying.remove(&id) else {
+                        continue;
+                    };
+                    let sent = Box::new(Sent::clone(&sent));
+                    signs.extend(match end {
+                        End::Answered(_, answered) => Some(self.open(sent, receipt, answered)),
+                        End::Failed(..) => Some(Sign::Missing(sent, Box::new(receipt))),
+                        End::Lost | End::Crowded | End::Left(_) => None,
+                    });
+                }
+                Report::Path(_) | Report::Status(..) | Report::Signed(_) | Report::Overdue(_) => {}
             }
-            Ok(Response::Answered(answered)) if one.is_answered_by(&answered) => Some(answered),
-            Ok(Response::Verdict(_)) => None,
-            // Anything else is only the door's word, and the next door will be asked.
-            _ => return None,
-        };
-        one.hang_up(call, io);
-        let Loop { sent, acceptance, .. } = self.flying.remove(&call)?;
-        let acceptance = acceptance?;
-        let Some(answered) = answered else {
-            return Some(Sign::Missing(Box::new(sent), Box::new(acceptance.receipt)));
-        };
+        }
+        signs
+    }
+
+    fn open(&mut self, sent: Box<Sent>, receipt: Signed<Receipt>, answered: Box<Answered>) -> Sign {
         let failed = answered.returned.body.failed.contains(&sent.mailbox);
         match sent.open(&answered.answer, &answered.returned.body.failed) {
             Ok(_) => self.intact += 1,
             Err(Damage { layer: HOPS }) if failed => {}
             Err(_) => {
                 self.damaged += 1;
-                return Some(Sign::Damaged(Box::new(sent), answered));
+                return Sign::Damaged(sent, answered);
             }
         }
-        let pair = Box::new((acceptance.receipt, answered.returned));
-        Some(Sign::Returned(pair, sent.digest(0), failed.then(|| Box::new(sent))))
-    }
-
-    fn sum_up_doors(&mut self) {
-        let all = || self.doors.iter().flat_map(BTreeMap::values);
-        let full = all().filter(|doors| doors.full > doors.open).count();
-        self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * all().count();
-        self.doors = [BTreeMap::new(), std::mem::take(&mut self.doors[0])];
-    }
-
-    fn hear_door(&mut self, call: CallId, response: Option<&Response>, io: &mut Io) {
-        if matches!(response, Some(Response::Bulletins(_))) {
-            return;
-        }
-        let Some((batch, door)) = self.greeting.remove(&call) else { return };
-        match response {
-            Some(Response::Placard(placard)) if let Says::Open(offer) = placard.body.says => {
-                let part = offer.part(io.rng.random_range(0..GROUPS));
-                let due = batch.round + u64::from(offer.answered_by().div_ceil(100));
-                self.welcomed.push((call, BatchId { part, ..batch }, door, due));
-                let doors = self.doors[0].entry(batch.cascade).or_default();
-                doors.open += 1;
-            }
-            other => {
-                if let Some(Response::Declined(Decline::Busy, _)) = other {
-                    self.doors[0].entry(batch.cascade).or_default().full += 1;
-                }
-                io.hang_up(call);
-            }
-        }
+        Sign::Returned(
+            Box::new((receipt, answered.returned)),
+            sent.digest(0),
+            failed.then_some(sent),
+        )
     }
 
     pub fn shun(&mut self, mailbox: MailboxId) {
         self.shunned.insert(mailbox, self.round + SHUN_ROUNDS);
-    }
-}
-
-fn visit(
-    call: CallId,
-    roster: &Roster,
-    (batch, door): (&BatchId, Hop),
-    request: &Request,
-    io: &mut Io,
-) {
-    let relay = &roster.cascades[usize::from(batch.cascade)][door.index()];
-    io.call(call, relay.endpoint.public(), codec::encode(request));
-}
-
-impl Loop {
-    fn hang_up(&self, first: CallId, io: &mut Io) {
-        (0..=self.visits).for_each(|visit| io.hang_up(CallId(first.0 + visit)));
-    }
-
-    fn is_answered_by(&self, Answered { returned, path, answer, .. }: &Answered) -> bool {
-        let fits = |held| check_answered(&self.roster, held, (returned, path, answer)).is_ok();
-        self.acceptance.as_ref().is_some_and(fits)
-    }
-
-    fn is_accepted_by(&self, new: &Acceptance) -> bool {
-        new.receipt.body.batch == self.sent.batch
-            && check_acceptance(&self.roster, self.sent.digest(0), new).is_ok()
     }
 }

@@ -2,7 +2,7 @@
 
 use lanternwire_directory::BadChange;
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::{Bytes, Io, NodeId, RequestId};
+use lanternwire_machine::{Bytes, CallId, Io, NodeId, RequestId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{Evidence, Hop, Owed, bulk};
 
@@ -89,6 +89,10 @@ impl Witness {
             }
             _ => {}
         }
+    }
+
+    pub(crate) fn hear_door(&mut self, call: CallId, bytes: Option<&[u8]>, io: &mut Io) {
+        self.loops.reply(call, bytes, io).into_iter().for_each(|sign| self.read_sign(sign, io));
     }
 
     pub(crate) fn read_sign(&mut self, sign: Sign, io: &mut Io) {

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 
 use crate::{
-    BadSignature, BatchId, ByRelay, Delivery, Endpoint, Epoch, HOPS, Hop, MAX_RELAYS, MailboxId,
-    Network, Newsroom, Params, Replica, Round, Seat, Signed, codec,
+    BadSignature, BatchId, ByRelay, Delivery, Doors, Endpoint, Epoch, HOPS, Hop, MAX_RELAYS,
+    MailboxId, Network, Newsroom, Params, Replica, Round, Seat, Signed, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +64,7 @@ pub struct Certified {
 pub struct Roster {
     certified: Arc<Certified>,
     digest: Digest,
+    doors: Arc<OnceLock<Doors>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -248,7 +249,7 @@ impl Certified {
         directory.params.rules.check()?;
         // A repair's `epoch_rounds` is only what is left of its term.
         Params { epoch_rounds: network.params.epoch_rounds, ..directory.params }.check()?;
-        Ok(Roster { certified: Arc::new(self), digest })
+        Ok(Roster { certified: Arc::new(self), digest, doors: Arc::default() })
     }
 }
 
@@ -270,11 +271,19 @@ impl Roster {
             term_seed: network.id(),
         };
         let digest = directory.digest();
-        Self { certified: Arc::new(Certified { directory, signatures: Vec::new() }), digest }
+        Self {
+            certified: Arc::new(Certified { directory, signatures: Vec::new() }),
+            digest,
+            doors: Arc::default(),
+        }
     }
 
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    pub fn doors(&self) -> &Doors {
+        self.doors.get_or_init(|| Doors::deal(self))
     }
 
     pub fn certified(&self) -> &Certified {
@@ -303,7 +312,7 @@ impl Roster {
 
     /// The cascade that carries a batch of this epoch.
     pub fn cascade(&self, batch: &BatchId) -> Result<&Cascade, Foreign> {
-        let ours = BatchId { part: 0, ..*batch } == self.batch(batch.cascade, batch.round)
+        let ours = batch.first() == self.batch(batch.cascade, batch.round)
             && batch.round >= self.starts
             && batch.part < BatchId::MAX_PARTS;
         let cascade = self.cascades.get(usize::from(batch.cascade));

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Epoch, Hop, Round, Schedule};
+use crate::{BatchId, ByRelay, Epoch, Hop, Round};
 
 crate::statements! {
     Placard => "placard",
@@ -21,23 +21,20 @@ pub struct Placard {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Says {
-    /// The round's terms. Said again of a batch that was sent, it gives that one a longer journey.
     Open(Offer),
     /// Neither this batch nor a later part of its round will be sent.
     Closed,
-    /// This batch was sent and has stopped moving. It may still come back.
-    Stalling,
+    /// Most of its doors have too little room for their callers, so another would do no better.
+    Full,
 }
 
 /// The terms on which a round takes packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
-    /// How many batches the round has. It is 0 if there is no room at all.
+    /// How many batches the round has.
     pub parts: u8,
-    /// The packets that each door may take.
-    pub share: u32,
-    /// How long answers have lately taken from the end of their round, in percent of a round.
-    pub journey: u16,
+    /// The packets that they may have in all.
+    pub room: u32,
 }
 
 /// Shows that the entry has opened a packet's outer layer. Only it and the sender can make one.
@@ -53,9 +50,7 @@ pub struct Bulletin {
     /// For the round of `time_ms` and the next, unless nothing is closed in them.
     #[borsh(deserialize_with = "crate::codec::at_most::<2, _, _>")]
     pub listings: Vec<Listing>,
-    /// Whether so many doors are full that a refused packet is better not tried again.
-    pub crowded: bool,
-    /// How many batches most rounds have. A closed cascade's phones retry in as many groups.
+    /// How many batches most rounds have. A closed cascade's phones move on in as many groups.
     pub parts: u8,
 }
 
@@ -70,16 +65,6 @@ pub struct Listing {
 }
 
 impl Offer {
-    /// When the answer should have come, in percent of a round from the start of the packet's own.
-    pub fn answered_by(&self) -> u32 {
-        100 + self.journey() * 3 / 2 + 25
-    }
-
-    /// The journey that a phone allows for, whatever the entry says.
-    pub fn journey(&self) -> u32 {
-        u32::from(self.journey).min(100 * Schedule::JOURNEY_ROUNDS as u32)
-    }
-
     /// The batch that takes a group's packets.
     pub fn part(&self, group: u8) -> u8 {
         group % GROUPS * self.parts.clamp(1, GROUPS) / GROUPS
@@ -93,6 +78,36 @@ impl Bulletin {
             (listing.epoch, listing.round) == (batch.epoch, batch.round)
                 && listing.has(batch.cascade)
         })
+    }
+}
+
+/// The bulletins of enough seats to include an honest one. Only what they all say is believed.
+#[derive(Clone, Debug)]
+pub struct Consensus(Vec<Bulletin>);
+
+impl Consensus {
+    /// The caller has checked their signatures, and that they are enough.
+    pub fn of(bulletins: impl IntoIterator<Item = Bulletin>) -> Self {
+        Self(bulletins.into_iter().collect())
+    }
+
+    /// A time that has surely passed, in milliseconds since round 0 began.
+    pub fn time_ms(&self) -> u64 {
+        self.0.iter().map(|one| one.time_ms).min().unwrap_or(0)
+    }
+
+    /// An epoch that has surely started.
+    pub fn epoch(&self) -> Epoch {
+        self.0.iter().map(|one| one.epoch).min().unwrap_or_default()
+    }
+
+    pub fn lists(&self, batch: &BatchId) -> bool {
+        self.0.iter().all(|one| one.lists(batch))
+    }
+
+    pub fn parts(&self) -> Option<u8> {
+        let parts = self.0.first()?.parts;
+        self.0.iter().all(|one| one.parts == parts).then_some(parts.clamp(1, GROUPS))
     }
 }
 

@@ -128,6 +128,11 @@ impl BatchId {
     pub const MAX_CASCADES: usize = 1 << Self::CASCADE_BITS;
     pub const MAX_PARTS: u8 = crate::GROUPS;
 
+    /// The first batch of its round.
+    pub fn first(self) -> Self {
+        Self { part: 0, ..self }
+    }
+
     /// The cascade and the part in one number, as they are encoded.
     pub fn strand(&self) -> u16 {
         self.cascade | u16::from(self.part) << Self::CASCADE_BITS

@@ -28,16 +28,21 @@ impl Schedule {
     pub const SLICE_ROUNDS: u64 = 2 * Self::DELIVERY_ROUNDS;
     /// A drain takes effect this many rounds after the one in which it is signed.
     pub const DRAIN_ROUNDS: u64 = 2;
-    /// An entry holds answers for this many rounds after their return.
-    pub const COLLECT_ROUNDS: u64 = 3;
-    /// A phone gives an entry this many rounds once a witness says that the batch is back.
+    /// A phone keeps its calls open for this many rounds once a witness says that the batch is back.
     pub const LAST_CALL_ROUNDS: u64 = 2;
-    /// A phone allows for a journey of at most this many rounds, whatever a placard says. An entry
-    /// takes no packets while a batch has been out for longer.
-    pub const JOURNEY_ROUNDS: u64 = 3;
-    /// The part of a round, in percent, in which slots fall. The rest leaves time for two more
-    /// doors, or to walk past closed cascades.
+    /// The longest journey that an entry's room implies. It takes no packets while a batch has been
+    /// out for longer.
+    pub const JOURNEY_ROUNDS: u64 = 6;
+    /// The part of a round, in percent, in which slots fall. The rest leaves time for another door.
     pub const SLOTS: Range<u32> = 15..75;
+    /// A phone on a slow path may call this many rounds before its own.
+    pub const EARLY_ROUNDS: u64 = 4;
+    /// In percent of a round from the start of a packet's own: when its sender gives up on a token,
+    /// asks another door for its answer, and takes that to be overdue. An entry holds answers until
+    /// the end of the round in which the last falls.
+    pub const GIVEN_UP_BY: u32 = 300;
+    pub const COLLECTED_FROM: u32 = 100 * (1 + Self::JOURNEY_ROUNDS as u32);
+    pub const OVERDUE_FROM: u32 = Self::COLLECTED_FROM + 125;
     /// A witness asks a relay for this many rounds before it reports silence.
     pub const ASKING_ROUNDS: u64 = 8;
     /// A witness takes a relay to answer at once about a batch of up to this many rounds ago.
@@ -97,25 +102,32 @@ impl Schedule {
         self.round / 16
     }
 
-    /// How long a door gathers packets for the entry.
-    pub fn gather(&self) -> Duration {
-        self.round / 128
+    /// When in a round a door asks for the next one's terms, and how often while it lacks any.
+    pub fn knocking(&self) -> Duration {
+        self.posting() + self.knock_gap()
     }
 
-    /// How long a phone waits for a door's first response before it greets others as well.
-    pub fn greeting(&self) -> Duration {
-        self.round / 8
+    pub fn knock_gap(&self) -> Duration {
+        self.round / 16
     }
 
-    /// The least that it waits for the entry's token before it uploads at another door.
-    pub fn taking(&self) -> Duration {
-        self.round * 3 / 16
+    /// How much of `room` is let in by this long into a round: evenly, until the last slot.
+    pub fn let_in(&self, room: u32, time: Duration) -> u32 {
+        let Range { start, end } = self.slots();
+        (f64::from(room) * time.clamp(start, end).div_duration_f64(end)) as u32
     }
 
-    /// The earliest time after its round at which an entry says that a batch is stalling. It
-    /// outlasts a pause of half a round, and leaves its phones time to join another cascade's next.
-    pub fn doubt(&self) -> Duration {
-        self.round * 3 / 5
+    /// How long a public port, a door and an entry each gather their work.
+    pub fn step(&self) -> Duration {
+        (self.round / 50).min(Duration::from_millis(80))
+    }
+
+    /// How long before its slot a phone calls, if a first response takes it `path`. Its upload then
+    /// arrives by the slot's moment and an eighth of a round.
+    pub fn lead(&self, path: Duration) -> Duration {
+        (path * 3 / 2)
+            .saturating_sub(self.round / 8)
+            .min(self.round * (Self::EARLY_ROUNDS as u32 - 1))
     }
 
     /// The gap between reminders, and between one replica and the next.
@@ -168,12 +180,8 @@ const _: () = {
         "a mailbox takes any slice that an exit still holds"
     );
     assert!(
-        Schedule::LAST_CALL_ROUNDS < Schedule::COLLECT_ROUNDS,
-        "an entry still has the answer when a phone makes its last call"
-    );
-    assert!(
-        2 + 2 * Schedule::JOURNEY_ROUNDS < Schedule::DELIVERY_ROUNDS,
-        "a phone that waits as long as a placard may ask still has time to try elsewhere"
+        Schedule::OVERDUE_FROM < 100 * Schedule::DELIVERY_ROUNDS as u32,
+        "a door still holds a call whose answer is overdue"
     );
 };
 
@@ -189,9 +197,8 @@ mod tests {
     #[test]
     fn the_latest_slot_leaves_time_for_another_door() {
         for (round, schedule) in schedules() {
-            let wasted = schedule.greeting().max(schedule.taking());
-            assert!(schedule.slots().end + wasted + 2 * schedule.gather() < round);
-            assert!(schedule.posting() + schedule.greeting() + schedule.relisting() < round);
+            assert!(4 * schedule.step() < (round - schedule.slots().end) / 2);
+            assert!(schedule.knocking() + schedule.knock_gap() + schedule.relisting() < round);
         }
     }
 
@@ -200,14 +207,6 @@ mod tests {
         for (_, schedule) in schedules() {
             let Range { start, end } = schedule.slots();
             assert!(start < schedule.listing() && schedule.listing() < start + (end - start) / 5);
-        }
-    }
-
-    #[test]
-    fn a_stall_is_told_after_any_pause_and_in_time_for_another_cascade() {
-        for (round, schedule) in schedules() {
-            assert!(round / 2 < schedule.doubt() && schedule.doubt() < schedule.patience(0));
-            assert!(schedule.doubt() <= schedule.slots().end);
         }
     }
 

@@ -8,8 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, Forwarded, Hop, Owed, Placard, Pleas, Progress, Proof,
-    Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
+    Descriptor, Drain, Epoch, Evidence, Forwarded, Group, Hop, Owed, Placard, Pleas, Progress,
+    Proof, Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -92,19 +92,15 @@ pub enum Request {
     /// The newest directory, or one epoch's.
     Directory(Option<Epoch>),
     Keys,
-    /// To a door, on the connection that it has welcomed. Answered by `Taken`, `Accepted` and then
+    /// To a door, on the call that it has invited. Answered by `Taken`, `Accepted` and then
     /// `Answered`, or turned away like `Hello`. If the batch fails, `Verdict` ends it instead.
     Submit {
-        epoch: Epoch,
-        round: Round,
-        part: u8,
+        batch: BatchId,
         packet: Bytes,
     },
-    /// To any door, for a packet that the entry already has. Answered like `Submit`.
+    /// To another door of the lane, for a packet that the entry already has. Answered like `Submit`.
     Collect {
-        epoch: Epoch,
-        round: Round,
-        part: u8,
+        batch: BatchId,
         packet: Digest,
     },
     /// What became of a whole batch. It names no packet.
@@ -124,11 +120,12 @@ pub enum Request {
     Show(Box<Evidence>),
     /// To a relay: a batch's `Trail` without its lists, which is enough to show that a slice failed.
     Statements(BatchId),
-    /// To a door. An open `Placard` welcomes a `Submit`. Otherwise `Bulletins` may come, and then
-    /// a closed `Placard` or `Declined`.
+    /// To a door of the group's lane, with the epoch that the caller takes to run the round.
+    /// Answered by `Shown` or `Declined`, and before that by `Status` if the door holds the call.
     Hello {
         epoch: Epoch,
         round: Round,
+        group: Group,
     },
     /// The directory that a holder of this epoch's needs: the running one, or else the next.
     /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.
@@ -154,13 +151,21 @@ pub enum Response {
     Done,
     /// With the server's status, so that the caller can put itself right.
     Declined(Decline, Status),
-    Placard(Box<Signed<Placard>>),
-    /// Of enough seats to include an honest one.
-    Bulletins(Vec<Signed<Bulletin>>),
-    /// A door also sends one unasked: in a phone's last slot of an epoch, and before `WrongEpoch`.
+    Shown(Box<Shown>),
+    /// A door also sends one unasked, to a phone whose directory doesn't run the round.
     Delta(Box<Delta>),
     /// With recent bulletins of enough seats to include an honest one, or with none.
     Time(Status, Vec<Signed<Bulletin>>),
+}
+
+/// A door's word on a round. An open placard invites the upload, and any other ends the call.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shown {
+    pub status: Status,
+    /// Of enough seats to include an honest one, if they take the phone past its lane's own cascade.
+    #[borsh(deserialize_with = "crate::codec::at_most::<255, _, _>")]
+    pub bulletins: Vec<Signed<Bulletin>>,
+    pub placard: Signed<Placard>,
 }
 
 /// A server's view of the present.
@@ -193,7 +198,7 @@ pub enum Decline {
     /// That epoch doesn't run that round here.
     WrongEpoch,
     WrongRound,
-    /// The cascade takes no packets now, as far as this door knows.
+    /// The door takes no packets now.
     Closed,
     /// The batch, a queue or the caller's share is full.
     Busy,

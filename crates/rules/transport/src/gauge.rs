@@ -15,7 +15,7 @@ use lanternwire_machine::NodeId;
 use crate::freight::SMALL;
 use crate::path::{Flight, Queue};
 
-/// In bytes a second: what is assumed at first, and the least that is ever believed.
+/// In bytes a second: the most that is assumed at first, and the least that is ever believed.
 const FIRST: f64 = 5e6;
 const LEAST: f64 = 250e3;
 
@@ -102,15 +102,15 @@ impl Best {
     }
 }
 
-impl Default for Gauge {
-    fn default() -> Self {
-        let best = [FIRST / 2.0, FIRST].map(Best::of);
+impl Gauge {
+    /// Its search for a faster line begins at the pace of the least that the charter allows.
+    pub fn new(least_line: u64) -> Self {
+        let first = FIRST.min(least_line as f64 / SEARCH_GAIN);
+        let best = [first / 2.0, first].map(Best::of);
         let (trials, begun, queued_bytes, guess, searches, eased, echoes) = Default::default();
         Self { trials, begun, best, queued_bytes, guess, searches, eased, echoes }
     }
-}
 
-impl Gauge {
     /// In bytes a second, for what goes to this peer or to the public.
     pub fn rate(&self, peer: Option<NodeId>) -> f64 {
         let shown = |best: &Best| {

@@ -28,6 +28,8 @@ pub struct Limits {
     pub public_bytes: usize,
     /// Server connections that have not yet proved an admitted identity.
     pub strangers: usize,
+    /// The bytes a second that its line is sure to carry.
+    pub least_line: u64,
 }
 
 impl Limits {
@@ -41,6 +43,7 @@ impl Limits {
             connections: 60_000,
             public_bytes: (params.max_packets(0) * packet).max(128 << 20),
             strangers: 1024,
+            least_line: params.least_line,
         }
     }
 

@@ -19,6 +19,7 @@ use std::time::Duration;
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::bulk::{PIECE, Urgency};
 
+use crate::Limits;
 use crate::freight::{Frame, LEAST_PIECE, Outgoing, Rank, SMALL};
 use crate::gauge::Gauge;
 use crate::path::{Echo, Flight, Probe};
@@ -73,8 +74,8 @@ pub struct Release {
 }
 
 impl Shaper {
-    pub fn new(secret: u64) -> Self {
-        let (gauge, probes, turns, waiting) = Default::default();
+    pub fn new(secret: u64, limits: &Limits) -> Self {
+        let (gauge, (probes, turns, waiting)) = (Gauge::new(limits.least_line), Default::default());
         let [free_at, public_at, busy_until] = [Duration::ZERO; 3];
         Self { gauge, secret, probes, turns, free_at, waiting, public_at, busy_until }
     }

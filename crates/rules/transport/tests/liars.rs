@@ -45,7 +45,7 @@ impl Net {
     /// A sender that has learned its line.
     fn new(lie: Lie) -> Self {
         let (links, now, line_free, longest_queue, replies, serial) = Default::default();
-        let shaper = Shaper::new(1);
+        let shaper = Shaper::new(1, &lanternwire_transport::Limits::new(&Default::default()));
         let mut net = Self { shaper, links, lie, now, line_free, longest_queue, replies, serial };
         for peer in 0..3 {
             let probe = net.shaper.greet(&mut net.links[peer].0, net.now);
@@ -151,7 +151,10 @@ fn a_peer_that_claims_a_faster_line_lengthens_no_queue_for_others() {
 
 #[test]
 fn an_echo_counts_only_from_a_peer_that_has_read_the_probe() {
-    let (mut shaper, mut outgoing) = (Shaper::new(1), Outgoing::default());
+    let (mut shaper, mut outgoing) = (
+        Shaper::new(1, &lanternwire_transport::Limits::new(&Default::default())),
+        Outgoing::default(),
+    );
     let probe = shaper.greet(&mut outgoing, Duration::ZERO);
     outgoing.push_long(batch(BATCH), Awake::default());
     let mut released = |echoes: Vec<Probe>| {

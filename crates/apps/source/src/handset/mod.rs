@@ -355,11 +355,11 @@ impl Handset {
             Event::Reply { thread, text, .. } => {
                 history.get_mut(&thread)?.messages.push(Message::new(text, Progress::Received));
             }
-            Event::Accepted { id, sent, .. } if roomy => {
-                history.get_mut(&self.carrying.get(&id.slot)?.thread)?.last_packet = Some(sent);
+            Event::Accepted { slot, sent, .. } if roomy => {
+                history.get_mut(&self.carrying.get(&slot)?.thread)?.last_packet = Some(sent);
             }
-            Event::Ended { id, sent, ending, .. } if roomy => {
-                let message = history::find(history, *self.carrying.get(&id.slot)?)?;
+            Event::Ended { slot, sent, ending, .. } if roomy => {
+                let message = history::find(history, *self.carrying.get(&slot)?)?;
                 let roster = self.rosters.iter().find(|held| held.epoch == sent.batch.epoch)?;
                 if message.is_leaving() {
                     message.hindrance = Some(trace::hindrance(&self.network, roster, &ending)?);

@@ -19,7 +19,6 @@ use crate::mail::Context;
 use crate::outage::Outages;
 use crate::post::Post;
 use crate::search::{Omitted, Searches};
-use crate::tries::Tries;
 use crate::view::View;
 use crate::{Cohort, Event, Mail, MessageId, PhoneId, Refused, Slot, ThreadId};
 
@@ -60,7 +59,6 @@ pub struct Phones {
     view: View,
     calendar: Calendar,
     flights: Flights,
-    tries: Tries,
     inquiries: Inquiries,
     searches: Searches,
     exits: ExitChecks,
@@ -135,11 +133,10 @@ impl Phones {
             post: Post::open(io.disk)?,
             // A folder without the file would show that this phone has never sent anything.
             unsaved: first_start,
+            flights: Flights::new(config.network.clone()),
             config,
             view,
             calendar: Calendar::new(cohorts),
-            flights: Flights::default(),
-            tries: Tries::default(),
             inquiries: Inquiries::new(INQUIRY_CALLS),
             searches: Searches::new(SEARCH_CALLS),
             exits: ExitChecks::new(EXIT_CALLS),
@@ -300,11 +297,16 @@ impl Phones {
                 self.post.complain(phone, packet, (&[], &[]), hop, io.rng);
             }
         } else if call.0 >= INQUIRY_CALLS {
-            self.inquiries.reply(call, response, &self.view, &mut self.events, io);
+            let checks = &mut self.flights.caller.checks;
+            self.inquiries.reply(call, response, (&self.view, checks), &mut self.events, io);
         } else if call.0 >= VIEW_CALLS {
-            self.view.reply(call, response, io);
+            let took = self.view.reply(call, response, &mut self.flights.caller.checks, io);
+            // A crowd's phones share surveys, and each times its own path.
+            if let Some(took) = took.filter(|_| self.config.phones == 1) {
+                self.calendar.note_path(PhoneId(0), took, self.view.params());
+            }
         } else {
-            self.tries.reply(call, response, &mut self.view, &mut self.inquiries, io);
+            self.hear_door(call, response, io);
         }
         self.take_reports(io);
         self.save_complaints(io);
@@ -351,16 +353,14 @@ impl Machine for Phones {
     fn poll(&mut self, io: &mut Io) -> Duration {
         let mut wakes = vec![self.view.poll(io)];
         if let Some(clock) = self.view.clock {
-            self.tries.poll(&self.view, &clock, &mut self.inquiries, io);
+            self.take_reports(io);
+            self.begin_slots(&clock, io);
+            self.flights.poll(&self.view, &mut self.inquiries, io);
             wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
             self.take_reports(io);
-            wakes.extend([self.searches.poll(io), self.exits.poll(io)]);
-            self.begin_slots(&clock, io);
-            for (slot, flight) in self.flights.poll(&mut self.view, &clock, &mut self.tries, io) {
-                self.close(slot, flight, io.rng);
-            }
             self.save_complaints(io);
-            wakes.extend([self.calendar.wake(&clock), self.flights.wake(), self.tries.wake()]);
+            wakes.extend([self.searches.poll(io), self.exits.poll(io), self.flights.wake()]);
+            wakes.push(self.calendar.wake(&clock, self.view.params()));
         }
         let longest = self.view.params().round() / 2;
         match wakes.into_iter().flatten().min().map(|wake| wake - io.now.steady) {

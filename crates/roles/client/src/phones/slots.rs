@@ -1,180 +1,190 @@
-//! A slot from end to end: filling it, and acting on what its tries bring back.
+//! A slot from end to end: filling it, and acting on what its try brings back.
 
-use std::sync::Arc;
-
-use lanternwire_machine::{Io, Rng};
-use lanternwire_message::period;
-use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{HOPS, Hop, Roster, Verdict};
+use lanternwire_caller::{Accepted, End, Plan, Report};
+use lanternwire_machine::{CallId, Io};
+use lanternwire_protocol::wire::{Answered, Response};
+use lanternwire_protocol::{HOPS, Hop, Verdict};
 
 use super::Phones;
 use crate::cargo::Purpose;
 use crate::clock::Clock;
 use crate::flight::Flight;
 use crate::mail::Context;
-use crate::tries::{Outcome, Report};
-use crate::{Ending, Event, MessageId, Slot, TryId};
+use crate::{Ending, Event, MessageId, Slot};
 
 impl Phones {
     pub(super) fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
         let now = io.now.steady;
-        self.calendar.advance(clock, self.view.params().slot_rounds, now, io.rng);
-        while let Some((due, slot)) = self.calendar.pop(now) {
-            let busy = self.post.is_busy(slot.phone);
+        self.calendar.advance(clock, self.view.params(), now, io.rng);
+        while let Some((slot, due)) = self.calendar.pop(now) {
+            let (Slot { round, phone }, busy) = (slot, self.post.is_busy(slot.phone));
             if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
                 continue;
             }
             self.view.freshen(now);
             // A clock that was set back far can bring a slot round again while it is in flight.
-            if self.view.directories.running(slot.round).is_none()
-                || self.flights.get(slot).is_some()
-            {
+            let running = self.view.directories.running_for(phone, round).cloned();
+            let Some(roster) = running.filter(|_| self.flights.get(slot).is_none()) else {
                 continue;
-            }
-            let Some(cargo) = self.post.load(context!(self, slot.phone, io.rng)) else { continue };
+            };
+            let Some(cargo) = self.post.load(context!(self, phone, io.rng)) else { continue };
             self.totals.offered += 1;
             self.unsaved = true;
             self.events.push(Event::Offered(slot));
             if let Purpose::Fragment { thread, number, .. } = cargo.purpose {
-                let message = MessageId { phone: slot.phone, thread, number };
-                self.events.push(Event::Carries(slot, message));
+                self.events.push(Event::Carries(slot, MessageId { phone, thread, number }));
             }
-            self.flights.begin(slot, self.calendar.cohort(slot.phone), due, cargo);
+            let group = self.calendar.cohort(phone).group(&roster.params);
+            let (path, is_wary) = (self.calendar.path(phone), *self.calendar.is_wary(phone));
+            let plan = Plan { roster, round, ends: clock.at(round + 1, 0), group, path, is_wary };
+            self.flights.begin(slot, due, cargo, plan, io);
+        }
+    }
+
+    /// Takes one of a door's responses. A directory is the phone's, and the rest its try's.
+    pub(super) fn hear_door(&mut self, call: CallId, mut response: Option<Response>, io: &mut Io) {
+        let caller = &mut self.flights.caller;
+        let is_update = |one: &mut _| matches!(one, Response::Delta(_) | Response::Directory(_));
+        let Some(update) = response.take_if(is_update) else {
+            return caller.reply(call, response, io);
+        };
+        let Some(Slot { round, phone }) = caller.owner(call) else { return };
+        let is_sound = self.view.take_directory(update, Some(phone), io);
+        match self.view.directories.running_for(phone, round).filter(|_| is_sound) {
+            Some(roster) => caller.update(call, roster.clone(), io),
+            None => caller.reply(call, Some(Response::Done), io),
         }
     }
 
     pub(super) fn take_reports(&mut self, io: &mut Io) {
-        let Some(clock) = self.view.clock else { return };
-        self.round = clock.round(io.now.steady);
-        for (batch, verdict) in std::mem::take(&mut self.inquiries.decided) {
-            self.tries.verdict(&batch, verdict, &clock, io);
+        let (Some(clock), now) = (self.view.clock, io.now.steady) else { return };
+        if std::mem::replace(&mut self.round, clock.round(now)) != self.round {
+            self.flights.caller.checks.tidy(self.round);
         }
-        while let Some(report) = self.tries.reports.pop_front() {
+        for (slot, verdict) in self.inquiries.decided.drain(..) {
+            self.flights.decided(slot, verdict, &self.view, io);
+        }
+        while let Some((_, slot, report)) = self.flights.caller.report() {
             match report {
-                Report::Welcomed(id, key, batch, roster, took) => {
-                    self.calendar.greeted(took, &roster.params);
-                    self.flights.welcomed(id, key, batch, roster)
+                Report::Path(took) => self.calendar.note_path(slot.phone, took, self.view.params()),
+                Report::Status(status, asked) => self.view.hear(&status, asked, now),
+                Report::Signed(time_ms) => self.view.hear_witnesses(time_ms, now),
+                Report::Invited(batch, roster, has_moved) => {
+                    self.flights.invited(slot, batch, roster, has_moved)
                 }
-                Report::Accepted(id, sent, acceptance) => {
+                Report::Accepted(Accepted { sent, .. }, acceptance) => {
                     self.totals.accepted += 1;
-                    self.events.push(Event::Accepted { id, sent, acceptance });
-                    let phone = id.slot.phone;
-                    let rode = |flight: &&mut Flight| flight.cargo.rode_try(id.number);
-                    let Some(flight) = self.flights.get(id.slot).filter(rode) else { continue };
-                    flight.cargo_accepted = true;
-                    if let Some(mail) = self.post.mail.get_mut(&phone) {
-                        mail.accepted(flight.cargo.purpose, context!(self, phone, io.rng));
-                    }
-                }
-                Report::Promised(id, until) => self.flights.postpone(id, until),
-                Report::Setback(id, why, news) => self.flights.setback(id, why, news, &clock, io),
-                Report::Over(id, accepted) => {
-                    self.totals.tries += 1;
-                    self.unsaved = true;
-                    if let Some((sent, roster, outcome)) = accepted {
-                        let ending = self.conclude(id, (sent.clone(), roster), outcome, io);
-                        self.events.push(Event::Ended { id, sent, ending, at: self.round });
-                    }
-                    // Retries that carry cover may go on past the next slot.
-                    if let Some(flight) =
-                        self.flights.get(id.slot).filter(|one| one.cargo.ends_with(id.number))
+                    self.events.push(Event::Accepted { slot, sent, acceptance });
+                    let Some(Flight { cargo, .. }) = self.flights.get(slot) else { continue };
+                    cargo.is_accepted = cargo.has_left;
+                    if let Some(mail) =
+                        self.post.mail.get_mut(&slot.phone).filter(|_| cargo.has_left)
                     {
-                        self.post.settle(flight, None, context!(self, id.slot.phone, io.rng));
-                    }
-                    if let Some(flight) = self.flights.try_over(id.slot) {
-                        self.close(id.slot, flight, io.rng);
+                        mail.accepted(cargo.purpose, context!(self, slot.phone, io.rng));
                     }
                 }
+                Report::Overdue(accepted) => {
+                    // Its verdict may take longer than the next slot can wait.
+                    if let Some(Flight { cargo, .. }) = self.flights.get(slot) {
+                        self.post.settle(cargo, None, context!(self, slot.phone, io.rng));
+                    }
+                    self.flights.overdue(slot, accepted, &clock, io);
+                }
+                Report::Over(end) => self.close(slot, end, io),
             }
         }
     }
 
-    /// Acts on how an accepted try ended.
-    fn conclude(
-        &mut self,
-        id: TryId,
-        packet: (Arc<Sent>, Roster),
-        outcome: Outcome,
-        io: &mut Io,
-    ) -> Ending {
-        let phone = id.slot.phone;
-        let (answer, failed) = match outcome {
-            Outcome::Verdict(None, _) => return Ending::Unexplained,
-            Outcome::Verdict(Some(verdict), size) => {
-                match &*verdict {
-                    Verdict::Returned(_) => {
-                        self.post.complain(phone, packet, (&[], &[]), Hop::ENTRY, io.rng);
-                    }
-                    Verdict::Stalled { receipts, .. } => {
-                        self.searches.consider(
-                            phone,
-                            packet,
-                            (size, receipts.len()),
-                            &self.view,
-                            io,
-                        );
-                    }
-                    _ => {}
-                }
-                return Ending::Batch(verdict);
+    fn close(&mut self, slot: Slot, end: End, io: &mut Io) {
+        let Some(mut flight) = self.flights.remove(slot) else { return };
+        (self.totals.tries, self.unsaved) = (self.totals.tries + 1, true);
+        *self.calendar.is_wary(slot.phone) = matches!(end, End::Crowded);
+        self.inquiries.withdraw(slot, io);
+        let ended = match end {
+            End::Lost | End::Crowded => None,
+            End::Answered(one, answered) => {
+                Some((one.sent.clone(), self.open_answer(slot, &mut flight, one, *answered, io)))
             }
-            Outcome::Answer { answer, failed, size } => {
-                let (sent, roster) = &packet;
-                if failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some()) {
-                    self.exits.begin(sent.batch, roster, size, &self.view, io);
-                }
-                (answer, failed)
+            End::Failed(one, verdict) => {
+                self.inquiries.show(slot, &one, &verdict, &self.view, io);
+                Some((one.sent.clone(), self.read_verdict(slot, one, Some(verdict), io)))
+            }
+            End::Left(one) => {
+                Some((one.sent.clone(), self.read_verdict(slot, one, flight.verdict.take(), io)))
             }
         };
-        let slice_failed = failed.contains(&packet.0.mailbox);
-        let (cohort, round) = (self.calendar.cohort(phone), packet.0.batch.round);
-        let opened = packet.0.open(&answer, &failed);
+        self.post.settle(&mut flight.cargo, None, context!(self, slot.phone, io.rng));
+        let is_confirmed = matches!(ended, Some((_, Ending::Answered)));
+        self.events.extend(ended.map(|(sent, ending)| Event::Ended {
+            slot,
+            sent,
+            ending,
+            at: self.round,
+        }));
+        if !is_confirmed {
+            self.events.push(Event::Unconfirmed(slot));
+        }
+    }
+
+    fn read_verdict(
+        &mut self,
+        Slot { phone, .. }: Slot,
+        Accepted { sent, roster, receipt }: Accepted,
+        verdict: Option<std::sync::Arc<Verdict>>,
+        io: &mut Io,
+    ) -> Ending {
+        match verdict.as_deref() {
+            Some(Verdict::Returned(_)) => {
+                self.post.complain(phone, (sent, roster), (&[], &[]), Hop::ENTRY, io.rng)
+            }
+            Some(Verdict::Stalled { receipts, .. }) => {
+                let sizes = (receipt.signed.body.input.count, receipts.len());
+                self.searches.consider(phone, (sent, roster), sizes, &self.view, io);
+            }
+            _ => {}
+        }
+        verdict.map_or(Ending::Unexplained, Ending::Batch)
+    }
+
+    fn open_answer(
+        &mut self,
+        slot: Slot,
+        Flight { cargo, due, .. }: &mut Flight,
+        Accepted { sent, roster, receipt }: Accepted,
+        Answered { returned, answer, .. }: Answered,
+        io: &mut Io,
+    ) -> Ending {
+        let (phone, failed) = (slot.phone, returned.body.failed);
+        if failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some()) {
+            self.exits.begin(sent.batch, &roster, receipt.signed.body.input.count, &self.view, io);
+        }
+        let opened = sent.open(&answer, &failed);
         // The list is the cohort's only if every hop's seal bears it out. On its own word, an entry
         // could choose for each phone where its next packet goes.
         if !opened.as_ref().is_err_and(|damage| damage.layer < HOPS) {
-            self.outages.note(cohort, self.view.params(), round, failed.clone());
+            let cohort = self.calendar.cohort(phone);
+            self.outages.note(cohort, self.view.params(), slot.round, failed.clone());
         }
-        let flight = self.flights.get(id.slot).expect("a flight outlives its tries");
-        flight.landed = true;
         match opened {
             Ok(plain) => {
-                let wait = io.now.steady - flight.due;
-                if !std::mem::replace(&mut flight.confirmed, true) {
-                    self.totals.confirmed += 1;
-                    self.events.push(Event::Confirmed { slot: id.slot, wait });
-                }
-                if flight.cargo.rode_try(id.number) {
-                    self.events.push(Event::Arrived { slot: id.slot, wait });
-                }
-                // A poll that was retried into the next period asked for tags that had changed.
-                let stale = matches!(flight.cargo.purpose, Purpose::Poll(_))
-                    && period(round) != period(id.slot.round);
-                if flight.cargo.rode_try(id.number) && !stale {
-                    self.post.settle(flight, Some(&plain), context!(self, phone, io.rng));
-                }
+                self.totals.confirmed += 1;
+                self.events.push(Event::Confirmed { slot, wait: io.now.steady - *due });
+                self.post.settle(cargo, Some(&plain), context!(self, phone, io.rng));
                 Ending::Answered
             }
-            Err(damage) if slice_failed && damage.layer == HOPS => {
-                self.exits.add(phone, packet.0);
+            Err(damage) if damage.layer == HOPS && failed.contains(&sent.mailbox) => {
+                self.exits.add(phone, sent);
                 Ending::SliceFailed
             }
             // A witness that spoilt its own answers could otherwise keep a phone complaining for ever.
-            Err(damage) if damage.layer == HOPS && flight.cargo.purpose == Purpose::Complaint => {
+            Err(damage) if damage.layer == HOPS && cargo.purpose == Purpose::Complaint => {
                 Ending::Damaged(damage)
             }
             Err(damage) => {
                 let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
-                self.post.complain(phone, packet, (&answer, &failed), hop, io.rng);
+                self.post.complain(phone, (sent, roster), (&answer, &failed), hop, io.rng);
                 Ending::Damaged(damage)
             }
-        }
-    }
-
-    pub(super) fn close(&mut self, slot: Slot, mut flight: Flight, rng: &mut Rng) {
-        self.post.settle(&mut flight, None, context!(self, slot.phone, rng));
-        self.unsaved = true;
-        if !flight.confirmed {
-            self.events.push(Event::Unconfirmed(slot));
         }
     }
 }

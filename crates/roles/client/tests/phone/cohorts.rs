@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_adversary::relay::{Behaviour, Plan};
-use lanternwire_client::{Event, Order, PhoneId};
+use lanternwire_client::{Ending, Event, PhoneId};
 use lanternwire_founding::Spec;
-use lanternwire_protocol::{Directory, GROUPS, Params, Round};
+use lanternwire_protocol::{Directory, GROUPS, Group, Order, Params, Round};
 
 use crate::rig::{Rig, params};
 
@@ -18,18 +18,19 @@ fn lanes_spread_evenly_and_never_start_on_one_cascade_twice_running() {
         let cascades = vec![small.cascades[0].clone(); count];
         let directory = Directory { cascades, params: Params::default(), ..(*small).clone() };
         for round in (0..200).map(Round) {
-            let [now, next] = [round, round + 12].map(|round| Order::new(&directory, round));
+            let [now, next] =
+                [round, round + 12].map(|round| Order::new(&directory, round).unwrap());
             for (step, group) in (0..count).zip((0..GROUPS).cycle()) {
                 let mut load = vec![0; count];
-                (0..60).for_each(|lane| load[usize::from(now.cascade(lane, group, step))] += 1);
+                (0..60).for_each(|lane| {
+                    load[usize::from(now.cascade(Group { lane, index: group }, step))] += 1
+                });
                 assert!(load.iter().all(|lanes| [60 / count, 60 / count + 1].contains(lanes)));
             }
-            for group in 0..GROUPS {
-                let tried: Vec<_> = (0..count).map(|step| now.cascade(5, group, step)).collect();
+            for group in Group::all_of(5) {
+                let tried: Vec<_> = (0..count).map(|step| now.cascade(group, step)).collect();
                 assert_eq!(tried.iter().collect::<BTreeSet<_>>().len(), count);
-                assert!(
-                    !tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(5, group, 0))
-                );
+                assert!(!tried[..count.saturating_sub(2).max(1)].contains(&next.cascade(group, 0)));
             }
         }
     }
@@ -51,20 +52,32 @@ fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
     rig.run(40);
     let mut paths = BTreeMap::<PhoneId, Vec<_>>::new();
     for event in &rig.phone(phones).events {
-        if let Event::Accepted { id, sent, .. } = event {
-            paths.entry(id.slot.phone).or_default().push((sent.batch.round, sent.batch.cascade));
+        if let Event::Accepted { slot, sent, .. } = event {
+            paths.entry(slot.phone).or_default().push((sent.batch.round, sent.batch.cascade));
         }
     }
     assert_eq!(paths.len(), 120);
-    assert!(paths.values().collect::<BTreeSet<_>>().len() <= 3 * 2, "one path a cohort");
+    // A phone whose three doors are all dead misses that slot.
+    let longest = |one: &Vec<_>| {
+        paths
+            .values()
+            .filter(|other| one.iter().all(|step| other.contains(step)))
+            .max_by_key(|other| other.len())
+    };
+    assert!(
+        paths.values().map(longest).collect::<BTreeSet<_>>().len() <= 3 * 2,
+        "one path a cohort"
+    );
     let waits = rig.phone(phones).waits();
-    assert!(waits.len() >= 120 * 19 && waits.iter().all(|wait| *wait < rig.params.round() * 3 / 2));
+    let longest = waits.iter().max().unwrap();
+    assert!(waits.len() >= 120 * 19, "{} were confirmed", waits.len());
+    assert!(*longest < rig.params.round() * 3 / 2, "{longest:?}");
 }
 
 #[test]
-fn a_cascade_that_swallows_packets_costs_its_phones_under_three_rounds() {
+fn a_cascade_that_swallows_packets_takes_three_rounds_of_them_at_most_and_explains_each() {
     for behaviour in [Behaviour::DropNoAck, Behaviour::Withhold] {
-        let mut slowest = Vec::new();
+        let mut lost = Vec::new();
         for cheat in 0..10 {
             let plan = Plan { rounds: Round(20)..Round(u64::MAX), ..Plan::new(behaviour) };
             let spec = Spec::named(Params { lanes: 2, ..params() }, 4, 10, 1);
@@ -74,18 +87,15 @@ fn a_cascade_that_swallows_packets_costs_its_phones_under_three_rounds() {
             rig.world.with(phones, |one, _| one.phones.set_awake(|_, _| false));
             rig.until(40, "every try ends", |rig| rig.phone(phones).phones.in_flight() == 0);
             let phones = rig.phone(phones);
-            assert_eq!(phones.count(|event| matches!(event, Event::Unconfirmed(_))), 0);
-            let unexplained = |event: &Event| {
-                matches!(
-                    event,
-                    Event::Ended { ending: lanternwire_client::Ending::Unexplained, .. }
-                )
-            };
+            let unexplained =
+                |one: &Event| matches!(one, Event::Ended { ending: Ending::Unexplained, .. });
             assert_eq!(phones.count(unexplained), 0, "{behaviour} at relay {cheat}");
-            slowest.push(phones.waits().into_iter().max().unwrap());
+            let rounds = phones.all(|one| {
+                if let Event::Unconfirmed(slot) = one { Some(slot.round) } else { None }
+            });
+            lost.push(BTreeSet::from_iter(rounds).len());
         }
-        let round = params().round();
-        assert!(slowest.iter().all(|wait| *wait < 3 * round), "{behaviour}: {slowest:?}");
-        assert!(slowest.iter().any(|wait| *wait > round * 3 / 2), "{behaviour} had no effect");
+        assert!(lost.iter().all(|rounds| *rounds <= 3), "{behaviour}: {lost:?}");
+        assert!(lost.iter().any(|rounds| *rounds > 0), "{behaviour} had no effect");
     }
 }

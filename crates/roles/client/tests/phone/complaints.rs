@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::{Behaviour, Plan};
-use lanternwire_client::{Ending, Event, Order, State};
+use lanternwire_client::{Ending, Event, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
 use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{Finding, Params, Round, Verdict};
+use lanternwire_protocol::{Finding, Group, Order, Params, Round, Verdict, codec};
 use lanternwire_world::{Fate, Handle, Node};
 
 use crate::rig::{Phone, Rig, params};
@@ -132,8 +132,13 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         let seen = Rc::new(RefCell::new(BTreeMap::<Node, Vec<_>>::new()));
         let (log, round) = (seen.clone(), rig.params.round().as_millis());
         let witnesses: Vec<_> = rig.witnesses.iter().map(|id| rig.node(*id)).collect();
+        let door = rig.node(rig.relays[cheat]);
         rig.world.watch(move |passing| {
-            let call = (passing.at.as_millis() / round, passing.to, passing.bytes.len());
+            let batch = match codec::decode(passing.bytes) {
+                Ok(Request::Submit { batch, .. }) => Some(batch),
+                _ => None,
+            };
+            let call = (passing.at.as_millis() / round, passing.to, (passing.bytes.len(), batch));
             log.borrow_mut().entry(passing.from).or_default().push(call);
             Fate::Pass
         });
@@ -153,23 +158,12 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             for (one, other) in shown_a.iter().zip(&shown_b) {
                 assert!(one.2 == other.2 && one.0.abs_diff(other.0) <= 4, "{one:?} and {other:?}");
             }
-            // A door is drawn at random, so a call counts as one to the door's cascade.
-            let rosters = rig.phone(phones[0]).all(|event| {
-                if let Event::Directory(one) = event { Some(one.clone()) } else { None }
-            });
-            let in_round = |calls: &[(u128, Node, usize)], round| -> Vec<(Option<usize>, usize)> {
-                let roster = rosters.iter().rfind(|one| u128::from(one.starts.0) <= round).unwrap();
-                let cascade = |to| {
-                    roster
-                        .cascades
-                        .iter()
-                        .position(|all| all.iter().any(|one| rig.node(one.id) == to))
-                };
-                calls
-                    .iter()
-                    .filter(|call| call.0 == round)
-                    .map(|call| (cascade(call.1), call.2))
-                    .collect()
+            // A door is drawn at random, so calls are compared by their lengths and their batches.
+            // A hello that the cheat's door leaves without an upload is the luck of that draw.
+            let in_round = |calls: &[(u128, Node, (usize, Option<_>))], round| {
+                let calls = calls.iter().filter(|call| call.0 == round);
+                let has_served = calls.clone().any(|call| call.1 == door && call.2.1.is_some());
+                Vec::from_iter(calls.filter(|call| has_served || call.1 != door).map(|call| call.2))
             };
             (18..58).filter(|round| in_round(&a, *round) != in_round(&b, *round)).count()
         };
@@ -179,7 +173,7 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
     assert_eq!(complained, 5);
 }
 
-/// A fragment does ride these retries, which stay in their slot's round.
+/// A fragment does go past it.
 #[test]
 fn a_complaint_does_not_ride_past_a_cascade_that_witnesses_list_as_closed() {
     let params = Params { round_ms: 4000, ..params() };
@@ -194,19 +188,19 @@ fn a_complaint_does_not_ride_past_a_cascade_that_witnesses_list_as_closed() {
     rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
     rig.world.with(phone, |one, _| {
         one.events.clear();
-        one.phones
-            .set_awake(move |slot, _| Order::new(&roster, slot.round).cascade(0, 0, 0) == closed);
+        one.phones.set_awake(move |slot, _| {
+            Order::new(&roster, slot.round).unwrap().cascade(Group::default(), 0) == closed
+        });
     });
     rig.run(40);
-    let is_prompt_retry = |event: &Event| matches!(event, Event::Accepted { id, sent, .. } if id.number > 0 && sent.batch.round == id.slot.round);
-    assert!(rig.phone(phone).count(is_prompt_retry) >= 15);
+    assert!(rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 15);
     assert_eq!(provers(&rig), 0);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
     rig.until(30, "the complaint is heard", |rig| provers(rig) == rig.witnesses.len());
 }
 
 #[test]
-fn a_complaint_never_rides_a_retry() {
+fn a_complaint_that_doors_shut_out_waits_for_a_slot_that_they_let_in() {
     let mut rig = harmed_once(0, Behaviour::AckThenDrop);
     let phone = rig.phones(1);
     rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
@@ -219,7 +213,7 @@ fn a_complaint_never_rides_a_retry() {
     });
     let before = rig.phone(phone).waits().len();
     rig.run(30);
-    assert!(rig.phone(phone).waits().len() >= before + 14, "every retry got through");
+    assert!(rig.phone(phone).waits().len() <= before + 1, "no slot is tried in a later round");
     assert_eq!(provers(&rig), 0);
     rig.lie(|_, _| None);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));

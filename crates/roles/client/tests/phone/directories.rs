@@ -82,7 +82,7 @@ fn a_repair_keeps_the_mix_keys_and_the_next_draw_does_not() {
 }
 
 #[test]
-fn each_phone_of_a_crowd_that_slept_through_draws_loses_one_hello() {
+fn each_phone_of_a_crowd_that_slept_through_draws_is_sent_one_delta_on_its_first_call() {
     for phones in [1, 8] {
         let mut rig = Rig::new(terms_of(30), 10);
         let crowd = rig.phones(phones);
@@ -93,7 +93,7 @@ fn each_phone_of_a_crowd_that_slept_through_draws_loses_one_hello() {
         set_awake(&mut rig, crowd, true);
         rig.run(10);
         let (seen, phones) = (seen.borrow(), phones as usize);
-        assert_eq!((seen.deltas.len(), seen.stale_hellos, seen.fetches), (phones, phones, 0));
+        assert_eq!((seen.deltas.len(), seen.stale_hellos, seen.fetches), (phones, 0, 0));
         let waits = &rig.phone(crowd).waits()[before..];
         assert!(waits.len() >= 2 * phones && waits.iter().all(|one| *one < rig.params.rounds(2)));
     }
@@ -104,7 +104,7 @@ fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
     for forges in [false, true] {
         let mut rig = Rig::new(params(), 5);
         let phone = rig.phones(1);
-        let (roster, liars) = (rig.roster(phone), rig.relays[..2].to_vec());
+        let (roster, liars) = (rig.roster(phone), rig.relays[..1].to_vec());
         let mut forged = Delta::between(&roster, roster.certified());
         forged.rest.directory.epoch = roster.epoch + 1;
         let status = Status { epoch: roster.epoch + 1, ..Status::default() };
@@ -117,11 +117,8 @@ fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
         });
         let seen = watch(&mut rig, phone);
         rig.run(40);
-        let accepted = rig.phone(phone).all(|event| match event {
-            Event::Accepted { id, .. } => Some(id.number),
-            _ => None,
-        });
-        assert!(accepted.len() >= 38 && accepted.iter().all(|number| *number == 0));
+        assert!(rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 38);
+        assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 0);
         assert_eq!((rig.roster(phone).epoch, seen.borrow().fetches), (roster.epoch, 0));
     }
 }

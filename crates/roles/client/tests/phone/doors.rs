@@ -5,19 +5,17 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event, State};
-use lanternwire_machine::{Duration, Input, Machine, NodeId};
-use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{
-    HOPS, Offer, Params, Placard, Round, Says, Schedule, Signed, Token, codec,
-};
+use lanternwire_machine::{Duration, NodeId};
+use lanternwire_protocol::wire::{Decline, Request, Response, Shown, Status};
+use lanternwire_protocol::{HOPS, Params, Placard, Round, Says, Signed, Token, codec};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
 use crate::rig::{ME, Phone, Rig, params};
 
 #[derive(Default)]
 struct Calls {
-    /// The round that each hello named, and when it left.
-    hellos: Vec<(Round, Duration)>,
+    /// The round that each hello named.
+    hellos: Vec<Round>,
     uploads: u32,
     collects: u32,
     inquiries: u32,
@@ -37,6 +35,16 @@ enum Seen<'a> {
 fn one_slot(
     rig: &mut Rig,
     count: u32,
+    fate: impl FnMut(Node, Seen) -> Fate + 'static,
+) -> (Handle<Phone>, Calls) {
+    slots(rig, count, 1, fate)
+}
+
+/// The same for a slot in each of several rounds, ten rounds apart.
+fn slots(
+    rig: &mut Rig,
+    count: u32,
+    slots: u64,
     mut fate: impl FnMut(Node, Seen) -> Fate + 'static,
 ) -> (Handle<Phone>, Calls) {
     let phones = rig.add_phones(count);
@@ -50,7 +58,7 @@ fn one_slot(
         match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
             (Via::Request(_), Ok(request), _) => {
                 match request {
-                    Request::Hello { round, .. } => calls.hellos.push((round, passing.at)),
+                    Request::Hello { round, .. } => calls.hellos.push(round),
                     Request::Submit { .. } => calls.uploads += 1,
                     Request::Collect { .. } => calls.collects += 1,
                     Request::Inquire(_) => calls.inquiries += 1,
@@ -71,10 +79,10 @@ fn one_slot(
     });
     rig.world.with(phones, |one, io| {
         let round = one.phones.round(io.now).unwrap() + 2;
-        one.phones.set_awake(move |slot, _| slot.round == round);
+        one.phones.set_awake(move |slot, _| (0..slots).any(|n| slot.round == round + 10 * n));
     });
-    rig.run(20);
-    assert_eq!(rig.phone(phones).waits().len(), count as usize, "every packet is confirmed");
+    rig.run(20 + 10 * slots);
+    assert_eq!(rig.phone(phones).phones.in_flight(), 0, "every slot is over");
     (phones, calls.take())
 }
 
@@ -87,12 +95,10 @@ fn cascade() -> (Rig, [NodeId; HOPS]) {
     (rig, doors)
 }
 
-/// The batches in which first tries were answered, and how many were.
-fn first_tries(phones: &Phone) -> (usize, usize) {
+/// The batches in which packets were answered, and how many were.
+fn answered(phones: &Phone) -> (usize, usize) {
     let answered = phones.all(|event| match event {
-        Event::Ended { id, sent, ending: Ending::Answered, .. } if id.number == 0 => {
-            Some(sent.batch)
-        }
+        Event::Ended { sent, ending: Ending::Answered, .. } => Some(sent.batch),
         _ => None,
     });
     (answered.iter().collect::<BTreeSet<_>>().len(), answered.len())
@@ -101,7 +107,8 @@ fn first_tries(phones: &Phone) -> (usize, usize) {
 #[test]
 fn a_packet_costs_one_connection_and_the_five_doors_share_them() {
     let (mut rig, doors) = cascade();
-    let (_, calls) = one_slot(&mut rig, 500, |_, _| Fate::Pass);
+    let (phones, calls) = one_slot(&mut rig, 500, |_, _| Fate::Pass);
+    assert_eq!(answered(rig.phone(phones)), (1, 500));
     assert_eq!(
         (calls.hellos.len(), calls.uploads, calls.collects, calls.inquiries),
         (500, 500, 0, 0)
@@ -113,15 +120,16 @@ fn a_packet_costs_one_connection_and_the_five_doors_share_them() {
 }
 
 #[test]
-fn one_open_door_keeps_a_cohort_in_its_batch_and_a_shut_one_costs_no_upload() {
-    for open in [0, 3] {
+fn a_shut_door_costs_one_more_call_and_no_upload() {
+    for (shut, why) in [(0, Decline::Closed), (3, Decline::Busy)] {
         let (mut rig, doors) = cascade();
         rig.lie(move |door, request| {
-            let shut = door != doors[open] && matches!(request, Request::Hello { .. });
-            shut.then_some(Response::Declined(Decline::Closed, Status::default()))
+            let shut = door == doors[shut] && matches!(request, Request::Hello { .. });
+            shut.then_some(Response::Declined(why, Status::default()))
         });
         let (phones, calls) = one_slot(&mut rig, 50, |_, _| Fate::Pass);
-        assert_eq!((first_tries(rig.phone(phones)), calls.uploads), ((1, 50), 50));
+        assert_eq!((answered(rig.phone(phones)), calls.uploads), ((1, 50), 50));
+        assert!((53..70).contains(&calls.hellos.len()), "{}", calls.hellos.len());
     }
 }
 
@@ -141,7 +149,7 @@ fn a_door_that_is_silent_or_swallows_or_forges_the_token_costs_only_its_turn() {
             }
             _ => Fate::Pass,
         });
-        assert_eq!(first_tries(rig.phone(phones)), (1, 200));
+        assert_eq!(answered(rig.phone(phones)), (1, 200));
         assert!(if trick == 0 {
             calls.uploads == 200
         } else {
@@ -159,13 +167,13 @@ fn an_answer_that_doors_keep_is_collected_at_another_without_a_complaint() {
         Seen::Response(Response::Answered(_)) if cheats.contains(&door) => Fate::Lose,
         _ => Fate::Pass,
     });
-    assert_eq!(first_tries(rig.phone(phones)), (1, 100));
+    assert_eq!(answered(rig.phone(phones)), (1, 100));
     assert!((30..80).contains(&calls.collects), "{}", calls.collects);
     assert_eq!(rig.phone(phones).phones.complaints(), 0);
 }
 
 #[test]
-fn a_phone_complains_only_once_every_door_has_failed_it_and_its_visits_end() {
+fn a_phone_complains_only_once_three_doors_have_failed_it_and_uploads_no_more() {
     let (mut rig, _) = cascade();
     let (asked, mut first) = (Rc::new(RefCell::new(BTreeSet::new())), None);
     let seen_at = asked.clone();
@@ -178,8 +186,8 @@ fn a_phone_complains_only_once_every_door_has_failed_it_and_its_visits_end() {
         }
         _ => Fate::Pass,
     });
-    assert_eq!((asked.borrow().len(), rig.phone(phone).phones.complaints()), (HOPS, 1));
-    assert!(calls.collects <= 8, "{}", calls.collects);
+    assert_eq!((asked.borrow().len(), rig.phone(phone).phones.complaints()), (3, 1));
+    assert_eq!((calls.hellos.len(), calls.uploads, calls.collects), (1, 1, 2));
 }
 
 #[test]
@@ -194,7 +202,7 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint() {
             }
             _ => Fate::Pass,
         });
-        (first_tries(rig.phone(phone)).1, calls)
+        (answered(rig.phone(phone)).1, calls)
     };
     let (answered, Calls { answer_at, verdict_at, .. }) = run(Fate::Lose);
     assert_eq!(answered, 0);
@@ -203,154 +211,124 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint() {
     assert!(answered == 1 && calls.verdict_at.is_some());
 }
 
-/// How many rounds after its own a packet whose answer never comes is tried again, if the entry
-/// repeats its placard with this journey once it has signed for the packet.
-fn retried_after(journey: Option<u16>) -> u64 {
-    let (mut rig, doors) = cascade();
-    let phone = rig.add_phones(1);
-    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
-    rig.connect(phone);
-    rig.run(10);
-    let (hellos, shown) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(None)));
-    let (greeted, seen) = (hellos.clone(), shown.clone());
-    rig.world.watch(move |passing| {
-        match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
-            (Via::Request(_), Ok(Request::Hello { round, .. }), _) => {
-                greeted.borrow_mut().push(round)
-            }
-            (Via::Response(_), _, Ok(Response::Placard(one))) => {
-                *seen.borrow_mut() = Some(one.body)
-            }
-            (Via::Response(_), _, Ok(Response::Answered(_))) => return Fate::Lose,
-            _ => {}
-        }
-        Fate::Pass
-    });
-    rig.world.with(phone, |one, io| {
-        let round = one.phones.round(io.now).unwrap() + 2;
-        one.phones.set_awake(move |slot, _| slot.round == round);
-    });
-    rig.until(5, "the entry signs", |rig| {
-        rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) > 0
-    });
-    let Some(Placard { batch, says: Says::Open(offer) }) = shown.take() else { panic!("no offer") };
-    if let Some(journey) = journey {
-        let entry = rig.coalition.relays.iter().find(|one| one.id() == doors[0]).unwrap();
-        let placard = Placard { batch, says: Says::Open(Offer { journey, ..offer }) };
-        let bytes = codec::encode(&Response::Placard(Box::new(Signed::new(placard, entry))));
-        rig.world.with(phone, |one, io| {
-            one.handle(Input::Reply { call: one.heard_on.unwrap(), bytes }, io)
-        });
-    }
-    let retry = || hellos.borrow().iter().copied().find(|round| *round > batch.round);
-    rig.until(20, "the phone tries again", |_| retry().is_some());
-    retry().unwrap().0 - batch.round.0
-}
-
-#[test]
-fn an_entry_puts_a_retry_off_by_offering_a_longer_journey_but_only_up_to_the_cap() {
-    let cap = 100 * Schedule::JOURNEY_ROUNDS as u16;
-    let journeys = [None, Some(200), Some(cap), Some(2 * cap), Some(u16::MAX)];
-    assert_eq!(journeys.map(retried_after), [3, 5, 6, 6, 6]);
-}
-
-#[test]
-fn phones_that_could_not_connect_in_their_round_come_back_spread_over_half_the_next() {
-    let (mut rig, mut first) = (cascade().0, None);
-    let (_, calls) = one_slot(&mut rig, 200, move |_, seen| match seen {
-        Seen::Request(Request::Hello { round, .. }) if *first.get_or_insert(*round) == *round => {
-            Fate::Lose
-        }
+/// The hellos of one phone in each of three slots, none of which is answered.
+fn hellos_in_vain(rig: &mut Rig, fate: Fate) -> Vec<usize> {
+    let (phone, calls) = slots(rig, 1, 3, move |_, seen| match seen {
+        Seen::Request(Request::Hello { .. }) => fate,
         _ => Fate::Pass,
     });
-    let again: Vec<_> =
-        calls.hellos.iter().filter(|(round, _)| *round == calls.hellos[0].0 + 1).collect();
-    assert_eq!((again.len(), calls.uploads), (200, 200));
-    for fifth in 0..5 {
-        let from = again[0].1 + Duration::from_millis(400) * fifth;
-        let count = again
-            .iter()
-            .filter(|(_, at)| (from..from + Duration::from_millis(400)).contains(at))
-            .count();
-        assert!((20..65).contains(&count), "{count} in fifth {fifth}");
-    }
+    assert_eq!((calls.uploads, calls.collects, calls.inquiries), (0, 0, 0));
+    assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 3);
+    calls.hellos.chunk_by(Round::eq).map(<[_]>::len).collect()
 }
 
 #[test]
-fn a_network_that_is_full_or_closed_is_asked_ever_less_and_still_at_the_end() {
-    let calls = |why| {
-        let mut rig = Rig::new(Params { round_ms: 4000, ..params() }, 30);
-        let mut first = None;
+fn doors_that_are_full_or_silent_earn_a_second_call_only_until_a_slot_has_shown_that() {
+    let declined = |why| {
+        let mut rig = cascade().0;
         rig.lie(move |_, request| {
-            let Request::Hello { round, .. } = request else { return None };
-            let refuses = *round < *first.get_or_insert(*round) + 7;
-            refuses.then_some(Response::Declined(why, Status::default()))
+            matches!(request, Request::Hello { .. })
+                .then_some(Response::Declined(why, Status::default()))
         });
-        let calls = one_slot(&mut rig, 1, |_, _| Fate::Pass).1;
-        assert_eq!(calls.uploads, 1);
-        calls.hellos.len()
+        hellos_in_vain(&mut rig, Fate::Pass)
     };
-    assert_eq!(calls(Decline::Busy), 2 + 1 + (1 + 1) + 1);
-    assert_eq!(calls(Decline::Closed), HOPS + 5 * 3 + 2 * (2 + 2) + 1);
+    assert_eq!(declined(Decline::Closed), [2, 2, 2]);
+    assert_eq!(declined(Decline::Busy), [2, 1, 1]);
+    assert_eq!(hellos_in_vain(&mut cascade().0, Fate::Lose), [2, 1, 1]);
 }
 
-/// Whether a fragment is stored by the retry that follows its first cascade's failure.
-fn rides(fail: impl FnOnce(&mut Rig, [NodeId; HOPS])) -> bool {
+#[test]
+fn a_refused_connection_earns_a_third_door() {
+    let mut rig = Rig::new(Params { round_ms: 4000, ..params() }, 7);
+    let phone = rig.phones(1);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
+    let spares = rig.roster(phone).unplaced.clone();
+    spares.iter().for_each(|spare| rig.world.kill(rig.node(spare.id)));
+    let (phones, calls) = one_slot(&mut rig, 300, |_, _| Fate::Pass);
+    assert_eq!((spares.len(), answered(rig.phone(phones)), calls.uploads), (2, (1, 300), 300));
+}
+
+/// Has every door answer hellos with a placard that one of the relays has signed as an entry.
+fn placard_ends_slot(says: Says, signer: usize) -> Vec<usize> {
+    let (mut rig, doors) = cascade();
+    let phone = rig.phones(1);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
+    let roster = rig.roster(phone);
+    let key = rig.coalition.relays.iter().find(|one| one.id() == doors[signer]).unwrap().clone();
+    rig.lie(move |_, request| {
+        let Request::Hello { round, .. } = request else { return None };
+        let placard = Signed::new(Placard { batch: roster.batch(0, *round), says }, &key);
+        let status = Status { time_ms: round.0 * 4000 + 2000, ..Status::default() };
+        Some(Response::Shown(Box::new(Shown { status, bulletins: Vec::new(), placard })))
+    });
+    hellos_in_vain(&mut rig, Fate::Pass)
+}
+
+#[test]
+fn only_the_entrys_word_that_its_round_is_full_or_closed_spares_the_second_call() {
+    for says in [Says::Full, Says::Closed] {
+        assert_eq!([0, 1].map(|signer| placard_ends_slot(says, signer)), [[1; 3], [2; 3]]);
+    }
+}
+
+/// The slots that three short tips take in a network of two cascades, and the calls a slot.
+fn cost_of_tips(fail: impl FnOnce(&mut Rig, [NodeId; HOPS])) -> (usize, f64) {
     let mut rig =
         Rig::new(Params { round_ms: 4000, slot_rounds: 8, witness_loops: 1, ..params() }, 10);
     let phone = rig.phones(1);
     rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
-    let doors = rig.roster(phone).cascades[0].each_ref().map(|relay| relay.id);
-    fail(&mut rig, doors);
+    let relays = rig.roster(phone).cascades[0].each_ref().map(|relay| relay.id);
+    fail(&mut rig, relays);
     rig.run(8);
+    let (hellos, offered) = (Rc::new(RefCell::new(0)), |rig: &Rig| {
+        rig.phone(phone).count(|one| matches!(one, Event::Offered(_)))
+    });
+    let (counted, before) = (hellos.clone(), offered(&rig));
+    rig.world.watch(move |passing| {
+        let is_hello = matches!(codec::decode(passing.bytes), Ok(Request::Hello { .. }));
+        *counted.borrow_mut() += u32::from(is_hello && passing.from == phone.0);
+        Fate::Pass
+    });
     let newsroom = rig.roster(phone).newsroom_mailboxes().next().unwrap().0;
     for _ in 0..3 {
         rig.world.with(phone, |one, io| one.phones.send_tip(ME, newsroom, "A tip.", io).unwrap());
         rig.run(8 * 20);
     }
-    let phone = rig.phone(phone);
-    assert_eq!(
-        phone.count(|event| matches!(event, Event::Message { state: State::Stored, .. })),
-        3
-    );
-    let carrying =
-        phone.all(|event| if let Event::Carries(slot, _) = event { Some(*slot) } else { None });
-    let is_retry = |event: &Event| matches!(event, Event::Accepted { id, .. } if id.number > 0 && carrying.contains(&id.slot));
-    let retried = phone.count(is_retry);
-    assert!(retried > 0);
-    // A fragment that is left behind takes another slot. A short tip has two.
-    assert!([3 * 2, 3 * 2 + retried].contains(&carrying.len()), "{} {retried}", carrying.len());
-    carrying.len() == 3 * 2
+    let stored = |event: &Event| matches!(event, Event::Message { state: State::Stored, .. });
+    assert_eq!(rig.phone(phone).count(stored), 3);
+    let carrying = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
+    (carrying, f64::from(hellos.take()) / (offered(&rig) - before) as f64)
 }
 
 #[test]
-fn a_fragment_rides_a_retry_only_when_witnesses_list_its_cascade_as_closed() {
-    assert!(rides(|rig, doors| rig.world.kill(rig.node(doors[3]))));
-    assert!(!rides(|rig, doors| {
-        rig.lie(move |door, request| {
-            let shut = doors.contains(&door) && matches!(request, Request::Hello { .. });
-            shut.then_some(Response::Declined(Decline::Closed, Status::default()))
-        })
-    }));
+fn a_fragment_passes_a_closed_cascade_on_its_one_call_only_if_witnesses_list_that() {
+    let kill = |rig: &mut Rig, relays: [NodeId; HOPS]| rig.world.kill(rig.node(relays[3]));
+    // A short tip has two fragments.
+    assert_eq!(cost_of_tips(kill), (3 * 2, 1.0));
+    let (carrying, _) = cost_of_tips(|rig, relays| {
+        kill(rig, relays);
+        rig.witnesses.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
+    });
+    assert!(carrying > 3 * 2, "{carrying}");
 }
 
 #[test]
-fn a_door_that_passes_a_fragment_on_and_denies_it_cant_have_it_sent_twice_in_one_slot() {
+fn a_door_that_passes_a_fragment_on_and_denies_it_cant_have_it_sealed_twice_in_one_slot() {
     let mut rig = Rig::new(Params { slot_rounds: 4, ..params() }, 5);
     let phone = rig.phones(1);
     let newsroom = rig.roster(phone).newsroom_mailboxes().next().unwrap().0;
     rig.world.with(phone, |one, io| one.phones.send_tip(ME, newsroom, "A tip.", io).unwrap());
-    // Each slot's first packet goes nowhere, so any fragment that arrives came by a retry.
-    let mut first = (Round(0), Default::default());
+    let packets = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = packets.clone();
     rig.lie(move |_, request| {
-        let Request::Submit { round, epoch, packet, .. } = request else { return None };
-        if *round >= first.0 + 4 {
-            first = (*round, packet.clone());
-        }
-        let status = Status { epoch: *epoch + 1, ..Status::default() };
-        (first.1 == *packet).then_some(Response::Declined(Decline::WrongEpoch, status))
+        let Request::Submit { batch, packet } = request else { return None };
+        seen.borrow_mut().insert((batch.round, packet.clone()));
+        let status = Status { epoch: batch.epoch + 1, ..Status::default() };
+        Some(Response::Declined(Decline::WrongEpoch, status))
     });
     rig.run(120);
+    let rounds: Vec<_> = packets.borrow().iter().map(|(round, _)| round.0).collect();
     let carried = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
-    assert!(carried >= 4 && rig.phone(phone).waits().len() >= 25 && rig.texts().is_empty());
+    assert!(carried >= 4 && rounds.len() >= 25 && rig.texts().is_empty());
+    assert!(rounds.windows(2).all(|two| two[0] + 4 == two[1]), "{rounds:?}");
 }

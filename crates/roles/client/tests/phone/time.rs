@@ -139,17 +139,45 @@ fn doors_that_cry_wolf_bring_few_surveys_and_slow_ones_bring_none() {
 }
 
 #[test]
-fn a_phone_on_a_slow_link_starts_early_enough_to_make_its_round() {
-    let mut rig = Rig::new(Params { round_ms: 4000, slot_rounds: 2, ..params() }, 5);
-    let phone = rig.phones(1);
-    rig.world.watch(move |passing| match [passing.from, passing.to].contains(&phone.0) {
-        true => Fate::Delay(Duration::from_millis(600)),
-        false => Fate::Pass,
-    });
-    rig.run(90);
-    let in_time = rig.phone(phone).all(|event| match event {
-        Event::Accepted { id, sent, .. } => Some(sent.batch.round == id.slot.round),
-        _ => None,
-    });
-    assert!(in_time.len() > 40 && !in_time[10..].contains(&false), "{in_time:?}");
+fn a_phone_on_a_slow_path_calls_early_enough_to_make_its_round() {
+    for round_trip_ms in [1200, 3000] {
+        let mut rig = Rig::new(Params { round_ms: 4000, slot_rounds: 3, ..params() }, 5);
+        let phone = rig.add_phones(1);
+        let one_way = Duration::from_millis(round_trip_ms / 2);
+        // A call's first request also waits for the handshake.
+        rig.world.watch(move |passing| match codec::decode(passing.bytes) {
+            _ if ![passing.from, passing.to].contains(&phone.0) => Fate::Pass,
+            Ok(Request::Submit { .. }) => Fate::Delay(one_way),
+            _ => Fate::Delay(one_way * if passing.from == phone.0 { 3 } else { 1 }),
+        });
+        rig.connect(phone);
+        rig.send(phone, "A tip.");
+        rig.until(40, "the tip is shown", |rig| rig.texts() == ["A tip."]);
+        rig.answer("A reply.");
+        rig.run(135);
+        let phone = rig.phone(phone);
+        assert!(phone.waits().len() > 40 && phone.replies() == ["A reply."]);
+        assert_eq!(
+            phone.all(|one| if let Event::Unconfirmed(slot) = one {
+                Some(slot.round)
+            } else {
+                None
+            }),
+            [],
+            "{round_trip_ms}"
+        );
+    }
+}
+
+#[test]
+fn an_awake_phone_keeps_a_drifting_clock_right_with_no_survey() {
+    for ppm in [-400, 400] {
+        let mut rig = Rig::new(Params { slot_rounds: 4, ..params() }, 5);
+        let phone = rig.phones(1);
+        let seen = watch(&mut rig, Duration::ZERO);
+        rig.world.drift(phone, ppm);
+        rig.run(1500);
+        assert_eq!(seen.asked.each_ref().map(Cell::get), [0, 0]);
+        assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 0);
+    }
 }

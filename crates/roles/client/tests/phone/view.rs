@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lanternwire_client::Event;
 use lanternwire_machine::Machine;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
-use lanternwire_protocol::{Certified, Epoch, Params, codec};
+use lanternwire_protocol::{Certified, Epoch, Params, Round, codec};
 use lanternwire_world::{Fate, Via};
 
 use crate::rig::{Rig, params};
@@ -123,7 +123,15 @@ fn nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
     assert!(withheld.get() >= 100);
     assert_eq!(rig.texts(), sent);
     let phones = rig.phone(phones);
-    assert_eq!(phones.waits().len(), phones.count(|event| matches!(event, Event::Offered(_))));
+    // A cascade opens once all five have heard, so only the first rounds of an epoch may turn a slot away.
+    let starts =
+        phones.all(|one| if let Event::Directory(one) = one { Some(one.starts) } else { None });
+    let is_early = |round: Round| starts.iter().any(|first| (*first..=*first + 2).contains(&round));
+    assert_eq!(
+        phones.count(|one| matches!(one, Event::Unconfirmed(slot) if !is_early(slot.round))),
+        0
+    );
+    assert_eq!(phones.count(|one| matches!(one, Event::Ended { ending, .. } if !matches!(ending, lanternwire_client::Ending::Answered))), 0);
 }
 
 #[test]
@@ -206,8 +214,8 @@ fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
         count
             .set(count.get() + u32::from(matches!(request, Request::Keys | Request::KeysSince(_))));
         let status = Status { keys: [9; 8], ..Status::default() };
-        matches!(request, Request::Submit { .. })
-            .then_some(Response::Declined(Decline::Busy, status))
+        matches!(request, Request::Hello { .. })
+            .then_some(Response::Declined(Decline::Closed, status))
     });
     rig.run(3);
     rig.lie(|_, _| None);

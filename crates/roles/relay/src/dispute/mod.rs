@@ -185,12 +185,12 @@ fn mind_company(
         disputes.count(lost, side, Trouble::Lost);
     }
     let params = &place.roster.params;
-    let offer = running.door.terms(round).filter(|_| place.hop.previous() == Some(Hop::ENTRY));
-    let room = offer.map(|offer| offer.share as usize * HOPS);
+    let offer = running.board.offer(round).filter(|_| place.hop.previous() == Some(Hop::ENTRY));
+    let room = offer.map(|offer| offer.room as usize);
     if room.is_some_and(|room| disputes.company.rounds.is_starved(room, params, round)) {
         disputes.count(round, Side::Before, Trouble::Slow);
     }
-    if cx.node.experience.room.is_swamped(params) {
+    if cx.node.room.is_swamped(params) {
         disputes.vitals.swamp(round);
     }
     let [before, after] = &mut disputes.company.tallies;

@@ -5,20 +5,16 @@ use std::collections::hash_map::Entry as Slot;
 
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Decline;
-use lanternwire_protocol::{Digest, HOPS, Offer, Token};
+use lanternwire_protocol::{Digest, Token};
 use lanternwire_signer::{Input, Pile};
 
 use super::responses::Waiter;
-use crate::door::most_at_a_door;
 
 pub struct Intake {
-    pub offer: Offer,
     /// The packets that it may still take, whichever parts have closed.
     capacity: usize,
-    /// The parts that have yet to close, the last first.
-    parts: Vec<Part>,
-    /// What each door has sent, valid or not.
-    arrivals: [u32; HOPS],
+    /// `None` once that part has closed.
+    parts: Vec<Option<Part>>,
 }
 
 struct Part {
@@ -42,66 +38,50 @@ pub struct News {
 }
 
 impl Intake {
-    pub fn new(offer: Offer, capacity: usize, piles: Vec<Pile>) -> Self {
-        let parts = piles.into_iter().rev().map(|pile| Part { pile, kept: HashMap::new() });
-        Self { offer, capacity, parts: parts.collect(), arrivals: [0; HOPS] }
+    pub fn new(capacity: usize, piles: Vec<Pile>) -> Self {
+        let parts = piles.into_iter().map(|pile| Some(Part { pile, kept: HashMap::new() }));
+        Self { capacity, parts: parts.collect() }
     }
 
-    pub fn len(&self) -> usize {
-        self.parts.iter().map(|part| part.kept.len()).sum()
-    }
-
-    /// How many doors brought their part. The measure is the second busiest, so that one door's
-    /// flood can't make the rest look shut.
-    pub fn working_doors(&self) -> u32 {
-        let mut arrivals = self.arrivals;
-        arrivals.sort_unstable();
-        let usual = arrivals[HOPS - 2];
-        if usual < 64 {
-            HOPS as u32
-        } else {
-            arrivals.iter().filter(|one| **one >= usual / 4).count() as u32
-        }
+    pub fn has_packets(&self) -> bool {
+        self.parts.iter().flatten().any(|part| !part.kept.is_empty())
     }
 
     /// The first part that has not closed.
-    pub fn next_part(&self) -> u8 {
-        self.offer.parts - self.parts.len() as u8
-    }
-
-    fn part(&mut self, part: u8) -> Option<&mut Part> {
-        self.parts.get_mut(usize::from(self.offer.parts.checked_sub(part)?.checked_sub(1)?))
+    pub fn next_part(&self) -> Option<u8> {
+        self.parts.iter().position(Option::is_some).map(|part| part as u8)
     }
 
     /// The same packet may come through several doors, and is kept once.
     pub fn take(&mut self, waiter: Waiter, part: u8, packet: Bytes, news: &mut News) {
-        let arrivals = &mut self.arrivals[waiter.door.index()];
-        *arrivals = arrivals.saturating_add(1);
-        if *arrivals > most_at_a_door(self.offer) || self.capacity == 0 {
-            return news.declined.push((waiter, Decline::Busy));
-        }
-        self.capacity -= 1;
-        let Some(Part { pile, kept }) = self.part(part) else {
+        let Some(Some(Part { pile, kept })) = self.parts.get_mut(usize::from(part)) else {
             return news.declined.push((waiter, Decline::WrongRound));
         };
+        let Some(left) = self.capacity.checked_sub(1) else {
+            return news.declined.push((waiter, Decline::Busy));
+        };
         let digest = pile.add_if(packet.clone(), |digest| !kept.contains_key(digest));
-        let new = || Kept { packet, waiters: Vec::new(), token: None };
+        let new = || {
+            self.capacity = left;
+            Kept { packet, waiters: Vec::new(), token: None }
+        };
         kept.entry(digest).or_insert_with(new).join(waiter, news);
     }
 
     /// Whether the packet is here.
     pub fn collect(&mut self, waiter: Waiter, part: u8, packet: &Digest, news: &mut News) -> bool {
-        let kept = self.part(part).and_then(|part| part.kept.get_mut(packet));
+        let part = self.parts.get_mut(usize::from(part)).and_then(Option::as_mut);
+        let kept = part.and_then(|part| part.kept.get_mut(packet));
         kept.map(|kept| kept.join(waiter, news)).is_some()
     }
 
     pub fn peel(&mut self, news: &mut News) {
-        self.parts.iter_mut().for_each(|part| part.peel(news));
+        self.parts.iter_mut().flatten().for_each(|part| part.peel(news));
     }
 
     /// The next part's packets that peeled, in the order of their digests.
     pub fn close_part(&mut self, news: &mut News) -> Option<(Vec<Kept>, Input)> {
-        let mut part = self.parts.pop()?;
+        let mut part = self.parts.iter_mut().find_map(Option::take)?;
         part.peel(news);
         let Part { mut pile, mut kept } = part;
         pile.retain(|digest| kept.contains_key(digest));

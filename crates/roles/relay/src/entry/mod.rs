@@ -1,207 +1,249 @@
-//! The entry: it posts each round's placard, gathers what the doors send, closes the round's batches
-//! on time, and tells each phone through its door what became of its packet.
+//! The entry: it gives doors their terms, gathers what they send, and tells each phone through its
+//! door what became of its packet. Its placement decides when rounds open and close, in `rounds`.
 //!
-//! Anything that is refused is refused before acceptance. Packets are synced before the receipt,
-//! because no earlier hop has a copy.
+//! Anything that is refused is refused before acceptance.
 
 mod audience;
-mod delay;
 mod intake;
 mod opening;
 mod responses;
 mod rounds;
+mod shares;
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Allowance, Duration, Steady};
+use lanternwire_crypto::merkle::Tree;
+use lanternwire_machine::{Duration, NodeId, Steady};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Response};
-use lanternwire_protocol::{BatchId, HOPS, Hop, Placard, Round, Says};
+use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed};
+use lanternwire_signer::{Input, Pile};
 
-pub use self::audience::{Audience, Ending};
-use self::intake::{Intake, News};
+use self::audience::Audience;
+pub use self::audience::Ending;
+use self::intake::{Intake, Kept, News};
 pub use self::opening::Opening;
-pub use self::responses::Outbox;
-use self::responses::Waiter;
-use crate::door::most_collects;
-use crate::node::Cx;
-use crate::placement::{Placement, Position};
-use crate::signal::{Body, Requests, Signal};
-
-/// The doubts that may prove needless in one placement. After that it raises none, or a hop that is
-/// slow now and then on purpose could have every phone upload twice.
-const FALSE_ALARMS: u8 = 2;
-/// It raises none either when batches take longer than this, in percent of a round.
-const SLOW_JOURNEY: u32 = 125;
+use self::responses::{Waiter, tell};
+use self::shares::{Division, Shares, WHOLE};
+use crate::node::{Cx, Place};
+use crate::routes::{batches_of, lanes_of};
+use crate::signal::{Body, Requests};
 
 pub struct Entry {
     /// The oldest round whose batches are not all closed.
     pub next: Round,
-    intakes: BTreeMap<Round, Intake>,
     pub opening: Opening,
-    /// How many doors brought their part of the last round that had packets.
-    doors: u32,
-    /// When to peel what has come.
-    peel_at: Option<Steady>,
-    collects: Allowance<Hop>,
-    false_alarms: u8,
     /// Witnesses count a cascade as open again when they see a batch return.
     pub tell_witnesses: bool,
+    /// The rounds that it has offered, until no phone can ask about them.
+    offered: BTreeMap<Round, Offered>,
+    audiences: BTreeMap<BatchId, Audience>,
+    /// When it may next peel and divide, and whether anything has come since it last did.
+    next_step: Steady,
+    has_work: bool,
+}
+
+struct Offered {
+    open: Signed<Placard>,
+    /// Whether its doors are turning phones away, and its word on that if they have lately been.
+    is_full: bool,
+    full: Option<Signed<Placard>>,
+    shares: Shares,
+    /// `None` once it has closed, or been called off.
+    intake: Option<Intake>,
 }
 
 impl Entry {
     pub fn new(next: Round, restarted: bool) -> Self {
         Self {
             next,
-            intakes: BTreeMap::new(),
             opening: Opening::new(next, restarted),
-            doors: HOPS as u32,
-            peel_at: None,
-            collects: Allowance::new(0),
-            false_alarms: 0,
             tell_witnesses: restarted,
+            offered: BTreeMap::new(),
+            audiences: BTreeMap::new(),
+            next_step: Steady::default(),
+            has_work: false,
         }
     }
 
     /// The round after the last one that has packets, or has been closed.
     pub fn begun(&self) -> Round {
-        let newest = self.intakes.iter().rfind(|(_, intake)| intake.len() > 0);
-        newest.map_or(self.next, |(round, _)| *round + 1)
+        let newest = self.intakes().filter(|(_, intake)| intake.has_packets()).last();
+        newest.map_or(self.next, |(round, _)| round + 1)
     }
 
-    /// A batch that its phones were told was stalling has come back.
-    pub fn was_wrong(&mut self) {
-        self.false_alarms = self.false_alarms.saturating_add(1);
+    /// Each round that is gathering, with its first part that has not closed.
+    fn gathering(&self) -> Vec<(Round, u8)> {
+        self.intakes().filter_map(|(round, intake)| Some((round, intake.next_part()?))).collect()
     }
-}
 
-impl Placement {
-    pub fn take_requests(&mut self, door: Hop, requests: Requests, cx: &mut Cx) {
-        let Position::Entry(entry) = &mut self.position else { return };
-        let Requests { submits, collects, mut packets } = requests;
-        let params = &self.place.roster.params;
-        let (len, mut news) = (packet_len(params, 0), News::default());
+    fn intakes(&self) -> impl Iterator<Item = (Round, &Intake)> {
+        self.offered.iter().filter_map(|(round, one)| Some((*round, one.intake.as_ref()?)))
+    }
+
+    /// Begins to gather a round whose placard is `open`, with a pile for each part.
+    fn open(&mut self, open: Signed<Placard>, room: u32, piles: Vec<Pile>, cx: &mut Cx) {
+        let (batch, most) = (open.body.batch, cx.params().max_packets(0));
+        let intake = Some(Intake::new(most.min(room as usize * 5 / 4 + 100), piles));
+        let mut offered =
+            Offered { open, full: None, is_full: false, shares: Shares::new(room), intake };
+        if self.offered.get(&(batch.round - 1)).is_some_and(|last| last.is_full) {
+            offered.fill(cx);
+        }
+        self.offered.insert(batch.round, offered);
+    }
+
+    /// Gives up a round from the part that a closed placard names. Each door sends its own phones away.
+    fn call_off(&mut self, closed: &Signed<Placard>, cx: &mut Cx) {
+        if let Some(offered) = self.offered.get_mut(&closed.body.batch.round) {
+            offered.intake = None;
+            offered.shares.doors().for_each(|(door, share)| give_terms(door, closed, share, cx));
+        }
+    }
+
+    /// Gives a door its terms, if the directory and the bulletins send one of its lanes here.
+    /// `posted` is the round's newest placard.
+    pub fn take_knock(
+        &mut self,
+        door: NodeId,
+        posted: &Signed<Placard>,
+        place: &Place,
+        cx: &mut Cx,
+    ) {
+        let (round, now) = (posted.body.batch.round, cx.io.now);
+        let offered = self.offered.get_mut(&round).filter(|_| posted.body.says != Says::Closed);
+        let Some(offered) = offered else { return give_terms(door, posted, 0, cx) };
+        let mut is_sent_here = || {
+            let order = Order::new(&place.roster, round).expect("this cascade is in it");
+            let lanes = lanes_of(door, round, &cx.node.follower);
+            batches_of(&lanes, (&order, &place.roster), &mut cx.node.follower, now)
+                .contains(&place.batch(round))
+        };
+        if offered.shares.of(door).is_some() || is_sent_here() {
+            let share = offered.shares.add(door);
+            let placards = offered.full.iter().chain([&offered.open]);
+            placards.for_each(|placard| give_terms(door, placard, share, cx));
+            self.has_work = true;
+        }
+    }
+
+    pub fn take_requests(&mut self, door: NodeId, first: BatchId, requests: Requests, cx: &mut Cx) {
+        let Requests { callers, submits, collects, mut packets } = requests;
+        let (len, mut news) = (packet_len(&cx.params(), 0), News::default());
+        let so_far = cx.let_in(WHOLE, first.round);
+        let offered = self.offered.get_mut(&first.round);
+        let Some(Offered { shares, intake, .. }) =
+            offered.filter(|one| one.shares.of(door).is_some())
+        else {
+            return;
+        };
         if packets.len() != submits.len() * len {
             cx.node.totals.bad_messages += 1;
             return;
         }
-        for (ticket, round, part) in submits {
+        shares.hear(door, callers);
+        for (ticket, part) in submits {
             let (waiter, packet) = (Waiter { door, ticket }, packets.split_to(len));
-            match entry.intakes.get_mut(&round) {
-                Some(intake) => intake.take(waiter, part, packet, &mut news),
+            match intake {
                 None => news.declined.push((waiter, Decline::WrongRound)),
+                Some(_) if !shares.take_packet(door, so_far) => {
+                    news.declined.push((waiter, Decline::Busy))
+                }
+                Some(intake) => intake.take(waiter, part, packet, &mut news),
             }
-            entry.peel_at.get_or_insert(cx.io.now.steady + params.schedule().gather() / 2);
         }
         let mut joining = BTreeMap::<BatchId, Vec<_>>::new();
-        for (ticket, round, part, packet) in collects {
-            let (waiter, batch) = (Waiter { door, ticket }, self.place.part(round, part));
-            if !entry.collects.take(door, 1) {
-                break;
-            }
-            let audience = self.batches.get(&batch).and_then(|held| held.audience.as_ref());
-            let intake = entry.intakes.get_mut(&round);
-            if let Some(at) = audience.and_then(|audience| audience.place_of(&packet)) {
+        for (ticket, part, packet) in collects.into_iter().take_while(|_| shares.take_collect(door))
+        {
+            let (waiter, batch) = (Waiter { door, ticket }, BatchId { part, ..first });
+            if let Some(at) = self.audiences.get(&batch).and_then(|one| one.place_of(&packet)) {
                 joining.entry(batch).or_default().push((waiter, at));
-            } else if !intake.is_some_and(|one| one.collect(waiter, part, &packet, &mut news)) {
+            } else if !intake
+                .as_mut()
+                .is_some_and(|one| one.collect(waiter, part, &packet, &mut news))
+            {
                 news.declined.push((waiter, Decline::Unknown));
             }
         }
-        self.tell_news(news, cx);
+        self.has_work = true;
+        tell_news(first, news, cx);
         for (batch, waiters) in joining {
-            self.tell(&batch, |audience, status, out| audience.join(waiters, status, out), cx);
+            self.audiences.entry(batch).and_modify(|audience| audience.join(waiters, cx));
         }
     }
 
-    fn tell_news(&mut self, News { taken, declined }: News, cx: &mut Cx) {
-        let (mut out, status) = (Outbox::default(), cx.node.follower.status(cx.io.now));
-        out.each(taken.into_iter(), Response::Taken, false);
-        let own = declined.into_iter().map(|(waiter, why)| (waiter, (why, status)));
-        out.each(own, |(why, status)| Response::Declined(why, status), true);
-        self.dispatch(out, cx);
+    /// The next part of a round, or `None` if it has no more.
+    fn close_part(&mut self, round: Round, cx: &mut Cx) -> Option<(Vec<Kept>, Input)> {
+        let (offered, mut news) = (self.offered.get_mut(&round)?, News::default());
+        let closed = offered.intake.as_mut()?.close_part(&mut news);
+        offered.intake.take_if(|intake| intake.next_part().is_none());
+        tell_news(offered.open.body.batch, news, cx);
+        closed
     }
 
-    /// Has a batch's audience, if it has one, tell its phones something.
-    pub fn tell(
+    /// Tells a batch's phones, each with its packet's place, that the entry has signed for it.
+    fn seat(
         &mut self,
-        batch: &BatchId,
-        what: impl FnOnce(&mut Audience, lanternwire_protocol::wire::Status, &mut Outbox),
+        receipt: Signed<Receipt>,
+        inputs: Tree,
+        waiting: Vec<(Waiter, usize)>,
         cx: &mut Cx,
     ) {
-        if let Some(audience) = self.batches.get_mut(batch).and_then(|held| held.audience.as_mut())
-        {
-            let mut out = Outbox::default();
-            what(audience, cx.node.follower.status(cx.io.now), &mut out);
-            self.dispatch(out, cx);
-        }
+        let audience = self.audiences.entry(receipt.body.batch);
+        audience.insert_entry(Audience::new(receipt, inputs)).into_mut().join(waiting, cx);
     }
 
-    fn dispatch(&mut self, out: Outbox, cx: &mut Cx) {
-        for (door, responses) in out.0 {
-            if door == Hop::ENTRY {
-                self.door.hand_over(responses, &self.place, cx);
-            } else {
-                let batch = self.place.batch(cx.round.max(self.place.roster.starts));
-                let signal = Signal { batch, body: Body::Responses(responses) };
-                self.place.carry(self.place.relay(door), signal.encode(), cx);
+    /// Tells them how it has ended.
+    pub fn end(&mut self, batch: BatchId, ending: Ending, cx: &mut Cx) {
+        self.audiences.entry(batch).and_modify(|audience| audience.end(ending, cx));
+    }
+
+    /// Once a round.
+    pub fn renew(&mut self, now: Round) {
+        self.audiences.retain(|_, audience| audience.is_held(now));
+        self.offered.retain(|round, _| now <= Schedule::last_held(*round));
+    }
+
+    /// Peels what has come and divides the room anew, once a step at most.
+    fn step(&mut self, cx: &mut Cx) -> Duration {
+        let now = cx.io.now.steady;
+        if !self.has_work || now < self.next_step {
+            return if self.has_work { self.next_step - now } else { Duration::MAX };
+        }
+        (self.has_work, self.next_step) = (false, now + cx.params().schedule().step());
+        for (round, offered) in &mut self.offered {
+            let (Some(intake), mut news) = (&mut offered.intake, News::default()) else { continue };
+            intake.peel(&mut news);
+            tell_news(offered.open.body.batch, news, cx);
+            let Division { changed, is_full } = offered.shares.divide(cx.let_in(WHOLE, *round));
+            changed
+                .into_iter()
+                .for_each(|(door, share)| give_terms(door, &offered.open, share, cx));
+            offered.is_full = is_full;
+            if is_full && offered.full.is_none() {
+                offered.fill(cx);
             }
         }
+        Duration::MAX
     }
+}
 
-    pub fn take_ready(&mut self, hop: Hop, round: Round, lacks: bool, cx: &mut Cx) {
-        let Position::Entry(entry) = &mut self.position else { return };
-        if round <= self.place.roster.starts.max(cx.round + 1) + 1 {
-            entry.opening.ready(hop, round);
-        }
-        for placard in [cx.round, cx.round + 1]
-            .into_iter()
-            .filter(|_| lacks)
-            .flat_map(|one| self.door.placard(one))
-        {
-            let body = Body::Placard(Box::new(placard.clone()));
-            cx.io.send(self.place.relay(hop), Signal { batch: placard.body.batch, body }.encode());
-        }
+impl Offered {
+    /// Lets its doors show that they are not turning phones away on their own word.
+    fn fill(&mut self, cx: &mut Cx) {
+        let full = cx.node.signer.sign(Placard { says: Says::Full, ..self.open.body });
+        self.shares.doors().for_each(|(door, share)| give_terms(door, &full, share, cx));
+        self.full = Some(full);
     }
+}
 
-    pub fn renew_entry(&mut self) {
-        if let Position::Entry(entry) = &mut self.position {
-            entry.collects = Allowance::new(most_collects(self.door.share()) as u64);
-        }
-    }
+fn give_terms(door: NodeId, placard: &Signed<Placard>, share: u32, cx: &mut Cx) {
+    cx.signal(door, placard.body.batch.first(), Body::Terms(Box::new(placard.clone()), share));
+}
 
-    pub fn mind_entry(&mut self, cx: &mut Cx) -> Duration {
-        let Position::Entry(entry) = &mut self.position else { return Duration::MAX };
-        let (now, mut news) = (cx.io.now.steady, News::default());
-        if entry.peel_at.take_if(|at| *at <= now).is_some() {
-            entry.intakes.values_mut().for_each(|intake| intake.peel(&mut news));
-        }
-        let wait = entry.peel_at.map_or(Duration::MAX, |at| at - now);
-        self.tell_news(news, cx);
-        wait.min(self.mind_doubt(cx)).min(self.mind_delay(cx)).min(self.mind_rounds(cx))
-    }
-
-    /// Tells a batch's phones that it has stopped, in time for them to join another cascade's next
-    /// batch. A notice would come a round later, since it must outlast any pause.
-    fn mind_doubt(&mut self, cx: &mut Cx) -> Duration {
-        let Position::Entry(entry) = &self.position else { return Duration::MAX };
-        let (params, clock) = (self.place.roster.params, cx.node.follower.clock());
-        let mut waiting = self.batches.iter().filter(|(_, held)| held.is_waiting());
-        let Some((&batch, _)) = waiting.find(|(_, held)| !held.is_doubted()) else {
-            return Duration::MAX;
-        };
-        let due = params.rounds(batch.round.0 + 1) + params.schedule().doubt();
-        let wait = due.saturating_sub(clock.time(cx.io.now));
-        let wait = wait.max(self.pace.until_unusual(&params, &cx.node.experience, cx.io.now.awake));
-        // Phones that left a cascade this slow would gain little, and add to the load that slows it.
-        let is_slow = self.door.terms(batch.round).is_some_and(|one| one.journey() > SLOW_JOURNEY);
-        if entry.false_alarms >= FALSE_ALARMS || is_slow {
-            return Duration::MAX;
-        }
-        if wait.is_zero() {
-            let placard = cx.node.signer.sign(Placard { batch, says: Says::Stalling });
-            self.tell(&batch, |audience, _, out| audience.show(placard, out), cx);
-            cx.node.totals.doubts += 1;
-        }
-        wait
-    }
+fn tell_news(batch: BatchId, News { taken, declined }: News, cx: &mut Cx) {
+    let status = cx.node.follower.status(cx.io.now);
+    tell(batch, taken.into_iter(), (Response::Taken, false), cx);
+    let own = declined.into_iter().map(|(waiter, why)| (waiter, (why, status)));
+    tell(batch, own, (|(why, status)| Response::Declined(why, status), true), cx);
 }

@@ -10,7 +10,7 @@ use lanternwire_evidence::{check_acceptance, check_answered};
 use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, Origin, RequestId};
 use lanternwire_protocol::packet::{Route, Sent, build};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Epoch, MailboxId, NodeId, Params, Round, Says, codec};
+use lanternwire_protocol::{BatchId, Epoch, Group, MailboxId, NodeId, Params, Round, Says, codec};
 use lanternwire_world::{Fate, Handle, Place};
 
 use crate::rig::{ROUND, Rig, params};
@@ -23,7 +23,8 @@ impl Machine for Caller {
     fn handle(&mut self, input: Input, io: &mut Io) {
         let Input::Reply { call, bytes } = input else { return };
         match (codec::decode(&bytes).unwrap(), self.1.remove(&call)) {
-            (Response::Placard(_), Some((door, upload))) => io.go_on(call, door, upload),
+            (Response::Shown(_), Some((door, upload))) => io.go_on(call, door, upload),
+            (Response::Status(_), upload) => self.1.extend(upload.map(|upload| (call, upload))),
             (response, _) => self.0.entry(call).or_default().push(response),
         }
     }
@@ -73,9 +74,21 @@ impl Counter {
         (caller, call)
     }
 
+    fn hello(&self, round: Round) -> Request {
+        Request::Hello { epoch: self.rig.roster.epoch, round, group: Group::default() }
+    }
+
     fn upload(&mut self, caller: usize, door: usize, request: &Request) -> (usize, CallId) {
-        let hello = Request::Hello { epoch: self.rig.roster.epoch, round: self.rig.round() };
-        let (_, call) = self.send(caller, door, &hello);
+        let round = if let Request::Submit { batch, .. } = request {
+            batch.round
+        } else {
+            self.rig.round()
+        };
+        let (_, call) = self.send(
+            caller,
+            door,
+            &self.hello(round.clamp(self.rig.round(), self.rig.round() + 1)),
+        );
         let upload = (self.rig.roster.cascades[0][door].id, codec::encode(request));
         self.rig.world.with(self.callers[caller], |caller, _| caller.1.insert(call, upload));
         (caller, call)
@@ -91,15 +104,13 @@ impl Counter {
         self.upload(
             caller,
             door,
-            &Request::Submit { epoch: self.rig.roster.epoch, round, part: 0, packet },
+            &Request::Submit { batch: self.rig.roster.batch(0, round), packet },
         )
     }
 
-    /// What a call has been told, less any bulletins.
     fn told(&self, (caller, call): (usize, CallId)) -> Vec<Response> {
-        let all =
-            self.rig.world.get(self.callers[caller]).unwrap().0.get(&call).into_iter().flatten();
-        all.filter(|one| !matches!(one, Response::Bulletins(_))).cloned().collect()
+        let told = self.rig.world.get(self.callers[caller]).unwrap().0.get(&call);
+        told.cloned().unwrap_or_default()
     }
 
     fn is_accepted(&self, call: (usize, CallId)) -> bool {
@@ -164,15 +175,16 @@ fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
         let [good, early] =
             [now, now + 1].map(|round| Bytes::from(counter.packet(round).take_packet()));
         let cases = [
-            (epoch, now - 1, 0, good.clone(), Decline::WrongRound),
-            (epoch, now + 2, 0, good.clone(), Decline::WrongRound),
-            (Epoch(9), now, 0, good.clone(), Decline::WrongEpoch),
+            (epoch, now - 1, 0, good.clone(), Decline::Busy),
+            (epoch, now + 9, 0, good.clone(), Decline::Unknown),
+            (Epoch(9), now, 0, good.clone(), Decline::Unknown),
             (epoch, now, 0, good.slice(1..), Decline::Invalid),
-            (epoch, now, 1, good.clone(), Decline::Invalid),
+            (epoch, now, 1, good.clone(), Decline::WrongRound),
             (epoch, now, 0, early.clone(), Decline::Invalid),
         ];
         let asked = cases.map(|(epoch, round, part, packet, why)| {
-            (counter.upload(0, door, &Request::Submit { epoch, round, part, packet }), why)
+            let batch = BatchId { epoch, part, ..counter.rig.roster.batch(0, round) };
+            (counter.upload(0, door, &Request::Submit { batch, packet }), why)
         });
         let good = counter.submit(0, door, now, good);
         counter.rig.run_for(ROUND * 5 / 8);
@@ -188,10 +200,10 @@ fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
 #[test]
 fn a_door_takes_a_packet_only_under_the_seal() {
     let mut counter = Counter::new(1000);
-    let (epoch, round) = (counter.rig.roster.epoch, counter.rig.round());
+    let (batch, round) = (counter.rig.roster.batch(0, counter.rig.round()), counter.rig.round());
     let [bare, sealed] = [Counter::send, Counter::upload].map(|send| {
         let packet = counter.packet(round).take_packet().into();
-        send(&mut counter, 0, 2, &Request::Submit { epoch, round, part: 0, packet })
+        send(&mut counter, 0, 2, &Request::Submit { batch, packet })
     });
     counter.rig.run(2);
     assert_eq!(counter.why(bare), Some(Decline::Invalid));
@@ -201,17 +213,14 @@ fn a_door_takes_a_packet_only_under_the_seal() {
 #[test]
 fn a_hello_is_turned_away_with_the_entrys_signature_when_closed_and_as_busy_when_crowded() {
     let mut counter = Counter::new(1000);
-    let hello = |counter: &Counter| Request::Hello {
-        epoch: counter.rig.roster.epoch,
-        round: counter.rig.round(),
-    };
+    let hello = |counter: &Counter| counter.hello(counter.rig.round());
     let says = |counter: &mut Counter| {
         let call = counter.send(0, 1, &hello(counter));
         counter.rig.run_for(ROUND / 16);
-        let [Response::Placard(placard)] = &counter.told(call)[..] else {
+        let [Response::Shown(shown)] = &counter.told(call)[..] else {
             panic!("{:?}", counter.told(call))
         };
-        counter.rig.roster.check(placard).unwrap().says
+        counter.rig.roster.check(&shown.placard).unwrap().says
     };
     assert!(matches!(says(&mut counter), Says::Open(_)));
     let crowded = counter.ask(0, true, &hello(&counter));
@@ -222,11 +231,12 @@ fn a_hello_is_turned_away_with_the_entrys_signature_when_closed_and_as_busy_when
 }
 
 #[test]
-fn a_flood_from_one_address_crowds_out_only_itself_after_its_first_round() {
+fn a_flood_from_one_address_takes_only_the_room_that_others_leave() {
     let mut counter = Counter::new(300);
-    let [[first, _], [flood, phones]] = [counter.flood(200), counter.flood(200)];
-    assert!(first <= 300 / 4 && flood <= first, "{first} {flood}");
-    assert_eq!(phones, 15);
+    for _ in 0..2 {
+        let [flood, phones] = counter.flood(400);
+        assert!((300 / 2..=300).contains(&flood) && phones == 15, "{flood} {phones}");
+    }
 }
 
 #[test]
@@ -242,15 +252,15 @@ fn a_flood_gains_nothing_by_pausing() {
 #[test]
 fn a_packet_sent_through_two_doors_is_taken_once_and_answered_at_any() {
     let mut counter = Counter::new(1000);
-    let (epoch, round) = (counter.rig.roster.epoch, counter.rig.round());
+    let (batch, round) = (counter.rig.roster.batch(0, counter.rig.round()), counter.rig.round());
     let (sent, other) = (counter.packet(round), counter.packet(round));
     let mut calls =
         [1, 4].map(|door| counter.submit(0, door, round, sent.packet(0).into())).to_vec();
     counter.rig.run(3);
-    let collect = |sent: &Sent| Request::Collect { epoch, round, part: 0, packet: sent.digest(0) };
+    let collect = |sent: &Sent| Request::Collect { batch, packet: sent.digest(0) };
     calls.push(counter.send(0, 2, &collect(&sent)));
     let stranger = counter.send(0, 2, &collect(&other));
-    counter.rig.run(3);
+    counter.rig.run(6);
     assert_eq!(counter.told(calls[0])[0], Response::Taken(sent.token()));
     for call in calls {
         let [.., Response::Accepted(acceptance), Response::Answered(one)] = &counter.told(call)[..]

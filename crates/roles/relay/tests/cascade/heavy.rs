@@ -78,9 +78,9 @@ fn nearly_all_phones_wait_at_their_doors_while_their_large_batch_is_slow_but_mov
     let counted = visits.clone();
     rig.block(move |passing| {
         if let Via::Request(_) = passing.via
-            && let Ok(Request::Collect { round, .. }) = codec::decode(passing.bytes)
+            && let Ok(Request::Collect { batch, .. }) = codec::decode(passing.bytes)
         {
-            counted.set(counted.get() + u32::from(round == slow));
+            counted.set(counted.get() + u32::from(batch.round == slow));
         }
         false
     });

@@ -127,7 +127,8 @@ fn colluders_who_keep_their_lists_to_themselves_get_no_batch_past_an_honest_rela
         let batch = rig.roster.batch(0, rig.round());
         rig.run(8);
         assert!(!rig.tap().returns.contains_key(&(rig.id(2), batch)));
-        assert_eq!((rig.tap().cuts(), rig.tally.unconfirmed), ([link].into(), 0));
+        assert_eq!(rig.tap().cuts(), [link].into());
+        rig.assert_loses_only_with_failed_batches();
         rig.assert_blame_stops_at(&hops);
     }
 }
@@ -256,12 +257,12 @@ fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_lin
     let (proved_in, document) = (rig.round(), rig.next_document());
     assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(0))));
     assert_eq!(document.record.expelled().collect::<Vec<_>>(), [rig.id(0)]);
-    // It ignores the proof, so the next hop refuses one more batch, and after that only probes.
+    // It ignores the proof, so the next hop refuses its batches, which doors no longer fill.
     let refused: Vec<_> = rig.tap().refusals.keys().map(|(batch, _)| batch.round).collect();
     let tap = rig.tap();
     let loaded: Vec<_> =
         refused.iter().filter(|round| tap.loaded.contains(&rig.roster.batch(0, **round))).collect();
-    assert!(matches!(loaded[..], [round] if *round >= proved_in), "{loaded:?} of {refused:?}");
+    assert!(!refused.is_empty() && loaded.len() <= 1, "{loaded:?} of {refused:?}");
     assert!(refused.iter().all(|round| *round >= proved_in), "{refused:?}");
     drop(tap);
     assert_eq!((rig.score(0).harmed, rig.tap().notices.len()), (1, 1));

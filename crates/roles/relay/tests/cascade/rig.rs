@@ -44,6 +44,10 @@ pub struct Rig {
 pub struct Tally {
     pub confirmed: usize,
     pub unconfirmed: usize,
+    /// The rounds of those slots.
+    pub lost_rounds: BTreeSet<Round>,
+    /// The rounds whose batch is known to have failed.
+    pub failed_rounds: BTreeSet<Round>,
     pub longest_wait: Duration,
     /// Accepted tries, by how they ended.
     pub damaged: usize,
@@ -235,16 +239,36 @@ impl Rig {
         assert!(self.document().record.suspended().all(theirs), "a sound relay is suspended");
     }
 
+    /// Slots went unconfirmed in at most this many rounds, and the last three rounds' all got through.
+    #[track_caller]
+    pub fn assert_loses_at_most(&self, rounds: usize) {
+        let lost = &self.tally.lost_rounds;
+        let is_over = lost.last().is_none_or(|last| *last + 3 < self.round());
+        assert!(self.tally.confirmed > 0 && lost.len() <= rounds && is_over, "{:?}", self.tally);
+    }
+
+    /// A slot was lost only with a batch that is known to have failed, or in the two rounds after one.
+    #[track_caller]
+    pub fn assert_loses_only_with_failed_batches(&self) {
+        let Tally { lost_rounds, failed_rounds, confirmed, unexplained, .. } = &self.tally;
+        let is_explained = |lost: &Round| failed_rounds.range(*lost - 2..=*lost).next().is_some();
+        let is_sound = *confirmed > 0 && *unexplained == 0 && lost_rounds.iter().all(is_explained);
+        assert!(is_sound, "{:?}", self.tally);
+    }
+
+    /// No accepted packet came to any harm, though slots were turned away in at most this many rounds.
+    #[track_caller]
+    pub fn assert_only_closed_for(&self, rounds: usize) {
+        self.assert_blame_stops_at(&[]);
+        self.assert_loses_at_most(rounds);
+        let Tally { damaged, batch_failed, slice_failed, .. } = self.tally;
+        assert_eq!(damaged + batch_failed + slice_failed, 0, "{:?}", self.tally);
+    }
+
     /// Nothing at all went wrong.
     #[track_caller]
     pub fn assert_spotless(&self) {
-        self.assert_blame_stops_at(&[]);
-        let Tally { confirmed, unconfirmed, damaged, batch_failed, slice_failed, .. } = self.tally;
-        assert!(
-            confirmed > 0 && unconfirmed + damaged + batch_failed + slice_failed == 0,
-            "{:?}",
-            self.tally
-        );
+        self.assert_only_closed_for(0);
     }
 }
 
@@ -255,11 +279,17 @@ impl Tally {
                 self.confirmed += 1;
                 self.longest_wait = self.longest_wait.max(wait);
             }
-            Event::Unconfirmed(_) => self.unconfirmed += 1,
-            Event::Ended { ending, .. } => match ending {
+            Event::Unconfirmed(slot) => {
+                self.unconfirmed += 1;
+                self.lost_rounds.insert(slot.round);
+            }
+            Event::Ended { ending, slot, .. } => match ending {
                 Ending::Answered => {}
                 Ending::Damaged(_) => self.damaged += 1,
-                Ending::Batch(_) => self.batch_failed += 1,
+                Ending::Batch(_) => {
+                    self.batch_failed += 1;
+                    self.failed_rounds.insert(slot.round);
+                }
                 Ending::SliceFailed => self.slice_failed += 1,
                 Ending::Unexplained => self.unexplained += 1,
             },

@@ -27,7 +27,7 @@ fn ignoring_a_batch_costs_the_link_after_one_round() {
         assert_eq!((filer.index(), *owed), (hop - 1, Owed::Receipt));
         let waited = *filed - tap.forwarded[&(*batch, hop - 1)];
         assert!((ROUND..ROUND + ROUND / 100).contains(&waited), "{waited:?}");
-        assert_eq!(rig.tally.unconfirmed, 0);
+        rig.assert_loses_at_most(3);
         rig.assert_blame_stops_at(&[hop]);
     });
 }
@@ -49,7 +49,8 @@ fn withholding_a_batch_costs_the_link_and_a_suspension() {
         let document = rig.next_document();
         assert_eq!(document.record.suspended().collect::<Vec<_>>(), [rig.id(hop)]);
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
-        assert_eq!((document.record.expelled().count(), rig.tally.unconfirmed), (0, 0));
+        assert_eq!(document.record.expelled().count(), 0);
+        rig.assert_loses_only_with_failed_batches();
         rig.assert_blame_stops_at(&[hop]);
     });
 }
@@ -104,13 +105,13 @@ fn an_honest_entrys_receipts_shown_to_the_second_hop_cut_nothing() {
 }
 
 #[test]
-fn a_false_notice_costs_the_filers_link_and_no_packet() {
+fn a_false_notice_costs_the_filers_link_and_leaves_no_packet_unexplained() {
     at_each(0..HOPS, |hop| {
         let mut rig = Rig::new(hop as u64);
         rig.corrupt_one(hop, FalseNotice);
         let document = rig.next_document();
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
-        assert_eq!(rig.tally.unconfirmed, 0);
+        rig.assert_loses_at_most(3);
         rig.assert_blame_stops_at(&[hop]);
     });
 }

@@ -1,10 +1,11 @@
 //! Loops and complaints convict cheats, whatever else the witnesses are sent.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_protocol::codec;
-use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Report, Role};
 use lanternwire_world::{Fate, Node, Via};
@@ -122,7 +123,7 @@ fn a_witness_that_claims_a_conviction_does_not_make_the_real_one_miss_a_document
 }
 
 #[test]
-fn an_entry_that_goes_on_after_a_proof_against_another_hop_still_gets_loops() {
+fn a_cascade_with_a_convicted_hop_gets_no_packet_whatever_its_entry_says() {
     let mut sim = Simulation::of(&scenario(5, 30, &adversary("relay", "ack_then_drop", 1, "")));
     sim.run_to(8 * ROUND);
     let sent = |sim: &Simulation| {
@@ -130,8 +131,18 @@ fn an_entry_that_goes_on_after_a_proof_against_another_hop_still_gets_loops() {
         assert_eq!(status["closings"][0]["cause"], "proof");
         status["loops_sent"].as_u64().unwrap()
     };
-    let before = sent(&sim);
+    let (before, cascades) = (sent(&sim), Rc::new(RefCell::new(BTreeSet::new())));
+    let seen = cascades.clone();
+    sim.watch(move |passing| {
+        if let (Via::Request(_), Ok(Request::Submit { batch, .. })) =
+            (passing.via, codec::decode(passing.bytes))
+        {
+            seen.borrow_mut().insert(batch.cascade);
+        }
+        Fate::Pass
+    });
     sim.run_to(12 * ROUND);
+    assert_eq!(cascades.borrow().len(), 1);
     let open = u64::from(sim.cast().plan.params.witness_loops);
-    assert_eq!(sent(&sim) - before, 4 * (open + 1));
+    assert_eq!(sent(&sim) - before, 4 * open);
 }

@@ -10,7 +10,7 @@ use lanternwire_machine::{Address, Bytes, CallId, Duration, Input, Io, Machine, 
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Acceptance, KeyRing, Network, NodeId, Placard, Roster, Round, Says, codec,
+    Acceptance, Group, KeyRing, Network, NodeId, Placard, Roster, Round, Says, codec,
 };
 use rand::seq::IndexedRandom;
 use serde_json::json;
@@ -124,21 +124,27 @@ impl Mob {
     /// Greets a door for the present round, and sends these bytes if it is welcomed.
     fn upload(
         &mut self,
-        (id, to): (NodeId, Address),
+        (group, id, to): (Group, NodeId, Address),
         bytes: Bytes,
         sent: Option<Sent>,
         io: &mut Io,
     ) {
         let round = self.round(io.now);
-        let hello = Request::Hello { epoch: self.running(round).epoch, round };
+        let hello = Request::Hello { epoch: self.running(round).epoch, round, group };
         self.call(to, codec::encode(&hello), sent, io);
         self.uploads.insert(CallId(self.next_call), (id, bytes));
     }
 
     fn hear(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+        // Its door is holding the call.
+        if matches!(response, Some(Response::Status(_) | Response::Delta(_)))
+            && self.uploads.contains_key(&call)
+        {
+            return;
+        }
         match (&response, self.uploads.remove(&call)) {
-            (Some(Response::Placard(placard)), Some((door, bytes)))
-                if matches!(placard.body, Placard { says: Says::Open(_), .. }) =>
+            (Some(Response::Shown(shown)), Some((door, bytes)))
+                if matches!(shown.placard.body, Placard { says: Says::Open(_), .. }) =>
             {
                 return io.go_on(call, door, bytes);
             }

@@ -7,10 +7,11 @@ use lanternwire_message::{Answer, Filing, Payload};
 use lanternwire_protocol::packet::{Route, Sent, build_all, packet_len};
 use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{
-    Acceptance, BatchId, Cascade, HOPS, Hop, MailboxId, NodeId, Omission, Opening, Proof, Roster,
-    Round, codec,
+    Acceptance, BatchId, Cascade, Group, HOPS, Hop, MailboxId, NodeId, Omission, Opening, Order,
+    Proof, Roster, Round, codec,
 };
 use rand::Rng as _;
+use rand::seq::IteratorRandom as _;
 
 use super::{Behaviour, Mob};
 
@@ -107,14 +108,10 @@ impl Mob {
         let (to, params) = (self.some_server((batch, roster), io)?, roster.params);
         let mut noise = vec![0; packet_len(&params, 0)];
         io.rng.fill(&mut noise[..]);
+        let running = self.running(round);
+        let batch = running.batch(batch.cascade, round);
         let submit = |packet: &[u8]| {
-            let epoch = self.running(round).epoch;
-            codec::encode(&Request::Submit {
-                epoch,
-                round,
-                part: 0,
-                packet: packet.to_vec().into(),
-            })
+            codec::encode(&Request::Submit { batch, packet: packet.to_vec().into() })
         };
         let (cut, hop, key) =
             (io.rng.random_range(0..noise.len()), io.rng.random_range(1..HOPS), io.rng.random());
@@ -142,8 +139,7 @@ impl Mob {
                 );
             }
         };
-        let running = self.running(round);
-        match some_door(running.cascades.get(usize::from(batch.cascade)), io) {
+        match self.some_door(batch.cascade, io) {
             Some(door) if io.rng.random() => self.upload(door, bytes, None, io),
             _ => self.call(to, bytes, None, io),
         }
@@ -203,17 +199,22 @@ impl Mob {
     }
 
     fn submit(&mut self, sent: Sent, round: Round, io: &mut Io) -> Option<()> {
-        let batch = sent.batch;
-        let roster = self.rosters.iter().find(|roster| roster.epoch == batch.epoch)?;
-        let door = some_door(roster.cascade(&batch).ok(), io)?;
-        let submit =
-            Request::Submit { epoch: batch.epoch, round, part: 0, packet: sent.packet(0).into() };
+        let door = self.some_door(sent.batch.cascade, io)?;
+        let submit = Request::Submit {
+            batch: BatchId { round, ..sent.batch },
+            packet: sent.packet(0).into(),
+        };
         self.upload(door, codec::encode(&submit), Some(sent), io);
         Some(())
     }
-}
 
-fn some_door(cascade: Option<&Cascade>, io: &mut Io) -> Option<(NodeId, Address)> {
-    let relay = &cascade?[io.rng.random_range(0..HOPS)];
-    Some((relay.id, relay.endpoint.public()))
+    /// A door of a lane whose own cascade this now is.
+    fn some_door(&self, cascade: u16, io: &mut Io) -> Option<(Group, NodeId, Address)> {
+        let round = self.round(io.now);
+        let (roster, group) = (self.running(round), |lane| Group { lane, index: 0 });
+        let (order, groups) = (Order::new(roster, round)?, (0..roster.params.lanes).map(group));
+        let group = groups.filter(|one| order.cascade(*one, 0) == cascade).choose(io.rng)?;
+        let (id, address) = roster.doors().of(group.lane).choose(io.rng)?;
+        Some((group, *id, address.clone()))
+    }
 }

@@ -1,7 +1,7 @@
 //! Having a working cascade listed as closed, to send chosen phones into another cohort's batch.
 
 use lanternwire_machine::{Action, Io, Origin, RequestId};
-use lanternwire_protocol::wire::{Message, Response};
+use lanternwire_protocol::wire::{Message, Response, Shown};
 use lanternwire_protocol::{
     BatchId, Evidence, Hop, Placard, Reason, Refusal, Round, Says, Signed, codec,
 };
@@ -44,10 +44,9 @@ impl HostileRelay {
         {
             return None;
         }
-        let bytes = codec::encode(&Response::Bulletins(shown));
-        io.actions.push(Action::Respond { request, bytes, last: false });
         let placard = Signed::new(Placard { batch, says: Says::Closed }, &self.identity);
-        io.finish(request, codec::encode(&Response::Placard(Box::new(placard))));
+        let shown = Shown { status: follower.status(io.now), bulletins: shown, placard };
+        io.finish(request, codec::encode(&Response::Shown(Box::new(shown))));
         Some(())
     }
 }

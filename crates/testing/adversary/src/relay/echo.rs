@@ -13,7 +13,7 @@ use super::links::signal;
 
 /// A batch's answers are back after this many rounds.
 const AGE_ROUNDS: u64 = 2;
-/// A door may ask for this many answers for each packet of its share.
+/// It asks for this many answers for each packet of a door's share.
 const ASKS: usize = 3;
 /// The requests that fit one signal.
 const CHUNK: usize = 2500;
@@ -33,7 +33,7 @@ impl Echo {
         } else if let Body::Placard(one) = signal(message)?
             && let Says::Open(offer) = one.body.says
         {
-            self.share = offer.share as usize;
+            self.share = offer.room as usize / lanternwire_protocol::HOPS;
         }
         Some(())
     }
@@ -43,12 +43,11 @@ impl HostileRelay {
     pub(super) fn ask_again(&mut self, round: Round, io: &Io) -> Option<()> {
         self.echo.packets = self.echo.packets.split_off(&(round - AGE_ROUNDS));
         let (old, packet) = self.echo.packets.remove(&(round - AGE_ROUNDS))?;
-        let (batch, _) = self.own_batch(round)?;
         let to = self.place(&old).filter(|_| self.pick(&old, 0))?.1[0].id;
         let at = io.now.steady + self.relay.follower().network().params.round() / 32;
-        for chunk in vec![(0, old.round, old.part, packet); ASKS * self.echo.share].chunks(CHUNK) {
+        for chunk in vec![(0, old.part, packet); ASKS * self.echo.share].chunks(CHUNK) {
             let body = Body::Requests(Requests { collects: chunk.to_vec(), ..Requests::default() });
-            let bytes = Signal { batch, body }.encode();
+            let bytes = Signal { batch: old, body }.encode();
             self.held.entry(at).or_default().push(Action::Send { to, bytes });
         }
         Some(())

@@ -72,7 +72,7 @@ impl HostileRelay {
                     || self.hears_peer(*from, &message, io)
             }),
             Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
-                Ok(Request::Submit { epoch, round, packet, .. }) => {
+                Ok(Request::Submit { batch, packet }) => {
                     let cheat = self.relay.mixer_mut();
                     if cheat.plan.behaviour == TargetSource
                         && !cheat.plan.witnesses.contains(origin)
@@ -80,12 +80,8 @@ impl HostileRelay {
                     {
                         cheat.marked.insert(packet_digest(0, &packet));
                     }
-                    let roster = self.relay.follower().roster(epoch);
-                    let batch = roster.and_then(|one| {
-                        let (cascade, hop) = one.place_of(self.identity.id())?;
-                        (hop == Hop::ENTRY).then(|| one.batch(cascade, round))
-                    });
-                    !(self.does(DropNoAck) && batch.is_some_and(|batch| self.pick(&batch, 0)))
+                    let is_own = self.place(&batch).is_some_and(|(hop, _)| hop == Hop::ENTRY);
+                    !(self.does(DropNoAck) && is_own && self.pick(&batch.first(), 0))
                 }
                 Ok(
                     Request::Trail(batch) | Request::Statements(batch) | Request::Verdict(batch),
@@ -210,7 +206,9 @@ impl HostileRelay {
             (Withhold, message @ Message::Private(_)) => {
                 let has_kept = self.picked.iter().any(|picked| picked.epoch == batch.epoch);
                 match signal(&message) {
-                    Some(Body::Placard(one)) => !(has_kept && one.body.says == Says::Closed),
+                    Some(Body::Placard(one) | Body::Terms(one, _)) => {
+                        !(has_kept && one.body.says == Says::Closed)
+                    }
                     Some(Body::Responses(one)) => !(has_kept && is_verdict(&one.head)),
                     _ => true,
                 }

@@ -3,7 +3,7 @@
 use lanternwire_directory::Conduct;
 use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response, Shown};
 use lanternwire_protocol::{
     BatchId, Drain, Evidence, HOPS, Hop, Placard, Reason, Refusal, Round, Says, Schedule, Signed,
     Slice, bulk, codec,
@@ -132,7 +132,7 @@ impl HostileRelay {
         let Some((batch, body)) = subject(message).zip(signal(message)) else { return false };
         match (self.tactic_for(&batch), body) {
             (Some(DrainAndStay), Body::Ready(_)) => self.relay.mixer().picks_batch(&batch),
-            (Some(DrainAndStay), Body::Placard(one)) => {
+            (Some(DrainAndStay), Body::Placard(one) | Body::Terms(one, _)) => {
                 one.body.says != Says::Closed && self.relay.mixer().picks_batch(&batch)
             }
             (_, Body::Responses(all)) => {
@@ -155,7 +155,8 @@ impl HostileRelay {
             .is_some_and(|batch| self.tactic_for(&batch) == Some(Deaf) && self.pick(&batch, 0))
     }
 
-    /// Sends the word that a batch is stalling after each acceptance that goes to another door.
+    /// Follows each acceptance that goes to another door with a placard that no honest door shows
+    /// then, so that the phone calls another.
     fn cry_wolf(&mut self, action: &Action, io: &mut Io) -> Option<()> {
         let (Action::Send { to, bytes }, true) = (action, self.does(CryWolf)) else { return None };
         let (message, wrapping) = unwrapped(bytes)?;
@@ -164,8 +165,10 @@ impl HostileRelay {
         };
         let Response::Accepted(accepted) = first(&all)? else { return None };
         let batch = Some(accepted.receipt.body.batch).filter(|batch| self.pick(batch, 0))?;
-        let placard = Signed::new(Placard { batch, says: Says::Stalling }, &self.identity);
-        let head = codec::encode(&Response::Placard(Box::new(placard)));
+        let placard = Signed::new(Placard { batch, says: Says::Full }, &self.identity);
+        let shown =
+            Shown { status: self.relay.follower().status(io.now), bulletins: Vec::new(), placard };
+        let head = codec::encode(&Response::Shown(Box::new(shown)));
         let tickets = all.tickets.iter().map(|(ticket, _)| (*ticket, 0)).collect();
         let body = Body::Responses(Responses { head, last: false, tickets, tails: Bytes::new() });
         let bytes = rewrapped(Signal { batch: named, body }.encode(), wrapping);
@@ -176,6 +179,9 @@ impl HostileRelay {
     /// Whether it refuses to deal with another relay, in either direction.
     fn shuns(&mut self, peer: NodeId, message: &Message) -> bool {
         subject(message).is_some_and(|batch| {
+            if self.place(&batch).is_none() {
+                return self.does(WitnessesOnly);
+            }
             self.tactic_for(&batch) == Some(WitnessesOnly)
                 && self
                     .place(&batch)
@@ -200,14 +206,10 @@ impl HostileRelay {
 
     fn bars_phone(&mut self, caller: (RequestId, Origin), bytes: &Bytes, io: &mut Io) -> bool {
         let (tactic, request) = (self.relay.mixer().plan.behaviour, caller.0);
-        if let Ok(Request::Hello { round, .. }) = codec::decode(bytes) {
-            let is_entry = self.own_batch(round).is_some_and(|(_, hop)| hop == Hop::ENTRY);
-            if self.chokes() && is_entry && self.pick_request(request, 0, io) {
-                io.finish(request, self.relay.follower().decline(Decline::Busy, io.now));
-                return true;
-            } else if self.turn_away(caller, round, io).is_some() {
-                return true;
-            }
+        if let Ok(Request::Hello { round, .. }) = codec::decode(bytes)
+            && self.turn_away(caller, round, io).is_some()
+        {
+            return true;
         }
         let bars = matches!(
             (tactic, codec::decode(bytes)),
@@ -248,6 +250,7 @@ impl HostileRelay {
             Response::Time(status, shown) => (status, Some(shown)),
             Response::Status(status) | Response::Declined(_, status) => (status, None),
             Response::Answered(one) => (&mut one.status, None),
+            Response::Shown(one) => (&mut one.status, None),
             _ => return response,
         };
         if self.pick_request(request, 0, io) {

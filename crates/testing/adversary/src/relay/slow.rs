@@ -2,7 +2,7 @@
 
 use lanternwire_machine::{Bytes, Duration};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Signed};
+use lanternwire_protocol::{BatchId, Hop, Offer, Placard, Says, Signed};
 use lanternwire_relay::least_room;
 use lanternwire_relay::signal::{Body, Signal};
 
@@ -41,18 +41,25 @@ impl HostileRelay {
             .then(|| round * CHOKE / 100)
     }
 
-    /// An entry's open placard, signed again with less room.
+    /// An entry's open placard signed again with less room, or a door's terms with its part of that.
     pub(super) fn narrow(&mut self, message: &Message) -> Option<Bytes> {
-        let Body::Placard(placard) = signal(message).filter(|_| self.chokes())? else {
-            return None;
-        };
+        let body = signal(message).filter(|_| self.chokes())?;
+        let (Body::Placard(placard) | Body::Terms(placard, _)) = &body else { return None };
         let Placard { batch, says: Says::Open(offer) } = placard.body else { return None };
         if self.place(&batch)?.0 != Hop::ENTRY || !self.pick(&batch, 0) {
             return None;
         }
-        let least = least_room(&self.relay.follower().network().params).div_ceil(HOPS) as u32;
-        let says = Says::Open(Offer { share: if self.does(Choke) { least } else { 0 }, ..offer });
-        let placard = Signed::new(Placard { batch, says }, &self.identity);
-        Some(Signal { batch, body: Body::Placard(Box::new(placard)) }.encode())
+        let least = least_room(&self.relay.follower().network().params) as u32;
+        let room = if self.does(Choke) { least } else { 0 };
+        let says = Says::Open(Offer { room, ..offer });
+        let placard = Box::new(Signed::new(Placard { batch, says }, &self.identity));
+        let body = match body {
+            Body::Terms(_, share) => Body::Terms(
+                placard,
+                (u64::from(share) * u64::from(room) / u64::from(offer.room)) as u32,
+            ),
+            _ => Body::Placard(placard),
+        };
+        Some(Signal { batch, body }.encode())
     }
 }

@@ -67,9 +67,9 @@ fn record(effort: Effort) -> Recording {
     let first_phone = phones[0].0;
     net.watch(move |passing| {
         if let (Via::Request(_), true) = (passing.via, passing.from >= first_phone)
-            && let Ok(Request::Submit { round, .. }) = codec::decode(passing.bytes)
+            && let Ok(Request::Submit { batch, .. }) = codec::decode(passing.bytes)
         {
-            seen.borrow_mut().entry(round).or_default().insert(passing.from);
+            seen.borrow_mut().entry(batch.round).or_default().insert(passing.from);
         }
     });
     let tips = Rc::new(RefCell::new(BTreeMap::<MessageId, Vec<Round>>::new()));

@@ -83,16 +83,16 @@ impl Phone {
         for event in self.phones.events().collect::<Vec<_>>() {
             match event {
                 Event::Carries(slot, _) => drop(self.carrying.insert(slot)),
-                Event::Accepted { id, sent, .. } => {
-                    let is_tip = self.carrying.contains(&id.slot);
+                Event::Accepted { slot, sent, .. } => {
+                    let is_tip = self.carrying.contains(&slot);
                     self.sent.push(Truth {
                         round: sent.batch.round,
                         mailbox: sent.mailbox,
                         is_tip,
                     });
                 }
-                Event::Ended { id, sent, ending: Ending::Damaged(_), .. } => {
-                    let cover = !self.carrying.contains(&id.slot);
+                Event::Ended { slot, sent, ending: Ending::Damaged(_), .. } => {
+                    let cover = !self.carrying.contains(&slot);
                     if self.flaw == Some(Flaw::TracesDamage)
                         || self.flaw == Some(Flaw::TracesCover) && cover
                     {

@@ -3,12 +3,13 @@
 //! Phones that a refusal sends into another cohort's batch would join its suspects for one packet.
 //! They are left out, which helps the enemy.
 
-use lanternwire_client::{Cohort, Order, PACE};
+use lanternwire_client::{Cohort, PACE};
 use lanternwire_directory::place;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
 use lanternwire_message::{MAX_TEXT, SealedTip};
 use lanternwire_protocol::{Digest, Directory, Params, Roster, Round};
+use lanternwire_protocol::{Group, Order};
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
@@ -155,7 +156,7 @@ impl Model {
         slots.enumerate().filter_map(move |(slot, round)| {
             let sends = source.awake && (slot == 0 || rng.random_bool(self.pace));
             if sends && !others.is_empty() {
-                let order = Order::new(directory, round);
+                let order = Order::new(directory, round).expect("it has cascades");
                 let mut way = |one: &Phone| self.way(directory, &order, one.lane, rng);
                 let taken = way(&source);
                 others.retain(|one| one.awake && way(one) == taken);
@@ -172,11 +173,9 @@ impl Model {
 
     fn way(self, directory: &Directory, order: &Order, lane: u32, rng: &mut Rng) -> Way {
         let count = directory.cascades.len();
-        let first = if self.cohorts {
-            order.cascade(lane, 0, 0)
-        } else {
-            rng.random_range(0..count as u16)
-        };
+        let group = Group { lane: (lane % u32::from(directory.params.lanes)) as u16, index: 0 };
+        let first =
+            if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count as u16) };
         let (mut cascade, mut late) = (first, false);
         for step in 1..count {
             if !self.refusing || !is_hostile(&directory.cascades[usize::from(cascade)][0]) {
@@ -186,7 +185,7 @@ impl Model {
             if rng.random() {
                 break;
             }
-            cascade = order.cascade(lane, 0, step);
+            cascade = order.cascade(group, step);
         }
         (first, cascade, late)
     }

@@ -10,7 +10,7 @@ use lanternwire_machine::{Bytes, Disk, Duration};
 use lanternwire_node::{Home, Settings, files};
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::*;
-use lanternwire_relay::signal::{Body, Signal};
+use lanternwire_relay::signal::Signal;
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
 use lanternwire_world::{Fate, Via};
@@ -90,12 +90,7 @@ impl Samples {
             Message::Unaccounted(Signed::new(Unaccounted { batch }, relay)),
         ];
         let requests = [
-            Request::Collect {
-                epoch: batch.epoch,
-                round: batch.round,
-                part: 1,
-                packet: batch.directory,
-            },
+            Request::Collect { batch, packet: batch.directory },
             Request::Directory(Some(batch.epoch)),
             Request::Status,
             Request::KeysSince(batch.round),
@@ -117,16 +112,6 @@ impl Samples {
             Response::Done,
             Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
-            Response::Bulletins(vec![Signed::new(
-                Bulletin {
-                    time_ms: 4000,
-                    epoch: batch.epoch,
-                    listings: vec![Listing::new(batch.epoch, batch.round, [1, 9])],
-                    crowded: false,
-                    parts: 3,
-                },
-                relay,
-            )]),
             Response::Verdict(stalled),
             Response::Trail(trail),
         ];
@@ -138,7 +123,6 @@ impl Samples {
             Talk::WantBasis(batch.directory),
             Talk::Basis(basis),
         ];
-        self.add("signal", codec::encode(&Signal { batch, body: Body::Waiting }));
         messages.iter().for_each(|one| self.add("message", codec::encode(one)));
         requests.iter().for_each(|one| self.add("request", codec::encode(one)));
         responses.iter().for_each(|one| self.add("response", codec::encode(one)));

@@ -1,12 +1,12 @@
 //! The requests that a crowd's phones would have made, had they not shared one view.
 //!
-//! At a slot, a shipped phone takes the keys if a key period has begun, and the time if its reading
-//! is old or it has lost it in its sleep. Responses are thrown away.
+//! At a slot, a shipped phone takes the keys if a key period has begun, and the time if it has lost
+//! that in its sleep. Responses are thrown away.
 //! The client itself has each phone learn of its directories.
 
 use std::collections::VecDeque;
 
-use lanternwire_client::{SURVEY_ROUNDS, SURVEYED, Slot};
+use lanternwire_client::{SURVEYED, Slot};
 use lanternwire_machine::{CallId, Io, Steady};
 use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{Roster, Round, codec};
@@ -42,11 +42,10 @@ impl Fetches {
         let first = *self.first.get_or_insert(round - params.slot_rounds);
         self.last.resize(self.last.len().max(index + 1), first);
         let last = std::mem::replace(&mut self.last[index], round);
-        let survey = |round: Round| (round.0 + u64::from(phone.0)) / SURVEY_ROUNDS;
         let lost_time = self.sleep.loses_time(params.rounds((round - last.0).0));
         let wanted = [
             (params.key_period(last) < params.key_period(round), Request::KeysSince(last), 1),
-            (lost_time || survey(last) < survey(round), Request::Time, SURVEYED),
+            (lost_time, Request::Time, SURVEYED),
         ];
         let before = self.calls;
         for (_, request, servers) in wanted.into_iter().filter(|one| one.0) {

@@ -81,7 +81,7 @@ impl Sources {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
                 let own = own_lane(lane, lanes, node.index, plan.phone_nodes);
-                let group = Cohort { lane: phase.swap_bytes(), phase }.group(&plan.params);
+                let group = Cohort { lane: phase.swap_bytes(), phase }.group(&plan.params).index;
                 Cohort { lane: own + lanes * u32::from(group), phase }
             };
             let part =
@@ -225,8 +225,8 @@ impl Sources {
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
             Event::Offered(slot) => self.waits.offered(slot, io.now.steady, record),
-            Event::Arrived { slot, wait } => self.waits.arrived(slot, wait, io.now.steady, record),
-            Event::Confirmed { slot, .. } => {
+            Event::Confirmed { slot, wait } => {
+                self.waits.arrived(slot, wait, io.now.steady, record);
                 record.slots.entry(slot.round).or_default().answered += 1;
             }
             Event::Accepted { sent, .. } => {

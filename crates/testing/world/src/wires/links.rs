@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Awake, Bytes, Duration, Input, NodeId};
 use lanternwire_protocol::bulk;
+use lanternwire_transport::Limits;
 use lanternwire_transport::freight::{Frame, Incoming, Outgoing, SIDES};
 use lanternwire_transport::shaper::{Release, Sender, Shaper};
 
@@ -39,14 +40,12 @@ struct Link {
     incoming: Incoming,
 }
 
-impl Default for Links {
-    fn default() -> Self {
-        let (mates, to, wakes_at) = Default::default();
-        Self { shaper: Shaper::new(0), mates, to, wakes_at }
-    }
-}
-
 impl Links {
+    pub fn new(bounds: &Limits) -> Self {
+        let (mates, to, wakes_at) = Default::default();
+        Self { shaper: Shaper::new(0, bounds), mates, to, wakes_at }
+    }
+
     pub fn forget(&mut self, node: Node) {
         self.to.remove(&node);
     }
@@ -97,7 +96,8 @@ impl Wires {
 
     /// Sends what a node's shaper allows, and wakes when it will allow more.
     pub(super) fn ship(&mut self, from: Node) {
-        let (now, mut links) = (self.now, std::mem::take(&mut self.end(from).links));
+        let (now, blank) = (self.now, Links::new(&self.bounds));
+        let mut links = std::mem::replace(&mut self.end(from).links, blank);
         let (mut senders, mut flows) = (Vec::new(), BTreeMap::new());
         for (to, link) in &mut links.to {
             if link.is_greeted && link.outgoing.is_empty() || !self.is_open(link.main) {

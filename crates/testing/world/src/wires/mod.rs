@@ -48,7 +48,6 @@ pub struct Wires {
 }
 
 /// One node's place on the wires.
-#[derive(Default)]
 struct End {
     up: Line,
     down: Line,
@@ -115,6 +114,13 @@ enum Way {
     Back,
 }
 
+impl End {
+    fn new(bounds: &lanternwire_transport::Limits) -> Self {
+        let (up, down, sent, port, held) = Default::default();
+        Self { up, down, sent, port, held, trip: Duration::ZERO, links: Links::new(bounds) }
+    }
+}
+
 impl Wires {
     pub fn new(limits: Limits) -> Self {
         Self {
@@ -172,8 +178,8 @@ impl Wires {
 
     /// Closes every connection of a node that has stopped.
     pub fn unplug(&mut self, node: Node) {
-        let end = self.end(node);
-        (end.port, end.links, end.held) = Default::default();
+        let End { up, down, sent, .. } = *self.end(node);
+        self.ends[node.0] = End { up, down, sent, ..End::new(&self.bounds) };
         self.flows.retain(|_, flow| flow.from != node && flow.to != node);
         self.ends.iter_mut().for_each(|end| end.links.forget(node));
         self.connections.retain(|_, one| !one.touches(node));
@@ -192,7 +198,7 @@ impl Wires {
     }
 
     fn end(&mut self, node: Node) -> &mut End {
-        self.ends.resize_with(self.ends.len().max(node.0 + 1), End::default);
+        self.ends.resize_with(self.ends.len().max(node.0 + 1), || End::new(&self.bounds));
         &mut self.ends[node.0]
     }
 

@@ -26,6 +26,22 @@ pub struct Route<'a> {
     pub key: &'a HybridKey,
 }
 
+impl<'a> Route<'a> {
+    /// The way through all five hops.
+    ///
+    /// # Panics
+    /// If the batch is not of this directory.
+    pub fn whole(
+        roster: &'a crate::Roster,
+        batch: BatchId,
+        mailbox: MailboxId,
+        key: &'a HybridKey,
+    ) -> Self {
+        let relays = roster.cascade(&batch).expect("the batch is of this directory");
+        Self { batch, first: 0, relays, mailboxes: roster.mailbox_count(), mailbox, key }
+    }
+}
+
 /// A packet as its sender knows it. After [`Sent::take_packet`] it takes about 650 bytes, and
 /// the payload's up to its last that isn't zero.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use lanternwire_machine::Steady;
+use crate::Steady;
 
 pub struct Timers<K>(BinaryHeap<Reverse<(Steady, K)>>);
 

@@ -1,0 +1,171 @@
+//! Handing packets to cascades, as phones and witnesses both do. See `docs/spec/doors.md`.
+//!
+//! Each packet has one [try](Try), which is one call to one door. A door that fails earns another
+//! call for the same bytes, up to [`MOST_CALLS`], and nothing else does: trouble makes no load.
+//!
+//! A door is believed in nothing. Where the packet goes follows from the directory and the
+//! witnesses' bulletins, and all that ends a try is signed. Nothing here reads a payload or opens
+//! an answer.
+
+mod checks;
+mod tries;
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use lanternwire_machine::{CallId, Duration, Io, Steady, Timers};
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::wire::{Answered, Response, Status};
+use lanternwire_protocol::{Acceptance, BatchId, Group, Network, Roster, Round, Verdict};
+
+pub use crate::checks::Checks;
+use crate::tries::Try;
+
+/// The most connections that one packet makes.
+pub const MOST_CALLS: usize = 3;
+
+/// The low bits of a call's id count the connections of its try.
+const CALL_BITS: u32 = 2;
+
+/// All of one machine's tries. The host names each with a `K`, and drains [`Caller::report`] after
+/// each call. Call ids are numbered from 0 up.
+pub struct Caller<K> {
+    next: u64,
+    /// Never iterated.
+    open: HashMap<TryId, (K, Try)>,
+    timers: Timers<TryId>,
+    pub checks: Checks,
+    reports: VecDeque<(TryId, K, Report)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TryId(u64);
+
+/// What a try starts from.
+pub struct Plan {
+    /// The newest directory that the sender knows to run the round.
+    pub roster: Roster,
+    pub round: Round,
+    /// When that round ends.
+    pub ends: Steady,
+    pub group: Group,
+    /// How long the sender's calls take to bring a first response.
+    pub path: Duration,
+    /// Whether its last try ended in [`End::Crowded`]. Silence and "busy" then earn no other door.
+    pub is_wary: bool,
+}
+
+/// What a try tells its host. Each try ends in one [`Report::Over`].
+pub enum Report {
+    /// The time that its first response took.
+    Path(Duration),
+    /// A door's status, unchecked, and when its call began if it was read after that.
+    Status(Status, Option<Steady>),
+    /// A time that witnesses have signed, in milliseconds since round 0 began.
+    Signed(u64),
+    /// The packet is to be built for this batch, and given to [`Caller::upload`]. With whether
+    /// that is in another cascade than its lane's own.
+    Invited(BatchId, Roster, bool),
+    Accepted(Accepted, Box<Acceptance>),
+    /// It was accepted, and no door has given its answer or a verdict in time. Its calls stay open
+    /// until [`Caller::end`].
+    Overdue(Accepted),
+    Over(End),
+}
+
+/// A packet that an entry has signed for.
+#[derive(Clone)]
+pub struct Accepted {
+    pub sent: Arc<Sent>,
+    pub roster: Roster,
+    pub receipt: Arc<checks::Receipted>,
+}
+
+pub enum End {
+    /// No entry signed for the packet, so nothing was promised.
+    Lost,
+    /// The same, and doors were full or said nothing at all.
+    Crowded,
+    /// The answer is the one that the entry signed for. It may not open.
+    Answered(Accepted, Box<Answered>),
+    /// The entry's checked word that the whole batch has failed.
+    Failed(Accepted, Arc<Verdict>),
+    /// The host ended it.
+    Left(Accepted),
+}
+
+impl<K: Copy> Caller<K> {
+    pub fn new(network: Network) -> Self {
+        let (open, timers, reports) = Default::default();
+        Self { next: 0, open, timers, checks: Checks::new(network), reports }
+    }
+
+    /// Calls one of the lane's doors.
+    pub fn begin(&mut self, key: K, plan: Plan, io: &mut Io) -> TryId {
+        self.next += 1;
+        let id = TryId(self.next);
+        self.open.insert(id, (key, Try::new(CallId(id.0 << CALL_BITS), plan)));
+        self.act(id, io, |one, cx| one.move_on(cx));
+        id
+    }
+
+    /// Whose try a call belongs to.
+    pub fn owner(&self, call: CallId) -> Option<K> {
+        self.open.get(&TryId(call.0 >> CALL_BITS)).map(|(key, _)| *key)
+    }
+
+    /// Has a call's try go by a newer directory, which its door has sent.
+    pub fn update(&mut self, call: CallId, roster: Roster, io: &mut Io) {
+        self.act(TryId(call.0 >> CALL_BITS), io, |one, _| one.update(roster));
+    }
+
+    /// Takes one response, or `None` when the call has ended.
+    pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+        let line = (call.0 % (1 << CALL_BITS)) as usize;
+        self.act(TryId(call.0 >> CALL_BITS), io, |one, cx| one.hear(line, response, cx));
+    }
+
+    /// Takes the packet that was built for an invitation.
+    pub fn upload(&mut self, id: TryId, sent: Sent, io: &mut Io) {
+        self.act(id, io, |one, cx| one.take_packet(sent, cx));
+    }
+
+    /// Hangs up, unless the try is over already.
+    pub fn end(&mut self, id: TryId, io: &mut Io) {
+        self.act(id, io, |one, _| Some(one.accepted().map_or(End::Lost, End::Left)));
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        while let Some(id) = self.timers.pop(io.now.steady) {
+            self.act(id, io, |one, cx| one.wake(cx));
+        }
+    }
+
+    pub fn wake(&self) -> Option<Steady> {
+        self.timers.wake()
+    }
+
+    pub fn report(&mut self) -> Option<(TryId, K, Report)> {
+        self.reports.pop_front()
+    }
+
+    fn act(&mut self, id: TryId, io: &mut Io, act: impl FnOnce(&mut Try, &mut Cx) -> Option<End>) {
+        let Some((key, one)) = self.open.get_mut(&id) else { return };
+        let (key, due) = (*key, one.due);
+        let report = &mut |report| self.reports.push_back((id, key, report));
+        if let Some(end) = act(one, &mut Cx { checks: &mut self.checks, report, io }) {
+            one.hang_up(io);
+            report(Report::Over(end));
+            self.open.remove(&id);
+        } else if let Some(at) = one.due.filter(|_| one.due != due) {
+            self.timers.set(at, id);
+        }
+    }
+}
+
+/// What a try may use during one step.
+struct Cx<'a, 'b> {
+    checks: &'a mut Checks,
+    report: &'a mut dyn FnMut(Report),
+    io: &'a mut Io<'b>,
+}

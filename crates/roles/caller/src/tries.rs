@@ -1,0 +1,327 @@
+//! One packet's try: a hello, the entry's placard, the upload, and then the entry's token, its
+//! receipt and the answer.
+
+use std::sync::Arc;
+
+use lanternwire_machine::{Bytes, CallId, Duration, Io, NodeId, Steady};
+use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::wire::{Decline, Request, Response, Shown};
+use lanternwire_protocol::{Acceptance, BatchId, Roster, Says, Schedule, codec};
+use rand::Rng as _;
+use rand::seq::IteratorRandom as _;
+
+use crate::checks::Receipted;
+use crate::{Accepted, Cx, End, MOST_CALLS, Plan, Report};
+
+pub struct Try {
+    first_call: CallId,
+    plan: Plan,
+    lines: Vec<Line>,
+    /// The calls that it may have made by the time that the entry has the packet.
+    earned: usize,
+    stage: Stage,
+    /// When [`Try::wake`] has work.
+    pub due: Option<Steady>,
+    has_heard: bool,
+    was_busy: bool,
+    /// Known from the first invitation.
+    batch: Option<BatchId>,
+    sent: Option<Arc<Sent>>,
+    /// The entry's receipt, and the packet's place in its input.
+    receipt: Option<(Arc<Receipted>, u32)>,
+}
+
+enum Stage {
+    /// The entry has yet to show that it has the packet. With the request, once that is built.
+    Handing(Option<Bytes>),
+    Waiting,
+}
+
+/// One call.
+struct Line {
+    door: NodeId,
+    dialled: Steady,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Dialling,
+    /// The door has said something, and has not invited.
+    Held,
+    Invited,
+    /// The door has the packet, or has been asked for its answer.
+    Open,
+    Spent,
+}
+
+impl Try {
+    pub fn new(first_call: CallId, plan: Plan) -> Self {
+        Self {
+            first_call,
+            plan,
+            lines: Vec::new(),
+            earned: MOST_CALLS - 1,
+            stage: Stage::Handing(None),
+            due: None,
+            has_heard: false,
+            was_busy: false,
+            batch: None,
+            sent: None,
+            receipt: None,
+        }
+    }
+
+    pub fn accepted(&self) -> Option<Accepted> {
+        let (sent, (receipt, _)) = self.sent.clone().zip(self.receipt.clone())?;
+        Some(Accepted { sent, roster: self.plan.roster.clone(), receipt })
+    }
+
+    pub fn update(&mut self, roster: Roster) -> Option<End> {
+        if self.batch.is_none() && roster.epoch > self.plan.roster.epoch {
+            self.plan.roster = roster;
+        }
+        None
+    }
+
+    pub fn hear(&mut self, line: usize, response: Option<Response>, cx: &mut Cx) -> Option<End> {
+        let Line { state, dialled, .. } = *self.lines.get(line)?;
+        match (state, &response) {
+            (State::Spent, _) => return None,
+            // A refused connection has cost the network nothing.
+            (State::Dialling, None) => self.earned = MOST_CALLS,
+            (State::Dialling, Some(_)) => {
+                self.lines[line].state = State::Held;
+                if !std::mem::replace(&mut self.has_heard, true) {
+                    (cx.report)(Report::Path(cx.io.now.steady - dialled));
+                }
+            }
+            _ => {}
+        }
+        let is_token = |token| self.sent.as_ref().is_some_and(|sent| sent.token() == token);
+        match response {
+            Some(Response::Status(_)) => None,
+            Some(Response::Shown(shown)) => {
+                (cx.report)(Report::Status(shown.status, Some(dialled)));
+                self.read(line, *shown, cx)
+            }
+            Some(Response::Taken(token)) if is_token(token) => self.wait(cx),
+            Some(Response::Accepted(acceptance)) => self.accept(line, acceptance, cx),
+            Some(Response::Answered(answered)) => {
+                (cx.report)(Report::Status(answered.status, None));
+                let (accepted, place) = (self.accepted(), self.receipt.as_ref().map(|one| one.1));
+                match accepted.filter(|one| cx.checks.answer(one, place, &answered)) {
+                    Some(accepted) => Some(End::Answered(accepted, answered)),
+                    None => self.fail(line, cx),
+                }
+            }
+            Some(Response::Verdict(verdict)) => {
+                let checked = |one: Accepted| Some((cx.checks.failure(&one, verdict)?, one));
+                match self.accepted().and_then(checked) {
+                    Some((verdict, accepted)) => Some(End::Failed(accepted, verdict)),
+                    None => self.fail(line, cx),
+                }
+            }
+            Some(Response::Declined(why, status)) => {
+                (cx.report)(Report::Status(status, Some(dialled)));
+                self.was_busy |= why == Decline::Busy;
+                if why == Decline::Busy && self.plan.is_wary {
+                    self.earned = self.lines.len();
+                }
+                self.fail(line, cx)
+            }
+            _ => self.fail(line, cx),
+        }
+    }
+
+    /// Takes the entry's placard, if it is that of the cascade to which this packet must go.
+    fn read(&mut self, line: usize, shown: Shown, cx: &mut Cx) -> Option<End> {
+        let Plan { roster, round, group, .. } = &self.plan;
+        let news = cx.checks.bulletins(shown.bulletins, roster);
+        news.iter().for_each(|news| (cx.report)(Report::Signed(news.time_ms())));
+        let order = cx.checks.order(roster, *round)?;
+        let (own, routed) =
+            (order.route(roster, *group, None), order.route(roster, *group, news.as_ref()));
+        let (placard, first) = (shown.placard, self.batch.unwrap_or(routed));
+        if placard.body.batch.first() != first.first() || !cx.checks.placard(&placard, roster) {
+            return self.fail(line, cx);
+        }
+        // A door that shows a closed cascade may be keeping back the bulletins that move the lane.
+        let is_final = self.receipt.is_none()
+            && (self.batch.is_some() || news.is_some_and(|news| news.lists(&first)));
+        match (placard.body.says, self.lines[line].state, &self.stage) {
+            (Says::Open(offer), State::Held, Stage::Handing(_)) => {
+                self.lines[line].state = State::Invited;
+                self.drop_greetings(cx.io);
+                if self.batch.is_none() {
+                    let batch = BatchId { part: offer.part(self.plan.group.index), ..first };
+                    (self.batch, self.due) = (Some(batch), None);
+                    (cx.report)(Report::Invited(batch, self.plan.roster.clone(), routed != own));
+                }
+                self.upload(cx)
+            }
+            (Says::Full, State::Held, _) if self.batch.is_none() => Some(End::Crowded),
+            (Says::Closed, ..) if is_final && placard.body.batch <= first => Some(End::Lost),
+            _ => self.fail(line, cx),
+        }
+    }
+
+    pub fn take_packet(&mut self, mut sent: Sent, cx: &mut Cx) -> Option<End> {
+        let request = Request::Submit { batch: sent.batch, packet: sent.take_packet().into() };
+        (self.stage, self.sent) =
+            (Stage::Handing(Some(codec::encode(&request))), Some(sent.into()));
+        self.upload(cx)
+    }
+
+    fn upload(&mut self, cx: &mut Cx) -> Option<End> {
+        let line = self.lines.iter().position(|one| one.state == State::Invited)?;
+        let Stage::Handing(Some(request)) = &self.stage else { return None };
+        cx.io.go_on(self.call(line), self.lines[line].door, request.clone());
+        self.lines[line].state = State::Open;
+        self.allow_for_door(cx);
+        None
+    }
+
+    fn accept(&mut self, line: usize, acceptance: Box<Acceptance>, cx: &mut Cx) -> Option<End> {
+        let checked = |sent: &Arc<Sent>| cx.checks.acceptance(sent, &acceptance, &self.plan.roster);
+        let Some(receipt) = self.sent.as_ref().and_then(checked) else {
+            return self.fail(line, cx);
+        };
+        if self.receipt.is_none() {
+            self.receipt = Some((receipt, acceptance.path.first));
+            (cx.report)(Report::Accepted(self.accepted()?, acceptance));
+        }
+        self.wait(cx)
+    }
+
+    /// The entry has the packet.
+    fn wait(&mut self, cx: &mut Cx) -> Option<End> {
+        if let Stage::Handing(_) = std::mem::replace(&mut self.stage, Stage::Waiting) {
+            self.drop_greetings(cx.io);
+            self.due = Some(self.at(Schedule::COLLECTED_FROM) + self.scatter(cx));
+        }
+        None
+    }
+
+    /// A door has hung up, or said what no honest one would.
+    fn fail(&mut self, line: usize, cx: &mut Cx) -> Option<End> {
+        cx.io.hang_up(self.call(line));
+        self.lines[line].state = State::Spent;
+        match self.stage {
+            Stage::Handing(_) if self.has(|state| state == State::Invited) => None,
+            Stage::Handing(_) => self.move_on(cx),
+            Stage::Waiting if self.has(|state| state != State::Spent) => None,
+            // The other phones of a door that has died come at the same moment.
+            Stage::Waiting => {
+                let soon = cx.io.now.steady + self.scatter(cx);
+                self.due = self.due.map(|due| due.min(soon));
+                None
+            }
+        }
+    }
+
+    /// Greets another door, if that is earned and there is still time. Otherwise it waits for the
+    /// calls that are open.
+    pub fn move_on(&mut self, cx: &mut Cx) -> Option<End> {
+        let Plan { round, group, .. } = self.plan;
+        let hello = Request::Hello { epoch: self.plan.roster.epoch, round, group };
+        if self.lines.len() < self.earned
+            && cx.io.now.steady < self.plan.ends
+            && self.dial(&hello, cx)
+        {
+            self.allow_for_door(cx);
+        } else {
+            self.due = Some(self.at(Schedule::GIVEN_UP_BY));
+        }
+        (!self.has(|state| state != State::Spent)).then(|| self.lost())
+    }
+
+    fn lost(&self) -> End {
+        if self.was_busy || !self.has_heard { End::Crowded } else { End::Lost }
+    }
+
+    /// A door gets half of the time that the round has left, so that another can have the rest.
+    fn allow_for_door(&mut self, cx: &mut Cx) {
+        let (now, round) = (cx.io.now.steady, self.plan.roster.params.round());
+        let left = self.plan.ends - now;
+        self.due = Some(now + (left - left.min(round) / 2).max(2 * self.plan.path));
+    }
+
+    pub fn wake(&mut self, cx: &mut Cx) -> Option<End> {
+        let now = cx.io.now.steady;
+        self.due.take_if(|due| *due <= now)?;
+        match (&self.stage, &self.sent) {
+            (Stage::Handing(_), _) if now >= self.at(Schedule::GIVEN_UP_BY) => Some(self.lost()),
+            (Stage::Handing(_), _) => {
+                self.earned = if self.plan.is_wary { self.lines.len() } else { self.earned };
+                self.move_on(cx)
+            }
+            (Stage::Waiting, Some(sent)) if now < self.at(Schedule::OVERDUE_FROM) => {
+                let collect = Request::Collect { batch: sent.batch, packet: sent.digest(0) };
+                let next = match self.lines.len() < MOST_CALLS && self.dial(&collect, cx) {
+                    true => {
+                        now.max(self.at(Schedule::COLLECTED_FROM))
+                            + self.plan.roster.params.round() / 2
+                    }
+                    false => self.at(Schedule::OVERDUE_FROM),
+                };
+                self.due = Some(next);
+                None
+            }
+            (Stage::Waiting, _) => match self.accepted() {
+                Some(accepted) => {
+                    (cx.report)(Report::Overdue(accepted));
+                    None
+                }
+                None => Some(End::Lost),
+            },
+        }
+    }
+
+    /// Calls a door of its lane that it has not called yet. Returns whether there was one.
+    fn dial(&mut self, request: &Request, cx: &mut Cx) -> bool {
+        let doors = self.plan.roster.doors().of(self.plan.group.lane);
+        let fresh = doors.filter(|(id, _)| self.lines.iter().all(|one| one.door != *id));
+        let Some((door, address)) = fresh.choose(cx.io.rng) else { return false };
+        cx.io.call(self.call(self.lines.len()), address.clone(), codec::encode(request));
+        let is_hello = matches!(request, Request::Hello { .. });
+        let state = if is_hello { State::Dialling } else { State::Open };
+        self.lines.push(Line { door: *door, dialled: cx.io.now.steady, state });
+        true
+    }
+
+    fn drop_greetings(&mut self, io: &mut Io) {
+        self.hang_up_on(|state| matches!(state, State::Dialling | State::Held), io);
+    }
+
+    pub fn hang_up(&mut self, io: &mut Io) {
+        self.hang_up_on(|state| state != State::Spent, io);
+    }
+
+    fn hang_up_on(&mut self, is_picked: impl Fn(State) -> bool, io: &mut Io) {
+        for line in 0..self.lines.len() {
+            if is_picked(self.lines[line].state) {
+                self.lines[line].state = State::Spent;
+                io.hang_up(self.call(line));
+            }
+        }
+    }
+
+    fn has(&self, is_picked: impl Fn(State) -> bool) -> bool {
+        self.lines.iter().any(|one| is_picked(one.state))
+    }
+
+    fn call(&self, line: usize) -> CallId {
+        CallId(self.first_call.0 + line as u64)
+    }
+
+    /// The moment `percent` of a round after the start of its own, once that is over.
+    fn at(&self, percent: u32) -> Steady {
+        self.plan.ends + self.plan.roster.params.round() * (percent - 100) / 100
+    }
+
+    /// A short random wait, so that the phones of one door don't all call at once.
+    fn scatter(&self, cx: &mut Cx) -> Duration {
+        self.plan.roster.params.round().mul_f32(cx.io.rng.random_range(0.0..0.25))
+    }
+}

@@ -1,0 +1,213 @@
+//! A door's work for one entry in one round.
+
+use std::collections::HashSet;
+
+use lanternwire_machine::{Bytes, NodeId, Origin, RequestId, Rng};
+use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::wire::Decline;
+use lanternwire_protocol::{BatchId, Digest, Placard, Says, Signed};
+use rand::Rng as _;
+
+use super::Caller;
+use crate::node::Cx;
+use crate::signal::{Requests, Responses, SIGNAL_BYTES, Ticket};
+
+/// What the entry may send through a door for one request, besides the answer itself. One head
+/// serves many tickets, so without this a few bytes from the entry could fill the door's line.
+const RESPONSE_BYTES: usize = 12 << 10;
+
+pub struct Counter {
+    pub entry: NodeId,
+    /// The entry's placards, unchecked: a phone checks them.
+    open: Option<Signed<Placard>>,
+    full: Option<Signed<Placard>>,
+    closed: Option<Signed<Placard>>,
+    share: u32,
+    /// The phones that have asked, and how many of those the entry has been told of.
+    callers: u32,
+    reported: u32,
+    invited: u32,
+    /// The addresses that it has invited. Never iterated.
+    origins: HashSet<Origin>,
+    taken: u32,
+    /// Numbered from `first_ticket`.
+    tickets: Vec<Option<Open>>,
+    first_ticket: Ticket,
+    gathered: (Requests, Vec<u8>),
+}
+
+struct Open {
+    request: RequestId,
+    part: u8,
+    bytes_left: usize,
+}
+
+/// How far ahead of its pace a door may be for addresses that it has not yet invited in the round.
+/// So it refuses no address while it has room, and a flood from a few can't take all of it.
+pub fn first_timers_room(share: u32) -> u32 {
+    16 + share / 16
+}
+
+impl Counter {
+    pub fn new(entry: NodeId, rng: &mut Rng) -> Self {
+        Self {
+            entry,
+            open: None,
+            full: None,
+            closed: None,
+            share: 0,
+            callers: 0,
+            reported: 0,
+            invited: 0,
+            origins: HashSet::new(),
+            taken: 0,
+            tickets: Vec::new(),
+            // The entry may still hold tickets from before a restart.
+            first_ticket: rng.random(),
+            gathered: Default::default(),
+        }
+    }
+
+    pub fn has_terms(&self) -> bool {
+        self.open.is_some() || self.closed.is_some()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open.is_some() && self.closed.is_none()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tickets.iter().all(Option::is_none)
+    }
+
+    /// A placard that closes the round sends away the phones of the batches that it calls off.
+    pub fn post(&mut self, placard: Signed<Placard>, share: u32, cx: &mut Cx) {
+        self.share = share;
+        match placard.body.says {
+            Says::Open(_) => _ = self.open.get_or_insert(placard),
+            Says::Full => self.full = Some(placard),
+            Says::Closed => {
+                let (first, shown) = (placard.body.batch.part, cx.shown(placard.clone(), false));
+                for ticket in &mut self.tickets {
+                    if let Some(open) = ticket.take_if(|open| open.part >= first) {
+                        cx.respond(open.request, shown.clone(), true);
+                    }
+                }
+                self.closed = Some(placard);
+            }
+        }
+    }
+
+    /// Whether a phone may upload. An invitation takes its room whether or not it is used.
+    pub fn admit(&mut self, caller: Caller, cx: &Cx) -> bool {
+        let Some(placard) = self.open.as_ref().filter(|_| self.is_open()) else { return false };
+        self.callers = self.callers.saturating_add(1);
+        let paced = cx.let_in(self.share, placard.body.batch.round);
+        let is_new = !self.origins.contains(&caller.origin);
+        let room = paced.saturating_add(if is_new { first_timers_room(self.share) } else { 0 });
+        let has_room = self.invited < room && !caller.crowded;
+        if has_room {
+            self.invited += 1;
+            self.origins.insert(caller.origin);
+        }
+        has_room
+    }
+
+    /// The placard that invites a phone, or that says why it can't be.
+    pub fn shown(&self, is_invited: bool) -> Option<Signed<Placard>> {
+        if is_invited { self.open.clone() } else { self.closed.clone().or(self.full.clone()) }
+    }
+
+    pub fn submit(
+        &mut self,
+        request: RequestId,
+        batch: BatchId,
+        packet: &[u8],
+        cx: &mut Cx,
+    ) -> Result<(), Decline> {
+        if packet.len() != packet_len(&cx.params(), 0) {
+            return Err(Decline::Invalid);
+        } else if self.taken >= self.invited {
+            return Err(Decline::Busy);
+        }
+        if let Some(ticket) = self.hold(request, batch.part, cx) {
+            self.taken += 1;
+            self.gathered.0.submits.push((ticket, batch.part));
+            self.gathered.1.extend_from_slice(packet);
+            cx.node.totals.door_packets += 1;
+        }
+        Ok(())
+    }
+
+    pub fn collect(
+        &mut self,
+        request: RequestId,
+        batch: BatchId,
+        packet: Digest,
+        cx: &mut Cx,
+    ) -> Result<(), Decline> {
+        let collects = self.tickets.len() as u32 - self.taken;
+        if collects >= self.share.saturating_add(first_timers_room(self.share)) {
+            return Err(Decline::Busy);
+        }
+        let ticket = self.hold(request, batch.part, cx);
+        self.gathered.0.collects.extend(ticket.map(|ticket| (ticket, batch.part, packet)));
+        Ok(())
+    }
+
+    /// Keeps a request open, unless its batch has been called off.
+    fn hold(&mut self, request: RequestId, part: u8, cx: &mut Cx) -> Option<Ticket> {
+        if let Some(closed) = self.closed.as_ref().filter(|one| one.body.batch.part <= part) {
+            let shown = cx.shown(closed.clone(), false);
+            cx.respond(request, shown, true);
+            return None;
+        }
+        let bytes_left = RESPONSE_BYTES + usize::from(cx.params().room_out);
+        self.tickets.push(Some(Open { request, part, bytes_left }));
+        Some(self.first_ticket.wrapping_add(self.tickets.len() as u32 - 1))
+    }
+
+    /// Whether it has requests for the entry, or has turned phones away since it last said.
+    pub fn has_news(&self) -> bool {
+        let Requests { submits, collects, .. } = &self.gathered.0;
+        !submits.is_empty()
+            || !collects.is_empty()
+            || self.callers > self.reported.max(self.invited)
+    }
+
+    pub fn has_full_signal(&self) -> bool {
+        self.gathered.1.len() + 40 * self.gathered.0.collects.len() >= SIGNAL_BYTES
+    }
+
+    pub fn requests(&mut self) -> Requests {
+        let (requests, packets) = std::mem::take(&mut self.gathered);
+        self.reported = self.callers;
+        Requests { callers: self.callers, packets: packets.into(), ..requests }
+    }
+
+    pub fn hand_over(&mut self, Responses { head, last, tickets, tails }: Responses, cx: &mut Cx) {
+        let mut tails = &tails[..];
+        for (ticket, len) in tickets {
+            let Some(tail) = tails.split_off(..usize::from(len)) else { return };
+            let at = ticket.wrapping_sub(self.first_ticket) as usize;
+            let Some(Some(open)) = self.tickets.get_mut(at) else { continue };
+            let Some(left) = open.bytes_left.checked_sub(head.len() + tail.len() + 64) else {
+                continue;
+            };
+            open.bytes_left = left;
+            let bytes: Bytes =
+                if tail.is_empty() { head.clone() } else { [&head, tail].concat().into() };
+            cx.respond(open.request, bytes, last);
+            if last {
+                self.tickets[at] = None;
+            }
+        }
+    }
+
+    pub fn give_up(self, cx: &mut Cx) {
+        self.tickets
+            .into_iter()
+            .flatten()
+            .for_each(|one| cx.decline(one.request, Decline::Unknown));
+    }
+}

@@ -1,0 +1,29 @@
+//! Which entries a door may use in a round. A door works that out for itself, and an entry for each
+//! door that asks, so that no other can take its room.
+
+use std::collections::BTreeSet;
+
+use lanternwire_follower::Follower;
+use lanternwire_machine::{NodeId, Now};
+use lanternwire_protocol::{BatchId, Group, Order, Roster, Round};
+
+/// The lanes that a relay is a door of. A phone goes by the directory of its last slot, so those
+/// that have run since then all count.
+pub fn lanes_of(door: NodeId, round: Round, follower: &Follower) -> BTreeSet<u16> {
+    let last_slot = follower.running(round - follower.network().params.slot_rounds).epoch;
+    let started = follower.rosters().rev().filter(|roster| roster.starts <= round);
+    let recent = started.take_while(|roster| roster.epoch >= last_slot);
+    recent.flat_map(|roster| roster.doors().lanes_of(door)).collect()
+}
+
+/// The first batches of the cascades that take these lanes' packets.
+pub fn batches_of(
+    lanes: &BTreeSet<u16>,
+    (order, roster): (&Order, &Roster),
+    follower: &mut Follower,
+    now: Now,
+) -> BTreeSet<BatchId> {
+    let news = follower.news(now);
+    let groups = lanes.iter().flat_map(|lane| Group::all_of(*lane));
+    groups.map(|group| order.route(roster, group, news)).collect()
+}

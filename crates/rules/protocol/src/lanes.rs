@@ -1,0 +1,115 @@
+//! Which relays are a lane's doors, and which cascade takes its packets. See `docs/spec/doors.md`.
+//!
+//! Both follow from the directory, and the second also from the witnesses' bulletins. So phones,
+//! doors and entries each work them out alone, and the phones of one group stay together.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::{Digest, NodeId};
+
+use crate::{Address, BatchId, Consensus, Directory, GROUPS, Roster, Round};
+
+/// A sixth of a lane. It is all that a door is told of a phone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Group {
+    pub lane: u16,
+    /// Below [`GROUPS`].
+    pub index: u8,
+}
+
+/// Every relay of a directory, dealt out to the lanes by the term's seed.
+#[derive(Debug)]
+pub struct Doors {
+    ring: Vec<(NodeId, Address)>,
+    lanes: usize,
+}
+
+/// The order in which each lane takes an epoch's cascades in one round.
+///
+/// The cascades stand on a ring. Lanes start at consecutive places and all take the same steps,
+/// so each step spreads them evenly, and the start moves on by one place with each slot.
+#[derive(Clone, Debug)]
+pub struct Order {
+    round: Round,
+    ring: Vec<u16>,
+    steps: Vec<u16>,
+    turn: usize,
+}
+
+impl Group {
+    pub fn all_of(lane: u16) -> impl Iterator<Item = Self> {
+        (0..GROUPS).map(move |index| Self { lane, index })
+    }
+}
+
+impl Doors {
+    /// A lane has this many doors at least, and shares them with its neighbours if need be.
+    pub const FEWEST: usize = 5;
+
+    pub fn deal(directory: &Directory) -> Self {
+        let relays = directory.relays().map(|(id, endpoint)| (id, endpoint.public()));
+        let mut ring: Vec<_> = relays.collect();
+        let seed = &directory.term_seed.0;
+        ring.sort_by_cached_key(|(id, _)| Digest::of("lanternwire/1/door", &[seed, &id.0]));
+        Self { ring, lanes: directory.params.lanes.into() }
+    }
+
+    /// A lane's doors. One that the directory doesn't have has none.
+    pub fn of(&self, lane: u16) -> impl Iterator<Item = &(NodeId, Address)> + Clone {
+        let (count, lane) = (self.ring.len(), usize::from(lane));
+        let [first, next] = [lane, lane + 1].map(|lane| lane * count / self.lanes);
+        let doors = if lane < self.lanes { (next - first).max(Self::FEWEST.min(count)) } else { 0 };
+        (first..first + doors).map(move |at| &self.ring[at % count])
+    }
+
+    pub fn lanes_of(&self, door: NodeId) -> impl Iterator<Item = u16> {
+        (0..self.lanes as u16).filter(move |lane| self.of(*lane).any(|(id, _)| *id == door))
+    }
+}
+
+impl Order {
+    /// `None` if the directory has no cascades.
+    pub fn new(directory: &Directory, round: Round) -> Option<Self> {
+        let count = u16::try_from(directory.cascades.len()).ok().filter(|count| *count > 0)?;
+        let shuffled = |label: &str, salt: u64| {
+            let mut numbers: Vec<u16> = (0..count).collect();
+            numbers.sort_by_cached_key(|number| {
+                Digest::of(label, &[&directory.seed.0, &salt.to_le_bytes(), &number.to_le_bytes()])
+            });
+            numbers
+        };
+        let mut steps = shuffled("lanternwire/1/cascade-steps", round.0);
+        // The places where the next slot starts and the last one started are the last resort.
+        steps.sort_by_key(|step| (*step != 0, *step == 1 || *step == count - 1));
+        Some(Self {
+            round,
+            ring: shuffled("lanternwire/1/cascade-ring", 0),
+            steps,
+            turn: (round.0 / directory.params.slot_rounds % u64::from(count)) as usize,
+        })
+    }
+
+    /// The first batch of the cascade that takes a group's packets: the first in its order that
+    /// the bulletins don't list, or its lane's own if they list all.
+    pub fn route(&self, roster: &Roster, group: Group, news: Option<&Consensus>) -> BatchId {
+        let batch = |group, step| roster.batch(self.cascade(group, step), self.round);
+        let moved = news.and_then(|news| {
+            // Each part goes its own way, so that no one cascade gets the whole lane.
+            let groups = GROUPS / news.parts()?;
+            let first = Group { index: group.index / groups * groups, ..group };
+            (0..self.ring.len()).map(|step| batch(first, step)).find(|one| !news.lists(one))
+        });
+        moved.unwrap_or_else(|| batch(group, 0))
+    }
+
+    /// The cascade that a group takes when `step` others are closed. Each group takes the steps
+    /// after the first, other than the last resorts, from a place of its own.
+    pub fn cascade(&self, group: Group, step: usize) -> u16 {
+        let (count, mut step) = (self.ring.len(), step % self.ring.len());
+        let turning = if count > 4 { count - 3 } else { count - 1 };
+        if (1..=turning).contains(&step) {
+            let skipped = usize::from(group.index % GROUPS) * turning / usize::from(GROUPS);
+            step = 1 + (step - 1 + skipped) % turning;
+        }
+        self.ring[(usize::from(group.lane) + self.turn + usize::from(self.steps[step])) % count]
+    }
+}
