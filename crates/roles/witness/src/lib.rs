@@ -21,6 +21,7 @@ mod loops;
 mod mailbox;
 mod port;
 mod routing;
+mod service;
 mod station;
 mod status;
 mod strain;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lanternwire_caller::{Accepted, Caller, End, Plan, Report, TryId};
 use lanternwire_follower::Follower;
-use lanternwire_machine::{CallId, Duration, Io};
+use lanternwire_machine::{CallId, Duration, Io, NodeId};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{
@@ -20,6 +20,7 @@ use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 
 use crate::freight::transit_rounds;
 use crate::listings::Listings;
+use crate::service::Service;
 
 /// The network is crowded once this percentage of cascades have turned loops away. A third of the
 /// relays can make about 41 seem so.
@@ -35,16 +36,17 @@ const OVERDUE_ROUNDS: u64 = 3;
 const SHUN_ROUNDS: u64 = 100;
 
 pub struct Loops {
-    /// Each try is named by the cascade that it is meant for.
-    caller: Caller<u16>,
+    /// Each try is named by the entry that it is meant for.
+    caller: Caller<NodeId>,
+    pub service: Service,
     round: Round,
     /// This round's cascades that are still to be sent to, the latest first.
     plan: Vec<Planned>,
     invited: Vec<(TryId, BatchId, Roster)>,
     /// The loops that an entry has signed for.
     flying: BTreeMap<TryId, Loop>,
-    /// The cascades that have turned a loop away in this round, and in the last.
-    full: [BTreeSet<u16>; 2],
+    /// The entries that have turned a loop away in this round, and in the last.
+    full: [BTreeSet<NodeId>; 2],
     pub is_crowded: bool,
     /// The largest batch that was seen to take a loop in this round, and in the last.
     largest: [u32; 2],
@@ -84,6 +86,7 @@ impl Loops {
         let (caller, is_crowded, [sent, intact, damaged]) = (Caller::new(network), false, [0; 3]);
         Self {
             caller,
+            service: Service::default(),
             round,
             plan,
             invited,
@@ -120,12 +123,14 @@ impl Loops {
                 break;
             };
             let is_open = !listings.is_closed(roster.epoch, cascade, round);
+            let Some([entry, ..]) = roster.cascades.get(usize::from(cascade)) else { continue };
             let ends = io.now.steady + follower.clock().until(round + 1, io.now);
             for _ in 0..if is_open { self.wanted(roster).min(most) } else { 0 } {
                 let Some(&lane) = lanes.choose(io.rng) else { break };
                 let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
                 let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
-                self.caller.begin(cascade, Plan { roster, round, ends, group, path, is_wary }, io);
+                self.caller.begin(entry.id, Plan { roster, round, ends, group, path, is_wary }, io);
+                self.service.sent(round, entry.id);
                 self.sent += 1;
             }
         }
@@ -144,6 +149,8 @@ impl Loops {
         let full = self.full[0].union(&self.full[1]).count();
         self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * roster.cascades.len();
         self.full = [BTreeSet::new(), std::mem::take(&mut self.full[0])];
+        let entries = Vec::from_iter(roster.cascades.iter().map(|[entry, ..]| entry.id));
+        self.service.begin_round(round, &entries, self.is_crowded);
 
         let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
         let planned = |cascade| Planned {
@@ -217,7 +224,7 @@ impl Loops {
 
     fn take_reports(&mut self) -> Vec<Sign> {
         let mut signs = Vec::new();
-        while let Some((id, cascade, report)) = self.caller.report() {
+        while let Some((id, entry, report)) = self.caller.report() {
             match report {
                 Report::Invited(batch, roster, _) => self.invited.push((id, batch, roster)),
                 Report::Accepted(Accepted { sent, roster, receipt }, _) => {
@@ -225,10 +232,11 @@ impl Loops {
                     let packets = receipt.body.input.count;
                     let slack = u64::from(transit_rounds(params, packets));
                     let due = Some(sent.batch.round + OVERDUE_ROUNDS + slack);
+                    self.service.accepted(sent.batch.round, entry);
                     self.largest[0] = self.largest[0].max(packets);
                     self.flying.insert(id, Loop { sent, receipt, due });
                 }
-                Report::Over(End::Crowded) => _ = self.full[0].insert(cascade),
+                Report::Over(End::Crowded) => _ = self.full[0].insert(entry),
                 Report::Over(end) => {
                     let Some(Loop { sent, receipt, .. }) = self.flying.remove(&id) else {
                         continue;

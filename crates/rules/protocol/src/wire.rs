@@ -8,8 +8,8 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, Forwarded, Group, Hop, Owed, Placard, Pleas, Progress,
-    Proof, Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
+    Descriptor, Drain, Epoch, Evidence, Forwarded, Group, Hop, NodeId, Owed, Placard, Pleas,
+    Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -82,6 +82,8 @@ pub struct Pong {
     pub standing: Standing,
     /// For relays to pass on to phones.
     pub bulletin: Option<Signed<Bulletin>>,
+    /// The sender's entry, if the sender is its second hop and it gives most loops no receipt.
+    pub neglectful: Option<NodeId>,
 }
 
 /// Anyone to a relay or a witness.

@@ -13,7 +13,7 @@ mod vitals;
 use std::collections::BTreeMap;
 
 use lanternwire_machine::NodeId;
-use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::wire::{Message, Pong};
 use lanternwire_protocol::{
     BatchId, Dispute, Drain, Epoch, HOPS, Hop, Mishap, Reason, Refusal, Round, Schedule, Setback,
     Signed,
@@ -189,6 +189,13 @@ fn mind_company(
     let room = offer.map(|offer| offer.room as usize);
     if room.is_some_and(|room| disputes.company.rounds.is_starved(room, params, round)) {
         disputes.count(round, Side::Before, Trouble::Slow);
+    }
+    let is_told = |(_, pong): &(_, &Pong)| pong.neglectful == Some(place.entry().id);
+    let told = cx.node.follower.pongs(cx.io.now).filter(is_told).count();
+    if told >= cx.node.follower.network().some_honest()
+        && room.is_some_and(|room| disputes.company.rounds.is_left_empty(room, round))
+    {
+        disputes.count(round, Side::Before, Trouble::Lost);
     }
     if cx.node.room.is_swamped(params) {
         disputes.vitals.swamp(round);

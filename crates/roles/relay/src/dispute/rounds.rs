@@ -32,6 +32,8 @@ pub struct Rounds {
     backed_up: BTreeSet<Round>,
     /// The last round in which a link after it turned out slow.
     slowed: Option<Round>,
+    /// The newest round that has come, and the packets in each of its batches.
+    newest: (Round, BTreeMap<u8, usize>),
     /// The rounds that failed. `None` for one that is answered for in another way.
     failed: BTreeMap<Round, Option<Side>>,
 }
@@ -65,6 +67,12 @@ impl Rounds {
             packets: held.chain.packets(hop.index()).map_or(0, <[_]>::len),
             signed: held.is_waiting().then(|| held.chain.receipts().len()),
         });
+        for Sighting { batch, packets, .. } in sightings.clone() {
+            if batch.round > self.newest.0 {
+                self.newest = (batch.round, BTreeMap::new());
+            }
+            self.newest.1.extend((batch.round == self.newest.0).then_some((batch.part, packets)));
+        }
         let slow = self.crossings.follow(sightings, (params, hop), now);
         if self.crossings.oldest(now) > params.round() {
             self.backed_up.insert(round);
@@ -75,8 +83,17 @@ impl Rounds {
 
     /// Whether the entry offers less `room` than an honest one would, for all that the second hop sees.
     pub fn is_starved(&self, room: usize, params: &Params, now: Round) -> bool {
+        room < least_room(params) && self.has_kept_up(now)
+    }
+
+    /// Whether the entry leaves most of its `room` unused, so that it need turn nobody away.
+    pub fn is_left_empty(&self, room: usize, now: Round) -> bool {
+        2 * self.newest.1.values().sum::<usize>() < room && self.has_kept_up(now)
+    }
+
+    fn has_kept_up(&self, now: Round) -> bool {
         let explained = self.slowed.max(self.backed_up.last().copied());
-        room < least_room(params) && explained.is_none_or(|last| last + RECOVERY_ROUNDS < now)
+        explained.is_none_or(|last| last + RECOVERY_ROUNDS < now)
     }
 
     /// Judges the round whose batch should have come by now. Each hop waits a round longer than the
