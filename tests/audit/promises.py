@@ -201,9 +201,14 @@ class Audit:
         for epoch, head in sorted(self.epochs.items()):
             directory, expelled = head.certified.directory, standing(head, "Expelled")
             suspended = standing(head, "Suspended")
-            # A document can hold evidence from the four epochs before it.
-            since = self.epochs.get(epoch - 4)
-            span = (since.certified.directory.starts if since else 0, directory.starts)
+            # A document can hold evidence from the four terms before it.
+            draws = [
+                one.certified.directory.starts
+                for before, one in sorted(self.epochs.items())
+                if before < epoch
+                and one.certified.directory.params.epoch_rounds == self.params.epoch_rounds
+            ]
+            span = (draws[-4] if len(draws) >= 4 else 0, directory.starts)
             placed = {relay.id for cascade in directory.cascades for relay in cascade}
             due = {
                 one for one, at in self.lies.items() if at + COMPLAINT_ROUNDS <= directory.starts

@@ -1,11 +1,12 @@
 """Holds each early epoch against the draw that it repairs, by `docs/spec/documents.md`."""
 
 from collections import Counter, defaultdict
+from itertools import pairwise
 
 from .claims import standing
 from .formats import HOPS, Value
 
-LEAST_ROUNDS = 10
+LEAST_ROUNDS = 2
 
 
 def cuts_of(head: Value) -> set[frozenset[bytes]]:
@@ -26,6 +27,13 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     placed = [relay for cascade in cascades for relay in cascade]
     positions = {relay: hop for cascade in cascades for hop, relay in enumerate(cascade)}
     whole = [cascade for cascade in cascades_of(last) if positions.keys() >= {*cascade}]
+    # Only the relays of a cascade with a cut within it, before or after, may change their order.
+    reordered = {
+        relay
+        for cascade in cascades + whole
+        if any(cut <= {*cascade} for cut in cuts_of(head))
+        for relay in cascade
+    }
     suspended = standing(head, "Suspended")
     freed = standing(last, "Suspended") & standing(head, "Good")
     began = head.certified.directory.starts - last.certified.directory.starts
@@ -36,8 +44,12 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
         "it forgets a cut": cuts_of(last) - cuts_of(head),
         "it places a relay twice": len(set(placed)) < len(placed),
         "it gives a working relay another position": any(
-            positions[relay] != hop for cascade in whole for hop, relay in enumerate(cascade)
+            positions[relay] != hop and relay not in reordered
+            for cascade in whole
+            for hop, relay in enumerate(cascade)
         ),
+        "it keeps a cut link": len(cascades) > 2
+        and any(frozenset(link) in cuts_of(head) for one in cascades for link in pairwise(one)),
         # Only the cap frees one, and then a third of the live relays, or all but five, stay out.
         "it ends a suspension": freed
         and len(suspended) < min(len(placed) // 2, len(placed) - HOPS),

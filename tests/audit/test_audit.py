@@ -179,6 +179,11 @@ def forget_a_cut(_: Value, draw: Value) -> None:
     draw.cuts.append(Value(ends=[bytes(32), b"1" * 32]))
 
 
+def keep_a_cut_link(repair: Value, _: Value) -> None:
+    cascades = repair.certified.directory.cascades
+    repair.cuts.append(Value(ends=[relay.id for relay in cascades[0][:2]]))
+
+
 def move_the_entry(repair: Value, _: Value) -> None:
     repair.certified.directory.cascades[0].reverse()
 
@@ -189,7 +194,15 @@ def end_a_suspension(_: Value, draw: Value) -> None:
 
 @pytest.mark.parametrize(
     "doctor",
-    [move_the_draw, come_too_soon, add_a_cascade, forget_a_cut, move_the_entry, end_a_suspension],
+    [
+        move_the_draw,
+        come_too_soon,
+        add_a_cascade,
+        forget_a_cut,
+        keep_a_cut_link,
+        move_the_entry,
+        end_a_suspension,
+    ],
 )
 def test_a_doctored_repair_fails(run: Run, doctor: Callable[[Value, Value], None]) -> None:
     audit = Audit(run)
@@ -198,8 +211,8 @@ def test_a_doctored_repair_fails(run: Run, doctor: Callable[[Value, Value], None
     for member in draw.members:
         member.standing = ("Good", None)
     repair = copy.deepcopy(draw)
-    repair.certified.directory.starts += 10
-    repair.certified.directory.params.epoch_rounds -= 10
+    repair.certified.directory.starts += 2
+    repair.certified.directory.params.epoch_rounds -= 2
     counts = Counter[str]()
     assert not check_repairs({1: draw, 2: repair}, audit.params, counts) and counts["repairs"] == 1
     doctor(repair, draw)

@@ -28,6 +28,7 @@ pub fn render(view: &View) -> Markup {
                 (cascades(view))
                 @if view.roll.settled { div.pair { (mailboxes(view)) (seats(view)) } (absent(view)) }
                 (expulsions(view))
+                (rests(view))
                 div.pair { (suspensions(view)) (cuts(view)) }
                 (suspects(view))
             }
@@ -58,6 +59,7 @@ fn summary(view: &View) -> Markup {
         (record.members.len().to_string(), "relays enrolled"),
         (record.expelled().count().to_string(), "expelled"),
         (record.suspended().count().to_string(), "suspended"),
+        (record.rests.relays().count().to_string(), "resting"),
         (record.cuts.len().to_string(), "links cut"),
     ];
     html! {
@@ -198,6 +200,29 @@ fn suspensions(view: &View) -> Markup {
                 table {
                     thead { tr { th { "Relay" } th { "Back in" } } }
                     tbody { @for (id, until) in suspended { tr { td { (relay(view, id)) } td { "epoch " (until) } } } }
+                }
+            }
+        }
+    }
+}
+
+fn rests(view: &View) -> Markup {
+    let resting = &view.document.record.rests.resting;
+    html! {
+        section.card {
+            h2 { "Rests" }
+            p.muted {
+                "When two neighbours can't work together, nobody can tell which is the cause, so both stay out of "
+                "cascades for a while. That is no finding of fault."
+            }
+            @if resting.is_empty() { p { "No relay is resting." } } @else {
+                table {
+                    thead { tr { th { "Relay" } th { "With" } th { "Back in" } } }
+                    tbody { @for rest in resting { tr {
+                        td { (relay(view, rest.relay)) }
+                        td { @match rest.with { Some(other) => (relay(view, other)), None => "Alone" } }
+                        td { "round " (rest.until) }
+                    } } }
                 }
             }
         }

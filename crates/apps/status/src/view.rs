@@ -153,6 +153,9 @@ impl View {
             .cuts
             .iter()
             .map(|cut| json!({ "ends": cut.ends, "epoch": cut.epoch }));
+        let resting = self.document.record.rests.resting.iter();
+        let resting = resting
+            .map(|rest| json!({ "relays": Vec::from_iter(rest.ends()), "until": rest.until }));
         json!({
             "network": self.network.id(),
             "round": self.round,
@@ -166,6 +169,7 @@ impl View {
             "absent": self.roll.absent,
             "proofs": proofs.collect::<Value>(),
             "suspended": self.suspended(),
+            "resting": resting.collect::<Value>(),
             "cuts": cuts.collect::<Value>(),
             "suspects": self.suspects(),
         })

@@ -141,9 +141,10 @@ pub fn show(network: &Network) -> Result<()> {
     }
     println!("\nRelays:");
     for member in &ledger.record().members {
-        let standing = match (member.standing, roster.place_of(member.id)) {
+        let standing = match (ledger.latest().standing(member.id), roster.place_of(member.id)) {
             (Standing::Expelled { epoch }, _) => format!("expelled in epoch {epoch}"),
             (Standing::Suspended { until }, _) => format!("suspended until epoch {until}"),
+            (Standing::Resting { until, .. }, _) => format!("resting until round {until}"),
             (_, Some((cascade, hop))) => format!("hop {hop} of cascade {cascade}"),
             (_, None) => "not placed".to_owned(),
         };

@@ -90,6 +90,7 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
         (built.record.expulsions == given.record.expulsions, "the expulsions differ"),
         (built.record.members == given.record.members, "the members or their sanctions differ"),
         (built.record.conduct == given.record.conduct, "the members' lapses differ"),
+        (built.record.rests == given.record.rests, "the rests differ"),
         (built.record.cuts == given.record.cuts, "the cuts differ"),
         (ours.seed == theirs.seed, "the seed differs"),
         (ours.cascades == theirs.cascades, "the cascades differ"),

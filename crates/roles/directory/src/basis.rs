@@ -168,6 +168,7 @@ fn refused(item: &Item) -> BadBasis {
     BadBasis::Item(match item {
         Item::Descriptor(_) => "a relay's descriptor",
         Item::Evidence(_) | Item::Lapse(_) | Item::Snub(_) | Item::Late(_) => "a piece of evidence",
+        Item::Dispute(_) | Item::Setback(_) => "a dispute or a setback",
         Item::Change(_) => "a change to the coalition",
     })
 }

@@ -173,9 +173,9 @@ impl Clerk {
         let seat = self.ledger.roster().seats.iter().find(|seat| seat.body.authority == to);
         let own_authority = seat.is_some_and(|seat| seat.body.witness == self.me);
         let is_witness = self.ledger.roster().is_witness(self.me);
-        // Each authority learns who is live from its own witness alone.
+        // Each authority learns who is live, and what they plead, from its own witness alone.
         let mut items = self.pool.since(from, is_witness);
-        items.retain(|(_, item)| own_authority || !matches!(item, Item::Descriptor(_)));
+        items.retain(|(_, item)| own_authority || !item.is_firsthand());
         let end = items.get(ITEMS_A_MESSAGE).map_or(self.pool.next(), |(number, _)| *number);
         // A cursor that lags only for lack of such items is put right by the next greeting.
         if items.is_empty() && from == self.pushed {

@@ -6,7 +6,7 @@ use lanternwire_protocol::{
     BatchId, Drain, Epoch, Hop, NodeId, Params, Reason, Refusal, Round, Signed, Silence,
 };
 
-lanternwire_protocol::statements!(Snub => "snub", Late => "late");
+lanternwire_protocol::statements!(Snub => "snub");
 
 /// A relay's own word that it stopped work. Nobody else can draw one from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,13 +19,6 @@ pub enum Lapse {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Snub(pub Silence);
 
-/// A witness's "I carried this batch to that relay in good time, and it lost it."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Late {
-    pub batch: BatchId,
-    pub hop: Hop,
-}
-
 /// In rising order of gravity. The last three suspend at once, and the rest are lapses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Offence {
@@ -36,6 +29,7 @@ pub enum Offence {
     LostKey,
     FullDisk,
     Doubled,
+    /// Only under rules 2.
     Late,
     Snub,
 }
@@ -50,7 +44,7 @@ pub struct Conduct {
     pub restored: Round,
     /// The terms that it has served towards losing a strike.
     pub served: u8,
-    /// The seats that have found it late, in order, each with that batch's epoch.
+    /// Under rules 2, the seats that have found it late, in order, each with that batch's epoch.
     pub late: Vec<(u8, Epoch)>,
 }
 
@@ -109,18 +103,27 @@ impl Conduct {
 
     /// The lapses that it may still have at `now` without a suspension.
     pub fn lapses_left(&self, now: Round, params: &Params) -> u64 {
-        let used = (self.restored - now.0).0.div_ceil(Self::restore_rounds(params));
-        Self::ALLOWANCE.saturating_sub(used)
+        Self::left(self.restored, now, params)
     }
 
     /// Notes an offence. Returns whether the allowance covers it.
     pub(crate) fn excuses(&mut self, offence: Offence, now: Round, params: &Params) -> bool {
         self.last = Some(offence);
-        let covered = offence.is_lapse() && self.lapses_left(now, params) > 0;
-        if covered {
-            self.restored = self.restored.max(now) + Self::restore_rounds(params);
+        offence.is_lapse() && Self::spend(&mut self.restored, now, params)
+    }
+
+    /// Takes one from an allowance that is whole from the round `restored`, unless none is left.
+    pub(crate) fn spend(restored: &mut Round, now: Round, params: &Params) -> bool {
+        let is_left = Self::left(*restored, now, params) > 0;
+        if is_left {
+            *restored = now.max(*restored) + Self::restore_rounds(params);
         }
-        covered
+        is_left
+    }
+
+    fn left(restored: Round, now: Round, params: &Params) -> u64 {
+        let used = (restored - now.0).0.div_ceil(Self::restore_rounds(params));
+        Self::ALLOWANCE.saturating_sub(used)
     }
 
     fn restore_rounds(params: &Params) -> u64 {

@@ -10,7 +10,7 @@ use lanternwire_protocol::{
     Rules, Standing, codec,
 };
 
-use crate::{Basis, Conduct, Ledger, Term};
+use crate::{Basis, Conduct, Ledger, Rests, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Document {
@@ -37,6 +37,9 @@ pub struct Record {
     /// Of each relay with anything to answer for, in order of id. Rules 1 have no such list.
     #[borsh(skip)]
     pub conduct: Vec<Conduct>,
+    /// Rules 1 and 2 have none.
+    #[borsh(skip)]
+    pub rests: Rests,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,7 +48,8 @@ pub struct Membership {
     pub operator: String,
     /// The invitation that it redeemed, unless it is a founder.
     pub ticket: Option<NodeId>,
-    /// A suspension's `until` is the first epoch in which the relay may serve again.
+    /// A suspension's `until` is the first epoch in which the relay may serve again. A
+    /// relay that rests is `Good` here.
     pub standing: Standing,
     /// Suspensions not yet forgiven.
     pub strikes: u8,
@@ -99,6 +103,7 @@ impl Document {
             basis: Basis::default(),
             beacon: SeedSignature([0; 96]),
             conduct: Vec::new(),
+            rests: Rests::default(),
         };
         Self { certified: Roster::founding(network).certified().clone(), record }
     }
@@ -122,7 +127,12 @@ impl Document {
     }
 
     pub fn standing(&self, relay: NodeId) -> Standing {
-        self.record.member(relay).map_or(Standing::Unknown, |member| member.standing)
+        let listed = self.record.member(relay).map_or(Standing::Unknown, |one| one.standing);
+        let rest = self.record.rests.of(relay).filter(|_| listed == Standing::Good);
+        rest.map_or(listed, |rest| Standing::Resting {
+            with: rest.ends().find(|end| *end != relay),
+            until: rest.until,
+        })
     }
 }
 
@@ -138,6 +148,9 @@ impl BorshDeserialize for Document {
         let (certified, mut record) = <(Certified, Record)>::deserialize_reader(reader)?;
         if certified.directory.params.rules != Rules::FIRST {
             record.conduct = Vec::deserialize_reader(reader)?;
+        }
+        if certified.directory.params.rules.has_third_layout() {
+            record.rests = Rests::deserialize_reader(reader)?;
         }
         Ok(Self { certified, record })
     }
@@ -155,6 +168,7 @@ impl Record {
             basis: Basis::default(),
             beacon: last.beacon,
             conduct: last.conduct.clone(),
+            rests: last.rests.clone(),
         }
     }
 
@@ -165,7 +179,8 @@ impl Record {
     fn encode(&self, rules: Rules) -> Vec<u8> {
         match rules {
             Rules::FIRST => codec::bare(self),
-            _ => codec::bare(&(self, &self.conduct)),
+            Rules::SECOND => codec::bare(&(self, &self.conduct)),
+            _ => codec::bare(&(self, &self.conduct, &self.rests)),
         }
     }
 

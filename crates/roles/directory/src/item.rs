@@ -6,7 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::{accused, batch_of, check_evidence, judge};
 use lanternwire_protocol::{
-    BatchId, Change, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Signed, Silence, codec,
+    BatchId, ByRelay, Change, Descriptor, Digest, Dispute, Epoch, Evidence, Hop, NodeId, Setback,
+    Signed, Silence, codec,
 };
 
 use crate::{Cut, Lapse, Late, Ledger, Snub};
@@ -20,7 +21,10 @@ pub enum Item {
     Lapse(Lapse),
     /// It stands in for its witness's report of silence.
     Snub(Signed<Snub>),
+    /// Only under rules 2.
     Late(Signed<Late>),
+    Dispute(Signed<Dispute>),
+    Setback(Signed<Setback>),
 }
 
 /// What an item is about. A pool or a report holds one item for each subject.
@@ -55,11 +59,20 @@ pub(crate) enum Subject {
     Ticket(NodeId),
     Newsroom(NodeId),
     Seat(u8),
+    /// By its signer.
+    Dispute(NodeId),
+    Setback(NodeId),
 }
 
 impl Item {
     pub fn digest(&self) -> Digest {
         Digest::of("lanternwire/1/item", &[&codec::bare(self)])
+    }
+
+    /// Whether it comes from relays' pings. An authority takes those from its own witness alone, so
+    /// that each report speaks for what one seat has heard.
+    pub(crate) fn is_firsthand(&self) -> bool {
+        matches!(self, Self::Descriptor(_) | Self::Dispute(_) | Self::Setback(_))
     }
 
     pub fn silence(&self) -> Option<&Silence> {
@@ -76,9 +89,11 @@ impl Ledger {
     /// authentic. No signature is checked.
     pub(crate) fn subject(&self, item: &Item) -> Option<Subject> {
         match item {
+            _ if !self.rulebook.admits(item) => None,
             Item::Descriptor(Signed { signer, body, .. }) => {
                 let fits = body.network == self.network().id()
-                    && body.epoch == self.next_epoch()
+                    && (body.epoch == self.next_epoch()
+                        || self.rulebook.stands(self, *signer, body))
                     && body.endpoint.peers.is_well_formed();
                 (fits && self.serves(*signer)).then_some(Subject::Descriptor(*signer))
             }
@@ -90,19 +105,17 @@ impl Ledger {
             }
             Item::Snub(snub) => self.silence_subject(snub.signer, &snub.body.0),
             Item::Late(late) => self.late_subject(late.signer, &late.body),
+            Item::Dispute(one) => self.quarrel(&one.body).map(|_| Subject::Dispute(one.signer)),
+            Item::Setback(one) => self.pleader(&one.body).map(Subject::Setback),
         }
-    }
-
-    /// The costly half of the check, for an item that has a subject.
-    pub(crate) fn is_authentic(&self, item: &Item) -> bool {
-        self.rulebook.is_authentic(self, item)
     }
 
     pub(crate) fn voids(&self, answer: &Item, silence: &Silence) -> bool {
         matches!(answer, Item::Evidence(evidence) if self.rulebook.voids(evidence, silence))
     }
 
-    pub(crate) fn is_signed(&self, item: &Item) -> bool {
+    /// The costly half of the check, for an item that has a subject.
+    pub(crate) fn is_authentic(&self, item: &Item) -> bool {
         match item {
             Item::Descriptor(descriptor) => descriptor.check().is_ok(),
             Item::Evidence(Evidence::Proof(proof)) => judge(self.network().id(), proof).is_ok(),
@@ -110,16 +123,19 @@ impl Ledger {
                 .roster_of(batch_of(evidence).epoch)
                 .is_some_and(|roster| check_evidence(roster, evidence).is_ok()),
             Item::Change(change) => self.check_sponsors(change).is_ok(),
-            Item::Lapse(lapse) => {
-                self.roster_of(lapse.place().0.epoch).is_some_and(|roster| match lapse {
-                    Lapse::Drain(drain) => roster.check(drain).is_ok(),
-                    Lapse::Refusal(refusal) => roster.check(refusal).is_ok(),
-                })
-            }
+            Item::Lapse(Lapse::Drain(drain)) => self.is_by_relay(drain),
+            Item::Lapse(Lapse::Refusal(refusal)) => self.is_by_relay(refusal),
             // Their subjects show that the signer was a witness.
             Item::Snub(snub) => snub.check().is_ok(),
             Item::Late(late) => late.check().is_ok(),
+            Item::Dispute(dispute) => self.is_by_relay(dispute),
+            Item::Setback(setback) => self.is_by_relay(setback),
         }
+    }
+
+    fn is_by_relay<T: ByRelay>(&self, statement: &Signed<T>) -> bool {
+        let roster = self.roster_of(statement.body.place().0.epoch);
+        roster.is_some_and(|roster| roster.check(statement).is_ok())
     }
 
     fn serves(&self, relay: NodeId) -> bool {
@@ -127,7 +143,7 @@ impl Ledger {
     }
 
     /// The relay at a place, if it has yet to answer for that epoch.
-    fn unjudged(&self, batch: &BatchId, hop: Hop) -> Option<NodeId> {
+    pub(crate) fn unjudged(&self, batch: &BatchId, hop: Hop) -> Option<NodeId> {
         let relay = self.roster_of(batch.epoch)?.relay(batch, hop).ok()?;
         let member = self.record().member(relay.id)?;
         (!member.is_expelled() && member.judged < batch.epoch).then_some(member.id)
@@ -141,13 +157,6 @@ impl Ledger {
         let term = self.record().term.first(batch.epoch);
         let accuser = self.rulebook.accuser(self.roster_of(batch.epoch)?.seat_of_witness(witness)?);
         Some(Subject::Silence { relay: self.unjudged(batch, *hop)?, term, accuser })
-    }
-
-    fn late_subject(&self, witness: NodeId, Late { batch, hop }: &Late) -> Option<Subject> {
-        let seat = self.roster_of(batch.epoch)?.witnesses().position(|one| one == witness)? as u8;
-        let relay = self.unjudged(batch, *hop)?;
-        let mut listed = self.record().conduct_of(relay).into_iter().flat_map(|one| &one.late);
-        listed.all(|(by, _)| *by != seat).then_some(Subject::Late { relay, seat })
     }
 
     fn evidence_subject(&self, evidence: &Evidence) -> Option<Subject> {

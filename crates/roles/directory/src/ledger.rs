@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lanternwire_protocol::{Epoch, Network, NodeId, Roster, Rules};
 
-use crate::rulebook::{self, CURRENT, Rulebook};
+use crate::rulebook::{self, Current, Rulebook};
 use crate::{BadDocument, Document, Record};
 
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ impl Ledger {
             network: network.clone(),
             latest: Arc::new(Document::founding(network)),
             rosters: [Roster::founding(network)].into(),
-            rulebook: CURRENT,
+            rulebook: &Current,
         }
     }
 
@@ -45,7 +45,7 @@ impl Ledger {
     /// the documents of four terms.
     pub fn resume(network: &Network, from: Arc<Document>) -> Result<Self, BadDocument> {
         let rosters = [from.verify(network)?].into();
-        Ok(Self { network: network.clone(), latest: from, rosters, rulebook: CURRENT })
+        Ok(Self { network: network.clone(), latest: from, rosters, rulebook: &Current })
     }
 
     /// Takes the next document on the strength of its certificate.
@@ -89,7 +89,7 @@ impl Ledger {
     }
 
     pub fn roster_of(&self, epoch: Epoch) -> Option<&Roster> {
-        self.rosters.iter().find(|roster| roster.epoch == epoch)
+        self.rosters.get(self.rosters.binary_search_by_key(&epoch, |one| one.epoch).ok()?)
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -8,16 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes, Io, Now, Peer, Steady};
+use lanternwire_protocol::wire::Ping;
 use lanternwire_protocol::{
-    Change, Descriptor, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence, codec,
+    Change, Dispute, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence, codec,
 };
 use lanternwire_store as store;
 
 use crate::clerk::{Clerk, tick};
+use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
 use crate::pool::Unwanted;
+use crate::rest::Quarrel;
 use crate::talk::{Hello, Talk};
-use crate::{BadChange, Bits, Document, Item, Lapse, Late, Ledger, Snub};
+use crate::{BadChange, Bits, Document, Item, Lapse, Ledger, Rest, Snub};
 
 /// A relay is live for this many rounds after its last offer.
 const LIVE_ROUNDS: u64 = 3;
@@ -26,6 +29,7 @@ pub struct Liaison {
     clerk: Clerk,
     /// When each member last offered to serve, and the round since which it has been live.
     offered: BTreeMap<NodeId, (Awake, Option<Round>)>,
+    hearings: Hearings,
     next_tick: Steady,
     ticks: u64,
     /// The network's time at the last poll, if it was known.
@@ -35,7 +39,14 @@ pub struct Liaison {
 impl Liaison {
     pub fn open(network: &Network, witness: NodeId, io: &mut Io) -> Result<Self, store::Error> {
         let clerk = Clerk::open(network, witness, io)?;
-        Ok(Self { clerk, offered: BTreeMap::new(), next_tick: io.now.steady, ticks: 0, time: None })
+        Ok(Self {
+            clerk,
+            offered: BTreeMap::new(),
+            hearings: Hearings::default(),
+            next_tick: io.now.steady,
+            ticks: 0,
+            time: None,
+        })
     }
 
     /// The authorities, which the witness must admit. They change only with [`Self::latest`].
@@ -78,6 +89,9 @@ impl Liaison {
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
             self.clerk.allowance.renew();
+            if let Some(now) = self.clerk.pool.round {
+                self.hearings.retain(|dispute| counted(&self.clerk.ledger, dispute, now).is_some());
+            }
             let own = self.own_authority();
             for to in self.clerk.ledger.authorities() {
                 if Some(to) == own || self.ticks.is_multiple_of(2) {
@@ -90,7 +104,8 @@ impl Liaison {
     }
 
     /// Notes a relay's ping. One without a descriptor asks not to be placed.
-    pub fn heard(&mut self, relay: NodeId, descriptor: Option<Signed<Descriptor>>, io: &mut Io) {
+    pub fn heard(&mut self, relay: NodeId, ping: Ping, io: &mut Io) {
+        let Ping { time, descriptor, pleas, .. } = ping;
         let since = self.live_since(relay, io.now).flatten();
         let Clerk { pool, ledger, .. } = &mut self.clerk;
         match descriptor.filter(|descriptor| descriptor.signer == relay) {
@@ -100,6 +115,28 @@ impl Liaison {
                     self.offered.insert(relay, (io.now.awake, since.or(pool.round)));
                 }
             }
+        }
+        let Some(round) = pool.round else { return };
+        pleas.setback.into_iter().for_each(|setback| self.offer(Item::Setback(setback)));
+        pleas.dispute.into_iter().for_each(|dispute| self.note_dispute(dispute));
+        let is_steady = time.is_some() && since.is_some_and(|at| at + NEWCOMER_ROUNDS < round);
+        if self.live_since(relay, io.now).is_some() {
+            for dispute in self.hearings.hear(relay, round, is_steady) {
+                self.offer(Item::Dispute(dispute));
+            }
+        }
+    }
+
+    /// Takes a dispute, to be passed on once both its ends have pinged.
+    pub fn note_dispute(&mut self, dispute: Signed<Dispute>) {
+        let Clerk { pool, ledger, .. } = &self.clerk;
+        let (item, now) = (Item::Dispute(dispute.clone()), pool.round.unwrap_or_default());
+        if let Some(quarrel) = counted(ledger, &dispute.body, now)
+            && !self.hearings.has(dispute.signer)
+            && pool.get(&Subject::Dispute(dispute.signer)) != Some(&item)
+            && ledger.is_authentic(&item)
+        {
+            self.hearings.open(dispute, quarrel.ends);
         }
     }
 
@@ -124,11 +161,6 @@ impl Liaison {
     /// Passes on a drain or a refusal, if it is one that its signer answers for.
     pub fn note_lapse(&mut self, lapse: Lapse) {
         self.offer(Item::Lapse(lapse));
-    }
-
-    /// Passes on this witness's own finding that a relay lost a batch which it carried there.
-    pub fn report_late(&mut self, late: Signed<Late>) {
-        self.offer(Item::Late(late));
     }
 
     fn offer(&mut self, item: Item) {
@@ -204,4 +236,9 @@ impl Liaison {
         };
         self.clerk.ledger.record().members.iter().map(|member| is_live(member.id)).collect()
     }
+}
+
+/// The signer's clock may be in the next round already.
+fn counted(ledger: &Ledger, dispute: &Dispute, now: Round) -> Option<Quarrel> {
+    ledger.quarrel(dispute).filter(|one| Rest::is_recent(one.round, now + 1))
 }

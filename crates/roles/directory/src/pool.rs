@@ -150,6 +150,7 @@ impl Pool {
     }
 
     /// A relay's new key replaces its old one, and an earlier lapse one that may never fall due.
+    /// A later dispute or setback replaces an earlier one.
     /// A report of silence replaces a void one, and a snub any plain one.
     fn replaces(&self, ledger: &Ledger, new: &Item, subject: Subject, held: &Item) -> bool {
         match (new, held) {
@@ -161,6 +162,12 @@ impl Pool {
                     && (new.mix_key, &new.endpoint) != (held.mix_key, &held.endpoint)
             }
             (Item::Lapse(new), Item::Lapse(held)) => new.place().0.round < held.place().0.round,
+            (Item::Dispute(new), Item::Dispute(held)) => {
+                new.body.batch.round > held.body.batch.round
+            }
+            (Item::Setback(new), Item::Setback(held)) => {
+                new.body.batch.round > held.body.batch.round
+            }
             _ => {
                 let is_graver = matches!((new, held), (Item::Snub(_), Item::Evidence(_)));
                 (is_graver || self.voiders.contains_key(&subject))
@@ -212,9 +219,9 @@ impl Pool {
     }
 }
 
-/// Only a descriptor is sure to come again: each of its relay's pings carries it.
+/// Only what a relay's pings carry is sure to come again.
 fn is_saved(item: &Item) -> bool {
-    !matches!(item, Item::Descriptor(_))
+    !item.is_firsthand()
 }
 
 fn is_lasting(subject: &Subject) -> bool {

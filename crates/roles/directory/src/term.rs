@@ -6,30 +6,19 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Epoch, HOPS, NodeId, Params, Round};
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
 
 use crate::Ledger;
-
-const LEAST_ROUNDS: u64 = Params::LEAST_EPOCH_ROUNDS;
-
-/// Terms for which repairs are listed. It is far more than a cut or any evidence lasts.
-const REMEMBERED: u64 = 6 * 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Term {
     /// The cascades as they were drawn. No repair makes more.
     pub drawn: Vec<[NodeId; HOPS]>,
-    /// The epochs that were repairs, in rising order, for some days.
+    /// The epochs that were repairs, in rising order, for some terms.
     pub repairs: Vec<Epoch>,
 }
 
 impl Term {
-    /// Every phone fetches every directory, and servers hold each for as long as its batches can
-    /// be traced.
-    pub const MOST_REPAIRS: u64 = 12;
-    /// This many may come at any time. The rest are allowed one by one as the term goes on.
-    pub const FIRST_REPAIRS: u64 = 4;
-
     pub fn is_repair(&self, epoch: Epoch) -> bool {
         self.repairs.binary_search(&epoch).is_ok()
     }
@@ -46,8 +35,9 @@ impl Term {
         (upto.0 - repairs(upto)).saturating_sub(after.0 - repairs(after))
     }
 
-    pub(crate) fn add_repair(&mut self, epoch: Epoch) {
-        let old = self.repairs.partition_point(|repair| self.draws(*repair, epoch) > REMEMBERED);
+    pub(crate) fn add_repair(&mut self, ledger: &Ledger) {
+        let (epoch, terms) = (ledger.next_epoch(), ledger.rulebook.listed_terms());
+        let old = self.repairs.partition_point(|repair| self.draws(*repair, epoch) > terms);
         self.repairs.drain(..old);
         self.repairs.push(epoch);
     }
@@ -60,18 +50,6 @@ impl Ledger {
         if last.cascades.is_empty() {
             return Round(1)..=Round(0);
         }
-        self.repair_allowed(0).max(last.starts + LEAST_ROUNDS)..=last.last_repair()
-    }
-
-    /// Whether another repair could follow as soon as one that starts in `round` may end.
-    pub(crate) fn has_repair_in_hand(&self, round: Round) -> bool {
-        self.repair_allowed(1) <= round + LEAST_ROUNDS
-    }
-
-    /// The round from which the term allows the repair that comes `later` after the next.
-    fn repair_allowed(&self, later: u64) -> Round {
-        let (last, rounds) = (self.roster(), self.network().params.epoch_rounds);
-        let made = last.epoch.0 - self.record().term.first(last.epoch).0;
-        last.due() - rounds + self.rulebook.repair_delay(made + later, rounds)
+        self.rulebook.repair_rounds(self)
     }
 }

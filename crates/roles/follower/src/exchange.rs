@@ -121,7 +121,7 @@ impl Follower {
             wall,
             time: self.clock.tell(now),
             descriptor: self.descriptor.clone(),
-            pleas: Default::default(),
+            pleas: self.pleas.clone(),
         };
         self.tell_witnesses(&Message::Ping(Box::new(ping)), io);
         let seat = self.newest().witnesses().position(|id| id == self.me);

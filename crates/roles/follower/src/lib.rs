@@ -20,8 +20,8 @@ use lanternwire_machine::{
 };
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
-    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Roster, Round, Schedule, Signed,
-    Standing, codec,
+    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Pleas, Roster, Round, Schedule,
+    Signed, Standing, codec,
 };
 
 use clock::OwnTime;
@@ -38,9 +38,6 @@ const FRESH_ROUNDS: u64 = 3;
 /// A server that has had no time to work by for this many rounds says so.
 const WARNING_ROUNDS: u64 = 8;
 
-/// The epochs that can have batches under way: the next, the running one and the one before.
-const LIVE_EPOCHS: usize = 3;
-
 /// The one public call that a follower makes.
 const SEEKING: CallId = CallId(u64::MAX);
 
@@ -56,6 +53,7 @@ pub struct Follower {
     seeker: Seeker,
     keys: Keys,
     descriptor: Option<Signed<Descriptor>>,
+    pleas: Pleas,
     /// Peers that the role admits besides those in the directories.
     others: Vec<Peer>,
     heard: BTreeMap<NodeId, Heard>,
@@ -96,6 +94,7 @@ impl Follower {
             wall,
             warned: false,
             descriptor: None,
+            pleas: Pleas::default(),
             others: Vec::new(),
             heard: BTreeMap::new(),
             bulletins: Default::default(),
@@ -180,6 +179,14 @@ impl Follower {
     pub fn offer(&mut self, descriptor: Option<Signed<Descriptor>>, io: &mut Io) {
         if self.descriptor != descriptor {
             self.descriptor = descriptor;
+            self.next_ping = io.now.steady;
+        }
+    }
+
+    /// Sets the dispute and the setback that go with each ping.
+    pub fn plead(&mut self, pleas: Pleas, io: &mut Io) {
+        if self.pleas != pleas {
+            self.pleas = pleas;
             self.next_ping = io.now.steady;
         }
     }
@@ -348,7 +355,7 @@ impl Follower {
         let all = self.others.iter().cloned().chain(self.shelf.servers());
         let peers: BTreeMap<NodeId, Peer> = all.map(|peer| (peer.id, peer)).collect();
         io.actions.push(Action::Admit(peers.into_values().filter(|p| p.id != self.me).collect()));
-        let neighbours = self.neighbours(self.rosters().rev().take(LIVE_EPOCHS));
+        let neighbours = self.neighbours(self.shelf.under_way());
         io.actions.push(Action::Reserve(neighbours.into_iter().collect()));
     }
 

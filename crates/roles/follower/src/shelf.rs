@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Disk, Peer};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Certified, Delta, Epoch, Network, Params, Roster, Round, codec};
+use lanternwire_protocol::{
+    Certified, Delta, Epoch, Network, Params, Roster, Round, Schedule, codec,
+};
 use lanternwire_store::snapshot;
 
 /// The newest directories that are always held. Older ones stay while their batches can be asked
 /// about, for up to this many terms, so that repairs don't push them out early.
 const HELD: u64 = 16;
-/// A term has at most thirteen epochs.
-const MOST_HELD: u64 = 13 * HELD;
 /// Rounds for which a witness may go on asking about a batch whose lists have just expired.
 const ASKING_ROUNDS: u64 = 64;
 const FILE: &str = "directory-";
@@ -88,14 +88,22 @@ impl Shelf {
     fn keeps(&self, epoch: Epoch) -> bool {
         let newest = self.newest();
         let ended_lately = |next: &Roster| next.starts + self.horizon > newest.starts;
-        epoch + HELD > newest.epoch
-            || epoch + MOST_HELD > newest.epoch && self.get(epoch + 1).is_some_and(ended_lately)
+        epoch + HELD > newest.epoch || self.get(epoch + 1).is_some_and(ended_lately)
     }
 
     /// The directories whose batches may be running, or whose lists are still kept. Newest first.
     fn recent(&self) -> impl Iterator<Item = &Roster> {
+        self.ended_within(self.newest().params.list_rounds)
+    }
+
+    /// The directories that can have batches under way, though the newest is yet to start.
+    pub fn under_way(&self) -> impl Iterator<Item = &Roster> {
+        self.ended_within(Schedule::HOLD_ROUNDS + self.newest().params.lead_rounds)
+    }
+
+    fn ended_within(&self, rounds: u64) -> impl Iterator<Item = &Roster> {
         let newest = self.newest();
-        let kept = move |ended: Round| ended + newest.params.list_rounds > newest.starts;
+        let kept = move |ended: Round| ended + rounds > newest.starts;
         self.all().rev().scan(newest.starts, move |ended, roster| {
             kept(std::mem::replace(ended, roster.starts)).then_some(roster)
         })
@@ -174,14 +182,14 @@ mod tests {
 
     use super::*;
 
-    /// The epochs held after 60 that each last `rounds`. A restart and a lost disk must leave the same.
-    fn held_after_epochs_of(rounds: u64) -> Vec<u64> {
+    /// The epochs held after `count` that each last `rounds`. A restart and a lost disk must leave the same.
+    fn held_after_epochs_of(rounds: u64, count: u64) -> Vec<u64> {
         let spec = Spec::named(Params::default(), 4, 5, 1);
         let Coalition { network, authorities, .. } =
             Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
         let (disk, mut chain) = (&mut MemoryDisk::new(), vec![Roster::founding(&network)]);
         let mut shelf = Shelf::open(&network, disk);
-        for number in 1..=60 {
+        for number in 1..=count {
             let last = shelf.newest();
             let (epoch, starts, previous) = (Epoch(number), last.starts + rounds, last.digest());
             let directory = Directory { epoch, starts, previous, ..Directory::clone(last) };
@@ -202,7 +210,8 @@ mod tests {
 
     #[test]
     fn short_epochs_push_out_no_directory_whose_lists_are_still_kept() {
-        assert_eq!(held_after_epochs_of(900), Vec::from_iter(45..=60));
-        assert_eq!(held_after_epochs_of(100), Vec::from_iter(41..=60));
+        assert_eq!(held_after_epochs_of(900, 60), Vec::from_iter(45..=60));
+        assert_eq!(held_after_epochs_of(100, 60), Vec::from_iter(41..=60));
+        assert_eq!(held_after_epochs_of(2, 240), Vec::from_iter(1..=240));
     }
 }

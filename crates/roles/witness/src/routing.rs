@@ -26,7 +26,7 @@ impl Witness {
                 let news = (charges.closures.spoken_against(station), self.bulletins.last.clone());
                 station.answer_ping(from, &ping, news, &self.loops.service, io);
                 if accounts.allow(from, Spending::Pings, station) {
-                    station.liaison.heard(from, ping.descriptor, io);
+                    station.liaison.heard(from, *ping, io);
                 }
             }
             Message::Private(private) => {
@@ -77,6 +77,9 @@ impl Witness {
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
                 charges.closures.hear_drain(&drain, station, io.now);
                 station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain));
+            }
+            Message::Dispute(dispute) if accounts.allow(from, Spending::Statements, station) => {
+                station.liaison.note_dispute(*dispute);
             }
             // Its statements count at once. Its lists are checked when their turn comes.
             Message::Trail(trail) => {

@@ -104,9 +104,9 @@ impl Directory {
         self.starts + self.params.epoch_rounds
     }
 
-    /// The last round in which a repair of this epoch may start.
+    /// The last round in which a repair of this epoch may start: just before the draw's reports.
     pub fn last_repair(&self) -> Round {
-        self.due() - Params::LEAST_EPOCH_ROUNDS.max(2 * self.params.lead_rounds)
+        self.due() - (self.params.lead_rounds + 1)
     }
 
     pub fn mailbox_count(&self) -> u16 {

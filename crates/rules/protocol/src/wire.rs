@@ -53,6 +53,8 @@ pub enum Message {
     Placard(Box<Signed<Placard>>),
     /// A witness to every relay, when it has listed a cascade as closed.
     Bulletin(Signed<Bulletin>),
+    /// Along a cascade, and from any of its relays to witnesses, so that showing one binds its signer.
+    Dispute(Box<Signed<crate::Dispute>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

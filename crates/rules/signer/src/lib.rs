@@ -50,8 +50,8 @@ use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_machine::{Bytes, Disk, Io};
 use lanternwire_protocol::packet::{Layer, answer_len};
 use lanternwire_protocol::{
-    BootId, Descriptor, Digest, Drain, Endpoint, Epoch, Identity, MailboxId, NodeId, Notice,
-    Params, Placard, Receipt, Refusal, Return, Round, Signed, Statement,
+    BootId, Descriptor, Digest, Dispute, Drain, Endpoint, Epoch, Identity, MailboxId, NodeId,
+    Notice, Params, Placard, Receipt, Refusal, Return, Round, Setback, Signed, Statement,
 };
 use rand::Rng as _;
 
@@ -119,7 +119,7 @@ mod sealed {
 macro_rules! harmless {
     ($($name:ty),*) => { $(impl sealed::Sealed for $name {} impl Harmless for $name {})* };
 }
-harmless!(Notice, Refusal, Drain, Placard);
+harmless!(Notice, Refusal, Drain, Dispute, Setback, Placard);
 
 impl<M> Signer<M> {
     /// `files` are the disk's.

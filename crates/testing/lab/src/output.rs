@@ -94,6 +94,7 @@ fn write_documents(folder: &Path, run: &Run) -> Result<()> {
         let text = json!({
             "epoch": epoch, "digest": digest, "cascades": cascades,
             "expelled": document.expelled, "suspended": document.suspended, "cuts": document.cuts,
+            "resting": document.resting, "resting_alone": document.resting_alone,
             "starts_s": run.seconds(document.certified.directory.starts),
         });
         let folder = folder.join(authority.to_string());
@@ -195,10 +196,11 @@ pub fn summarise(out: &Path, report: &Report) {
         100.0 * messages.messages_arrived_share,
     );
     println!(
-        "documents  {}; expelled: {}; suspended: {}; links cut: {}",
+        "documents  {}; expelled: {}; suspended: {}; rested: {}; links cut: {}",
         sanctions.epochs,
         few(&sanctions.expelled),
         few(&sanctions.suspended),
+        few(&sanctions.rested),
         sanctions.cuts.len(),
     );
     println!(

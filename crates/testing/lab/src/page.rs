@@ -127,9 +127,14 @@ fn timeline(run: &Run, report: &Report) -> Timeline {
 
 fn all_sanctions(report: &Report) -> impl Iterator<Item = (&'static str, &Sanction)> {
     let all = &report.sanctions;
-    [("expelled", &all.expelled), ("suspended", &all.suspended), ("link cut", &all.cuts)]
-        .into_iter()
-        .flat_map(|(what, list)| list.iter().map(move |one| (what, one)))
+    [
+        ("expelled", &all.expelled),
+        ("suspended", &all.suspended),
+        ("resting", &all.rested),
+        ("link cut", &all.cuts),
+    ]
+    .into_iter()
+    .flat_map(|(what, list)| list.iter().map(move |one| (what, one)))
 }
 
 fn cheats(report: &Report) -> Markup {

@@ -247,3 +247,33 @@ fn a_hostile_relay_that_was_left_out_of_the_cascades_is_noted() {
         record.documents.values_mut().for_each(|one| one.certified.directory.cascades.clear());
     })));
 }
+
+#[test]
+fn two_honest_relays_must_not_rest_as_a_pair_but_one_may_rest_with_a_hostile_one() {
+    let rest = |is_honest: bool| {
+        check(|record, cast| {
+            let (one, plan) = (sound_relay(cast), &cast.plan);
+            let others = plan.nodes_of(Role::Relay).filter(|it| plan.is_honest(*it) == is_honest);
+            let other = others.filter_map(|node| cast.id(node)).find(|id| *id != one).unwrap();
+            let document = last_document(record);
+            document.certified.directory.cascades.clear();
+            document.resting.insert([one, other]);
+        })
+    };
+    let [honest, mixed] = [true, false].map(rest);
+    assert_broke(&honest, "honest relays that rested as a pair");
+    assert!(!mixed.broken.iter().any(|one| one.contains("rest")), "{:?}", mixed.broken);
+    assert_eq!([honest, mixed].map(|report| report.sanctions.resting_honest), [2, 1]);
+}
+
+#[test]
+fn no_document_may_place_a_resting_relay_or_keep_a_cut_link() {
+    let report = check(|record, _| {
+        let document = last_document(record);
+        let [a, b, ..] = document.certified.directory.cascades[0].each_ref().map(|relay| relay.id);
+        document.resting_alone.insert(a);
+        document.cuts.insert([a.min(b), a.max(b)]);
+    });
+    assert_broke(&report, "documents that place a resting relay");
+    assert_broke(&report, "documents with a cut link in a cascade");
+}

@@ -116,8 +116,13 @@ fn a_drainer_goes_on_offering_itself() {
 
 #[test]
 fn a_relay_that_deals_only_with_witnesses_tells_its_mates_nothing() {
-    let is_about_a_batch =
-        |one: &Passing| message(one).as_ref().and_then(lanternwire_relay::subject).is_some();
+    let is_about_a_batch = |one: &Passing| {
+        let batch = message(one).as_ref().and_then(lanternwire_relay::subject);
+        // It gets ready as usual for a repair that starts after it has stopped cheating.
+        batch.is_some_and(|batch| {
+            one.at + Duration::from_secs(1) >= Duration::from_secs(batch.round.0)
+        })
+    };
     let one = ("relay", "witnesses_only", 1);
     assert_eq!(sent(one, [Role::Relay, Role::Witness], is_about_a_batch), [false, true]);
 }

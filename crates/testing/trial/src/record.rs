@@ -172,6 +172,9 @@ pub struct Document {
     pub certified: Certified,
     pub expelled: BTreeSet<NodeId>,
     pub suspended: BTreeSet<NodeId>,
+    /// The pairs that rest, and the relays that rest without a partner.
+    pub resting: BTreeSet<[NodeId; 2]>,
+    pub resting_alone: BTreeSet<NodeId>,
     /// The relays that it charges with a lapse, whether or not their allowance covers it.
     pub lapsed: BTreeSet<NodeId>,
     pub cuts: BTreeSet<[NodeId; 2]>,

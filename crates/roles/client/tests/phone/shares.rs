@@ -14,19 +14,27 @@ fn carried(rig: &Rig, phone: Handle<Phone>) -> usize {
 #[test]
 fn complaints_leave_a_tip_half_of_the_slots() {
     let mut rig = Rig::new(Params { slot_rounds: 3, ..params() }, 5);
-    let phone = rig.phones(1);
-    rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
-        (Via::Response(_), Ok(Response::Answered(_))) => Fate::Lose,
-        _ => Fate::Pass,
-    });
-    rig.until(60, "four complaints", |rig| rig.phone(phone).phones.complaints() == 4);
-    rig.world.watch(|_| Fate::Pass);
-    rig.send(phone, &"tip ".repeat(2000));
-    rig.until(3 * 30, "the tip is stored", |rig| {
-        rig.phone(phone).states().contains(&State::Stored)
-    });
-    assert!(carried(&rig, phone) >= 10 && rig.phone(phone).phones.complaints() > 0);
-    rig.until(600, "the complaints end", |rig| rig.phone(phone).phones.complaints() == 0);
+    // A coin gives each slot to one or the other, so the half shows only over several phones.
+    let mut rounds = 0;
+    for _ in 0..12 {
+        let phone = rig.phones(1);
+        rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+            (Via::Response(_), Ok(Response::Answered(_))) => Fate::Lose,
+            _ => Fate::Pass,
+        });
+        rig.until(60, "four complaints", |rig| rig.phone(phone).phones.complaints() == 4);
+        rig.world.watch(|_| Fate::Pass);
+        rig.send(phone, &"tip ".repeat(2000));
+        let sent = rig.world.elapsed();
+        rig.until(3 * 60, "the tip is stored", |rig| {
+            rig.phone(phone).states().contains(&State::Stored)
+        });
+        rounds += (rig.world.elapsed() - sent).div_duration_f64(rig.params.round()) as u64;
+        assert!(carried(&rig, phone) >= 10 && rig.phone(phone).phones.complaints() > 0);
+        rig.until(600, "the complaints end", |rig| rig.phone(phone).phones.complaints() == 0);
+        rig.world.kill(phone);
+    }
+    assert!(rounds <= 12 * 3 * 30, "{rounds}");
 }
 
 #[test]

@@ -54,5 +54,7 @@ fn an_entry_can_not_steer_a_phone_away_from_a_newsroom() {
         rig.world.with(misled, |one, _| one.phones.events().filter(there).count())
     };
     sent_there();
-    assert!(sent_there() > Some(10));
+    // Complaints come in bursts, so one spell of 15 rounds says little.
+    let spells = [(); 4].map(|()| sent_there().unwrap());
+    assert!(spells.iter().sum::<usize>() > 4 * 10 && !spells.contains(&0), "{spells:?}");
 }

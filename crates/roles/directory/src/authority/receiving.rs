@@ -5,7 +5,6 @@ use lanternwire_protocol::NodeId;
 
 use super::Authority;
 use super::reporting::report_round;
-use crate::Item;
 use crate::talk::{Hello, Talk};
 
 /// What a report, a basis or a request for one takes from its sender's allowance.
@@ -23,9 +22,9 @@ impl Authority {
         match (Talk::from_message(bytes), seat) {
             (Some(Talk::Hello(hello)), _) => self.greeted(from, *hello, io),
             (Some(Talk::Items { boot, from: first, to, mut items }), _) => {
-                // Otherwise a liar could bring back a relay's earlier key.
+                // Otherwise a liar could bring back a relay's earlier key, or hurry a dispute past its excuse.
                 let own = from == self.own_witness();
-                items.retain(|item| own || !matches!(item, Item::Descriptor(_)));
+                items.retain(|item| own || !item.is_firsthand());
                 self.clerk.take_items(from, boot, (first, to), items);
             }
             (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),

@@ -14,7 +14,7 @@ use std::time::Duration;
 use lanternwire_machine::{Now, Steady};
 use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
 
-use crate::build::{due, notice_rounds, wants_repair};
+use crate::build::{Damage, due, notice_rounds};
 use crate::clerk::{Clerk, tick};
 use crate::item::Subject;
 use crate::{Bits, Item, Ledger};
@@ -25,9 +25,9 @@ const SETTLE_ROUNDS: u64 = 3;
 /// Rounds after which a report is made afresh, for as long as agreement takes.
 const REFRESH_ROUNDS: u64 = 2;
 
-/// Rounds running in which a repair must seem worth it. Relays that fail together are missed over
-/// the course of a round, and the first report must leave them all out.
-const DAMAGE_ROUNDS: u8 = 2;
+/// Rounds running for which a cut link is left to its bridge. By then the reports show whether one
+/// of its ends has gone, and false notices, which are free, can't bring epochs on any faster.
+const CUT_ROUNDS: u8 = 6;
 
 /// The first epoch waits this long after each founding relay for the next, up to a limit.
 const FOUNDER_GAP: Duration = Duration::from_secs(5);
@@ -44,9 +44,19 @@ pub struct Reporting {
     enough_since: Option<Steady>,
     /// The round of its last report, and how many proofs and changes that held.
     made: Option<(Round, usize)>,
-    /// The round in which it last looked for damage, and how many times running it has found some.
-    damage: (Round, u8),
+    look: Look,
     pub holdup: Option<Holdup>,
+}
+
+/// Its last look for damage.
+#[derive(Default)]
+struct Look {
+    round: Round,
+    /// How many times running it has found some.
+    found: u8,
+    /// The placed relays that were not live.
+    missing: usize,
+    wants_repair: bool,
 }
 
 /// Why it isn't reporting.
@@ -95,14 +105,26 @@ impl Reporting {
     }
 
     /// Once a round. A repair is tried only from the round before one is allowed.
-    pub fn look_for_damage(&mut self, clerk: &Clerk, round: Round) {
-        if std::mem::replace(&mut self.damage.0, round) == round {
+    pub fn look_for_damage(&mut self, clerk: &Clerk, round: Round, now: Now) {
+        if self.look.round == round {
             return;
         }
         let allowed = repair_report_rounds(&clerk.ledger);
-        let found = (allowed.contains(&round) || allowed.contains(&(round + 1)))
-            && wants_repair(&clerk.ledger, &self.report(clerk), round);
-        self.damage.1 = if found { self.damage.1.saturating_add(1) } else { 0 };
+        let is_allowed = (allowed.contains(&round) || allowed.contains(&(round + 1)))
+            && self.has_heard_all(clerk, now);
+        let damage = is_allowed.then(|| Damage::of(&clerk.ledger, &self.report(clerk), round));
+        let damage = damage.flatten();
+        let found = damage.map_or(0, |_| self.look.found.saturating_add(1));
+        let placed = clerk.ledger.roster().cascades.iter().flatten();
+        let missing = placed.filter(|relay| !self.live.contains(&relay.id)).count();
+        let wants_repair = match damage {
+            None => false,
+            Some(Damage::Cut) => found >= CUT_ROUNDS,
+            // Relays that fail together are missed over the course of a round, and the first
+            // report should leave them all out.
+            Some(Damage::Break) => missing <= self.look.missing || found > 1,
+        };
+        self.look = Look { round, found, missing, wants_repair };
     }
 
     fn report(&self, clerk: &Clerk) -> Vec<Item> {
@@ -124,8 +146,7 @@ impl Reporting {
         now: Now,
     ) -> Option<Vec<Item>> {
         let is_time = round >= report_round(&clerk.ledger)
-            || round >= earliest_report_round(&clerk.ledger)
-                && (joined || self.damage.1 >= DAMAGE_ROUNDS);
+            || round >= earliest_report_round(&clerk.ledger) && (joined || self.look.wants_repair);
         self.holdup = self.check(clerk, seat, is_time, now).err();
         let stale = |(made, lasting): (Round, usize)| {
             round >= made + REFRESH_ROUNDS
@@ -152,23 +173,30 @@ impl Reporting {
             since.map(|since| now.steady - since)
         };
         let shared = hold(&mut self.quorum_since, quorum);
-        let settled = hold(&mut self.enough_since, watched && enough);
+        let steady = hold(&mut self.enough_since, watched && enough);
         let shared = shared.ok_or(Holdup::NoQuorum)?;
-        let settled =
-            settled.ok_or(if watched { Holdup::TooFewRelays } else { Holdup::NoWitness })?;
+        steady.ok_or(if watched { Holdup::TooFewRelays } else { Holdup::NoWitness })?;
         if !is_time {
             return Err(Holdup::NotDue);
         }
-        let params = clerk.params();
+        let is_ready = self.has_heard_all(clerk, now) && shared >= 2 * tick(clerk.params());
+        is_ready.then_some(()).ok_or(Holdup::Settling)
+    }
+
+    /// Whether every relay that is up has had time to offer itself for the next epoch.
+    fn has_heard_all(&self, clerk: &Clerk, now: Now) -> bool {
+        let (ledger, params, last) = (&clerk.ledger, clerk.params(), clerk.ledger.roster());
+        let Some(settled) = self.enough_since.map(|since| now.steady - since) else { return false };
         let members = ledger.record().members.iter().filter(|one| !one.is_expelled()).count();
-        let all_heard = match ledger.epoch() {
+        let is_live = |(id, _)| self.live.contains(&id);
+        match ledger.epoch() {
             _ if members > 0 && self.live.len() == members => true,
+            _ if !last.cascades.is_empty() && last.relays().all(is_live) => true,
             Epoch(0) => {
                 now.steady - self.peak.1 >= FOUNDER_GAP.max(params.rounds(2))
                     || settled >= FOUNDERS_LIMIT
             }
             _ => settled >= params.rounds(SETTLE_ROUNDS),
-        };
-        (all_heard && shared >= 2 * tick(params)).then_some(()).ok_or(Holdup::Settling)
+        }
     }
 }

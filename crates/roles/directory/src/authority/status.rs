@@ -42,6 +42,7 @@ pub fn of(authority: &Authority) -> Value {
         "cascades": ledger.roster().cascades.len(),
         "expelled": record.expelled().count(),
         "suspended": record.suspended().count(),
+        "resting": record.rests.relays().count(),
         "cuts": record.cuts.len(),
         "pooled_items": clerk.pool.len(),
         "agreement_ms": authority.agreement_ms,

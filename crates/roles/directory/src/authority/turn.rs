@@ -62,7 +62,7 @@ impl Authority {
 
     fn report(&mut self, round: Round, io: &mut Io) {
         let (seat, joined) = (self.keys.seat(), self.agreement.had_quorum);
-        self.reporting.look_for_damage(&self.clerk, round);
+        self.reporting.look_for_damage(&self.clerk, round, io.now);
         let Some(items) = self.reporting.items(&self.clerk, seat, round, joined, io.now) else {
             // A repair that too few others wanted began no agreement.
             self.first_report.take_if(|_| self.reporting.holdup == Some(Holdup::NotDue));

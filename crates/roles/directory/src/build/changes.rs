@@ -40,8 +40,12 @@ pub(super) fn apply(
     reseat(ledger, checked, seats, directory);
 }
 
+pub(super) fn has_room(record: &Record) -> bool {
+    record.members.len() - record.expelled().count() < MAX_RELAYS
+}
+
 fn enrol(record: &mut Record, member: Member, ticket: NodeId) {
-    if record.members.len() - record.expelled().count() < MAX_RELAYS
+    if has_room(record)
         && let Err(at) = record.members.binary_search_by_key(&member.id, |one| one.id)
     {
         record.members.insert(at, Membership::new(member, Some(ticket)));

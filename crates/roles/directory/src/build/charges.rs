@@ -6,29 +6,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_protocol::{Epoch, NodeId, Standing};
+use lanternwire_protocol::{NodeId, Standing};
 
 use super::Grounds;
 use super::sanctions::{LONGEST, suspend};
 use crate::item::Subject;
 use crate::{Conduct, Item, Ledger, Offence, Record};
 
-pub(crate) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
+/// `amend` sees each member's conduct and new offence first, for what one set of rules has alone.
+pub(crate) fn apply(
+    ledger: &Ledger,
+    grounds: &Grounds,
+    record: &mut Record,
+    mut amend: impl FnMut(&mut Conduct, &mut Option<Offence>),
+) {
     let (epoch, params) = (ledger.next_epoch(), &ledger.network().params);
     let is_repair = record.term.is_repair(epoch);
-    let (offences, mut late) = (offences(ledger, grounds, is_repair), lateness(grounds));
+    let offences = offences(ledger, grounds, is_repair);
     let mut held: BTreeMap<_, _> = record.conduct.drain(..).map(|one| (one.relay, one)).collect();
     for member in record.members.iter_mut().filter(|member| !member.is_expelled()) {
         let mut conduct = held.remove(&member.id).unwrap_or(Conduct::new(member.id));
         let mut offence = offences.get(&member.id).copied();
-        conduct.late.retain(|(_, then)| record.term.draws(*then, epoch) <= LONGEST);
-        if offence.is_none() && grounds.live.contains_key(&member.id) {
-            conduct.late.extend(late.remove(&member.id).unwrap_or_default());
-            if conduct.late.len() >= ledger.network().suspenders() {
-                (offence, conduct.late) = (Some(Offence::Late), Vec::new());
-            }
-        }
-        conduct.late.sort();
+        amend(&mut conduct, &mut offence);
         if let Some(offence) = offence {
             member.judged = ledger.epoch();
             if !conduct.excuses(offence, grounds.round, params) {
@@ -48,17 +47,6 @@ pub(crate) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
             record.conduct.push(conduct);
         }
     }
-}
-
-/// For each relay, the seats that newly find it late.
-fn lateness(grounds: &Grounds) -> BTreeMap<NodeId, BTreeMap<u8, Epoch>> {
-    let mut all: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
-    for (subject, item) in &grounds.items {
-        if let (Subject::Late { relay, seat }, Item::Late(late)) = (*subject, item) {
-            all.entry(relay).or_default().entry(seat).or_insert(late.body.batch.epoch);
-        }
-    }
-    all
 }
 
 /// Each offender's gravest.

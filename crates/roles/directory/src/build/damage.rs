@@ -1,35 +1,61 @@
-//! Whether a repair is worth an epoch, by what one authority would report.
-//!
-//! It tries the repair on its own items. Cuts gain nothing, so false notices start no epoch.
+//! Whether a repair is worth an epoch, by what one authority would report. It tries the repair on
+//! its own items.
 
 use lanternwire_protocol::{Cascade, NodeId, Round};
 
-use super::{Grounds, candidates, repair, sanctions};
-use crate::{Item, Ledger, Offence, Record};
+use super::parting::Parting;
+use super::{Grounds, candidates, changes, ids, notice_rounds, rests, sanctions};
+use crate::item::Subject;
+use crate::{Item, Ledger, Offence, Record, Rests};
 
-/// Damage is great if it is to one in this many of the drawn cascades.
-const GREAT: usize = 10;
+/// What a repair would mend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Damage {
+    /// Only a cut link, which a bridge carries meanwhile. That has cost nobody anything.
+    Cut,
+    /// It would gain a cascade, settle a dispute, or let in a relay that a cascade is waiting for.
+    Break,
+}
 
-pub(crate) fn wants_repair(ledger: &Ledger, items: &[Item], round: Round) -> bool {
-    let offers = items.iter().filter_map(|item| match item {
-        Item::Descriptor(offer) => Some((offer.signer, &offer.body)),
-        _ => None,
-    });
-    let grounds = Grounds::new(ledger, items, offers.collect(), round);
-    let mut record = Record::following(ledger.record());
-    record.term.add_repair(ledger.next_epoch());
-    sanctions::apply(ledger, &grounds, &mut record);
+impl Damage {
+    pub fn of(ledger: &Ledger, items: &[Item], round: Round) -> Option<Self> {
+        let offers = items.iter().filter_map(|item| match item {
+            Item::Descriptor(offer) => Some((offer.signer, &offer.body)),
+            _ => None,
+        });
+        let (last, grounds) =
+            (ledger.roster(), Grounds::new(ledger, items, offers.collect(), round));
+        let mut record = Record::following(ledger.record());
+        record.term.add_repair(ledger);
+        sanctions::apply(ledger, &grounds, &mut record);
+        rests::apply(ledger, &grounds, round + notice_rounds(&last.params), &mut record);
 
-    let (last, drawn) = (ledger.roster(), record.term.drawn.len());
-    let candidates = candidates(ledger, &record, &grounds.live);
-    let serves = |id: NodeId| candidates.binary_search_by_key(&id, |one| one.entry.id).is_ok();
-    let works = |cascade: &&Cascade| {
-        cascade.iter().all(|relay| serves(relay.id) && !must_answer(ledger, &record, relay.id))
-    };
-    let after = repair(&last.cascades, drawn, &candidates, &last.seed).len();
-    let gain = after - last.cascades.iter().filter(works).count();
-    // Small damage never takes the last repair that is allowed for now.
-    gain > 0 && (gain >= drawn.div_ceil(GREAT) || ledger.has_repair_in_hand(round))
+        let candidates = candidates(ledger, &record, &grounds.live);
+        let serves = |id: NodeId| candidates.binary_search_by_key(&id, |one| one.entry.id).is_ok();
+        let works = |cascade: &&Cascade| {
+            cascade.iter().all(|relay| serves(relay.id) && !must_answer(ledger, &record, relay.id))
+        };
+        let working: Vec<_> = last.cascades.iter().filter(works).cloned().collect();
+        let after = ledger.rulebook.repair(ledger, &record, &candidates, &last.seed);
+        let joins = changes::has_room(&record)
+            && grounds.items.iter().any(|(subject, _)| matches!(subject, Subject::Ticket(_)));
+        if after.len() > working.len()
+            || joins && after.len() < record.term.drawn.len()
+            || costs_anyone(&ledger.record().rests, &record.rests)
+        {
+            return Some(Self::Break);
+        }
+        let parting = Parting::new(&record.cuts);
+        let cuts = |all: &[Cascade]| all.iter().map(|one| parting.cuts_in(ids(one))).sum::<usize>();
+        (cuts(&after) < cuts(&working)).then_some(Self::Cut)
+    }
+}
+
+/// In a network that is too small for anyone to rest, disputes are free, and so start no epoch.
+fn costs_anyone(before: &Rests, after: &Rests) -> bool {
+    let restored = |relay| before.settled(relay).map_or(Round(0), |one| one.restored);
+    before.resting != after.resting
+        || after.settled.iter().any(|one| one.restored != restored(one.relay))
 }
 
 /// Whether a relay that keeps its place has a lapse that shouldn't wait for the draw. The new epoch

@@ -1,11 +1,12 @@
 //! What a set of reports says, read once for all the steps that build a document.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_protocol::{Descriptor, NodeId, Round};
 
 use crate::item::Subject;
-use crate::{Basis, Item, Ledger};
+use crate::rest::Quarrel;
+use crate::{Basis, Bits, Item, Ledger};
 
 pub(crate) struct Grounds<'a> {
     /// When the reports were made.
@@ -14,6 +15,8 @@ pub(crate) struct Grounds<'a> {
     pub items: Vec<(Subject, &'a Item)>,
     /// The relays that enough reports list, each with the newest of its descriptors.
     pub live: BTreeMap<NodeId, &'a Descriptor>,
+    /// The earliest dispute over each link of which enough reports hold one.
+    pub quarrels: Vec<Quarrel>,
 }
 
 impl<'a> Grounds<'a> {
@@ -30,7 +33,18 @@ impl<'a> Grounds<'a> {
         }
         let live = seen.into_iter().filter(|(_, (reports, _))| *reports >= network.some_honest());
         let live = live.map(|(relay, (_, descriptor))| (relay, descriptor)).collect();
-        Self::new(ledger, &basis.items, live, basis.round(network))
+        let mut grounds = Self::new(ledger, &basis.items, live, basis.round(network));
+
+        // An honest witness passes a dispute on only once both ends have had their say.
+        let disputed = basis.items.iter().enumerate();
+        let disputed: Vec<_> = disputed
+            .filter_map(|(index, item)| Some((index, quarrel(ledger, item, grounds.round)?.ends)))
+            .collect();
+        grounds.quarrels.retain(|one| {
+            let holds = |bits: &Bits| disputed.iter().any(|it| it.1 == one.ends && bits.get(it.0));
+            basis.reports.iter().filter(|(_, bits)| holds(bits)).count() >= network.some_honest()
+        });
+        grounds
     }
 
     pub fn new(
@@ -39,9 +53,14 @@ impl<'a> Grounds<'a> {
         live: BTreeMap<NodeId, &'a Descriptor>,
         round: Round,
     ) -> Self {
+        let mut quarrels: Vec<_> =
+            items.iter().filter_map(|one| quarrel(ledger, one, round)).collect();
+        quarrels.sort();
+        let mut links = BTreeSet::new();
+        quarrels.retain(|one| links.insert(one.ends));
         let due = items.iter().filter(|item| ledger.rulebook.is_due(item, round));
         let items = due.filter_map(|item| Some((ledger.subject(item)?, item))).collect();
-        Self { round, items, live }
+        Self { round, items, live, quarrels }
     }
 
     /// The items, less the reports of silence that another of them voids.
@@ -52,4 +71,9 @@ impl<'a> Grounds<'a> {
             !item.silence().is_some_and(is_void)
         })
     }
+}
+
+fn quarrel(ledger: &Ledger, item: &Item, now: Round) -> Option<Quarrel> {
+    let Item::Dispute(dispute) = item else { return None };
+    ledger.quarrel(&dispute.body).filter(|_| ledger.rulebook.is_due(item, now))
 }

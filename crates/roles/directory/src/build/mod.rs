@@ -5,8 +5,10 @@ mod changes;
 mod charges;
 mod damage;
 mod grounds;
+mod parting;
 mod placement;
 mod repair;
+mod rests;
 mod sanctions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +20,9 @@ use lanternwire_protocol::{
 };
 
 pub(crate) use charges::apply as charge;
-pub(crate) use damage::wants_repair;
+pub(crate) use damage::Damage;
 pub(crate) use grounds::Grounds;
+pub use parting::draw;
 pub use placement::{Candidate, place};
 pub use repair::repair;
 pub(crate) use sanctions::{LONGEST, suspend};
@@ -47,16 +50,17 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     if let Some(starts) = repair {
         // It ends when the draw would have, or repairs could keep a lucky draw for ever.
         directory.params.epoch_rounds = last.due().0 - starts.0;
-        record.term.add_repair(epoch);
+        record.term.add_repair(ledger);
     }
     let grounds = Grounds::of(ledger, checked.basis());
     sanctions::apply(ledger, &grounds, &mut record);
+    rests::apply(ledger, &grounds, directory.starts, &mut record);
 
     let candidates = candidates(ledger, &record, &grounds.live);
     if repair.is_some() {
         directory.cascades = ledger.rulebook.repair(ledger, &record, &candidates, &directory.seed);
     } else {
-        directory.cascades = place(candidates, &record.cuts, &directory.seed);
+        directory.cascades = ledger.rulebook.draw(candidates, &record.cuts, &directory.seed);
         record.term.drawn = directory.cascades.iter().map(ids).collect();
     }
 
@@ -77,11 +81,13 @@ fn candidates(
     record: &Record,
     live: &BTreeMap<NodeId, &Descriptor>,
 ) -> Vec<Candidate> {
+    let resting: BTreeSet<_> = record.rests.relays().collect();
     let candidate = |member: &'_ Membership| {
         let Descriptor { mix_key, endpoint, .. } = live.get(&member.id)?;
         let entry = RelayEntry { id: member.id, mix_key: *mix_key, endpoint: endpoint.clone() };
         let operator = ledger.rulebook.name(&member.operator);
-        (member.standing == Standing::Good).then_some(Candidate { entry, operator })
+        (member.standing == Standing::Good && !resting.contains(&member.id))
+            .then_some(Candidate { entry, operator })
     };
     record.members.iter().filter_map(candidate).collect()
 }

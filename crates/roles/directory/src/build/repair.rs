@@ -4,13 +4,16 @@
 //! therefore never kept together, but spread as thinly as can be over the working cascades, and
 //! the new ones are made of those whose places they take. See `journal/repairs.md`.
 //!
-//! Invariant: every relay of a working cascade keeps a place, at the same position.
+//! Invariant: every relay of a working cascade keeps a place, and its position unless a cut must
+//! be [parted](super::parting).
 
 use std::collections::BTreeMap;
 
 use lanternwire_protocol::{Cascade, Digest, HOPS, NodeId};
 
-use super::{Candidate, place};
+use super::parting::Parting;
+use super::{Candidate, draw, ids};
+use crate::Cut;
 
 struct Row<'a> {
     relays: [&'a Candidate; HOPS],
@@ -23,6 +26,7 @@ pub fn repair(
     running: &[Cascade],
     most: usize,
     candidates: &[Candidate],
+    cuts: &[Cut],
     seed: &Digest,
 ) -> Vec<Cascade> {
     let all: BTreeMap<NodeId, _> = candidates.iter().map(|one| (one.entry.id, one)).collect();
@@ -30,10 +34,12 @@ pub fn repair(
         let whole = cascade.iter().all(|relay| all.contains_key(&relay.id));
         whole.then(|| Row { relays: cascade.each_ref().map(|relay| all[&relay.id]), newcomers })
     };
-    let mut working: Vec<_> = running.iter().filter_map(|one| row(one, 0)).collect();
+    let parting = Parting::new(cuts);
+    let sound = running.iter().filter(|one| parting.can_part(ids(one)));
+    let mut working: Vec<_> = sound.filter_map(|one| row(one, 0)).collect();
     let mut free = all.clone();
     working.iter().flat_map(|one| one.relays).for_each(|one| _ = free.remove(&one.entry.id));
-    let dealt = place(free.into_values().cloned().collect(), &[], seed);
+    let dealt = draw(free.into_values().cloned().collect(), cuts, seed);
     let dealt = dealt.iter().take(most.saturating_sub(working.len()));
     let mut new: Vec<_> = dealt.filter_map(|one| row(one, HOPS)).collect();
 
@@ -44,23 +50,32 @@ pub fn repair(
     for at in 0..HOPS {
         let mut untouched: Vec<_> = hosts.iter_mut().collect();
         for row in &mut new {
-            let fits = untouched.iter().enumerate().filter(|(_, host)| row.can_trade(at, host));
+            let hosts = untouched.iter().enumerate();
+            let fits = hosts.filter(|(_, host)| row.can_trade(at, host, &parting));
             if let Some((index, _)) = fits.min_by_key(|(_, host)| host.newcomers) {
                 row.trade(at, untouched.remove(index));
             }
         }
     }
-    working.iter().chain(&new).map(|row| row.relays.map(|one| one.entry.clone())).collect()
+    let all = working.iter().chain(&new).map(|row| row.relays.map(|one| one.entry.clone()));
+    all.map(|cascade| parting.part(cascade)).collect()
 }
 
 impl Row<'_> {
-    /// Whether that would spread the newcomers more evenly, and leave five operators in each.
-    fn can_trade(&self, at: usize, host: &Self) -> bool {
-        self.newcomers > host.newcomers + 1 && self.takes(at, host) && host.takes(at, self)
+    /// Whether that would spread the newcomers more evenly, and leave both cascades sound.
+    fn can_trade(&self, at: usize, host: &Self, parting: &Parting) -> bool {
+        self.newcomers > host.newcomers + 1
+            && self.takes(at, host, parting)
+            && host.takes(at, self, parting)
     }
 
-    fn takes(&self, at: usize, from: &Self) -> bool {
+    /// Whether it would still have five operators, and no cut that it could have parted before.
+    fn takes(&self, at: usize, from: &Self, parting: &Parting) -> bool {
+        let before = self.relays.map(|one| one.entry.id);
+        let mut after = before;
+        after[at] = from.relays[at].entry.id;
         (0..HOPS).all(|hop| hop == at || self.relays[hop].operator != from.relays[at].operator)
+            && (parting.can_part(after) || !parting.can_part(before))
     }
 
     fn trade(&mut self, at: usize, host: &mut Self) {

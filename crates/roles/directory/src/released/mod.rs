@@ -1,105 +1,34 @@
-//! Where the rules of version 0.1.0 differ from the current ones, faults included.
+//! Where the rules of each release differ from the current ones, faults included.
 //!
 //! Only the audit comes here, to rebuild the documents that were made under them. What these
 //! functions return is frozen.
 
-mod repair;
+mod first;
+mod refill;
+mod second;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use lanternwire_protocol::{
-    Cascade, Digest, Epoch, Evidence, NodeId, Round, Rules, Seat, Signed, Silence, Standing,
-};
+use lanternwire_protocol::Round;
 
-pub use repair::Refill;
+pub(crate) use first::First;
+pub use refill::Refill;
+pub use second::Late;
+pub(crate) use second::Second;
 
-use crate::build::{Grounds, LONGEST, suspend};
-use crate::item::Subject;
-use crate::rulebook::Rulebook;
-use crate::{Candidate, Cut, Item, Ledger, Record};
+use crate::Ledger;
 
-#[derive(Debug)]
-pub(crate) struct Released;
+/// No epoch was shorter.
+const LEAST_ROUNDS: u64 = 10;
 
-impl Rulebook for Released {
-    fn rules(&self) -> Rules {
-        Rules::FIRST
-    }
+/// The terms for which repairs were listed.
+const LISTED_TERMS: u64 = 6 * 24;
 
-    fn name(&self, name: &str) -> String {
-        name.to_owned()
-    }
-
-    fn accuser(&self, seat: &Signed<Seat>) -> NodeId {
-        seat.body.witness
-    }
-
-    fn is_due(&self, _: &Item, _: Round) -> bool {
-        true
-    }
-
-    fn is_authentic(&self, ledger: &Ledger, item: &Item) -> bool {
-        !matches!(item, Item::Lapse(_) | Item::Snub(_) | Item::Late(_)) && ledger.is_signed(item)
-    }
-
-    fn voids(&self, answer: &Evidence, silence: &Silence) -> bool {
-        lanternwire_evidence::voids(answer, silence)
-    }
-
-    fn charge(&self, ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
-        let (epoch, term) = (ledger.next_epoch(), &record.term);
-        for member in record.members.iter_mut().filter(|_| !term.is_repair(epoch)) {
-            let is_time = term.draws(member.judged, epoch).is_multiple_of(LONGEST);
-            if member.standing == Standing::Good && is_time {
-                member.strikes = member.strikes.saturating_sub(1);
-            }
-        }
-        for (relay, offence) in offences(ledger, grounds) {
-            let at = record.index_of(relay).expect("only members have slots");
-            let member = &mut record.members[at];
-            if !member.is_expelled() {
-                suspend(member, epoch, &record.term);
-                member.judged = offence;
-            }
-        }
-    }
-
-    fn cut_draws(&self, cut: &Cut) -> u64 {
-        if cut.drawn { 24 } else { 2 }
-    }
-
-    fn repair_delay(&self, made: u64, term_rounds: u64) -> u64 {
-        made * term_rounds.div_ceil(6)
-    }
-
-    fn repair(
-        &self,
-        ledger: &Ledger,
-        record: &Record,
-        from: &[Candidate],
-        seed: &Digest,
-    ) -> Vec<Cascade> {
-        let first = record.term.first(ledger.next_epoch());
-        Refill::new(from, &record.cuts, first).place(&record.term.drawn, seed)
-    }
-}
-
-/// Each relay to suspend, with the last epoch in which it offended.
-fn offences(ledger: &Ledger, grounds: &Grounds) -> BTreeMap<NodeId, Epoch> {
-    let mut offences = BTreeSet::new();
-    let mut accusers: BTreeMap<_, (BTreeSet<NodeId>, Epoch)> = BTreeMap::new();
-    for (subject, item) in grounds.unvoided(ledger) {
-        match (*subject, item.silence()) {
-            (Subject::Doubled { relay, epoch }, _) => drop(offences.insert((relay, epoch))),
-            (Subject::Silence { relay, term, accuser }, Some(silence)) => {
-                let (seats, last) = accusers.entry((relay, term)).or_default();
-                seats.insert(accuser);
-                *last = silence.batch.epoch.max(*last);
-            }
-            _ => {}
-        }
-    }
-    accusers.retain(|_, (seats, _)| seats.len() >= ledger.network().suspenders());
-    offences.extend(accusers.into_iter().map(|((relay, _), (_, last))| (relay, last)));
-    offences.into_iter().collect()
+/// Repairs were rationed. Given those made so far and a term's rounds, `delay` gives the rounds of
+/// the term that must pass before the next.
+fn rationed(ledger: &Ledger, delay: impl Fn(u64, u64) -> u64) -> RangeInclusive<Round> {
+    let (last, rounds) = (ledger.roster(), ledger.network().params.epoch_rounds);
+    let made = last.epoch.0 - ledger.record().term.first(last.epoch).0;
+    let first = (last.due() - rounds + delay(made, rounds)).max(last.starts + LEAST_ROUNDS);
+    first..=last.due() - LEAST_ROUNDS.max(2 * last.params.lead_rounds)
 }

@@ -154,3 +154,17 @@ fn no_change_brings_in_a_key_of_small_order() {
         assert_eq!(rig.hand_in(0, change), Err(refusal));
     }
 }
+
+#[test]
+fn a_replacement_for_a_relay_of_the_only_cascade_is_placed_within_rounds() {
+    let mut rig = crate::repairs::started_in_earnest(5);
+    let lost = rig.place(2).2.id();
+    rig.relays.borrow_mut().down.insert(lost);
+    rig.run_to(rig.round() + 10);
+    let (new, joined) = (new_relay(&mut rig), rig.round());
+    let redeemed = ticket(&mut rig, "replacement", 9999, &[0, 1]).redeem(new);
+    rig.hand_in(0, redeemed).unwrap();
+    rig.run_to(joined + 12);
+    let latest = rig.latest();
+    assert!(latest.directory().place_of(new).is_some() && latest.directory().starts <= joined + 12);
+}

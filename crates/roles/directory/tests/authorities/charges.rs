@@ -1,7 +1,7 @@
 //! What counts as a lapse, how many are free, and what the rest cost.
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Silent};
-use lanternwire_directory::{Conduct, Late, Offence};
+use lanternwire_directory::{Conduct, Offence};
 use lanternwire_protocol::*;
 
 use crate::repairs::{next, started};
@@ -146,33 +146,4 @@ fn two_liars_and_a_deaf_seat_cost_a_running_relay_nothing() {
     rig.relays.borrow_mut().down.insert(stopped);
     assert!(next(&mut rig).directory().place_of(hidden).is_some());
     assert_eq!([hidden, stopped].map(|relay| rig.lapses_left(relay)), [3, 2]);
-}
-
-/// The standing of a relay after these seats have each found it late, this many draws apart.
-fn after_lateness(seats: &[usize], gap: usize, restarts: bool) -> Standing {
-    let mut rig = Rig::new(6, spec(4, 10), &[]);
-    rig.next();
-    let relay = rig.place(0).2.id();
-    for seat in seats {
-        (0..gap).for_each(|_| drop(rig.next()));
-        let place @ (batch, hop, _) = &rig.place_of(relay);
-        let late = Signed::new(
-            Late { batch: *batch, hop: *hop },
-            &rig.coalition.authorities[*seat].witness,
-        );
-        rig.world.with(rig.witnesses[*seat], |one, _| one.liaison.report_late(late));
-        if restarts {
-            rig.lapse(place.clone(), Some(Reason::Restarted));
-        }
-    }
-    (0..2).for_each(|_| drop(rig.next()));
-    rig.latest().standing(relay)
-}
-
-#[test]
-fn enough_seats_that_find_a_relay_late_within_24_draws_suspend_it_unless_it_restarted() {
-    assert!(matches!(after_lateness(&[0, 1, 2], 10, false), Standing::Suspended { .. }));
-    assert_eq!(after_lateness(&[0, 1, 2], 13, false), Standing::Good);
-    assert_eq!(after_lateness(&[0, 1, 1, 0], 3, false), Standing::Good);
-    assert_eq!(after_lateness(&[0, 1, 2], 3, true), Standing::Good);
 }

@@ -10,6 +10,7 @@ mod recovery;
 mod released;
 mod repairs;
 mod restarts;
+mod rests;
 mod rig;
 mod sanctions;
 mod seats;

@@ -5,18 +5,28 @@ use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour;
 use lanternwire_directory::{Cut, Document, Ledger, audit};
-use lanternwire_founding::Beacon;
+use lanternwire_founding::{Beacon, Spec};
+use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
+use rand::Rng as _;
 
 use crate::rig::{ROUND, Rig, spec};
 
-const TERM: u32 = 120;
+pub const TERM: u32 = 120;
 
 pub fn started(authorities: usize, relays: usize, liars: &[(usize, Behaviour)]) -> Rig {
     let mut spec = spec(authorities, relays);
     spec.params.epoch_rounds = TERM.into();
     let mut rig = Rig::new(1, spec, liars);
     rig.next();
+    rig
+}
+
+/// With rounds of four seconds, and terms of an hour.
+pub fn started_in_earnest(relays: usize) -> Rig {
+    let mut rig = Rig::new(1, Spec::named(Params::default(), 4, relays, 1), &[]);
+    let starts = rig.next_within(10).directory().starts;
+    rig.run_to(starts);
     rig
 }
 
@@ -36,21 +46,24 @@ fn stop(rig: &mut Rig, cascades: usize) -> BTreeSet<NodeId> {
 }
 
 fn cut(rig: &mut Rig, cascade: u16) -> [NodeId; 2] {
+    cut_after(rig, cascade, 2)
+}
+
+fn cut_after(rig: &mut Rig, cascade: u16, hop: usize) -> [NodeId; 2] {
     let roster = rig.latest().verify(&rig.coalition.network).unwrap();
-    let [_, _, filer, other, _] =
-        roster.cascades[usize::from(cascade)].each_ref().map(|one| one.id);
-    let (batch, hop) = (roster.batch(cascade, roster.starts), Hop::new(2).unwrap());
+    let [filer, other] = [hop, hop + 1].map(|at| roster.cascades[usize::from(cascade)][at].id);
+    let (batch, hop) = (roster.batch(cascade, roster.starts), Hop::new(hop).unwrap());
     let key = rig.relays.borrow().keys[&filer].clone();
     let notice = Signed::new(Notice { batch, hop, missing: Owed::Receipt }, &key);
     rig.submit(0, Evidence::Notice(notice));
     [filer, other]
 }
 
-fn is_repair(document: &Document) -> bool {
+pub fn is_repair(document: &Document) -> bool {
     document.record.term.is_repair(document.epoch())
 }
 
-fn placed(document: &Document) -> BTreeSet<NodeId> {
+pub fn placed(document: &Document) -> BTreeSet<NodeId> {
     document.directory().cascades.iter().flatten().map(|one| one.id).collect()
 }
 
@@ -82,9 +95,8 @@ fn stopped_relays_are_replaced_within_rounds_whatever_two_liars_do() {
 }
 
 #[test]
-fn notices_false_silence_and_a_loss_without_a_spare_start_no_epoch() {
+fn false_silence_and_a_loss_without_a_spare_start_no_epoch() {
     let mut rig = started(9, 100, &[(2, Behaviour::Censor), (3, Behaviour::Censor)]);
-    (1..20).for_each(|cascade| _ = cut(&mut rig, cascade));
     stop(&mut rig, 1);
     assert!(!is_repair(&next(&mut rig)));
 }
@@ -139,6 +151,7 @@ fn the_cut_of_a_link_that_a_repair_made_lapses_sooner() {
     stop(&mut rig, 1);
     next(&mut rig);
     cut(&mut rig, 9);
+    assert!(is_repair(&next(&mut rig)));
     assert_eq!([(); 3].map(|()| next(&mut rig).record.cuts.len()), [1, 1, 0]);
 }
 
@@ -154,19 +167,75 @@ fn one_quick_restart_starts_no_epoch_and_a_second_does() {
 }
 
 #[test]
-fn small_damage_always_leaves_a_repair_in_hand_for_great_damage() {
-    let mut spec = spec(4, 114);
-    spec.params.epoch_rounds = 900;
-    let mut rig = Rig::new(1, spec, &[]);
-    rig.next();
-    for _ in 0..5 {
-        stop(&mut rig, 1);
-        rig.run(ROUND * 14);
+fn each_of_twenty_cascades_that_break_in_a_row_is_rebuilt_within_four_rounds_of_the_proof() {
+    let mut rig = started_in_earnest(74);
+    for _ in 0..20 {
+        // With no spare left, it takes the relays of two broken cascades to make one.
+        let broken = 1 + usize::from(rig.latest().directory().unplaced.is_empty());
+        let (shown, cascades) = (rig.round(), rig.latest().directory().cascades.clone());
+        cascades.iter().take(broken).for_each(|one| rig.submit(1, rig.fork_by(one[2].id)));
+        let repaired = rig.next_within(4);
+        assert!(repaired.directory().starts <= shown + 4);
+        let left = 74 - repaired.record.expelled().count();
+        assert_eq!(repaired.directory().cascades.len(), left / HOPS);
+        // The next is shown at any time from now on, even before this repair has started.
+        let pause = rig.world.rng().random_range(100..9000);
+        rig.run(Duration::from_millis(pause));
     }
-    assert_eq!(rig.latest().epoch(), Epoch(4));
-    stop(&mut rig, 10);
-    rig.run(ROUND * 8);
-    assert_eq!(rig.latest().epoch(), Epoch(5));
+}
+
+#[test]
+fn a_repair_parts_the_ends_of_cut_links_and_moves_nobody_to_another_cascade() {
+    let mut rig = started(4, 40, &[]);
+    let drawn = rig.latest();
+    let links: [&[usize]; 7] = [&[0], &[1], &[2], &[3], &[0, 1], &[1, 2], &[0, 1, 2, 3]];
+    let mut ends = Vec::new();
+    for (cascade, hops) in (0..).zip(links) {
+        ends.extend(hops.iter().map(|hop| cut_after(&mut rig, cascade, *hop)));
+    }
+    let parted = next(&mut rig);
+    let (old, new) = (&drawn.directory().cascades, &parted.directory().cascades);
+    assert!(is_repair(&parted) && old[7] == new[7]);
+    for [a, b] in ends {
+        let [(ours, a), (theirs, b)] = [a, b].map(|end| parted.directory().place_of(end).unwrap());
+        assert!(ours == theirs && a.index().abs_diff(b.index()) > 1);
+    }
+    assert!(old.iter().zip(new).all(|(was, is)| was.iter().all(|one| is.contains(one))));
+    assert!(old.iter().zip(new).take(5).all(|(was, is)| was[0] == is[0] && was[4] == is[4]));
+    assert!(!is_repair(&next(&mut rig)));
+}
+
+#[test]
+fn no_document_has_the_ends_of_a_cut_link_as_neighbours() {
+    let mut rig = started(4, 31, &[]);
+    for turn in 0..24 {
+        (0..6).for_each(|cascade| _ = cut_after(&mut rig, cascade, (turn + cascade as usize) % 4));
+        rig.relays.borrow_mut().down.clear();
+        if turn % 3 == 0 {
+            stop(&mut rig, 1);
+        }
+        let document = next(&mut rig);
+        for pair in document.directory().cascades.iter().flat_map(|one| one.windows(2)) {
+            let ends = Cut::ends(pair[0].id, pair[1].id);
+            assert!(document.record.cuts.iter().all(|cut| cut.ends != ends), "turn {turn}");
+        }
+    }
+}
+
+#[test]
+fn a_cascade_too_small_to_part_its_cuts_keeps_them_and_starts_no_more_epochs() {
+    let mut rig = started(4, 5, &[]);
+    let mut repairs = 0;
+    loop {
+        (0..4).for_each(|hop| _ = cut_after(&mut rig, 0, hop));
+        let document = next(&mut rig);
+        assert_eq!(document.directory().cascades.len(), 1);
+        if !is_repair(&document) {
+            break;
+        }
+        repairs += 1;
+    }
+    assert!((1..=2).contains(&repairs), "{repairs}");
 }
 
 #[test]
@@ -192,7 +261,7 @@ fn relays_that_lost_their_keys_serve_again_with_new_ones() {
 }
 
 #[test]
-fn relays_that_come_and_go_get_twelve_repairs_at_most_and_never_put_off_the_draw() {
+fn relays_that_come_and_go_are_followed_by_repairs_and_never_put_off_the_draw() {
     let mut spec = spec(4, 100);
     spec.params.epoch_rounds = 270;
     let mut rig = Rig::new(1, spec, &[]);
@@ -204,9 +273,9 @@ fn relays_that_come_and_go_get_twelve_repairs_at_most_and_never_put_off_the_draw
         }
         documents.push(next(&mut rig));
     }
-    assert_eq!(documents.len(), 1 + 12 + 1);
+    assert!(documents.len() > 30, "{}", documents.len());
     assert_eq!(rig.latest().directory().starts, documents[0].directory().due());
-    assert!(documents.is_sorted_by(|a, b| a.directory().starts + 10 <= b.directory().starts));
+    assert!(documents.is_sorted_by(|a, b| a.directory().starts + 2 <= b.directory().starts));
 }
 
 #[test]

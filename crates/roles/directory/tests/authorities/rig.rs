@@ -10,7 +10,7 @@ use lanternwire_directory::talk::{Talk, Vote};
 use lanternwire_directory::{BadChange, Conduct, Document, Lapse, Liaison};
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
-use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::*;
 use lanternwire_rig::{add_authority, found, until};
 use lanternwire_store::MemoryDisk;
@@ -35,6 +35,7 @@ pub struct Rig {
 pub struct Relays {
     pub keys: BTreeMap<NodeId, Identity>,
     pub down: BTreeSet<NodeId>,
+    pub pleas: BTreeMap<NodeId, Pleas>,
     offers: BTreeMap<(Epoch, NodeId), Signed<Descriptor>>,
 }
 
@@ -177,11 +178,21 @@ impl Rig {
 
     /// Runs until `round` begins, unless it has.
     pub fn run_to(&mut self, round: Round) {
-        self.run((ROUND * round.0 as u32).saturating_sub(self.world.elapsed()));
+        let begins = self.coalition.network.params.rounds(round.0);
+        self.run(begins.saturating_sub(self.world.elapsed()));
+    }
+
+    pub fn round(&self) -> Round {
+        Round(self.world.elapsed().as_millis() as u64 / self.coalition.network.params.round_ms)
     }
 
     pub fn hand_in(&mut self, seat: usize, change: Change) -> Result<(), BadChange> {
         self.world.with(self.witnesses[seat], |one, _| one.liaison.change(change)).unwrap()
+    }
+
+    /// Has a relay ping one witness now, out of its turn.
+    pub fn ping(&mut self, seat: usize, relay: NodeId) {
+        self.world.with(self.witnesses[seat], |one, io| one.hear(relay, io));
     }
 
     pub fn epoch_at(&self, seat: usize) -> Epoch {
@@ -240,7 +251,14 @@ impl Rig {
 
     /// A receipt of the relay at `hop`, for a batch of `count` packets.
     pub fn receipt(&self, hop: usize, boot: u8, count: u32) -> Signed<Receipt> {
-        let (batch, hop, key) = self.place(hop);
+        Self::receipt_at(self.place(hop), boot, count)
+    }
+
+    fn receipt_at(
+        (batch, hop, key): (BatchId, Hop, Identity),
+        boot: u8,
+        count: u32,
+    ) -> Signed<Receipt> {
         let list = Commitment { root: Digest::default(), count };
         let (boot, mix_key) = (BootId([boot; 16]), MixKey::default());
         let receipt =
@@ -250,8 +268,13 @@ impl Rig {
 
     /// A relay that signs two receipts for one round, and the proof of it.
     pub fn fork(&self, hop: usize) -> (NodeId, Evidence) {
-        let both = [self.receipt(hop, 0, 1), self.receipt(hop, 0, 2)];
-        (both[0].signer, Evidence::Proof(Proof::ReceiptFork(Box::new(both))))
+        let relay = self.place(hop).2.id();
+        (relay, self.fork_by(relay))
+    }
+
+    pub fn fork_by(&self, relay: NodeId) -> Evidence {
+        let both = [1, 2].map(|count| Self::receipt_at(self.place_of(relay), 0, count));
+        Evidence::Proof(Proof::ReceiptFork(Box::new(both)))
     }
 }
 
@@ -275,6 +298,15 @@ impl Relays {
     }
 }
 
+impl Watcher {
+    fn hear(&mut self, relay: NodeId, io: &mut Io) {
+        let (mut relays, ledger) = (self.relays.borrow_mut(), self.liaison.ledger());
+        let descriptor = Some(relays.offer(ledger.network().id(), ledger.next_epoch(), relay));
+        let pleas = relays.pleas.get(&relay).cloned().unwrap_or_default();
+        self.liaison.heard(relay, Ping { sent: 0, time: Some(0), wall: 0, descriptor, pleas }, io);
+    }
+}
+
 impl Machine for Watcher {
     fn handle(&mut self, input: Input, io: &mut Io) {
         if let Input::Peer { from, bytes } = input
@@ -288,14 +320,11 @@ impl Machine for Watcher {
     fn poll(&mut self, io: &mut Io) -> Duration {
         if io.now.steady >= self.next_round {
             self.next_round = io.now.steady + self.liaison.ledger().network().params.round();
-            let mut relays = self.relays.borrow_mut();
-            let ledger = self.liaison.ledger();
-            let (network, epoch) = (ledger.network().id(), ledger.next_epoch());
+            let relays = self.relays.borrow();
             let is_up = |id: &&NodeId| !relays.down.contains(id) && !self.deaf_to.contains(id);
             let up: Vec<_> = relays.keys.keys().filter(is_up).copied().collect();
-            for relay in up {
-                self.liaison.heard(relay, Some(relays.offer(network, epoch, relay)), io);
-            }
+            drop(relays);
+            up.into_iter().for_each(|relay| self.hear(relay, io));
         }
         let start = Duration::from_millis(self.liaison.ledger().network().start_ms);
         self.liaison

@@ -133,13 +133,15 @@ fn a_cut_keeps_its_ends_apart_for_four_draws_and_then_lapses() {
     rig.submit(2, Evidence::Notice(forged));
     let mut ends = [filer.id(), other];
     ends.sort();
-    for _ in 0..Cut::LAPSE {
+    loop {
         let document = rig.next();
+        if document.record.term.draws(Epoch(1), document.epoch()) > Cut::LAPSE {
+            return assert_eq!(document.record.cuts, []);
+        }
         assert_eq!(document.record.cuts, [Cut { ends, epoch: Epoch(1), drawn: true }]);
         let [(a, a_hop), (b, b_hop)] = ends.map(|end| document.directory().place_of(end).unwrap());
         assert!(a != b || a_hop.index().abs_diff(b_hop.index()) > 1);
     }
-    assert_eq!(rig.next().record.cuts, []);
 }
 
 #[test]

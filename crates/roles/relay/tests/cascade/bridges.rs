@@ -36,11 +36,26 @@ fn assert_carries(rig: &mut Rig) {
 fn a_broken_link_is_cut_and_its_cascade_goes_on_through_a_mate() {
     at_each(0..HOPS - 1, |hop| {
         let mut rig = lone();
+        // Or a repair would part its ends.
+        rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
         sever(&mut rig, [hop, hop + 1]);
         rig.run(5);
         assert_carries(&mut rig);
         assert_eq!(rig.tap().cuts(), [hop + 1].into());
         assert_eq!(rig.status(hop)["cascades"][0]["bridged"], serde_json::json!([hop + 1]));
+        rig.assert_blame_stops_at(&[hop]);
+    });
+}
+
+#[test]
+fn a_repair_parts_the_ends_of_a_broken_link_and_its_cascade_needs_no_bridge() {
+    at_each(0..HOPS - 1, |hop| {
+        let mut rig = lone();
+        sever(&mut rig, [hop, hop + 1]);
+        rig.run(12);
+        assert_carries(&mut rig);
+        assert_eq!(rig.document().epoch(), rig.roster.epoch + 1);
+        assert_eq!(rig.status(hop)["cascades"][0]["bridged"], serde_json::json!([]));
         rig.assert_blame_stops_at(&[hop]);
     });
 }

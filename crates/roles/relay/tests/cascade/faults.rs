@@ -134,9 +134,11 @@ fn a_wiped_relay_answers_from_its_neighbours_copies_and_is_back_in_the_next_epoc
         assert_eq!(shown_receipts(&mut rig, hop, &batches), batches.iter().copied().collect());
         assert!(rig.status(hop)["advice"].as_str().unwrap().contains("mix key was lost"));
         assert!(rig.tap().refusals.values().any(|reason| *reason == Reason::NoMixKey));
-        let epoch = rig.next_document().epoch();
-        assert_eq!(acknowledged(&rig, hop), batches);
+        let epoch = rig.roster.epoch + 1;
         rig.run_until(10, |rig| acknowledged(rig, hop)[0].epoch == epoch);
+        assert!(
+            acknowledged(&rig, hop).iter().all(|one| one.epoch == epoch || batches.contains(one))
+        );
         rig.assert_blame_stops_at(&[hop]);
     });
 }

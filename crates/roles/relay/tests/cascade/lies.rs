@@ -258,12 +258,11 @@ fn a_notice_shown_only_to_the_phone_whose_packet_was_dropped_still_costs_the_lin
     assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(0))));
     assert_eq!(document.record.expelled().collect::<Vec<_>>(), [rig.id(0)]);
     // It ignores the proof, so the next hop refuses its batches, which doors no longer fill.
-    let refused: Vec<_> = rig.tap().refusals.keys().map(|(batch, _)| batch.round).collect();
     let tap = rig.tap();
-    let loaded: Vec<_> =
-        refused.iter().filter(|round| tap.loaded.contains(&rig.roster.batch(0, **round))).collect();
+    let refused: Vec<_> = tap.refusals.keys().map(|(batch, _)| batch).collect();
+    let loaded: Vec<_> = refused.iter().filter(|batch| tap.loaded.contains(batch)).collect();
     assert!(!refused.is_empty() && loaded.len() <= 1, "{loaded:?} of {refused:?}");
-    assert!(refused.iter().all(|round| *round >= proved_in), "{refused:?}");
+    assert!(refused.iter().all(|batch| batch.round >= proved_in), "{refused:?}");
     drop(tap);
     assert_eq!((rig.score(0).harmed, rig.tap().notices.len()), (1, 1));
     rig.assert_blame_stops_at(&[0]);

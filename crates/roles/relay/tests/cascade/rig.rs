@@ -216,6 +216,12 @@ impl Rig {
         self.document()
     }
 
+    /// Runs past any repairs.
+    pub fn next_draw(&mut self) -> Arc<Document> {
+        let mut documents = std::iter::repeat_with(|| self.next_document());
+        documents.find(|one| !one.record.term.is_repair(one.epoch())).unwrap()
+    }
+
     /// The promises that hold whatever a test does.
     #[track_caller]
     pub fn assert_promises(&self) {

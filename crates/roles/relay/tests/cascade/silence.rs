@@ -46,7 +46,7 @@ fn withholding_a_batch_costs_the_link_and_a_suspension() {
     at_each(0..HOPS, |hop| {
         let mut rig = Rig::new(hop as u64);
         rig.corrupt_one(hop, Withhold);
-        let document = rig.next_document();
+        let document = rig.next_draw();
         assert_eq!(document.record.suspended().collect::<Vec<_>>(), [rig.id(hop)]);
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
         assert_eq!(document.record.expelled().count(), 0);
@@ -310,7 +310,7 @@ fn an_entry_that_hides_a_batch_and_its_placard_from_the_second_hop_is_suspended(
         let about = lanternwire_relay::subject(message) == Some(hidden);
         if (passing.from, passing.to) == link && about { Fate::Lose } else { Fate::Pass }
     });
-    assert_eq!(rig.next_document().record.suspended().collect::<Vec<_>>(), [rig.id(0)]);
+    assert_eq!(rig.next_draw().record.suspended().collect::<Vec<_>>(), [rig.id(0)]);
     assert!(rig.tap().notices.contains_key(&(hidden, Hop::new(1).unwrap(), Owed::Batch)));
     assert!(rig.tally.batch_failed > 0, "the batch held phones' packets");
     rig.assert_blame_stops_at(&[0]);

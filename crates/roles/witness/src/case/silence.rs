@@ -1,6 +1,5 @@
 //! What a case has seen of each relay, for the rule that says [who is silent](Watch::silent).
 
-use lanternwire_directory::Term;
 use lanternwire_evidence::{Conduct, Watch};
 use lanternwire_protocol::{
     BatchId, Epoch, Hop, Owed, Round, Schedule, Signed, Silence, Unaccounted,
@@ -16,9 +15,8 @@ const ANSWERABLE_TERMS: u64 = 8;
 
 /// Whether the batch's directory is well within those that relays hold, in `round` with `newest`.
 fn is_remembered(batch: BatchId, (round, newest): (Round, Epoch), term_rounds: u64) -> bool {
-    let most_epochs = ANSWERABLE_TERMS * (Term::MOST_REPAIRS + 1);
     let is_young = round <= batch.round + (ANSWERABLE_TERMS - 1) * term_rounds;
-    batch.epoch + if is_young { most_epochs } else { ANSWERABLE_TERMS } >= newest
+    is_young || batch.epoch + ANSWERABLE_TERMS >= newest
 }
 
 impl Case {
@@ -95,7 +93,7 @@ mod tests {
         let batch =
             BatchId { network, epoch: Epoch(1), directory, cascade: 0, round: Round(0), part: 0 };
         let at = |round, newest| is_remembered(batch, (Round(round), Epoch(newest)), 900);
-        assert!(at(1800, 15) && at(7200, 9));
-        assert!(!at(7200, 10) && !at(1800, 106));
+        assert!(at(1800, 900) && at(7200, 9));
+        assert!(!at(7200, 10));
     }
 }

@@ -126,6 +126,9 @@ fn loops_in_a_large_batch_may_take_longer_before_anyone_fetches_its_trail() {
 fn full_batches_still_cross_a_broken_link() {
     let mut net = Net::start(FULL_BATCHES);
     net.sever(vec![net.relay(1)], vec![net.relay(2)]);
+    // Or a repair would part its ends.
+    let authorities = net.all(Role::Authority);
+    net.lose(move |from, to, _| authorities.contains(&from) && authorities.contains(&to));
     net.run_to_next_epoch();
     let forwarded = |hop| net.sim.world.status(net.relay(hop))["forwarded"].as_u64().unwrap();
     assert!([0, 3, 4].map(forwarded).iter().sum::<u64>() >= 3 * 20);

@@ -56,7 +56,10 @@ impl HostileAuthority {
 }
 
 pub(super) fn is_evidence(item: &Item) -> bool {
-    matches!(item, Item::Evidence(_) | Item::Lapse(_) | Item::Snub(_) | Item::Late(_))
+    matches!(
+        item,
+        Item::Evidence(_) | Item::Lapse(_) | Item::Snub(_) | Item::Dispute(_) | Item::Setback(_)
+    )
 }
 
 fn split(basis: &Basis) -> Vec<Basis> {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_directory::{Cut, Term, place, repair};
+use lanternwire_directory::{Cut, draw, place, repair};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS};
 use rand::seq::IteratorRandom;
@@ -17,6 +17,9 @@ use crate::{Bound, Effort, Job, Kind, Row, Unit, job};
 const QUESTION: &str = "Can hostile relays steer their placement?";
 
 const EPOCHS: usize = 1000;
+
+/// The repairs that the enemy brings about in each term, to make more links to cut.
+const REPAIRS: usize = 12;
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let steer = move || {
@@ -34,7 +37,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let control = move || {
         let (cascades, case) = (
             run(effort.seed, effort.share(EPOCHS).max(300), false, false),
-            "wholly hostile cascades, if cuts never lapsed",
+            "wholly hostile cascades, if cuts were mended by swaps for ever",
         );
         together(&cascades, &[0, 1, 2, 3, 4], Kind::Control, Bound::AtLeast(5.0), case)
     };
@@ -49,14 +52,15 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 /// Every cascade of every draw, as which of its relays are hostile. With `repairs`, the enemy also
-/// brings about each repair that is allowed, and cuts the links that those make.
+/// brings about repairs, and cuts the links that those make.
 fn run(seed: u64, epochs: usize, lapse: bool, repairs: bool) -> Vec<[bool; HOPS]> {
     let (rng, relays) = (&mut Rng::seed_from_u64(seed), candidates());
     let (mut standing, mut all) = (BTreeMap::new(), Vec::new());
     for epoch in (0..epochs as u64).map(Epoch) {
         standing.retain(|_, cut: &mut Cut| !lapse || epoch <= cut.epoch + cut.lapse());
         let cuts: Vec<_> = standing.values().copied().collect();
-        let drawn = place(relays.clone(), &cuts, &Digest(rng.random()));
+        let draw = if lapse { draw } else { place };
+        let drawn = draw(relays.clone(), &cuts, &Digest(rng.random()));
         all.extend(drawn.iter().map(|cascade| cascade.each_ref().map(is_hostile)));
         let mut cut = |cascades: &[Cascade], drawn: bool| {
             let pairs = cascades.iter().flat_map(|cascade| cascade.windows(2));
@@ -66,11 +70,11 @@ fn run(seed: u64, epochs: usize, lapse: bool, repairs: bool) -> Vec<[bool; HOPS]
             }
         };
         let mut running = drawn.clone();
-        for _ in (0..Term::MOST_REPAIRS).filter(|_| repairs) {
+        for _ in (0..REPAIRS).filter(|_| repairs) {
             let hostile = running.iter().map(|one| one.iter().filter(|relay| is_hostile(relay)));
             let away = hostile.filter_map(|one| Some(one.choose(rng)?.id)).collect();
             let left = without(&relays, &away);
-            running = repair(&running, drawn.len(), &left, &Digest(rng.random()));
+            running = repair(&running, drawn.len(), &left, &cuts, &Digest(rng.random()));
             cut(&running, false);
         }
         cut(&drawn, true);

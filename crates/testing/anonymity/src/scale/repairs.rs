@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_directory::{Candidate, Refill, Term, place, repair};
+use lanternwire_directory::{Candidate, Refill, place, repair};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS, NodeId};
 use rand::seq::IteratorRandom;
@@ -77,7 +77,7 @@ fn run(seed: u64, terms: usize, enemy: Enemy, design: Design) -> Vec<[bool; HOPS
         if !holds_one(&drawn) {
             away.extend(spent(&drawn).take(SPENT));
         }
-        for made in 1..=Term::MOST_REPAIRS {
+        for made in 1..=12 {
             if !holds_one(&running) || made == 1 && enemy == Enemy::Waits {
                 match enemy {
                     Enemy::Spends | Enemy::Waits => {}
@@ -86,12 +86,12 @@ fn run(seed: u64, terms: usize, enemy: Enemy, design: Design) -> Vec<[bool; HOPS
                 }
                 let (left, seed) = (without(&relays, &away), Digest(rng.random()));
                 running = match design {
-                    Design::Shipped => repair(&running, drawn.len(), &left, &seed),
+                    Design::Shipped => repair(&running, drawn.len(), &left, &[], &seed),
                     Design::Refilled => refill(&drawn, &left, &seed),
                     Design::Redrawn => place(left, &[], &seed),
                 };
             }
-            if made >= Term::FIRST_REPAIRS {
+            if made >= 4 {
                 all.extend(running.iter().map(|one| one.each_ref().map(is_hostile)));
             }
         }

@@ -81,6 +81,10 @@ impl Samples {
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
             Message::Carried(batch, hop, Owed::Return),
             Message::WantStatements(batch),
+            Message::Dispute(Box::new(Signed::new(
+                Dispute { batch, hop, against: hop.previous().unwrap() },
+                relay,
+            ))),
             Message::Forwarded(Box::new(Forwarded {
                 batch,
                 from: hop,

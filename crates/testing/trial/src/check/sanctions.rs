@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use lanternwire_directory::Conduct;
+use lanternwire_directory::{Conduct, Cut};
 use lanternwire_protocol::{Epoch, NodeId, Round, Schedule};
 use serde::Serialize;
 
@@ -16,6 +16,10 @@ pub struct Sanctions {
     pub epochs: usize,
     pub expelled: Vec<Sanction>,
     pub suspended: Vec<Sanction>,
+    /// Each pair, or relay alone, that began a rest.
+    pub rested: Vec<Sanction>,
+    /// The most honest relays that rested at once.
+    pub resting_honest: usize,
     pub cuts: Vec<Sanction>,
     /// Cuts between two honest relays that no outage of either could have caused.
     pub sound_links_cut: usize,
@@ -50,6 +54,11 @@ impl Run<'_> {
         let sound = suspended.iter().filter(honest).filter(|one| !self.is_suspension_excused(one));
         findings.broke("sound relays suspended", sound.map(say));
         findings.broke("relays charged with more lapses than they had faults", self.overcharged());
+        let rested = self.first_listed(Document::rests);
+        let pairs = rested.iter().filter(honest).filter(|one| one.nodes.len() == 2);
+        findings.broke("honest relays that rested as a pair", pairs.map(say));
+        findings.broke("documents that place a resting relay", self.epochs_where(places_resting));
+        findings.broke("documents with a cut link in a cascade", self.epochs_where(keeps_a_cut));
         let sound = cuts.iter().filter(honest).filter(|one| !self.is_cut_excused(one));
         let sound_links_cut = sound.clone().count();
         findings.broke("sound links cut", sound.map(say));
@@ -76,6 +85,8 @@ impl Run<'_> {
             harmed: cheats.iter().map(|cheat| cheat.harmed).sum(),
             expelled,
             suspended,
+            rested,
+            resting_honest: self.resting_honest(),
             cuts,
             cheats,
         }
@@ -98,6 +109,17 @@ impl Run<'_> {
             }
         }
         all
+    }
+
+    fn resting_honest(&self) -> usize {
+        let is_honest =
+            |id: &&NodeId| self.cast.node(**id).is_some_and(|node| self.cast.plan.is_honest(node));
+        let count = |one: &&Document| one.rests().iter().flatten().filter(is_honest).count();
+        self.epochs.values().map(count).max().unwrap_or(0)
+    }
+
+    fn epochs_where(&self, holds: fn(&Document) -> bool) -> impl Iterator<Item = String> {
+        self.epochs.iter().filter(move |(_, one)| holds(one)).map(|(epoch, _)| epoch.to_string())
     }
 
     fn returned(&self, expelled: &[Sanction]) -> Vec<String> {
@@ -196,4 +218,29 @@ impl Run<'_> {
         };
         one.nodes.iter().any(|node| self.charges(one).any(|charge| excuses(*node, charge)))
     }
+}
+
+impl Document {
+    fn rests(&self) -> Vec<Vec<NodeId>> {
+        let alone = self.resting_alone.iter().map(|relay| vec![*relay]);
+        self.resting.iter().map(|pair| pair.to_vec()).chain(alone).collect()
+    }
+}
+
+fn places_resting(document: &Document) -> bool {
+    let directory = &document.certified.directory;
+    document.rests().iter().flatten().any(|relay| directory.place_of(*relay).is_some())
+}
+
+/// Five relays with under four cuts among them can always be ordered so as to part them. Only a
+/// network of under three cascades may be too small to part more.
+fn keeps_a_cut(document: &Document) -> bool {
+    let cascades = &document.certified.directory.cascades;
+    cascades.iter().any(|cascade| {
+        let is_within = |ends: &&[NodeId; 2]| {
+            ends.iter().all(|end| cascade.iter().any(|relay| relay.id == *end))
+        };
+        cascade.windows(2).any(|two| document.cuts.contains(&Cut::ends(two[0].id, two[1].id)))
+            && (cascades.len() >= 3 || document.cuts.iter().filter(is_within).count() < 4)
+    })
 }

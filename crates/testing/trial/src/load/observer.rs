@@ -3,7 +3,7 @@
 use lanternwire_directory::{Item, Offence, Snub};
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Epoch, Signed, Silence, codec};
+use lanternwire_protocol::{Dispute, Epoch, Signed, Silence, codec};
 
 use crate::{Backlog, Charge, ChargeKind, Document, Node, Role, Stage};
 
@@ -59,13 +59,24 @@ impl Observer {
                     Item::Snub(Signed { body: Snub(Silence { batch, hop, .. }), .. }) => {
                         Some(Charge { batch: batch.into(), hop: *hop, kind: ChargeKind::Silence })
                     }
-                    Item::Descriptor(_) | Item::Change(_) | Item::Lapse(_) | Item::Late(_) => None,
+                    Item::Dispute(Signed { body: Dispute { batch, hop, against }, .. }) => {
+                        let hop = *hop.max(against);
+                        Some(Charge { batch: batch.into(), hop, kind: ChargeKind::Link })
+                    }
+                    Item::Descriptor(_)
+                    | Item::Change(_)
+                    | Item::Lapse(_)
+                    | Item::Late(_)
+                    | Item::Setback(_) => None,
                 };
+                let alone = whole.record.rests.resting.iter().filter(|rest| rest.with.is_none());
                 let document = Document {
                     charges: whole.record.basis.items.iter().filter_map(charge).collect(),
                     lapsed: lapsed.map(|one| one.relay).collect(),
                     expelled: whole.record.expelled().collect(),
                     suspended: whole.record.suspended().collect(),
+                    resting: whole.record.rests.pairs().collect(),
+                    resting_alone: alone.map(|rest| rest.relay).collect(),
                     cuts: whole.record.cuts.iter().map(|cut| cut.ends).collect(),
                     certified: whole.certified,
                 };

@@ -1,0 +1,126 @@
+//! Who rests in the next document.
+//!
+//! Invariant: a relay rests without its other end only on its own word that it failed, or once it
+//! is suspended. So no dispute that a hostile relay signs costs the honest more than the hostile.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_protocol::{Epoch, HOPS, NodeId, Round, Standing};
+
+use super::Grounds;
+use crate::item::Subject;
+use crate::{Conduct, Item, Ledger, Membership, Record, Rest, Settled};
+
+/// Follows the sanctions, for a directory that `starts` in that round.
+pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &mut Record) {
+    let judge = Judge { ledger, now: grounds.round, setbacks: setbacks(grounds) };
+    for rest in std::mem::take(&mut record.rests.resting) {
+        if starts < rest.until {
+            judge.review(rest, record);
+        }
+    }
+    let until = ledger.roster().due() + Rest::TERMS * ledger.network().params.epoch_rounds;
+    for quarrel in &grounds.quarrels {
+        let ([relay, other], round) = (quarrel.ends, quarrel.round);
+        let rest = Rest { relay, with: Some(other), round, until };
+        if record.is_open(quarrel) && !judge.excuse(rest, Round(u64::MAX), record) {
+            rest.ends().for_each(|end| judge.settle(end, record).excused = Round(0));
+            record.rests.resting.push(rest);
+        }
+    }
+    cap(ledger, grounds, record);
+    let has_ended = |epoch: Epoch| ledger.roster_of(epoch).is_none();
+    record.rests.settled.retain(|one| !has_ended(one.epoch) || one.restored > grounds.round);
+}
+
+struct Judge<'a> {
+    ledger: &'a Ledger,
+    now: Round,
+    /// The rounds of each relay's setbacks. Reports may hold different ones.
+    setbacks: BTreeMap<NodeId, BTreeSet<Round>>,
+}
+
+impl Judge<'_> {
+    /// Lists again what is left of a rest. An end that is found at fault frees the other, and so
+    /// does one whose setback comes late. A suspension is no way to shorten one's own rest.
+    fn review(&self, rest: Rest, record: &mut Record) {
+        let members: Vec<_> = rest.ends().filter_map(|end| record.member(end)).collect();
+        if members.iter().any(|one| one.standing != Standing::Good) {
+            let suspended = members.iter().filter(|one| one.is_suspended());
+            let alone: Vec<_> = suspended.map(|one| rest.alone(one.id)).collect();
+            record.rests.resting.extend(alone);
+        } else if rest.with.is_none() || !self.excuse(rest, rest.round + Rest::ROUNDS, record) {
+            record.rests.resting.push(rest);
+        }
+    }
+
+    /// Whether an end has had a setback, up to the round `latest`, that accounts for the dispute.
+    /// Each that has draws on its allowance, and rests alone if none is left. It is never
+    /// suspended, since anyone who can flood its line can bring a setback about.
+    fn excuse(&self, rest: Rest, latest: Round, record: &mut Record) -> bool {
+        let pleads = |end: &NodeId| {
+            let rounds = self.setbacks.get(end);
+            rounds.is_some_and(|all| all.range(rest.round - Rest::ROUNDS..=latest).count() > 0)
+        };
+        let pleaders: Vec<_> = rest.ends().filter(pleads).collect();
+        for relay in &pleaders {
+            if record.rests.settled(*relay).is_some_and(|one| rest.round < one.excused) {
+                continue;
+            }
+            let settled = self.settle(*relay, record);
+            settled.excused = rest.round + Rest::ROUNDS;
+            if !Conduct::spend(&mut settled.restored, self.now, &self.ledger.network().params) {
+                record.rests.resting.push(rest.alone(*relay));
+            }
+        }
+        !pleaders.is_empty()
+    }
+
+    /// Notes that a relay has answered for every dispute so far.
+    fn settle<'a>(&self, relay: NodeId, record: &'a mut Record) -> &'a mut Settled {
+        let (all, epoch) = (&mut record.rests.settled, self.ledger.epoch());
+        let at = all.binary_search_by_key(&relay, |one| one.relay).unwrap_or_else(|at| {
+            all.insert(at, Settled { relay, epoch, excused: Round(0), restored: Round(0) });
+            at
+        });
+        all[at].epoch = epoch;
+        &mut all[at]
+    }
+}
+
+impl Rest {
+    fn alone(self, relay: NodeId) -> Self {
+        Self { relay, with: None, ..self }
+    }
+}
+
+fn setbacks(grounds: &Grounds) -> BTreeMap<NodeId, BTreeSet<Round>> {
+    let mut all: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for (subject, item) in &grounds.items {
+        if let (Subject::Setback(relay), Item::Setback(setback)) = (subject, item) {
+            all.entry(*relay).or_default().insert(setback.body.batch.round);
+        }
+    }
+    all
+}
+
+/// Ends the oldest rests until at most two thirds of the relays that could serve are resting, and
+/// the others can make a cascade.
+fn cap(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
+    let serves =
+        |one: &&Membership| one.standing == Standing::Good && grounds.live.contains_key(&one.id);
+    let serving = record.members.iter().filter(serves);
+    let operators: BTreeMap<_, _> =
+        serving.map(|one| (one.id, ledger.rulebook.name(&one.operator))).collect();
+    let mut free = operators.clone();
+    record.rests.relays().for_each(|relay| _ = free.remove(&relay));
+    record.rests.resting.retain(|rest| {
+        let is_enough = 3 * free.len() >= operators.len()
+            && free.values().collect::<BTreeSet<_>>().len() >= HOPS;
+        let back = rest.ends().filter_map(|end| Some((end, operators.get(&end)?.clone())));
+        let back: Vec<_> = back.filter(|_| !is_enough).collect();
+        let stays = back.is_empty();
+        free.extend(back);
+        stays
+    });
+}

@@ -1,0 +1,109 @@
+//! Rules 2, under which escorts found relays late, and repairs were rationed and ignored cuts.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::{
+    BatchId, Cascade, Descriptor, Digest, Epoch, Hop, NodeId, Round, Rules,
+};
+
+use super::{LISTED_TERMS, rationed};
+use crate::build::{Grounds, LONGEST, charge, place, repair};
+use crate::item::Subject;
+use crate::rulebook::{Current, Rulebook};
+use crate::{Candidate, Cut, Item, Ledger, Offence, Record};
+
+lanternwire_protocol::statements!(Late => "late");
+
+/// The rounds after its batch from which a finding of lateness counted.
+const LATE_ROUNDS: u64 = 10;
+
+/// A witness's "I carried this batch to that relay in good time, and it lost it."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Late {
+    pub batch: BatchId,
+    pub hop: Hop,
+}
+
+#[derive(Debug)]
+pub(crate) struct Second;
+
+impl Rulebook for Second {
+    fn rules(&self) -> Rules {
+        Rules::SECOND
+    }
+
+    fn admits(&self, item: &Item) -> bool {
+        !matches!(item, Item::Dispute(_) | Item::Setback(_))
+    }
+
+    fn stands(&self, _: &Ledger, _: NodeId, _: &Descriptor) -> bool {
+        false
+    }
+
+    fn is_due(&self, item: &Item, now: Round) -> bool {
+        match item {
+            Item::Late(late) => late.body.batch.round + LATE_ROUNDS <= now,
+            _ => Current.is_due(item, now),
+        }
+    }
+
+    fn charge(&self, ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
+        let (epoch, term, mut late) = (ledger.next_epoch(), record.term.clone(), lateness(grounds));
+        charge(ledger, grounds, record, |conduct, offence| {
+            conduct.late.retain(|(_, then)| term.draws(*then, epoch) <= LONGEST);
+            if offence.is_none() && grounds.live.contains_key(&conduct.relay) {
+                conduct.late.extend(late.remove(&conduct.relay).unwrap_or_default());
+                if conduct.late.len() >= ledger.network().suspenders() {
+                    (*offence, conduct.late) = (Some(Offence::Late), Vec::new());
+                }
+            }
+            conduct.late.sort();
+        });
+    }
+
+    fn listed_terms(&self) -> u64 {
+        LISTED_TERMS
+    }
+
+    /// Four at any time, and twelve in all.
+    fn repair_rounds(&self, ledger: &Ledger) -> RangeInclusive<Round> {
+        rationed(ledger, |made, rounds| made.saturating_sub(3) * rounds.div_ceil(9))
+    }
+
+    fn draw(&self, from: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
+        place(from, cuts, seed)
+    }
+
+    fn repair(
+        &self,
+        ledger: &Ledger,
+        record: &Record,
+        from: &[Candidate],
+        seed: &Digest,
+    ) -> Vec<Cascade> {
+        repair(&ledger.roster().cascades, record.term.drawn.len(), from, &[], seed)
+    }
+}
+
+impl Ledger {
+    pub(crate) fn late_subject(&self, witness: NodeId, late: &Late) -> Option<Subject> {
+        let roster = self.roster_of(late.batch.epoch)?;
+        let seat = roster.witnesses().position(|one| one == witness)? as u8;
+        let relay = self.unjudged(&late.batch, late.hop)?;
+        let mut listed = self.record().conduct_of(relay).into_iter().flat_map(|one| &one.late);
+        listed.all(|(by, _)| *by != seat).then_some(Subject::Late { relay, seat })
+    }
+}
+
+/// For each relay, the seats that newly find it late.
+fn lateness(grounds: &Grounds) -> BTreeMap<NodeId, BTreeMap<u8, Epoch>> {
+    let mut all: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+    for (subject, item) in &grounds.items {
+        if let (Subject::Late { relay, seat }, Item::Late(late)) = (*subject, item) {
+            all.entry(relay).or_default().entry(seat).or_insert(late.body.batch.epoch);
+        }
+    }
+    all
+}

@@ -1,0 +1,266 @@
+//! Both ends of a dispute rest, unless one of them answers for it alone.
+
+use std::sync::Arc;
+
+use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate};
+use lanternwire_directory::{Conduct, Cut, Document, Ledger, Rest, audit};
+use lanternwire_founding::Beacon;
+use lanternwire_machine::Duration;
+use lanternwire_protocol::*;
+
+use crate::repairs::{TERM, is_repair, next, placed, started, started_in_earnest};
+use crate::rig::{ROUND, Rig};
+use crate::sanctions::report_at;
+
+/// Four authorities, and a first epoch that has run for long enough to know its relays.
+fn running(relays: usize) -> Rig {
+    let mut rig = started(4, relays, &[]);
+    rig.run_to(rig.latest().directory().starts + 4);
+    rig
+}
+
+/// A relay's place in the newest document, in the present round.
+fn place_now(rig: &Rig, relay: NodeId) -> (BatchId, Hop, Identity) {
+    let (batch, hop, key) = rig.place_of(relay);
+    (BatchId { round: rig.round().max(batch.round), ..batch }, hop, key)
+}
+
+fn plead(rig: &Rig, relay: NodeId, change: impl FnOnce(&mut Pleas)) {
+    change(rig.relays.borrow_mut().pleas.entry(relay).or_default());
+}
+
+/// Has one hop of a cascade dispute another, and gives the two.
+fn dispute(rig: &Rig, cascade: usize, hop: usize, against: usize) -> [NodeId; 2] {
+    let ends = [hop, against].map(|at| rig.latest().directory().cascades[cascade][at].id);
+    let ((batch, hop, key), against) = (place_now(rig, ends[0]), Hop::new(against).unwrap());
+    let signed = Signed::new(Dispute { batch, hop, against }, &key);
+    plead(rig, ends[0], |pleas| pleas.dispute = Some(signed));
+    ends
+}
+
+fn setback((batch, hop, key): (BatchId, Hop, Identity), rig: &Rig) {
+    let signed = Signed::new(Setback { batch, hop, cause: Mishap::Swamped }, &key);
+    plead(rig, key.id(), |pleas| pleas.setback = Some(signed));
+}
+
+fn pairs(document: &Document) -> Vec<[NodeId; 2]> {
+    document.record.rests.pairs().collect()
+}
+
+fn pair([a, b]: [NodeId; 2]) -> [NodeId; 2] {
+    Cut::ends(a, b)
+}
+
+/// Every document so far passes the audit, and none has two relays resting as a pair.
+fn assert_no_pair_ever(rig: &Rig) {
+    assert_audited(rig);
+    assert!(rig.documents.values().all(|one| pairs(one).is_empty()));
+}
+
+fn assert_audited(rig: &Rig) {
+    let network = &rig.coalition.network;
+    let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+    for document in rig.documents.values().skip(1) {
+        let document: Arc<Document> = codec::decode(&codec::encode(document)).unwrap();
+        audit(&ledger, &beacon, &document).unwrap();
+        ledger.append(document).unwrap();
+    }
+}
+
+#[test]
+fn both_ends_rest_for_this_term_and_two_more_whatever_two_liars_do() {
+    let mut rig = started(9, 22, &[(2, Censor), (3, Equivocate)]);
+    rig.run_to(rig.latest().directory().starts + 4);
+    let until = rig.latest().directory().due() + 2 * u64::from(TERM);
+    let [signer, other] = dispute(&rig, 0, 1, 2);
+    for turn in 0..3 {
+        let document = next(&mut rig);
+        assert_eq!(is_repair(&document), turn == 0);
+        assert_eq!(document.standing(signer), Standing::Resting { with: Some(other), until });
+        assert_eq!(document.standing(other), Standing::Resting { with: Some(signer), until });
+        let doors: Vec<_> = document.directory().unplaced.iter().map(|one| one.id).collect();
+        assert_eq!(doors, pair([signer, other]));
+        assert!(document.record.conduct.is_empty() && document.record.suspended().count() == 0);
+    }
+    let document = next(&mut rig);
+    assert_eq!((document.directory().starts, pairs(&document)), (until, Vec::new()));
+    assert_audited(&rig);
+}
+
+#[test]
+fn a_disputed_cascades_other_relays_are_placed_again_within_four_rounds() {
+    let mut rig = started_in_earnest(62);
+    rig.run_to(rig.round() + 4);
+    for turn in 0..8 {
+        rig.run(Duration::from_millis(500 * turn + 250));
+        let (signed, ends) = (rig.round(), dispute(&rig, 0, 3, 2));
+        (0..4).for_each(|seat| rig.ping(seat, ends[0]));
+        let repaired = rig.next_within(4);
+        assert!(repaired.directory().starts <= signed + 4, "turn {turn}");
+        assert_eq!(pairs(&repaired).last(), Some(&pair(ends)));
+        assert_eq!(placed(&repaired).len() as u64, (60 - 2 * turn) / 5 * 5);
+        rig.run_to(repaired.directory().starts);
+    }
+}
+
+#[test]
+fn a_rest_never_lengthens() {
+    let mut rig = running(7);
+    let relay = rig.place(1).2.id();
+    for _ in 0..3 {
+        while rig.latest().directory().place_of(relay).is_none() {
+            next(&mut rig);
+        }
+        let last = rig.latest();
+        rig.run_to(last.directory().starts);
+        let hop = last.directory().place_of(relay).unwrap().1.index();
+        dispute(&rig, 0, hop, hop.checked_sub(1).unwrap_or(1));
+        let until = next(&mut rig).record.rests.of(relay).unwrap().until;
+        assert_eq!(until, last.directory().due() + Rest::TERMS * u64::from(TERM));
+    }
+}
+
+#[test]
+fn only_a_neighbours_own_fresh_dispute_rests_anyone() {
+    let mut rig = running(30);
+    dispute(&rig, 0, 1, 3);
+    dispute(&rig, 1, 2, 2);
+    let forged = dispute(&rig, 2, 1, 2)[0];
+    let stranger = rig.place(4).2;
+    plead(&rig, forged, |pleas| {
+        pleas.dispute = Some(Signed::new(pleas.dispute.take().unwrap().body, &stranger));
+    });
+    let hoarder = dispute(&rig, 3, 1, 2)[0];
+    let saved = rig.relays.borrow_mut().pleas.remove(&hoarder).unwrap();
+    rig.run_to(rig.round() + Rest::ROUNDS + 1);
+    plead(&rig, hoarder, |pleas| *pleas = saved);
+    assert!(!is_repair(&next(&mut rig)));
+    assert_no_pair_ever(&rig);
+}
+
+#[test]
+fn a_relay_takes_only_one_other_with_it() {
+    let mut rig = running(20);
+    let [first, hostile] = dispute(&rig, 0, 1, 2);
+    let [second, _] = dispute(&rig, 0, 3, 2);
+    dispute(&rig, 0, 2, 3);
+    next(&mut rig);
+    let resting = pairs(&next(&mut rig));
+    assert!(resting == [pair([hostile, first])] || resting == [pair([hostile, second])]);
+}
+
+#[test]
+fn a_dead_relay_lapses_alone() {
+    let mut rig = running(21);
+    let [signer, dead] = dispute(&rig, 0, 1, 2);
+    rig.relays.borrow_mut().down.insert(dead);
+    assert!(placed(&next(&mut rig)).contains(&signer));
+    rig.relays.borrow_mut().down.clear();
+    next(&mut rig);
+    assert_eq!([signer, dead].map(|relay| rig.lapses_left(relay)), [3, 2]);
+    assert_no_pair_ever(&rig);
+}
+
+/// A liar's witness passes the dispute on at once, while the paused relay still counts as live.
+#[test]
+fn a_paused_relay_has_its_say_before_anyone_rests_and_one_with_no_excuse_rests() {
+    let rests = |has_excuse: bool| {
+        let mut rig = running(21);
+        let [signer, paused] = dispute(&rig, 0, 1, 2);
+        let place = place_now(&rig, paused);
+        rig.relays.borrow_mut().down.insert(paused);
+        [signer, paused].into_iter().for_each(|relay| rig.ping(0, relay));
+        rig.run(ROUND * 3 / 2);
+        if has_excuse {
+            setback(place, &rig);
+        }
+        rig.relays.borrow_mut().down.clear();
+        assert!(is_repair(&next(&mut rig)));
+        rig.documents.values().any(|one| pairs(one) == [pair([signer, paused])])
+    };
+    assert_eq!([true, false].map(rests), [false, true]);
+}
+
+#[test]
+fn a_setback_costs_nothing_without_a_dispute() {
+    let mut rig = running(10);
+    setback(rig.place(2), &rig);
+    let document = next(&mut rig);
+    assert!(!is_repair(&document) && document.record.rests == Default::default());
+}
+
+#[test]
+fn a_relay_that_is_swamped_again_and_again_rests_alone_and_is_never_suspended() {
+    let mut rig = running(20);
+    let relay = rig.place(2).2.id();
+    let mut swamp = |wait: u64| {
+        rig.run_to(rig.round() + wait);
+        while rig.round() < rig.latest().directory().starts
+            || rig.round() + 16 > rig.latest().directory().due()
+        {
+            rig.run(ROUND);
+        }
+        let (cascade, hop) = rig.latest().directory().place_of(relay).unwrap();
+        setback(place_now(&rig, relay), &rig);
+        dispute(&rig, cascade.into(), hop.index().checked_sub(1).unwrap_or(1), hop.index());
+        rig.run(ROUND * 5);
+        rig.latest().standing(relay)
+    };
+    // However often it is disputed meanwhile, one spell counts once.
+    assert_eq!([0; 3].map(&mut swamp), [Standing::Good; 3]);
+    assert!((1..Conduct::ALLOWANCE).all(|_| swamp(Rest::ROUNDS) == Standing::Good));
+    assert!(matches!(swamp(Rest::ROUNDS), Standing::Resting { with: None, .. }));
+    assert!(rig.latest().record.conduct.is_empty());
+    assert_no_pair_ever(&rig);
+}
+
+#[test]
+fn a_setback_that_comes_late_ends_the_rest() {
+    let mut rig = running(20);
+    let ends = dispute(&rig, 0, 1, 2);
+    let place = place_now(&rig, ends[1]);
+    assert_eq!(pairs(&next(&mut rig)), [pair(ends)]);
+    setback(place, &rig);
+    let freed = next(&mut rig);
+    assert!(is_repair(&freed) && placed(&freed).len() == 20);
+}
+
+#[test]
+fn a_conviction_or_a_suspension_frees_the_other_end_and_shortens_no_rest() {
+    let mut rig = running(24);
+    let ((liar, proof), (batch, hop, silent)) = (rig.fork(1), rig.place(3));
+    let sound = [dispute(&rig, 0, 0, 1)[0], dispute(&rig, 0, 4, 3)[0]];
+    let rested = next(&mut rig);
+    assert_eq!(pairs(&rested).len(), 2);
+    rig.submit(0, proof);
+    report_at(&mut rig, batch, hop, 3);
+    rig.run(ROUND * 12);
+    let freed = rig.latest();
+    assert!(is_repair(&freed) && freed.record.expelled().eq([liar]));
+    assert_eq!(sound.map(|relay| freed.standing(relay)), [Standing::Good; 2]);
+    assert!(matches!(freed.standing(silent.id()), Standing::Suspended { .. }));
+    next(&mut rig);
+    let until = rested.record.rests.resting[0].until;
+    assert_eq!(next(&mut rig).standing(silent.id()), Standing::Resting { with: None, until });
+}
+
+#[test]
+fn at_most_two_thirds_rest_and_the_oldest_pairs_return_first() {
+    let mut rig = running(30);
+    let mut all = Vec::new();
+    while all.len() < 12 {
+        all.push(pair(dispute(&rig, 0, 0, 1)));
+        let document = next(&mut rig);
+        assert_eq!(pairs(&document), all[all.len().saturating_sub(10)..]);
+        rig.run_to(document.directory().starts);
+    }
+    assert_eq!(rig.latest().directory().cascades.len(), 2);
+}
+
+#[test]
+fn nobody_rests_where_that_would_leave_no_cascade() {
+    let mut rig = running(6);
+    dispute(&rig, 0, 1, 2);
+    assert_eq!(next(&mut rig).directory().cascades.len(), 1);
+    assert_no_pair_ever(&rig);
+}
