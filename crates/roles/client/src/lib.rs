@@ -29,6 +29,7 @@ mod view;
 
 pub use cohort::Cohort;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
+pub use lanternwire_caller::MOST_CALLS;
 pub use mail::{Mail, PACE};
 pub use phones::{Config, Phones};
 pub use view::SURVEYED;

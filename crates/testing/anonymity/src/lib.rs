@@ -45,6 +45,8 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         running::copies::jobs,
         running::surround::jobs,
         running::complaints::jobs,
+        running::strip::jobs,
+        running::divert::jobs,
         running::drawing::jobs,
         running::cohort::jobs,
         scale::intersection::jobs,

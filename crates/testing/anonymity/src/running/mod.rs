@@ -3,9 +3,11 @@
 pub mod cohort;
 pub mod complaints;
 pub mod copies;
+pub mod divert;
 pub mod drawing;
 pub mod mailbox;
 pub mod observer;
+pub mod strip;
 pub mod surround;
 
 mod broken;

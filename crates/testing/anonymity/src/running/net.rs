@@ -1,4 +1,4 @@
-//! A network of one cascade, in which every phone is a node of its own.
+//! A network of one cascade or a few, in which every phone is a node of its own.
 //!
 //! Its first epoch never ends and all evidence and listings are lost, so a hostile relay may cheat for as
 //! long as an experiment needs. On a real network it would be expelled.
@@ -10,7 +10,7 @@ use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
 use lanternwire_machine::Io;
 use lanternwire_mailbox::Mailbox;
-use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{HOPS, MailboxId, Params, Round, bulk};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found};
@@ -24,6 +24,7 @@ use super::relay::{Shared, Spy};
 pub struct Setup {
     pub params: Params,
     pub authorities: usize,
+    pub cascades: usize,
     pub newsrooms: usize,
     pub replicas: usize,
     pub phones: usize,
@@ -35,13 +36,22 @@ impl Default for Setup {
     fn default() -> Self {
         let params =
             Params { epoch_rounds: 1_000_000, slot_rounds: 1, lanes: 1, ..Params::default() };
-        Self { params, authorities: 1, newsrooms: 3, replicas: 1, phones: 1, flaw: None }
+        Self {
+            params,
+            authorities: 1,
+            cascades: 1,
+            newsrooms: 3,
+            replicas: 1,
+            phones: 1,
+            flaw: None,
+        }
     }
 }
 
 pub struct Net {
     pub world: World,
     pub params: Params,
+    pub coalition: Rc<Coalition>,
     pub phones: Vec<Handle<Phone>>,
     pub witnesses: Vec<Handle<Server>>,
     /// The replicas and the desk of the newsroom at [`Net::newsroom`].
@@ -53,16 +63,17 @@ pub struct Net {
 impl Net {
     /// Runs until every phone has sent cover for a while, and stops as a round begins.
     pub fn start(setup: &Setup, seed: u64) -> Self {
-        let mut spec = Spec::named(setup.params, setup.authorities, HOPS, setup.newsrooms);
+        let relays = setup.cascades * HOPS;
+        let mut spec = Spec::named(setup.params, setup.authorities, relays, setup.newsrooms);
         spec.newsrooms.iter_mut().for_each(|one| one.replicas.truncate(setup.replicas));
         let ((mut world, coalition), relays) =
             (found(spec, seed), Rc::<RefCell<Shared>>::default());
         let witnesses = add_seats(&mut world, &coalition);
         let (replicas, desk) = add_newsrooms(&mut world, &coalition).swap_remove(0);
-        for n in 0..HOPS {
+        for n in 0..coalition.relays.len() {
             let shared = relays.clone();
             let open =
-                move |config, io: &mut Io| Relay::with_mixer(config, Spy(shared.clone()), io);
+                move |config, io: &mut Io| Relay::with_mixer(config, Spy::new(shared.clone()), io);
             add_relay(&mut world, &coalition, n, open);
         }
         world.run_for(setup.params.rounds(12));
@@ -74,7 +85,16 @@ impl Net {
         world.run_for(setup.params.rounds(8 + setup.params.slot_rounds));
         assert!(world.get(phones[0]).is_some_and(|one| one.phones.ready()), "an epoch has begun");
         let params = setup.params;
-        let mut net = Self { world, params, phones, witnesses, replicas, desk, relays };
+        let mut net = Self {
+            world,
+            params,
+            coalition: Rc::new(coalition),
+            phones,
+            witnesses,
+            replicas,
+            desk,
+            relays,
+        };
         net.watch(|_| {});
         net
     }
@@ -94,11 +114,32 @@ impl Net {
 
     /// Shows every message to `watcher`.
     pub fn watch(&mut self, mut watcher: impl FnMut(&Passing) + 'static) {
-        self.world.watch(move |passing| {
+        self.lose(move |passing| {
             watcher(passing);
-            let evidence = || matches!(bulk::decode(passing.bytes), Ok(Message::Evidence(_)));
-            if passing.via == Via::Link && evidence() { Fate::Lose } else { Fate::Pass }
+            false
         });
+    }
+
+    /// Shows every message to `is_lost`, in place of any watcher.
+    pub fn lose(&mut self, mut is_lost: impl FnMut(&Passing) -> bool + 'static) {
+        self.world.watch(move |passing| {
+            let evidence = || matches!(bulk::decode(passing.bytes), Ok(Message::Evidence(_)));
+            if is_lost(passing) || passing.via == Via::Link && evidence() {
+                Fate::Lose
+            } else {
+                Fate::Pass
+            }
+        });
+    }
+
+    /// Has a hostile door change each response to these phones.
+    pub fn show_phones(
+        &mut self,
+        phones: &[Handle<Phone>],
+        door: impl Fn(&mut Response) + 'static,
+    ) {
+        let door = Rc::new(door);
+        phones.iter().for_each(|one| self.with(*one, |phone, _| phone.door = Some(door.clone())));
     }
 
     pub fn with<M: 'static, T>(

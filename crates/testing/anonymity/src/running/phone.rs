@@ -1,12 +1,13 @@
 //! One shipped phone, the truth about what it sent, and the flaws that controls give it.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use lanternwire_client::{Config, Ending, Event, PhoneId, Phones, Slot, ThreadId};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::SealedTip;
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{MailboxId, Network, Params, Round, codec};
+use lanternwire_protocol::{Digest, MailboxId, Network, Params, Round, codec};
 
 pub const ME: PhoneId = PhoneId(0);
 
@@ -25,10 +26,13 @@ pub enum Flaw {
     OneMailbox,
 }
 
+type Door = Rc<dyn Fn(&mut Response)>;
+
 pub struct Phone {
     pub phones: Phones,
     flaw: Option<Flaw>,
-    witnesses: usize,
+    /// Changes each response before the phone reads it.
+    pub door: Option<Door>,
     threads: Vec<ThreadId>,
     carrying: BTreeSet<Slot>,
     /// Each accepted packet. Experiments score guesses against these, and enemies never see them.
@@ -40,6 +44,7 @@ pub struct Truth {
     pub round: Round,
     pub mailbox: MailboxId,
     pub is_tip: bool,
+    pub digest: Digest,
 }
 
 impl Phone {
@@ -49,6 +54,12 @@ impl Phone {
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
         let witnesses = network.seats.len();
+        let hide_keys = move |response: &mut Response| {
+            if let Response::Keys(bundle) = response {
+                bundle.keys.retain(|key| usize::from(key.body.mailbox.0) >= witnesses);
+            }
+        };
+        let door = (flaw == Some(Flaw::OneMailbox)).then(|| Rc::new(hide_keys) as Door);
         let mut config = Config::new(network);
         if flaw == Some(Flaw::NoBackOff) {
             config.backoff_slots = 0;
@@ -57,7 +68,7 @@ impl Phone {
         Ok(Self {
             phones,
             flaw,
-            witnesses,
+            door,
             threads: Vec::new(),
             carrying: BTreeSet::new(),
             sent: Vec::new(),
@@ -89,6 +100,7 @@ impl Phone {
                         round: sent.batch.round,
                         mailbox: sent.mailbox,
                         is_tip,
+                        digest: sent.digest(0),
                     });
                 }
                 Event::Ended { slot, sent, ending: Ending::Damaged(_), .. } => {
@@ -107,11 +119,11 @@ impl Phone {
 
 impl Machine for Phone {
     fn handle(&mut self, mut input: Input, io: &mut Io) {
-        if let (Some(Flaw::OneMailbox), Input::Reply { bytes, .. }) = (self.flaw, &mut input)
-            && let Ok(Response::Keys(mut bundle)) = codec::decode(bytes)
+        if let (Some(door), Input::Reply { bytes, .. }) = (&self.door, &mut input)
+            && let Ok(mut response) = codec::decode(bytes)
         {
-            bundle.keys.retain(|key| usize::from(key.body.mailbox.0) >= self.witnesses);
-            *bytes = codec::encode(&Response::Keys(bundle));
+            door(&mut response);
+            *bytes = codec::encode(&response);
         }
         self.phones.handle(input, io);
         self.take_events();

@@ -4,15 +4,17 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use lanternwire_protocol::packet::packet_digest;
-use lanternwire_protocol::{Digest, HOPS, Round};
-use lanternwire_relay::{Load, Mixed, Mixer};
+use lanternwire_protocol::packet::{AnswerKey, packet_digest};
+use lanternwire_protocol::{BatchId, Digest, HOPS, Hop, MailboxId, Round};
+use lanternwire_relay::{Load, Mixed, Mixer, Wiring};
 
 /// What all five relays share.
 #[derive(Default)]
 pub struct Shared {
     /// Changes a peeled batch before it is shuffled.
     pub meddle: Option<Meddler>,
+    /// The hops whose seals cover no list of failures, each with the one mailbox that may be on it.
+    pub unlisted: BTreeMap<Hop, MailboxId>,
     pub hops: BTreeMap<Round, [Passage; HOPS]>,
 }
 
@@ -45,11 +47,21 @@ impl Glimpse {
     }
 }
 
-pub struct Spy(pub Rc<RefCell<Shared>>);
+pub struct Spy {
+    shared: Rc<RefCell<Shared>>,
+    /// For each batch whose answers it will seal with no list: each input's key, and the mailbox that fails.
+    keys: BTreeMap<BatchId, (Vec<Option<AnswerKey>>, MailboxId)>,
+}
+
+impl Spy {
+    pub fn new(shared: Rc<RefCell<Shared>>) -> Self {
+        Self { shared, keys: BTreeMap::new() }
+    }
+}
 
 impl Mixer for Spy {
     fn mix(&mut self, mut load: Load) -> Mixed {
-        let shared = &mut *self.0.borrow_mut();
+        let shared = &mut *self.shared.borrow_mut();
         if let Some(meddle) = &mut shared.meddle {
             meddle(&mut load);
         }
@@ -59,10 +71,26 @@ impl Mixer for Spy {
             Some((*input, packet_digest(hop + 1, &peeled.as_ref()?.packet)))
         });
         let pairing = pairs.collect();
+        if let Some(failing) = shared.unlisted.get(&load.hop) {
+            let keys = load.peeled.iter().map(|one| one.as_ref().map(|one| one.key.clone()));
+            self.keys.insert(load.batch, (keys.collect(), *failing));
+        }
         let mixed = load.shuffle();
         let glimpses = mixed.packets.iter().map(|one| Glimpse::of(one)).collect();
         shared.hops.entry(round).or_default()[hop] =
             Passage { inputs, outputs: mixed.digests.clone(), glimpses, pairing };
         mixed
+    }
+
+    fn unmix(&mut self, batch: &BatchId, wiring: &Wiring, answers: &[u8]) -> Vec<u8> {
+        let mut sealed = wiring.seal(answers);
+        let Some((keys, failing)) = self.keys.remove(batch) else { return sealed };
+        let len = sealed.len() / keys.len().max(1);
+        for (key, sealed) in keys.iter().zip(sealed.chunks_mut(len.max(1))) {
+            let Some(key) = key else { continue };
+            let inner = key.open(sealed, &[]).or_else(|| key.open(sealed, &[failing]));
+            key.seal_into(&inner.expect("no other mailbox fails"), sealed);
+        }
+        sealed
     }
 }

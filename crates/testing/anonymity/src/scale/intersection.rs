@@ -1,15 +1,13 @@
 //! A broken mailbox links a conversation's packets, and the observer sees who was in each batch.
-//!
-//! Phones that a refusal sends into another cohort's batch would join its suspects for one packet.
-//! They are left out, which helps the enemy.
 
-use lanternwire_client::{Cohort, PACE};
+use std::collections::BTreeSet;
+
+use lanternwire_client::{Cohort, MOST_CALLS, PACE};
 use lanternwire_directory::place;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
 use lanternwire_message::{MAX_TEXT, SealedTip};
-use lanternwire_protocol::{Digest, Directory, Params, Roster, Round};
-use lanternwire_protocol::{Group, Order};
+use lanternwire_protocol::{Digest, Directory, Doors, Group, Order, Params, Roster, Round};
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
@@ -31,14 +29,16 @@ struct Model {
     spell: Option<f64>,
     /// The share of its slots that the source uses.
     pace: f64,
-    /// Hostile entries split each cohort four ways: they accept, or send a phone to its next
-    /// cascade, to the next round, or to both.
+    /// Hostile entries take a quarter of each cohort.
     refusing: bool,
+    /// Hostile doors turn every phone away.
+    shutting: bool,
     /// Without cohorts, each phone draws each slot's cascade.
     cohorts: bool,
 }
 
-const USUAL: Model = Model { awake: 0.9, spell: None, pace: PACE, refusing: false, cohorts: true };
+const USUAL: Model =
+    Model { awake: 0.9, spell: None, pace: PACE, refusing: false, shutting: false, cohorts: true };
 
 /// A point on a curve that the threat model bounds.
 struct Mark {
@@ -52,6 +52,7 @@ struct Mark {
 enum Count {
     Median,
     Weighted,
+    Unlucky,
     Worst,
 }
 
@@ -66,6 +67,11 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         Mark { count: Count::Weighted, ..limit(SHORT, 600.0) },
         limit(longest, 2.0),
     ];
+    let shut = vec![
+        limit(3, 1000.0),
+        limit(SHORT, 250.0),
+        Mark { count: Count::Unlucky, ..limit(SHORT, 15.0) },
+    ];
     let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
     let spells = Model { spell: Some(12.5), ..sleepy };
     let cases = [
@@ -74,6 +80,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (SLEEP, "awake 1 slot in 10", sleepy, vec![limit(1, 250.0), limit(3, 2.0)]),
         (SLEEP, "awake 1 slot in 10, ten minutes at a time", spells, vec![limit(SHORT, 2.0)]),
         (OTHERS, "a third of the entries refuse", refusing, vec![limit(SHORT, 2.0)]),
+        (OTHERS, "a third of the doors refuse", Model { shutting: true, ..USUAL }, shut),
         (OTHERS, "tips take every slot", Model { pace: 1.0, ..USUAL }, vec![control(SHORT, 600.0)]),
         (OTHERS, "no cohorts", Model { cohorts: false, ..USUAL }, vec![control(3, 2.0)]),
     ];
@@ -96,6 +103,7 @@ impl Mark {
         let (value, how) = match count {
             Count::Median => (Suspects::quantile(all, 0.5).left, ""),
             Count::Weighted => (Suspects::quantile(all, 0.5).weighted, ", weighted"),
+            Count::Unlucky => (Suspects::quantile(all, 0.1).left, ", the worst in ten"),
             Count::Worst => (Suspects::quantile(all, 0.01).left, ", the worst in a hundred"),
         };
         let (case, trials) = (format!("{name}: after packet {packets}{how}"), all.len());
@@ -111,9 +119,23 @@ struct Phone {
     passed: u32,
 }
 
-/// The first cascade that a phone tries, the one that takes its packet, and whether that is in the
-/// next round.
-type Way = (u16, u16, bool);
+struct Term {
+    directory: Directory,
+    /// For each lane, whether each of its doors is.
+    hostile_doors: Vec<Vec<bool>>,
+}
+
+impl Term {
+    fn draw(founding: &Directory, seed: Digest) -> Self {
+        let cascades = place(candidates(), &[], &seed);
+        let directory = Directory { seed, term_seed: seed, cascades, ..founding.clone() };
+        let hostile = directory.cascades.as_flattened().iter().filter(|relay| is_hostile(relay));
+        let (hostile, doors): (BTreeSet<_>, _) =
+            (hostile.map(|relay| relay.id).collect(), Doors::deal(&directory));
+        let of = |lane| doors.of(lane).map(|(id, _)| hostile.contains(id)).collect();
+        Self { hostile_doors: (0..directory.params.lanes).map(of).collect(), directory }
+    }
+}
 
 impl Model {
     /// After each packet, every trial's suspects.
@@ -127,15 +149,19 @@ impl Model {
         everyone.iter().for_each(|one| phases[phase(one) as usize].push(one.lane));
         let mut after = vec![Vec::new(); packets];
         for _ in 0..trials {
-            let seed = Digest(rng.random());
-            let cascades = place(candidates(), &[], &seed);
-            let directory = Directory { seed, cascades, ..Directory::clone(&founding) };
-            let source = everyone.choose(rng).expect("there are phones");
+            let term = Term::draw(&founding, Digest(rng.random()));
+            // A lane whose every door refuses sends nothing until the next draw.
+            let is_served = |one: &&Cohort| {
+                !self.shutting
+                    || term.hostile_doors[usize::from(one.group(&params).lane)].contains(&false)
+            };
+            let source = std::iter::from_fn(|| everyone.choose(rng)).find(is_served);
+            let source = source.expect("there are phones");
             let mut lanes = phases[phase(source) as usize].clone();
             let own = lanes.iter().position(|lane| *lane == source.lane);
             lanes.swap_remove(own.expect("the source is in its phase"));
             let slots = (0..).map(|slot| Round(slot * params.slot_rounds + phase(source)));
-            let left = self.suspects(&directory, source.lane, lanes, slots, rng);
+            let left = self.suspects(&term, source.lane, lanes, slots, rng);
             after.iter_mut().zip(left).for_each(|(all, one)| all.push(one));
         }
         after
@@ -144,7 +170,7 @@ impl Model {
     /// The suspects after each of the source's packets, the source included.
     fn suspects(
         self,
-        directory: &Directory,
+        term: &Term,
         lane: u32,
         others: Vec<u32>,
         slots: impl Iterator<Item = Round>,
@@ -154,12 +180,13 @@ impl Model {
         let phone = |lane| Phone { lane, awake: rng.random_bool(self.awake), passed: 0 };
         let mut others: Vec<Phone> = others.into_iter().map(phone).collect();
         slots.enumerate().filter_map(move |(slot, round)| {
-            let sends = source.awake && (slot == 0 || rng.random_bool(self.pace));
+            let mut sends = source.awake && (slot == 0 || rng.random_bool(self.pace));
             if sends && !others.is_empty() {
-                let order = Order::new(directory, round).expect("it has cascades");
-                let mut way = |one: &Phone| self.way(directory, &order, one.lane, rng);
+                let order = Order::new(&term.directory, round).expect("it has cascades");
+                let mut way = |one: &Phone| self.way(term, &order, one.lane, rng);
                 let taken = way(&source);
-                others.retain(|one| one.awake && way(one) == taken);
+                sends = taken.is_some();
+                others.retain(|one| !sends || one.awake && way(one) == taken);
             }
             let passed = others.iter().chain([&source]).map(|one| one.passed);
             let left = sends.then(|| Suspects::among(passed, self.pace));
@@ -171,23 +198,19 @@ impl Model {
         })
     }
 
-    fn way(self, directory: &Directory, order: &Order, lane: u32, rng: &mut Rng) -> Way {
-        let count = directory.cascades.len();
+    /// The cascade that takes a phone's packet, if one does.
+    fn way(self, term: &Term, order: &Order, lane: u32, rng: &mut Rng) -> Option<u16> {
+        let Term { directory, hostile_doors } = term;
         let group = Group { lane: (lane % u32::from(directory.params.lanes)) as u16, index: 0 };
-        let first =
-            if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count as u16) };
-        let (mut cascade, mut late) = (first, false);
-        for step in 1..count {
-            if !self.refusing || !is_hostile(&directory.cascades[usize::from(cascade)][0]) {
-                break;
-            }
-            late |= rng.random::<bool>();
-            if rng.random() {
-                break;
-            }
-            cascade = order.cascade(group, step);
-        }
-        (first, cascade, late)
+        let count = directory.cascades.len() as u16;
+        let cascade =
+            if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count) };
+        let entry = &directory.cascades[usize::from(cascade)][0];
+        let is_refused = self.refusing && is_hostile(entry) && rng.random_ratio(3, 4);
+        // Only a refused connection earns the last call.
+        let doors = &hostile_doors[usize::from(group.lane)];
+        let is_shut_out = self.shutting && doors.choose_multiple(rng, MOST_CALLS - 1).all(|is| *is);
+        (!is_refused && !is_shut_out).then_some(cascade)
     }
 
     fn wakes(self, was_awake: bool, rng: &mut Rng) -> bool {
