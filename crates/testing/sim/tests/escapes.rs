@@ -1,4 +1,4 @@
-//! Cheats that a stall or another cheat could hide, and the one that the checker excuses.
+//! Cheats that a stall or another cheat could hide, and those that the checker excuses.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -162,6 +162,29 @@ fn a_garbler_is_excused_only_for_batches_that_the_hop_before_garbled_too() {
     };
     let neighbours = |hops: &[usize]| matches!(hops, [a, b] if a.abs_diff(*b) == 1);
     assert_eq!(escapes(placed(5, ("garble_answer", 2), "", neighbours), unequal), [0, 1]);
+}
+
+#[test]
+fn a_stonewalling_entry_is_excused_only_if_the_next_hop_refused_every_batch_that_it_harmed() {
+    let mut scenario = placed(5, ("stonewall", 1), "witness_loops = 0", |hops| hops == [1]);
+    let full = "at_s = 1\nkind = 'full_disk'\nrole = 'relay'\ncount = 4";
+    scenario.faults.push(toml::from_str(full).unwrap());
+    let doctors: [fn(&mut Record); 2] = [
+        |record| record.cheats.values_mut().for_each(|cheat| cheat.offences += 1),
+        |record| drop(record.verdicts.pop_first()),
+    ];
+    for doctor in doctors {
+        assert_eq!(escapes(scenario.clone(), doctor), [0, 1]);
+    }
+}
+
+#[test]
+fn a_relay_against_which_a_witness_holds_a_proof_must_be_expelled_whatever_it_set_out_to_do() {
+    let scenario = placed(10, ("feign_restart", 1), "", |hops| hops == [3]);
+    let only_suspend = |record: &mut Record| {
+        record.documents.values_mut().for_each(|one| one.suspended.append(&mut one.expelled));
+    };
+    assert_eq!(escapes(scenario, only_suspend), [0, 1]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lanternwire_protocol::{Round, Schedule};
+use lanternwire_protocol::{Hop, Round, Schedule, Stall, Verdict};
 use serde::Serialize;
 
 use super::{Run, Sanction};
@@ -45,6 +45,9 @@ impl Run<'_> {
         if any(&|one| one.expelled.contains(&id)) {
             return None;
         }
+        if self.record.proofs.keys().any(|(relay, _)| *relay == node) {
+            return Some("was not expelled, though a witness held a proof");
+        }
         let cut = any(&|one| one.cuts.iter().any(|ends| ends.contains(&id)));
         let suspended = any(&|one| one.suspended.contains(&id));
         let place = self.place(node, cheat);
@@ -55,6 +58,7 @@ impl Run<'_> {
         let is_entry = place.is_some_and(|(_, hop)| hop == 0);
         match behaviour {
             GarbleAnswer if self.is_garbled_over(place, cheat) => None,
+            Stonewall if self.kept_every_list(node, cheat) => None,
             AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource
             | DropThenNotice => (cheat.harmed > 0).then_some("was not expelled"),
             Equivocate => (cheat.offences > 0).then_some("was not expelled"),
@@ -89,6 +93,25 @@ impl Run<'_> {
             )
         };
         place.and_then(covers) == Some(true)
+    }
+
+    /// Whether a relay cheated only as the entry of batches that the next hop refused. Nobody else
+    /// then holds their lists, and each of their packets has its verdict. One that harms every batch
+    /// has offended in each of those, so their number shows that it offended in no other.
+    fn kept_every_list(&self, node: Node, cheat: &Cheat) -> bool {
+        let is_refused = |verdict: &Verdict| {
+            let Verdict::Stalled { receipts, stall } = verdict else { return false };
+            let Stall::Refusal(refusal) = &**stall else { return false };
+            receipts.len() == 1 && Some(refusal.body.hop) == Hop::ENTRY.next()
+        };
+        let Some(first) = cheat.first else { return false };
+        let refused = self.record.verdicts.iter().filter(|((batch, _), named)| {
+            (first..self.last_round()).contains(&batch.round)
+                && self.relays_of(batch).next() == Some(node)
+                && is_refused(&named.verdict)
+        });
+        let orders = &self.cast.plan.hostile[&node];
+        orders.share >= 1.0 && !orders.once && refused.count() as u64 == cheat.offences
     }
 
     /// Suspension for a batch of `round` takes several witnesses, which reach a quorum of
