@@ -380,6 +380,7 @@ pub fn subject(message: &Message) -> Option<BatchId> {
         Message::Delivery(delivery, _) => delivery.body.batch,
         Message::Evidence(evidence) => *batch_of(evidence),
         Message::Drain(drain) => drain.body.batch,
+        Message::Dispute(dispute) => dispute.body.batch,
         Message::Produce(batch, _) | Message::WantTrail(batch) | Message::WantStatements(batch) => {
             *batch
         }

@@ -63,7 +63,7 @@ impl Pace {
             // A quick crossing is mostly the link's delay, so it shows no limit.
             // One that no neighbour could dispute leaves the room that hop 2 expects.
             match *time {
-                quick if quick < params.round() / 8 => fits.max(before),
+                quick if quick < params.round() / 8 => fits.max(before).max(least_room(params)),
                 fair if fair <= allowance(params, *packets, HOPS as u32 - 2) => {
                     fits.max(least_room(params))
                 }
@@ -127,5 +127,11 @@ mod tests {
         let most = crate::room::most_room(&Params::default());
         assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), most);
         assert_eq!(room_after(3, &[[90; 4]; 3]), most);
+    }
+
+    #[test]
+    fn a_light_load_has_the_least_room_back_once_its_links_are_quick_again() {
+        let (slow, quick) = ([2800, 50, 50, 50], [50; 4]);
+        assert!(room_after(1, &[slow, slow, quick]) >= least_room(&Params::default()));
     }
 }

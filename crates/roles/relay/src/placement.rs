@@ -113,6 +113,7 @@ impl Placement {
             _ if from.through.is_some() => cx.node.totals.bad_messages += 1,
             Message::Slice(slice) => self.pass_slice(from.peer, slice, cx),
             Message::Delivery(one, answers) => self.take_delivery(from.peer, *one, answers, cx),
+            Message::Dispute(shown) => self.take_dispute(from.peer, *shown, cx),
             Message::Drain(drain) => self.take_drain(from.peer, *drain, cx),
             _ => cx.node.totals.bad_messages += 1,
         }

@@ -22,6 +22,9 @@ pub struct Scenario {
     pub name: String,
     pub seed: u64,
     pub duration_s: f64,
+    /// The fewest packets in a part, so that a small crowd can fill several.
+    #[serde(default)]
+    pub part_packets: Option<usize>,
     pub network: Sizes,
     #[serde(default)]
     pub limits: Option<Limits>,
@@ -258,6 +261,10 @@ words! {
         Divert,
         Strip,
         Echo,
+        Quarrel,
+        FeignSetback,
+        Limp,
+        Feud,
         Obstruct,
         Silent,
         Censor,

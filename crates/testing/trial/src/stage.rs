@@ -93,7 +93,8 @@ impl Stage {
         if let Some(block) = self.cast.plan.hostile.get(&node) {
             return self.hostile_relay(node, block, config, io);
         }
-        let relay = Relay::open(config, io)?;
+        let mut relay = Relay::open(config, io)?;
+        self.cast.plan.scenario.part_packets.inspect(|least| relay.set_part_packets(*least));
         let opened = self.cue.time(io.now.wall);
         let mut faults = self.cast.plan.faults_of(node);
         let Some(drain) =
@@ -127,7 +128,9 @@ impl Stage {
             ..hostile_relay::Plan::new(block.behaviour.to_string().parse()?)
         };
         let (from_s, mut told) = (block.from_s, Cheat::default());
-        self.tend(HostileRelay::open(config, plan, io)?, move |relay, stage, _, _| {
+        let mut relay = HostileRelay::open(config, plan, io)?;
+        self.cast.plan.scenario.part_packets.inspect(|least| relay.set_part_packets(*least));
+        self.tend(relay, move |relay, stage, _, _| {
             if let Some(rounds) = stage.cast.rounds_from(from_s, &stage.cue) {
                 relay.set_rounds(rounds);
             }

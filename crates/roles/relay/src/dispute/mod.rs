@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::{Message, Pong};
 use lanternwire_protocol::{
-    BatchId, Dispute, Drain, Epoch, HOPS, Hop, Mishap, Reason, Refusal, Round, Schedule, Setback,
-    Signed,
+    BatchId, Dispute, Drain, Epoch, HOPS, Hop, Mishap, Pleas, Reason, Refusal, Round, Schedule,
+    Setback, Signed,
 };
 use lanternwire_signer::Record;
 
@@ -44,8 +44,7 @@ pub struct Disputes {
     company: Company,
     /// The round of the last chores.
     round: Round,
-    dispute: Option<Dispute>,
-    setback: Option<Setback>,
+    pleas: Pleas,
 }
 
 /// What it has seen of the same five relays, in the same order.
@@ -57,10 +56,14 @@ struct Company {
     /// The round of the newest batch that it has taken.
     newest: Option<Round>,
     drain: Option<Signed<Drain>>,
+    /// The last round that it missed through a mishap.
+    missed: Option<Round>,
+    /// The newest round for which a mate has shown a dispute.
+    shown: Option<Round>,
 }
 
 /// The hops on one side of this one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Side {
     Before,
     After,
@@ -69,7 +72,8 @@ enum Side {
 impl Disputes {
     /// What it held against its neighbours may have been its own doing.
     fn befall(&mut self, round: Round, mishap: Mishap) {
-        (self.mishap, self.company.tallies) = (Some((round, mishap)), Default::default());
+        self.mishap = Some((round, mishap));
+        (self.company.missed, self.company.tallies) = (Some(round), Default::default());
     }
 
     fn is_own_doing(&self, round: Round) -> bool {
@@ -100,7 +104,9 @@ impl Disputes {
     /// The round up to which it answers for its links alone. A neighbour's tally may hold rounds
     /// that this relay missed or made slow, and so fill before its own.
     fn excuse(&self, now: Round) -> Option<(Round, Mishap)> {
-        let missed = self.mishap.filter(|(round, _)| *round + Tally::ROUNDS > now);
+        let missed = self
+            .mishap
+            .filter(|_| self.company.missed.is_some_and(|last| last + Tally::ROUNDS > now));
         let (falters, cause) = self.vitals.falters();
         let points = self.company.tallies.iter().map(Tally::points).max().unwrap_or(0);
         match Tally::is_exposed(points, falters, missed.is_some()) {
@@ -207,30 +213,46 @@ fn mind_company(
     if let Some(against) = after.or(before) {
         dispute(place, against, round, cx);
     }
+    let own = cx.node.disputes.pleas.dispute.clone().filter(|own| place.carries(&own.body.batch));
+    own.inspect(|own| show(place, own, None, cx));
     // The hops after it would otherwise hold the missing batches against their neighbours.
     let proof = running.gate.lie.as_ref().map(|(_, proof)| proof.clone());
-    if let Some((next, why)) = place.next().zip(proof.or(drain.map(Box::new).map(Message::Drain))) {
-        cx.send(next, &why);
+    if let Some(why) = proof.or(drain.map(Box::new).map(Message::Drain)) {
+        place.relays()[at + 1..].iter().for_each(|later| cx.send(later.id, &why));
     }
 }
 
 fn dispute(place: &Place, against: Hop, round: Round, cx: &mut Cx) {
     let batch = place.batch(round.max(place.roster.starts));
-    let held = cx.node.disputes.dispute.as_ref();
-    if held.is_some_and(|held| held.batch.round >= batch.round) {
+    let Pleas { dispute: held, setback } = &cx.node.disputes.pleas;
+    // Its own setback would answer for the dispute, and let the other end go.
+    if held.as_ref().is_some_and(|held| held.body.batch.round >= batch.round)
+        || setback
+            .as_ref()
+            .is_some_and(|own| own.body.batch.round + Schedule::RECENT_ROUNDS >= round)
+    {
         return;
     }
     if held.is_none() {
         tracing::warn!(with = %place.relay(against).short(), "a link keeps failing, so its ends will rest");
     }
+    let signed = cx.node.signer.sign(Dispute { batch, hop: place.hop, against });
     cx.node.disputes.company.tallies = Default::default();
-    cx.node.disputes.dispute = Some(Dispute { batch, hop: place.hop, against });
+    show(place, &signed, None, cx);
+    cx.node.disputes.pleas.dispute = Some(signed);
+}
+
+/// Passes a dispute along the cascade, away from the relay that it came from.
+fn show(place: &Place, dispute: &Signed<Dispute>, from: Option<NodeId>, cx: &mut Cx) {
+    let message = Message::Dispute(Box::new(dispute.clone()));
+    let neighbours = place.previous().into_iter().chain(place.next());
+    neighbours.filter(|to| Some(*to) != from).for_each(|to| cx.send(to, &message));
 }
 
 /// A dispute is never signed again for the same failure, or it would outlast the setback that
 /// answers it.
 fn plead(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
-    let (disputes, now) = (&mut cx.node.disputes, cx.round);
+    let (Node { disputes, follower, signer, .. }, now) = (&mut *cx.node, cx.round);
     let wanted = disputes.excuse(now).and_then(|(round, cause)| {
         let is_touched = |one: &&Placement| {
             one.place.roster.starts <= round + AFTERMATH_ROUNDS
@@ -244,16 +266,17 @@ fn plead(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
             .place;
         Some(Setback { batch: place.batch(round.max(place.roster.starts)), hop: place.hop, cause })
     });
-    let Disputes { dispute, setback, .. } = disputes;
+    let Pleas { dispute, setback } = &mut disputes.pleas;
     let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
-    let held = setback.as_ref().map(|held| held.batch.round);
+    let held = setback.as_ref().map(|held| held.body.batch.round);
     if let Some(new) =
         wanted.filter(|new| Some(new.batch.round) > held && lasts(&new.batch, Tally::ROUNDS))
     {
-        *setback = Some(new);
+        *setback = Some(signer.sign(new));
     }
-    dispute.take_if(|one| !lasts(&one.batch, Schedule::RECENT_ROUNDS));
-    setback.take_if(|one| !lasts(&one.batch, Tally::ROUNDS));
+    dispute.take_if(|one| !lasts(&one.body.batch, Schedule::RECENT_ROUNDS));
+    setback.take_if(|one| !lasts(&one.body.batch, Tally::ROUNDS));
+    follower.plead(disputes.pleas.clone(), cx.io);
 }
 
 impl Placement {
@@ -279,9 +302,8 @@ impl Placement {
         };
         let ends = ends.filter(|_| self.gate.lie.is_none());
         let disputes = &mut cx.node.disputes;
-        let side = ends.filter(|ends| !(is_failure && ends.contains(&me)));
         let side =
-            side.map(|ends| if ends[0].max(ends[1]) > me { Side::After } else { Side::Before });
+            ends.map(|ends| if ends[0].max(ends[1]) > me { Side::After } else { Side::Before });
         if disputes.company.relays == place.ids()
             && let Some(side) =
                 disputes.company.rounds.fail(batch.round, side, self.batches.contains_key(&batch))
@@ -308,6 +330,25 @@ impl Placement {
             Reason::Busy => !is_own && self.rounds_in_flight() <= most.into(),
             _ => true,
         }
+    }
+
+    /// A mate's dispute will break the cascade up, so this hop has no need of one. It goes to the
+    /// witnesses, so that showing one is as binding as sending it.
+    pub fn take_dispute(&self, from: NodeId, shown: Signed<Dispute>, cx: &mut Cx) {
+        let (company, round) = (&mut cx.node.disputes.company, shown.body.batch.round);
+        let is_news = company.relays == self.place.ids()
+            && company.shown < Some(round)
+            && (cx.round - Schedule::HOLD_ROUNDS..=cx.round + 1).contains(&round);
+        if !is_news || !self.place.has(from) || !shown.body.is_between_neighbours() {
+            return;
+        }
+        if self.place.roster.check(&shown).is_err() {
+            cx.node.totals.bad_messages += 1;
+            return;
+        }
+        (company.shown, company.tallies) = (Some(round), Default::default());
+        show(&self.place, &shown, Some(from), cx);
+        cx.node.follower.tell_witnesses(&Message::Dispute(Box::new(shown)), cx.io);
     }
 
     /// Takes a drain, which explains why no batches come. Returns whether it was new and true.

@@ -34,7 +34,7 @@ pub struct Rounds {
     slowed: Option<Round>,
     /// The newest round that has come, and the packets in each of its batches.
     newest: (Round, BTreeMap<u8, usize>),
-    /// The rounds that failed. `None` for one that is answered for in another way.
+    /// The rounds that failed. `None` for one that a lapse or a proof answers for.
     failed: BTreeMap<Round, Option<Side>>,
 }
 
@@ -43,10 +43,11 @@ impl Rounds {
     pub fn fail(&mut self, round: Round, side: Option<Side>, is_held: bool) -> Option<Side> {
         // A batch that came late may fail on any later link.
         let was_late = is_held && round < self.next && !self.timely.contains(&round);
-        *self
-            .failed
-            .entry(round)
-            .or_insert(side.map(|side| if was_late { Side::Before } else { side }))
+        let side = side.map(|side| if was_late { Side::Before } else { side });
+        // Mates must agree, in whatever order they were shown a round's statements.
+        let held = self.failed.entry(round).or_default();
+        *held = side.max(*held);
+        side
     }
 
     /// Notes where this hop's batches stand, and gives the rounds that were slow after it.

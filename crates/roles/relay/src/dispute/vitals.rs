@@ -20,6 +20,8 @@ pub struct Vitals {
     /// All that it has slept, and what of that fell in each recent round.
     slept: Duration,
     naps: BTreeMap<Round, Duration>,
+    /// When it first listened for pongs.
+    began: Option<Awake>,
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
@@ -50,8 +52,9 @@ impl Vitals {
         let is_paused = !nap.is_zero() && lately > length * 3 / 5;
 
         let most = follower.newest().seats.len() / 2 + 1;
-        let is_punctual = |echo: &&Echo| now.awake - echo.came <= length * 5 / 4;
-        let is_cut_off = self.echoes.values().filter(is_punctual).count() < most;
+        let is_recent = |then: Awake| now.awake - then <= length * 5 / 4;
+        let is_cut_off = !is_recent(*self.began.get_or_insert(now.awake))
+            && self.echoes.values().filter(|echo| is_recent(echo.came)).count() < most;
         for (witness, pong) in follower.pongs(now) {
             let sent = Steady(Duration::from_micros(pong.sent));
             let last = self.echoes.get(&witness);

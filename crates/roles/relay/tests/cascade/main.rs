@@ -2,6 +2,7 @@
 //! or one fault at a chosen position and a chosen moment, and look at every statement signed.
 
 mod bridges;
+mod disputes;
 mod doors;
 mod epochs;
 mod faults;

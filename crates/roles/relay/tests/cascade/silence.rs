@@ -111,6 +111,7 @@ fn a_false_notice_costs_the_filers_link_and_leaves_no_packet_unexplained() {
         rig.corrupt_one(hop, FalseNotice);
         let document = rig.next_document();
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
+        rig.run(8);
         rig.assert_loses_at_most(3);
         rig.assert_blame_stops_at(&[hop]);
     });

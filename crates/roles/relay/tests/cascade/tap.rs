@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_evidence::accused;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Digest, Evidence, Hop, NodeId, Owed, Reason, Receipt, Signed};
+use lanternwire_protocol::{
+    BatchId, Digest, Evidence, Hop, Mishap, NodeId, Owed, Reason, Receipt, Signed,
+};
 use lanternwire_world::{Fate, Passing, Via};
 
 type Meddler = Box<dyn FnMut(&Passing, &Message) -> Fate>;
@@ -23,6 +25,9 @@ pub struct Tap {
     /// The batches that held packets when they left the entry.
     pub loaded: BTreeSet<BatchId>,
     pub doubled: BTreeSet<NodeId>,
+    /// Each relay that has disputed, with the hop that it named first. Each that has pleaded a setback.
+    pub disputes: BTreeMap<NodeId, Hop>,
+    pub setbacks: BTreeMap<NodeId, Mishap>,
     pub meddler: Option<Meddler>,
 }
 
@@ -45,6 +50,14 @@ impl Tap {
                 for one in &answers.back.returns {
                     let versions = self.returns.entry((one.signer, one.body.batch)).or_default();
                     versions.insert(one.digest());
+                }
+            }
+            Message::Ping(ping) => {
+                if let Some(one) = &ping.pleas.dispute {
+                    self.disputes.entry(one.signer).or_insert(one.body.against);
+                }
+                if let Some(one) = &ping.pleas.setback {
+                    self.setbacks.entry(one.signer).or_insert(one.body.cause);
                 }
             }
             Message::Evidence(evidence) => self.evidence(evidence, passing.at),

@@ -125,7 +125,10 @@ impl HostileRelay {
             Message::Progress(_) => {
                 let dropped =
                     self.does(DropThenNotice) && self.relay.mixer().harmed_in == Some(batch);
-                if dropped || self.does(FalseNotice) && self.pick_anew(&batch) {
+                let next =
+                    self.place(&batch).and_then(|(hop, all)| Some(all[hop.next()?.index()].id));
+                let feuds = self.does(Feud) && next.is_some_and(|next| !self.is_honest(next));
+                if dropped || (self.does(FalseNotice) || feuds) && self.pick_anew(&batch) {
                     self.relay.mixer_mut().harmed_in = None;
                     self.file(batch, Owed::Receipt, io);
                 }

@@ -10,6 +10,7 @@ mod links;
 mod mixer;
 mod obstruct;
 mod plan;
+mod pleas;
 mod slow;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

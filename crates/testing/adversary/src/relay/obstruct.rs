@@ -19,8 +19,6 @@ use super::{Behaviour, HostileRelay};
 const LIE_MS: u64 = 10 * 86_400_000;
 /// How far behind a replayed time is.
 const REPLAY_ROUNDS: u64 = 6;
-/// How far behind the time in a backdated ping is.
-const BACKDATE_ROUNDS: u64 = 4;
 
 impl HostileRelay {
     /// What it does about a batch. `None` is to behave.
@@ -29,7 +27,7 @@ impl HostileRelay {
             self.lapses.contains(&batch.epoch) || (self.lapses.len() as u64) < Conduct::ALLOWANCE;
         match self.relay.mixer().plan.behaviour {
             Obstruct if may_drain => Some(DrainAndStay),
-            Obstruct | Backdate => Some(Deaf),
+            Obstruct | Backdate | FeignSetback => Some(Deaf),
             Strip => Some(FailSlice),
             other => Some(other),
         }
@@ -79,13 +77,12 @@ impl HostileRelay {
                 message if self.shuns(*to, &message) || self.keeps_back(&message) => return None,
                 message @ Message::Batch(_) if self.is_deaf_to(&message) => return None,
                 Message::Slice(slice) => *bytes = self.send_slice(*to, &slice, bytes)?,
-                Message::Ping(mut ping) if self.does(Backdate) => {
-                    let follower = self.relay.follower();
-                    if self.relay.mixer().is_active(follower.round(io.now)) {
-                        let by = follower.network().params.rounds(BACKDATE_ROUNDS).as_micros();
-                        ping.time = ping.time.map(|time| time - by as u64);
-                        *bytes = codec::encode(&Message::Ping(ping));
-                    }
+                Message::Ping(mut ping) => {
+                    self.reword(&mut ping, io);
+                    *bytes = codec::encode(&Message::Ping(ping));
+                }
+                Message::Dispute(one) if self.relay.mixer().is_active(one.body.batch.round) => {
+                    return None;
                 }
                 message => {
                     if let Some(narrowed) = self.narrow(&message) {

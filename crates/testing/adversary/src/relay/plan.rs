@@ -127,6 +127,14 @@ behaviours! {
     Strip = "strip",
     /// As a door, asks the entry for as many answers as it may.
     Echo = "echo",
+    /// Disputes an honest neighbour as soon as it is placed.
+    Quarrel = "quarrel",
+    /// Is deaf, and always says that its own line is swamped.
+    FeignSetback = "feign_setback",
+    /// Is always as slow as the least line allows, and chokes in as many rounds as bring no dispute.
+    Limp = "limp",
+    /// Fails every batch by a notice against a colluder after it, and neither ever disputes.
+    Feud = "feud",
     /// The most damaging mix that is known. It lies about the time, drains while that is free, and
     /// then shuts its door and is deaf.
     Obstruct = "obstruct",

@@ -2,9 +2,9 @@
 
 use lanternwire_machine::{Bytes, Duration};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Hop, Offer, Placard, Says, Signed};
-use lanternwire_relay::least_room;
+use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Signed};
 use lanternwire_relay::signal::{Body, Signal};
+use lanternwire_relay::{Tally, least_room};
 
 use super::Behaviour::*;
 use super::HostileRelay;
@@ -12,6 +12,8 @@ use super::links::signal;
 
 /// In hundredths of a round: how long a choker keeps its receipts and answers.
 const CHOKE: u32 = 70;
+/// How long a limper always keeps them, and the slow rounds that it leaves to chance.
+const LIMP: (Duration, u32) = (Duration::from_millis(350), 3);
 /// What the dawdlers of one cascade add to a journey between them, and the longest that one keeps a
 /// message.
 const DAWDLE: (u32, u32) = (260, 170);
@@ -34,11 +36,13 @@ impl HostileRelay {
     /// How long a choker keeps what it owes the hop before. That makes its link look slow, and the
     /// entry lets in less. The colluder nearest to the entry is enough.
     pub(super) fn holds_back(&self, batch: &BatchId, message: &Message) -> Option<Duration> {
-        let (hop, relays) = self.place(batch).filter(|_| self.chokes())?;
+        let (hop, relays) = self.place(batch).filter(|_| self.chokes() || self.does(Limp))?;
         let is_first = relays[..hop.index()].iter().all(|one| self.is_honest(one.id));
-        let round = self.relay.follower().network().params.round();
+        let limit = Tally::limit(HOPS - 1 - hop.index()) - LIMP.1;
+        let is_free = batch.round.0 % Tally::ROUNDS < limit.into();
+        let choke = self.relay.follower().network().params.round() * CHOKE / 100;
         (is_first && matches!(message, Message::Progress(_) | Message::Answers(_)))
-            .then(|| round * CHOKE / 100)
+            .then_some(if self.chokes() || is_free { choke } else { LIMP.0.min(choke) })
     }
 
     /// An entry's open placard signed again with less room, or a door's terms with its part of that.

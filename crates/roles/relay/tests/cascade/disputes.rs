@@ -1,0 +1,144 @@
+//! Who disputes whom, and who answers for a failure alone. The authorities are stopped, so that no
+//! repair ends a case before every hop has had its say.
+
+use lanternwire_adversary::relay::Behaviour::{self, *};
+use lanternwire_adversary::relay::Plan;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{HOPS, Mishap, Params};
+use lanternwire_world::{Fate, Node};
+
+use crate::rig::{ROUND, Rig, at_each, params};
+
+fn lone() -> Rig {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 5, 4);
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    rig
+}
+
+/// Each hop that has disputed, with the hop that it named.
+fn disputes(rig: &Rig) -> Vec<(usize, usize)> {
+    let named = |hop| Some((hop, rig.tap().disputes.get(&rig.id(hop))?.index()));
+    (0..HOPS).filter_map(named).collect()
+}
+
+fn setback(rig: &Rig, hop: usize) -> Option<Mishap> {
+    rig.tap().setbacks.get(&rig.id(hop)).copied()
+}
+
+/// Some hop disputes one of these, and none disputes any other.
+#[track_caller]
+fn assert_only_disputed(rig: &Rig, hops: &[usize]) {
+    let all = disputes(rig);
+    let is_theirs = |(by, named): &(usize, usize)| hops.contains(named) || hops.contains(by);
+    assert!(all.iter().any(|(by, _)| !hops.contains(by)) && all.iter().all(is_theirs), "{all:?}");
+}
+
+fn obstructed(hops: &[usize], behaviour: Behaviour, rounds: u32) -> Rig {
+    let mut rig = lone();
+    rig.corrupt(hops.iter().map(|hop| (*hop, Plan::new(behaviour))));
+    rig.run(rounds);
+    rig
+}
+
+#[test]
+fn a_link_that_works_through_its_bridge_is_not_disputed() {
+    let mut rig = lone();
+    let ends = [1, 2].map(|hop| Node::from(rig.at(hop)));
+    rig.block(move |passing| ends.contains(&passing.from) && ends.contains(&passing.to));
+    rig.run(30);
+    assert_eq!((rig.tap().cuts(), disputes(&rig)), ([2].into(), vec![]));
+}
+
+#[test]
+fn a_link_that_fails_again_through_its_bridge_is_disputed_within_rounds_and_no_other_ever_is() {
+    at_each(0..HOPS, |hop| {
+        let mut rig = obstructed(&[hop], Deaf, 8);
+        assert_only_disputed(&rig, &[hop]);
+        rig.run(60);
+        assert_only_disputed(&rig, &[hop]);
+        assert_eq!(rig.tap().setbacks, [].into());
+    });
+}
+
+#[test]
+fn a_relay_that_keeps_filing_false_notices_is_disputed() {
+    at_each(0..HOPS, |hop| assert_only_disputed(&obstructed(&[hop], FalseNotice, 10), &[hop]));
+}
+
+#[test]
+fn a_relay_that_stays_slow_is_disputed_by_the_hop_before_it_and_a_short_spell_is_not() {
+    for (behaviour, hop) in [(Choke, 1), (Choke, 4), (Dawdle, 2), (Dawdle, 3)] {
+        let mut rig = obstructed(&[hop], behaviour, 20);
+        assert_eq!(disputes(&rig), [], "{behaviour:?}");
+        rig.run(50);
+        assert_eq!(disputes(&rig), [(hop - 1, hop)], "{behaviour:?}");
+    }
+}
+
+#[test]
+fn two_colluders_that_fail_their_own_link_are_disputed_from_outside() {
+    at_each(0..HOPS - 1, |hop| {
+        assert_only_disputed(&obstructed(&[hop, hop + 1], Feud, 40), &[hop, hop + 1]);
+    });
+}
+
+#[test]
+fn an_entry_that_promises_no_batch_and_sends_none_is_disputed_by_the_second_hop() {
+    let mut rig = lone();
+    let entry = Node::from(rig.at(0));
+    rig.corrupt_one(0, ShutDoor);
+    rig.meddle(move |passing, message| match message {
+        Message::Ping(_) => Fate::Pass,
+        _ if passing.from == entry => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.run(30);
+    assert_eq!(disputes(&rig), [(1, 0)]);
+}
+
+#[test]
+fn a_long_drain_is_not_disputed_though_only_the_entry_was_told() {
+    let mut rig = lone();
+    let (leaver, entry) = (Node::from(rig.at(3)), Node::from(rig.at(0)));
+    rig.meddle(move |passing, message| match message {
+        Message::Drain(_) if passing.from == leaver && passing.to != entry => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.world.with(rig.at(3), |relay, _| relay.drain());
+    rig.run(6);
+    rig.world.kill(leaver);
+    rig.run(30);
+    assert_eq!(disputes(&rig), []);
+}
+
+#[test]
+fn a_relay_that_was_paused_cut_off_or_restarted_pleads_that_and_disputes_nobody() {
+    for cause in [Mishap::Paused, Mishap::CutOff, Mishap::Restarted] {
+        at_each([0, 2, 4], |hop| {
+            let mut rig = lone();
+            let relay = rig.at(hop);
+            match cause {
+                Mishap::Paused => rig.world.pause(relay, ROUND * 10),
+                Mishap::CutOff => rig.world.partition([relay.into()]),
+                _ => rig.world.kill(relay),
+            }
+            rig.run(10);
+            rig.world.heal();
+            rig.world.start(relay).unwrap();
+            rig.run(20);
+            assert_eq!(setback(&rig, hop), Some(cause));
+            assert_eq!(rig.tap().setbacks.len(), 1);
+            assert!(disputes(&rig).iter().all(|(_, named)| *named == hop), "{:?}", disputes(&rig));
+        });
+    }
+}
+
+#[test]
+fn pauses_of_half_a_round_bring_no_dispute_and_no_setback() {
+    let mut rig = lone();
+    for hop in (0..HOPS).cycle().take(25) {
+        rig.world.pause(rig.at(hop), ROUND / 2);
+        rig.run_for(ROUND * 23 / 10);
+    }
+    assert_eq!((disputes(&rig), rig.tap().setbacks.len()), (vec![], 0));
+}
