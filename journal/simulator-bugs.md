@@ -119,3 +119,10 @@ the commit that found it, since any change to a machine moves the run.
   proof had overtaken one batch on the last link, so the exit's time was up ten rounds before the others' began. Saving the proof would have
   hidden this seed, but a hostile second hop could have done the same on purpose. Hops now count the rounds that come
   (`a_batch_that_passes_long_after_a_proof_cuts_no_link_further_on`).
+- Seed 4072 (`d2aa94f`): a stonewalling entry "was not expelled". The checker asked for too much. The entry harmed two batches and the next hop
+  refused both, so nobody else held their lists, and every packet had its verdict. That alone is now excused
+  (`a_stonewalling_entry_is_excused_only_if_the_next_hop_refused_every_batch_that_it_harmed`).
+- Seed 5967 (`d2aa94f`): a "late expulsion". Reports that come too late for a repair make the draw, so it had been agreed before the proof existed,
+  while the checker took every draw to be reported for `lead_rounds` ahead. It now reads the round from the document, for such a draw alone. After
+  other changes the seed passed for a bad reason: the run ended without the expulsion, which nothing asked of a feigned restart. Any proof that an
+  honest witness holds must now end in one.

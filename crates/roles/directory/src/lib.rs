@@ -30,7 +30,7 @@ pub use archive::Archive;
 pub use audit::{Fault, audit};
 pub use authority::{Authority, Config, OpenError};
 pub use basis::{BadBasis, Basis, Bits, Checked, Report};
-pub use build::{Candidate, build, draw, place, repair};
+pub use build::{Candidate, build, draw, notice_rounds, place, repair};
 pub use change::{BadChange, MAX_NAME, is_name};
 pub use conduct::{Conduct, Lapse, Offence, Snub};
 pub use document::{BadDocument, Cut, Document, Expulsion, Membership, Record};

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use lanternwire_protocol::{Digest, NodeId, Verdict};
+use lanternwire_protocol::{Digest, Epoch, NodeId, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
     Cast, Charge, ChargeKind, Document, Node, Plan, Record, Report, Role, Run, Showing, millis,
@@ -190,6 +190,26 @@ fn an_expulsion_must_be_in_the_first_document_that_could_hold_it() {
         earlier.for_each(|document| document.expelled.clear());
     };
     assert_broke(&check(put_off), "late expulsions");
+}
+
+#[test]
+fn a_draw_may_lack_a_proof_only_if_it_was_reported_for_first_and_too_late_for_a_repair() {
+    let is_late = |early_rounds: u64| {
+        let report = check(|record, cast| {
+            let first = &record.epochs()[&Epoch(1)].certified.directory;
+            let (draw, usual) = (first.due(), first.due() - first.params.lead_rounds);
+            for one in record.documents.values_mut() {
+                let starts = one.certified.directory.starts;
+                one.expelled.retain(|_| starts > draw);
+                one.reported = if starts == draw { usual - early_rounds } else { one.reported };
+            }
+            // The proof has spread just as the reports are usually made.
+            record.proofs.values_mut().for_each(|at| *at = cast.start_of(usual - 2));
+            record.cheats.values_mut().for_each(|cheat| cheat.first = Some(usual - 2));
+        });
+        report.broken.iter().any(|one| one.contains("late expulsions"))
+    };
+    assert_eq!([0, 1, 6].map(is_late), [true, false, true]);
 }
 
 #[test]

@@ -170,6 +170,8 @@ pub struct Named {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Document {
     pub certified: Certified,
+    /// The round of the reports that it was built from.
+    pub reported: Round,
     pub expelled: BTreeSet<NodeId>,
     pub suspended: BTreeSet<NodeId>,
     /// The pairs that rest, and the relays that rest without a partner.

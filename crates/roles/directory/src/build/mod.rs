@@ -118,6 +118,6 @@ pub(crate) fn due(last: &Directory) -> Round {
 
 /// Time for agreement to finish and for every follower to hear: the rest of the round in which
 /// the reports were made, and about a second more.
-pub(crate) fn notice_rounds(params: &Params) -> u64 {
+pub fn notice_rounds(params: &Params) -> u64 {
     (1 + 900_u64.div_ceil(params.round_ms)).min(params.lead_rounds)
 }

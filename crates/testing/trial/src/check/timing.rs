@@ -3,12 +3,13 @@
 
 use std::ops::Range;
 
+use lanternwire_directory::notice_rounds;
 use lanternwire_protocol::{Directory, HOPS, Round, Schedule};
 use serde::Serialize;
 
 use super::{Findings, Run};
 use crate::fate::gist;
-use crate::{BatchKey, Behaviour, Cheat, Named, Node, Role};
+use crate::{BatchKey, Behaviour, Cheat, Document, Named, Node, Role};
 
 /// Witnesses report a silent relay once its last timer has run out, and a phone asks them in turn.
 const VERDICT_ROUNDS: u64 = Schedule::HOLD_ROUNDS + Schedule::ASKING_ROUNDS;
@@ -88,7 +89,8 @@ impl Run<'_> {
     fn late_expulsion(&self, node: Node, cheat: &Cheat) -> Option<String> {
         let id = self.cast.id(node)?;
         let listed = self.epochs.values().position(|one| one.expelled.contains(&id))?;
-        let missed = &self.epochs.values().nth(listed.checked_sub(1)?)?.certified.directory;
+        let document = self.epochs.values().nth(listed.checked_sub(1)?)?;
+        let missed = &document.certified.directory;
         let quorum = self.cast.network().quorum();
         let spread = |witness: Option<Node>, from| {
             self.after_spell(from, SPREADING_ROUNDS, |spell| {
@@ -100,8 +102,19 @@ impl Run<'_> {
         let owed = self.proof_due(node, cheat).and_then(|at| spread(None, at));
         let arrived = held.chain(owed).min()?;
         let (epoch, at) = (missed.epoch, self.seconds(arrived));
-        (missed.starts >= arrived + missed.params.lead_rounds)
+        let was_settled = document.reported < arrived && self.began_as_repair(document);
+        (missed.starts >= arrived + missed.params.lead_rounds && !was_settled)
             .then(|| format!("{node} is not in epoch {epoch}, with evidence due at {at:.1} s"))
+    }
+
+    /// Whether a document's reports came too late for a repair. They then make the draw, which is
+    /// the only way in which one may be agreed before its usual time.
+    fn began_as_repair(&self, document: &Document) -> bool {
+        let directory = &document.certified.directory;
+        self.epochs.get(&(directory.epoch - 1)).is_some_and(|last| {
+            let last = &last.certified.directory;
+            document.reported + notice_rounds(&last.params) > last.last_repair()
+        })
     }
 
     /// Each honest witness that has held a proof against a relay, and since which round.

@@ -71,6 +71,7 @@ impl Observer {
                 };
                 let alone = whole.record.rests.resting.iter().filter(|rest| rest.with.is_none());
                 let document = Document {
+                    reported: whole.record.basis.round(cast.network()),
                     charges: whole.record.basis.items.iter().filter_map(charge).collect(),
                     lapsed: lapsed.map(|one| one.relay).collect(),
                     expelled: whole.record.expelled().collect(),
