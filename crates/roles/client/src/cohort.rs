@@ -28,9 +28,4 @@ impl Cohort {
             index: (self.lane / lanes % u32::from(GROUPS)) as u8,
         }
     }
-
-    /// Equal for the phones that share their batches.
-    pub(crate) fn reduced(self, params: &Params) -> (u32, u64) {
-        (self.lane % u32::from(params.lanes), u64::from(self.phase) % params.slot_rounds)
-    }
 }

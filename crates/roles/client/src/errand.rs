@@ -4,7 +4,7 @@
 //! that the caller rejects costs only its turn. A turn grows while a long answer is coming, but
 //! only as a slow line would need it to, so a server can't hold an errand by trickling.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_machine::{Address, Bytes, CallId, Duration, Io, Steady};
 use lanternwire_protocol::codec;
@@ -21,6 +21,8 @@ pub struct Errands<K> {
     next_call: u64,
     open: BTreeMap<K, Errand>,
     calls: BTreeMap<CallId, K>,
+    /// Each open errand under its `wake`, since a crowd may have thousands.
+    wakes: BTreeSet<(Steady, K)>,
 }
 
 struct Errand {
@@ -36,12 +38,20 @@ struct Errand {
 impl<K: Ord + Copy> Errands<K> {
     /// Numbers its calls from `first_call` up.
     pub fn new(first_call: u64) -> Self {
-        Self { next_call: first_call, open: BTreeMap::new(), calls: BTreeMap::new() }
+        let (open, calls, wakes) = Default::default();
+        Self { next_call: first_call, open, calls, wakes }
+    }
+
+    fn set_wake(&mut self, key: K, wake: Steady) {
+        if let Some(errand) = self.open.get_mut(&key) {
+            self.wakes.remove(&(std::mem::replace(&mut errand.wake, wake), key));
+            self.wakes.insert((wake, key));
+        }
     }
 
     /// Does nothing if the errand is already open. The first call is made in the next `poll`.
     pub fn start(&mut self, key: K, request: &Request, servers: Vec<Address>, patience: Duration) {
-        self.open.entry(key).or_insert_with(|| Errand {
+        let errand = self.open.entry(key).or_insert_with(|| Errand {
             request: codec::encode(request),
             servers: servers.into(),
             patience,
@@ -49,12 +59,13 @@ impl<K: Ord + Copy> Errands<K> {
             called: Steady::default(),
             wake: Steady::default(),
         });
+        self.wakes.insert((errand.wake, key));
     }
 
     /// Puts off an errand's next call.
     pub fn delay(&mut self, key: K, until: Steady) {
-        if let Some(errand) = self.open.get_mut(&key).filter(|errand| errand.call.is_none()) {
-            errand.wake = until;
+        if self.open.get(&key).is_some_and(|errand| errand.call.is_none()) {
+            self.set_wake(key, until);
         }
     }
 
@@ -64,10 +75,12 @@ impl<K: Ord + Copy> Errands<K> {
 
     /// Gives a call more time, since `bytes` of its response have come.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
-        if let Some(errand) = self.calls.get(&call).and_then(|key| self.open.get_mut(key)) {
+        if let Some((&key, errand)) =
+            self.calls.get(&call).and_then(|key| self.open.get_key_value(key))
+        {
             let earned = (Duration::from_secs(bytes as u64) / LEAST_RATE).min(LONGEST_DOWNLOAD);
             let due = errand.called + errand.patience + earned;
-            errand.wake = due.min(now + LONGEST_STALL).max(errand.wake);
+            self.set_wake(key, due.min(now + LONGEST_STALL).max(errand.wake));
         }
     }
 
@@ -76,14 +89,15 @@ impl<K: Ord + Copy> Errands<K> {
     pub fn take(&mut self, call: CallId, pause: impl Fn(K) -> Duration, io: &mut Io) -> Option<K> {
         let key = self.calls.remove(&call)?;
         io.hang_up(call);
-        let errand = self.open.get_mut(&key)?;
-        errand.call = None;
-        errand.wake = io.now.steady + pause(key);
+        self.open.get_mut(&key)?.call = None;
+        self.set_wake(key, io.now.steady + pause(key));
         Some(key)
     }
 
     pub fn finish(&mut self, key: K, io: &mut Io) {
-        if let Some(call) = self.open.remove(&key).and_then(|errand| errand.call) {
+        let Some(errand) = self.open.remove(&key) else { return };
+        self.wakes.remove(&(errand.wake, key));
+        if let Some(call) = errand.call {
             self.calls.remove(&call);
             io.hang_up(call);
         }
@@ -93,27 +107,31 @@ impl<K: Ord + Copy> Errands<K> {
     pub fn poll(&mut self, io: &mut Io) -> Vec<K> {
         let now = io.now.steady;
         let mut failed = Vec::new();
-        for (key, errand) in self.open.iter_mut().filter(|(_, errand)| errand.wake <= now) {
+        let due = self.wakes.iter().take_while(|(wake, _)| *wake <= now);
+        for key in BTreeSet::from_iter(due.map(|(_, key)| *key)) {
+            let errand = self.open.get_mut(&key).expect("only open errands have a wake");
             if let Some(call) = errand.call.take() {
                 self.calls.remove(&call);
                 io.hang_up(call);
             }
             let Some(server) = errand.servers.pop_front() else {
-                failed.push(*key);
+                self.finish(key, io);
+                failed.push(key);
                 continue;
             };
             let call = CallId(self.next_call);
             self.next_call += 1;
-            self.calls.insert(call, *key);
-            (errand.call, errand.called, errand.wake) = (Some(call), now, now + errand.patience);
+            self.calls.insert(call, key);
+            (errand.call, errand.called) = (Some(call), now);
             io.call(call, server, errand.request.clone());
+            let wake = now + errand.patience;
+            self.set_wake(key, wake);
         }
-        self.open.retain(|key, _| !failed.contains(key));
         failed
     }
 
     pub fn wake(&self) -> Option<Steady> {
-        self.open.values().map(|errand| errand.wake).min()
+        self.wakes.first().map(|(wake, _)| *wake)
     }
 }
 

@@ -8,16 +8,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_evidence::{Chain, trace};
+use lanternwire_evidence::Chain;
 use lanternwire_machine::{CallId, Io, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{BatchId, Digest, Hop, Proof, Roster, Verdict};
+use lanternwire_protocol::{Digest, Hop, Roster};
 use rand::Rng as _;
 
 use crate::PhoneId;
 use crate::errand::Errands;
-use crate::search::{MAX_OPEN, Omitted, SEARCHED_BY_ALL};
+use crate::search::{Key, Omitted, SEARCHED_BY_ALL, has_room, omitter};
 use crate::view::View;
 
 /// Each hop is asked this often, this many rounds apart. The first calls spread over as many.
@@ -25,8 +25,8 @@ const ASKS: usize = 4;
 const PAUSE_ROUNDS: u64 = 2;
 
 pub struct ExitChecks {
-    errands: Errands<(BatchId, Hop)>,
-    open: BTreeMap<BatchId, Check>,
+    errands: Errands<(Key, Hop)>,
+    open: BTreeMap<Key, Check>,
 }
 
 struct Check {
@@ -35,7 +35,8 @@ struct Check {
     chain: Option<Chain>,
     /// The digest of the exit's receipt, as each hop before it has shown it.
     shown: BTreeMap<Hop, Digest>,
-    blanks: Vec<(PhoneId, Arc<Sent>)>,
+    /// The phone's packet, if its answer was blank.
+    blank: Option<Arc<Sent>>,
 }
 
 fn asked() -> impl Iterator<Item = Hop> {
@@ -49,8 +50,15 @@ impl ExitChecks {
     }
 
     /// Takes word that a newsroom's slice failed in a batch of `size` packets.
-    pub fn begin(&mut self, batch: BatchId, roster: &Roster, size: u32, view: &View, io: &mut Io) {
-        if size > SEARCHED_BY_ALL || self.open.len() >= MAX_OPEN || self.open.contains_key(&batch) {
+    pub fn begin(
+        &mut self,
+        key @ (_, batch): Key,
+        roster: &Roster,
+        size: u32,
+        view: &View,
+        io: &mut Io,
+    ) {
+        if size > SEARCHED_BY_ALL || !has_room(&self.open, key) {
             return;
         }
         let start = io.now.steady + view.params().rounds(PAUSE_ROUNDS).mul_f32(io.rng.random());
@@ -58,17 +66,17 @@ impl ExitChecks {
             let request =
                 if hop == Hop::ENTRY { Request::Trail(batch) } else { Request::Statements(batch) };
             let servers = vec![relay.endpoint.public(); ASKS];
-            self.errands.start((batch, hop), &request, servers, 4 * view.patience());
-            self.errands.delay((batch, hop), start);
+            self.errands.start((key, hop), &request, servers, 4 * view.patience());
+            self.errands.delay((key, hop), start);
         }
         let (roster, shown) = (roster.clone(), BTreeMap::new());
-        self.open.insert(batch, Check { roster, chain: None, shown, blanks: Vec::new() });
+        self.open.insert(key, Check { roster, chain: None, shown, blank: None });
     }
 
     /// Takes a packet whose answer was blank. Nothing that the phone sends depends on it.
     pub fn add(&mut self, phone: PhoneId, sent: Arc<Sent>) {
-        if let Some(check) = self.open.get_mut(&sent.batch) {
-            check.blanks.push((phone, sent));
+        if let Some(check) = self.open.get_mut(&(phone, sent.batch)) {
+            check.blank = Some(sent);
         }
     }
 
@@ -83,35 +91,30 @@ impl ExitChecks {
         response: Option<Response>,
         view: &View,
         io: &mut Io,
-    ) -> Option<Vec<Omitted>> {
-        let (batch, hop) = self.errands.take(call, |_| view.params().rounds(PAUSE_ROUNDS), io)?;
+    ) -> Option<Omitted> {
+        let (key, hop) = self.errands.take(call, |_| view.params().rounds(PAUSE_ROUNDS), io)?;
         let Some(Response::Trail(trail)) = response else { return None };
-        let check = self.open.get_mut(&batch)?;
+        let check = self.open.get_mut(&key)?;
         let exit = trail.receipts.get(Hop::EXIT.index())?.digest();
         if hop == Hop::ENTRY {
             check.chain = Some(Chain::check(&check.roster, *trail).ok()?);
         }
         check.shown.insert(hop, exit);
-        self.errands.finish((batch, hop), io);
+        self.errands.finish((key, hop), io);
         if check.shown.len() < asked().count() {
             return None;
         }
-        let Check { roster, chain, shown, blanks } = self.open.remove(&batch)?;
+        let Check { roster, chain, shown, blank } = self.open.remove(&key)?;
         let chain = chain.filter(|_| shown.values().all(|other| *other == exit))?;
-        let by_exit = |(_, sent): &(PhoneId, Arc<Sent>)| {
-            matches!(trace(&chain, sent), Some(Verdict::Lie(Proof::Omission(proof)))
-                if proof.opening.receipt.body.hop == Hop::EXIT)
-        };
-        let omitted =
-            |(phone, sent)| Omitted { phone, packet: (sent, roster.clone()), hop: Hop::EXIT };
-        Some(blanks.into_iter().filter(by_exit).map(omitted).collect())
+        let sent = blank.filter(|sent| omitter(&chain, sent) == Some(Hop::EXIT))?;
+        Some(Omitted { phone: key.0, packet: (sent, roster), hop: Hop::EXIT })
     }
 
     /// Makes the calls that are due, and says when the next is.
     pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
-        for (batch, _) in self.errands.poll(io) {
-            self.open.remove(&batch);
-            asked().for_each(|hop| self.errands.finish((batch, hop), io));
+        for (key, _) in self.errands.poll(io) {
+            self.open.remove(&key);
+            asked().for_each(|hop| self.errands.finish((key, hop), io));
         }
         self.errands.wake()
     }

@@ -1,4 +1,4 @@
-//! Mailboxes that a cohort's last batches could not reach.
+//! Mailboxes that a phone's last batches could not reach.
 //!
 //! Every hop vouches for one list for the whole batch, so acting on it tells nobody anything.
 //! Cover and real packets avoid them alike: otherwise every packet to one would be real. Only what
@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 
 use lanternwire_protocol::{MailboxId, Params, Round};
 
-use crate::Cohort;
+use crate::PhoneId;
 
+/// Only phones whose last return listed a mailbox have an entry.
 #[derive(Default)]
-pub struct Outages(BTreeMap<(u32, u64), Listed>);
+pub struct Outages(BTreeMap<PhoneId, Listed>);
 
 #[derive(Default)]
 struct Listed {
@@ -21,25 +22,27 @@ struct Listed {
 }
 
 impl Outages {
-    pub fn note(&mut self, cohort: Cohort, params: &Params, round: Round, failed: Vec<MailboxId>) {
-        let held = self.0.entry(cohort.reduced(params)).or_default();
-        // The phones of a crowd each bring their cohort's return.
+    pub fn note(&mut self, phone: PhoneId, round: Round, failed: Vec<MailboxId>) {
+        let mut held = self.0.remove(&phone).unwrap_or_default();
         if round > held.round {
             let twice = failed.iter().copied().filter(|one| held.last.contains(one)).collect();
-            *held = Listed { round, last: failed, twice };
+            held = Listed { round, last: failed, twice };
+        }
+        if !held.last.is_empty() {
+            self.0.insert(phone, held);
         }
     }
 
-    /// What the cohort's last return listed, however long ago.
-    pub fn last(&self, cohort: Cohort, params: &Params) -> &[MailboxId] {
-        self.0.get(&cohort.reduced(params)).map_or(&[], |held| &held.last)
+    /// What a phone's last return listed, however long ago.
+    pub fn last(&self, phone: PhoneId) -> &[MailboxId] {
+        self.0.get(&phone).map_or(&[], |held| &held.last)
     }
 
-    /// What the cohort avoids in its slot of `round`.
-    pub fn avoided(&self, cohort: Cohort, params: &Params, round: Round) -> &[MailboxId] {
+    /// What a phone avoids in its slot of `round`.
+    pub fn avoided(&self, phone: PhoneId, params: &Params, round: Round) -> &[MailboxId] {
         // With a slot in every round or two, the last slot's answer may not be back yet.
         let recent = |held: &&Listed| held.round + (params.slot_rounds + 2) >= round;
-        self.0.get(&cohort.reduced(params)).filter(recent).map_or(&[], |held| &held.twice)
+        self.0.get(&phone).filter(recent).map_or(&[], |held| &held.twice)
     }
 }
 
@@ -49,16 +52,12 @@ mod tests {
 
     #[test]
     fn only_a_mailbox_that_fails_twice_running_is_avoided() {
-        let (params, cohort) = (Params::default(), Cohort { lane: 0, phase: 0 });
+        let (params, phone) = (Params::default(), PhoneId(0));
         let mut outages = Outages::default();
         let mut avoided_after = |round, failed: &[u16]| {
-            outages.note(
-                cohort,
-                &params,
-                Round(round),
-                failed.iter().copied().map(MailboxId).collect(),
-            );
-            outages.avoided(cohort, &params, Round(round + 12)).to_vec()
+            outages.note(phone, Round(round), failed.iter().copied().map(MailboxId).collect());
+            assert_eq!(outages.avoided(PhoneId(1), &params, Round(round + 12)), []);
+            outages.avoided(phone, &params, Round(round + 12)).to_vec()
         };
         assert_eq!(avoided_after(12, &[1, 2]), []);
         assert_eq!(avoided_after(12, &[1, 2]), []);

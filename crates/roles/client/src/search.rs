@@ -35,12 +35,15 @@ const PAUSE_ROUNDS: u64 = 2;
 /// A witness waits this long for a relay that is down, before it answers with what it has.
 const FETCH_ROUNDS: u64 = 2;
 
-/// The batches searched at once. Past this, newer ones go unsearched.
-pub const MAX_OPEN: usize = 256;
+/// The batches that one phone searches at once. Past this, newer ones go unsearched.
+const MAX_OPEN: usize = 256;
+
+/// Each phone of a crowd makes its own calls.
+pub type Key = (PhoneId, BatchId);
 
 pub struct Searches {
-    errands: Errands<BatchId>,
-    open: BTreeMap<BatchId, Search>,
+    errands: Errands<Key>,
+    open: BTreeMap<Key, Search>,
 }
 
 struct Search {
@@ -48,7 +51,8 @@ struct Search {
     /// The receipts that the verdict shows to exist. A shorter trail doesn't end the search.
     receipts: usize,
     by_all: bool,
-    packets: Vec<(PhoneId, Arc<Sent>)>,
+    /// Until a trail shows that it was left out.
+    sent: Option<Arc<Sent>>,
 }
 
 /// A packet that a hop signed for and left out.
@@ -73,21 +77,18 @@ impl Searches {
         view: &View,
         io: &mut Io,
     ) {
-        let batch = sent.batch;
+        let (batch, key) = (sent.batch, (phone, sent.batch));
         let chance = (f64::from(SEARCHED_BY_ALL) / f64::from(size)).powi(2);
-        let drawn = io.rng.random::<f64>() < chance;
-        if !drawn || self.open.len() >= MAX_OPEN && !self.open.contains_key(&batch) {
+        if io.rng.random::<f64>() >= chance || !has_room(&self.open, key) {
             return;
         }
-        let search = self.open.entry(batch).or_insert_with(|| {
-            let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
-            let patience = view.params().rounds(FETCH_ROUNDS) + 4 * view.patience();
-            self.errands.start(batch, &Request::Trail(batch), witnesses, patience);
-            let delay = view.params().rounds(ASKED_WITHIN).mul_f32(io.rng.random_range(1.0..2.0));
-            self.errands.delay(batch, io.now.steady + delay);
-            Search { roster, receipts: receipts.max(1), by_all: chance >= 1.0, packets: Vec::new() }
-        });
-        search.packets.push((phone, sent));
+        let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
+        let patience = view.params().rounds(FETCH_ROUNDS) + 4 * view.patience();
+        self.errands.start(key, &Request::Trail(batch), witnesses, patience);
+        let delay = view.params().rounds(ASKED_WITHIN).mul_f32(io.rng.random_range(1.0..2.0));
+        self.errands.delay(key, io.now.steady + delay);
+        let (receipts, by_all) = (receipts.max(1), chance >= 1.0);
+        self.open.insert(key, Search { roster, receipts, by_all, sent: Some(sent) });
     }
 
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
@@ -102,34 +103,42 @@ impl Searches {
         response: Option<Response>,
         view: &View,
         io: &mut Io,
-    ) -> Option<Vec<Omitted>> {
-        let batch = self.errands.take(call, |_| view.params().rounds(PAUSE_ROUNDS), io)?;
+    ) -> Option<Omitted> {
+        let key @ (phone, batch) =
+            self.errands.take(call, |_| view.params().rounds(PAUSE_ROUNDS), io)?;
         let Some(Response::Trail(trail)) = response else { return None };
-        let Search { roster, receipts, by_all, packets } = self.open.get_mut(&batch)?;
+        let Search { roster, receipts, by_all, sent } = self.open.get_mut(&key)?;
         let chain = Chain::check(roster, *trail).ok().filter(|one| *one.batch() == batch)?;
-        let mut omitted = Vec::new();
-        packets.retain(|(phone, sent)| {
-            let Some(Verdict::Lie(Proof::Omission(proof))) = trace(&chain, sent) else {
-                return true;
-            };
-            let (packet, hop) = ((sent.clone(), roster.clone()), proof.opening.receipt.body.hop);
-            if *by_all || hop == Hop::ENTRY {
-                omitted.push(Omitted { phone: *phone, packet, hop });
-            }
-            false
-        });
+        let found = sent.as_ref().and_then(|sent| omitter(&chain, sent));
+        let omitted = found
+            .and_then(|hop| Some(Omitted { phone, packet: (sent.take()?, roster.clone()), hop }));
+        let omitted = omitted.filter(|one| *by_all || one.hop == Hop::ENTRY);
         if chain.packets(*receipts).is_some() {
-            self.open.remove(&batch);
-            self.errands.finish(batch, io);
+            self.open.remove(&key);
+            self.errands.finish(key, io);
         }
-        Some(omitted)
+        omitted
     }
 
     /// Makes the calls that are due, and says when the next is.
     pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
-        for batch in self.errands.poll(io) {
-            self.open.remove(&batch);
+        for key in self.errands.poll(io) {
+            self.open.remove(&key);
         }
         self.errands.wake()
+    }
+}
+
+/// Whether a phone may begin on a batch.
+pub fn has_room<T>(open: &BTreeMap<Key, T>, key @ (phone, _): Key) -> bool {
+    let own = open.range((phone, BatchId::default())..).take_while(|(one, _)| one.0 == phone);
+    !open.contains_key(&key) && own.count() < MAX_OPEN
+}
+
+/// The hop that signed for a packet and left it out.
+pub fn omitter(chain: &Chain, sent: &Sent) -> Option<Hop> {
+    match trace(chain, sent)? {
+        Verdict::Lie(Proof::Omission(proof)) => Some(proof.opening.receipt.body.hop),
+        _ => None,
     }
 }

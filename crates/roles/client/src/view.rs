@@ -45,7 +45,7 @@ pub struct View {
     /// The mailboxes that a loop may go to, and the key period for which that holds.
     reachable: (Option<u64>, Vec<MailboxId>),
     stored_keys: Option<Bundle>,
-    keys_digest: [u8; 8],
+    pub keys_digest: [u8; 8],
     /// How many statuses in a row have named another key ring.
     other_keys: u32,
     /// A round by which it had every key and card. It is a directory's, so that it marks no phone out.

@@ -150,8 +150,6 @@ pub struct Slots {
     pub offered: u64,
     /// Those whose own payload was answered.
     pub confirmed: u64,
-    /// Those that had any answer, even to cover that went in the payload's place.
-    pub answered: u64,
     /// In milliseconds, for each whose payload was answered in that slot or a later one.
     pub waits: Histogram,
 }
@@ -189,7 +187,6 @@ impl Record {
         merge(&mut self.slots, other.slots, |held, new| {
             held.offered += new.offered;
             held.confirmed += new.confirmed;
-            held.answered += new.answered;
             held.waits.merge(&new.waits);
         });
         merge(&mut self.batches, other.batches, |held, new| {

@@ -88,11 +88,7 @@ macro_rules! context {
             phone: $phone,
             view: &$phones.view,
             round: $phones.round,
-            avoided: $phones.outages.avoided(
-                $phones.calendar.cohort($phone),
-                $phones.view.params(),
-                $phones.round,
-            ),
+            avoided: $phones.outages.avoided($phone, $phones.view.params(), $phones.round),
             backoff_slots: $phones.config.backoff_slots,
             pace: if $phones.calendar.hurried.contains(&$phone) { 1.0 } else { crate::PACE },
             rng: $rng,
@@ -180,9 +176,14 @@ impl Phones {
         self.view.card(mailbox, self.round)
     }
 
+    /// Changes whenever a fetch has brought a new key or card.
+    pub fn keys_digest(&self) -> [u8; 8] {
+        self.view.keys_digest
+    }
+
     /// The mailboxes that a phone's last batch could not reach.
     pub fn mailboxes_down(&self, phone: PhoneId) -> &[MailboxId] {
-        self.outages.last(self.calendar.cohort(phone), self.view.params())
+        self.outages.last(phone)
     }
 
     /// Slots and traces that are not over.
@@ -293,7 +294,7 @@ impl Phones {
                 self.searches.reply(call, response, &self.view, io)
             };
             self.unsaved = true;
-            for Omitted { phone, packet, hop } in omitted.into_iter().flatten() {
+            if let Some(Omitted { phone, packet, hop }) = omitted {
                 self.post.complain(phone, packet, (&[], &[]), hop, io.rng);
             }
         } else if call.0 >= INQUIRY_CALLS {

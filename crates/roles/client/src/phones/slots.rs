@@ -156,14 +156,19 @@ impl Phones {
     ) -> Ending {
         let (phone, failed) = (slot.phone, returned.body.failed);
         if failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some()) {
-            self.exits.begin(sent.batch, &roster, receipt.signed.body.input.count, &self.view, io);
+            self.exits.begin(
+                (phone, sent.batch),
+                &roster,
+                receipt.signed.body.input.count,
+                &self.view,
+                io,
+            );
         }
         let opened = sent.open(&answer, &failed);
         // The list is the cohort's only if every hop's seal bears it out. On its own word, an entry
         // could choose for each phone where its next packet goes.
         if !opened.as_ref().is_err_and(|damage| damage.layer < HOPS) {
-            let cohort = self.calendar.cohort(phone);
-            self.outages.note(cohort, self.view.params(), slot.round, failed.clone());
+            self.outages.note(phone, slot.round, failed.clone());
         }
         match opened {
             Ok(plain) => {

@@ -3,6 +3,7 @@
 mod cohorts;
 mod complaints;
 mod cost;
+mod crowds;
 mod directories;
 mod doors;
 mod messages;

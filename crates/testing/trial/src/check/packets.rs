@@ -31,8 +31,6 @@ pub struct Packets {
     pub unmasked_replica_faults: u64,
     /// Of the offered, those whose own payload was answered.
     pub confirmed_share: f64,
-    /// Those that had any answer, even to cover that went in the payload's place.
-    pub answered_share: f64,
     pub wait_rounds: Waits,
     /// Packets a second that phones had slots for, and that were answered.
     pub offered_rate: f64,
@@ -72,11 +70,10 @@ impl Run<'_> {
         let mut waits = Histogram::default();
         under_load().for_each(|slots| waits.merge(&slots.waits));
         let confirmed: u64 = under_load().map(|slots| slots.confirmed).sum();
-        let answered: u64 = under_load().map(|slots| slots.answered).sum();
-        let answered_later = record.slots.values().any(|slots| slots.answered > 0);
-        if answered == 0 && answered_later && self.lost_disks_left_no_cascade() {
+        let answered_later = record.slots.values().any(|slots| slots.confirmed > 0);
+        if confirmed == 0 && answered_later && self.lost_disks_left_no_cascade() {
             findings.notes.push("lost disks left no cascade until the load was over".to_owned());
-        } else if answered == 0 {
+        } else if confirmed == 0 {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
@@ -92,7 +89,6 @@ impl Run<'_> {
             silent_losses: self.silent_losses(&named, findings),
             wrongly_named: self.wrongly_named(findings),
             confirmed_share: share(confirmed, offered.max(1)),
-            answered_share: share(answered, offered.max(1)),
             wait_rounds: self.waits(&waits, offered),
             offered_rate: offered as f64 / duration,
             confirmed_rate: confirmed as f64 / duration,

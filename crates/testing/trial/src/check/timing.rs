@@ -148,7 +148,7 @@ impl Run<'_> {
         let slots = COMPLAINT_SLOTS * network.some_honest() as u64;
         self.after_spell(noticed.max(awake), slots * plan.params.slot_rounds, |spell| {
             self.sound(Role::Witness, spell.clone()) >= network.quorum()
-                && self.record.slots.range(spell).all(|(_, one)| one.answered == one.offered)
+                && self.record.slots.range(spell).all(|(_, one)| one.confirmed == one.offered)
         })
     }
 

@@ -1,6 +1,6 @@
 //! The requests that a crowd's phones would have made, had they not shared one view.
 //!
-//! At a slot, a shipped phone takes the keys if a key period has begun, and the time if it has lost
+//! At a slot, a shipped phone takes the keys if they have changed, and the time if it has lost
 //! that in its sleep. Responses are thrown away.
 //! The client itself has each phone learn of its directories.
 
@@ -22,6 +22,8 @@ pub struct Fetches {
     /// Each phone's last slot. All are up to date when the load begins.
     last: Vec<Round>,
     first: Option<Round>,
+    /// The digest of the crowd's keys, and the round in which that last changed under load.
+    keys: Option<([u8; 8], Round)>,
     calls: u64,
     /// With the time at which each is given up, if it hasn't ended.
     open: VecDeque<(Steady, CallId)>,
@@ -29,7 +31,7 @@ pub struct Fetches {
 
 impl Fetches {
     pub fn new(sleep: Sleep) -> Self {
-        Self { sleep, last: Vec::new(), first: None, calls: 0, open: VecDeque::new() }
+        Self { sleep, last: Vec::new(), first: None, keys: None, calls: 0, open: VecDeque::new() }
     }
 
     pub fn owns(call: CallId) -> bool {
@@ -37,16 +39,24 @@ impl Fetches {
     }
 
     /// Makes the calls that go with a slot, and returns how many.
-    pub fn at(&mut self, Slot { round, phone }: Slot, roster: &Roster, io: &mut Io) -> u64 {
+    pub fn at(
+        &mut self,
+        Slot { round, phone }: Slot,
+        roster: &Roster,
+        keys: [u8; 8],
+        io: &mut Io,
+    ) -> u64 {
         let (params, index) = (&roster.params, phone.0 as usize);
         let first = *self.first.get_or_insert(round - params.slot_rounds);
         self.last.resize(self.last.len().max(index + 1), first);
         let last = std::mem::replace(&mut self.last[index], round);
         let lost_time = self.sleep.loses_time(params.rounds((round - last.0).0));
-        let wanted = [
-            (params.key_period(last) < params.key_period(round), Request::KeysSince(last), 1),
-            (lost_time, Request::Time, SURVEYED),
-        ];
+        let (held, changed) = self.keys.get_or_insert((keys, first));
+        if std::mem::replace(held, keys) != keys {
+            *changed = round;
+        }
+        let wanted =
+            [(last < *changed, Request::KeysSince(last), 1), (lost_time, Request::Time, SURVEYED)];
         let before = self.calls;
         for (_, request, servers) in wanted.into_iter().filter(|one| one.0) {
             for relay in roster.cascades.as_flattened().choose_multiple(io.rng, servers) {

@@ -51,8 +51,6 @@ pub struct Sources {
     owed: BTreeSet<(PhoneId, u64)>,
     asked: Option<Round>,
     report_at: Steady,
-    /// How many tries have been reported, accepted or not.
-    tries: u64,
 }
 
 /// The phones that stay awake after the load, so that their last slots' waits can be measured.
@@ -103,7 +101,6 @@ impl Sources {
             owed: BTreeSet::new(),
             asked: None,
             report_at: Steady::default(),
-            tries: 0,
             stage,
         })
     }
@@ -164,7 +161,7 @@ impl Sources {
         let mut woken = Phones::open(shipped, io).expect("no fault falls on a phone's disk");
         std::mem::swap(woken.mail(PhoneId(0)), self.phones.mail(PhoneId(0)));
         woken.set_awake(wakefulness(self.stage.clone(), self.node, self.unanswered.clone()));
-        (self.phones, self.tries) = (woken, 0);
+        self.phones = woken;
     }
 
     /// Lets the phones act, and counts the calls and the packets that they send.
@@ -215,7 +212,7 @@ impl Sources {
                 writer.see(&event, &self.stage.cast.plan, io.now.steady, record);
             }
             (Part::Crowd(_, fetches), Event::Offered(slot), Some(roster)) => {
-                if let calls @ 1.. = fetches.at(*slot, roster, io) {
+                if let calls @ 1.. = fetches.at(*slot, roster, self.phones.keys_digest(), io) {
                     record.count("fetches for the crowd", calls);
                     *record.calls.entry(slot.round).or_default() += calls;
                 }
@@ -227,7 +224,6 @@ impl Sources {
             Event::Offered(slot) => self.waits.offered(slot, io.now.steady, record),
             Event::Confirmed { slot, wait } => {
                 self.waits.arrived(slot, wait, io.now.steady, record);
-                record.slots.entry(slot.round).or_default().answered += 1;
             }
             Event::Accepted { sent, .. } => {
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
@@ -321,11 +317,9 @@ impl Sources {
                 + u64::from(!cue.is_closed()),
             unsent: unsent as u64 + u64::from(self.asked.is_none()),
         };
-        let tries = self.phones.status()["tries"].as_u64().unwrap_or(self.tries);
         recorder.with(|record| {
             self.waits.close(round, self.phones.in_flight() == 0, record);
             record.backlog.insert(self.node, backlog);
-            record.count("tries made", tries - std::mem::replace(&mut self.tries, tries));
         });
     }
 }
