@@ -36,6 +36,7 @@ pub fn draw(seed: u64) -> Scenario {
         name: format!("seed-{seed}"),
         seed,
         duration_s: ROUNDS as f64 * round_s,
+        part_packets: None,
         traffic: Traffic {
             phones: 24,
             real_phones: 0,
