@@ -122,6 +122,10 @@ pub fn poll(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
     let (round, now) = (cx.round, cx.io.now);
     let running = placements.values().rfind(|one| one.runs(round));
     let Node { disputes, follower, disk_failed, .. } = &mut *cx.node;
+    if round + 1 < disputes.round {
+        // Witnesses have corrected a clock that was ahead.
+        *disputes = Disputes::default();
+    }
     let is_new = std::mem::replace(&mut disputes.round, round) != round;
     let seen = disputes.vitals.take(follower, now);
     if let Some(mishap) = seen.or(disk_failed.then_some(Mishap::Disk)) {
@@ -138,7 +142,7 @@ pub fn poll(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
             disputes.failed.clear();
         }
     }
-    plead(placements, cx);
+    plead(cx);
 }
 
 fn mind_company(
@@ -251,27 +255,28 @@ fn show(place: &Place, dispute: &Signed<Dispute>, from: Option<NodeId>, cx: &mut
 
 /// A dispute is never signed again for the same failure, or it would outlast the setback that
 /// answers it.
-fn plead(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
+fn plead(cx: &mut Cx) {
     let (Node { disputes, follower, signer, .. }, now) = (&mut *cx.node, cx.round);
-    let wanted = disputes.excuse(now).and_then(|(round, cause)| {
-        let is_touched = |one: &&Placement| {
-            one.place.roster.starts <= round + AFTERMATH_ROUNDS
-                && one.ends.is_none_or(|ends| round < ends + Schedule::HOLD_ROUNDS)
-        };
-        let mut touched = placements.values().filter(is_touched);
-        let place = &touched
-            .clone()
-            .rfind(|one| one.place.roster.starts <= round)
-            .or(touched.next())?
-            .place;
-        Some(Setback { batch: place.batch(round.max(place.roster.starts)), hop: place.hop, cause })
-    });
+    // It may have lost its place while it was away, and be disputed for that place all the same.
+    let setback = |(round, cause), reach: u64| {
+        let rosters = follower.rosters().rev().filter(|one| one.starts <= round + reach);
+        let mut recent = rosters.take_while(|one| {
+            let next = follower.roster(one.epoch + 1);
+            next.is_none_or(|next| next.starts + Schedule::RECENT_ROUNDS >= round)
+        });
+        let (roster, (cascade, hop)) =
+            recent.find_map(|one| Some((one, one.place_of(signer.id())?)))?;
+        Some(Setback { batch: roster.batch(cascade, roster.starts.max(round)), hop, cause })
+    };
+    let is_fresh = |(round, _): &(Round, Mishap)| *round + Tally::ROUNDS >= now;
+    let start = Some((follower.clock().round_at_start(), Mishap::Restarted));
+    let wanted =
+        disputes.excuse(now).filter(is_fresh).and_then(|one| setback(one, AFTERMATH_ROUNDS));
+    let wanted = wanted.or_else(|| setback(start.filter(is_fresh)?, 0));
     let Pleas { dispute, setback } = &mut disputes.pleas;
     let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
     let held = setback.as_ref().map(|held| held.body.batch.round);
-    if let Some(new) =
-        wanted.filter(|new| Some(new.batch.round) > held && lasts(&new.batch, Tally::ROUNDS))
-    {
+    if let Some(new) = wanted.filter(|new| Some(new.batch.round) > held) {
         *setback = Some(signer.sign(new));
     }
     dispute.take_if(|one| !lasts(&one.body.batch, Schedule::RECENT_ROUNDS));
