@@ -2,13 +2,18 @@
 
 use lanternwire_machine::Rng;
 use lanternwire_trial::{
-    Adversary, Behaviour, FaultBlock, FaultKind, FaultRole, HostileRole, Scenario, Sizes, Traffic,
+    Adversary, Behaviour, FaultBlock, FaultKind, FaultRole, HostileRole, Limits, Scenario, Sizes,
+    Traffic,
 };
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 
 const ROUNDS: u64 = 40;
 const PACKETS_A_ROUND: f64 = 12.0;
+/// One seed in so many has obstructors, and one in so many a heavy load too. Each with its remainder.
+const OBSTRUCTED: (u64, u64) = (8, 2);
+const HEAVY: (u64, u64) = (16, 13);
+const PART_PACKETS: u32 = 50;
 
 /// One more kind here would give every seed another scenario.
 const KINDS: &[FaultKind] = FaultKind::ALL.split_at(FaultKind::Drain as usize + 1).0;
@@ -16,6 +21,50 @@ const KINDS: &[FaultKind] = FaultKind::ALL.split_at(FaultKind::Drain as usize + 
 /// The scenario of one seed. The lab runs it too, once it is saved as TOML.
 pub fn draw(seed: u64) -> Scenario {
     let rng = &mut Rng::seed_from_u64(seed);
+    let mut scenario = small(seed, rng);
+    let is_heavy = seed % HEAVY.0 == HEAVY.1;
+    if is_heavy || seed % OBSTRUCTED.0 == OBSTRUCTED.1 {
+        obstruct(&mut scenario, rng);
+    }
+    if is_heavy {
+        load(&mut scenario, rng);
+    }
+    scenario
+}
+
+/// Puts obstructors in the place of any other hostile relays.
+fn obstruct(scenario: &mut Scenario, rng: &mut Rng) {
+    let all = HostileRole::Relay.behaviours().iter().copied();
+    let obstructors: Vec<_> = all.filter(obstructs).collect();
+    scenario.adversaries.retain(|block| block.role != HostileRole::Relay);
+    scenario.adversaries.push(Adversary {
+        role: HostileRole::Relay,
+        behaviour: pick(rng, &obstructors),
+        count: rng.random_range(1..=4),
+        from_s: scenario.duration_s * pick(rng, &[0.0, 0.1, 0.3]),
+        share: pick(rng, &[1.0, 1.0, 0.3]),
+        per_epoch: 4,
+        once: false,
+    });
+}
+
+/// Adds lines, and a load that gives each round two or three parts, each long enough to cross in pieces.
+fn load(scenario: &mut Scenario, rng: &mut Rng) {
+    let round_s = scenario.network.round_ms as f64 / 1000.0;
+    let packets = scenario.network.relays / 5 * 3 * PART_PACKETS;
+    scenario.part_packets = Some(PART_PACKETS as usize);
+    scenario.params.insert("room_in".into(), 4000.into());
+    (scenario.traffic.phones, scenario.traffic.rate) = (2 * packets, f64::from(packets) / round_s);
+    scenario.traffic.tip_share = 0.01;
+    scenario.limits = Some(Limits {
+        relay_mbit_s: Some(pick(rng, &[60.0, 200.0]) / round_s),
+        connection_bytes: 1000,
+        rtt_ms: pick(rng, &[5.0, 20.0]) * round_s,
+        phone_rtt_ms: 0.0,
+    });
+}
+
+fn small(seed: u64, rng: &mut Rng) -> Scenario {
     let mut network = Sizes {
         relays: pick(rng, &[15, 17, 21]),
         authorities: pick(rng, &[4, 4, 4, 9]),
@@ -90,9 +139,12 @@ fn adversaries(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<Adversary> {
     blocks
 }
 
-/// Obstructors are left to scenarios of their own, since a run's checks ask for progress.
+fn obstructs(behaviour: &Behaviour) -> bool {
+    (Behaviour::DrainAndStay..=Behaviour::Obstruct).contains(behaviour)
+}
+
+/// Obstructors have seeds of their own, so that a new one changes no other seed's scenario.
 fn behaviours(role: HostileRole) -> Vec<Behaviour> {
-    let obstructs = |one: &Behaviour| (Behaviour::DrainAndStay..=Behaviour::Obstruct).contains(one);
     role.behaviours().iter().copied().filter(|one| !obstructs(one)).collect()
 }
 
