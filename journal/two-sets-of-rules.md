@@ -32,3 +32,10 @@ directory first, so it can read an old record by that byte, and must write it ba
 
 `Params::default()` names rules 1, so every simulated run crosses from a released genesis, and a seed draws what it always did.
 A real ceremony names the current rules.
+
+## A third set
+
+Rules 2 were released in their turn. Before any step changed, the released builder made `vectors/archives/2`: 23 documents with rationed repairs,
+cuts that repairs ignored, and each kind of charge. `Rulebook`'s own methods are now the current rules, and `released/first.rs` and `second.rs` override them.
+Rules 3 add fields to the parameters, the directory and the record. Each is written only under those rules, after the byte that names them, so old
+digests stand. The simulator's genesis still names rules 1, unless it states a least line.

@@ -15,3 +15,4 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 
 `repairs.py` and `charges.py` are the models behind [repairs.md](../repairs.md) and [charges.md](../charges.md), with the rules that lost.
+`chosen-term.py` has the mends that [rests.md](../rests.md) turned down.

@@ -272,3 +272,41 @@ fn suspects(view: &View) -> Markup {
 fn relay(view: &View, id: NodeId) -> Markup {
     html! { span.relay title=(id) { code { (id.short()) } bdi.muted { (view.operator(id)) } } }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_directory::{Document, Rest};
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::Rng;
+    use lanternwire_protocol::{Params, Roster, Round};
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::roll::Roll;
+
+    #[test]
+    fn a_resting_pair_is_listed_with_its_return_and_is_not_called_suspended() {
+        let spec = Spec::named(Params::default(), 1, 2, 0);
+        let network = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap().network;
+        let (mut document, [relay, other]) =
+            (Document::founding(&network), [0, 1].map(|at| network.relays[at].id));
+        let rest = Rest { relay, with: Some(other), round: Round(7), until: Round(2700) };
+        document.record.rests.resting.push(rest);
+        let (mailboxes, seats, absent) = Default::default();
+        let view = View {
+            running: Roster::founding(&network),
+            network,
+            witness: None,
+            round: Round(9),
+            health: Vec::new(),
+            document: document.into(),
+            reaches_quorum: true,
+            roll: Roll { settled: true, mailboxes, seats, absent },
+            proofs: Default::default(),
+        };
+        let page = render(&view).into_string();
+        let words = [&relay.short(), &other.short(), "round 2700", "No relay is suspended."];
+        assert!(words.iter().all(|words| page.contains(words)), "{page}");
+        assert_eq!(view.json()["resting"][0]["relays"], serde_json::json!([relay, other]));
+    }
+}

@@ -50,9 +50,10 @@ pub fn repair(
     for at in 0..HOPS {
         let mut untouched: Vec<_> = hosts.iter_mut().collect();
         for row in &mut new {
-            let hosts = untouched.iter().enumerate();
-            let fits = hosts.filter(|(_, host)| row.can_trade(at, host, &parting));
-            if let Some((index, _)) = fits.min_by_key(|(_, host)| host.newcomers) {
+            let fits =
+                |count, host: &Row| host.newcomers == count && row.can_trade(at, host, &parting);
+            let first = |count| untouched.iter().position(|host| fits(count, host));
+            if let Some(index) = (0..HOPS).find_map(first) {
                 row.trade(at, untouched.remove(index));
             }
         }

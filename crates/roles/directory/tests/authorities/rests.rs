@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate};
-use lanternwire_directory::{Conduct, Cut, Document, Ledger, Rest, audit};
+use lanternwire_directory::{Conduct, Cut, Document, Item, Ledger, Rest, audit};
 use lanternwire_founding::Beacon;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
@@ -263,4 +263,22 @@ fn nobody_rests_where_that_would_leave_no_cascade() {
     dispute(&rig, 0, 1, 2);
     assert_eq!(next(&mut rig).directory().cascades.len(), 1);
     assert_no_pair_ever(&rig);
+}
+
+#[test]
+fn a_dispute_counts_only_in_enough_reports_to_include_an_honest_one() {
+    let rests = |seats: usize| {
+        let mut rig = running(22);
+        let signer = dispute(&rig, 0, 1, 2)[0];
+        let signed = rig.relays.borrow_mut().pleas.remove(&signer).unwrap().dispute.unwrap();
+        for witness in rig.witnesses.clone().into_iter().take(seats) {
+            rig.world.with(witness, |one, _| one.liaison.note_dispute(signed.clone()));
+        }
+        let stopped = rig.latest().directory().cascades[1][0].id;
+        rig.relays.borrow_mut().down.insert(stopped);
+        let repaired = next(&mut rig);
+        assert!(repaired.record.basis.items.contains(&Item::Dispute(signed)));
+        pairs(&repaired).len()
+    };
+    assert_eq!([1, 2].map(rests), [0, 1]);
 }

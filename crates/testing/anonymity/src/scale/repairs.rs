@@ -1,9 +1,10 @@
-//! A third of the relays bring about early epochs, by taking some of their own away or by stopping
-//! honest ones, until they hold a whole cascade.
+//! A third of the relays bring about early epochs, by taking some of their own away, by disputes or
+//! by stopping honest ones, until they hold a whole cascade. Repairs take no time to speak of, so
+//! what they then hold stands for the whole term.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use lanternwire_directory::{Candidate, Refill, place, repair};
+use lanternwire_directory::{Candidate, Refill, Rest, draw, repair};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS, NodeId};
 use rand::seq::IteratorRandom;
@@ -15,9 +16,12 @@ use crate::{Bound, Effort, Job, Kind, job};
 
 const TERMS: usize = 2000;
 
-/// The relays of its own that the enemy takes away in a term. It can keep up under six: each
-/// relay has a free lapse in 72 terms, and another in 25 for which it sits one out.
+/// The relays of its own that the enemy takes away in a term. It can keep up under eight: each
+/// relay has a free lapse and a free setback in 72 terms, and a lapse in 25 for which it sits one out.
 const SPENT: usize = 8;
+
+/// The repairs after which the enemy gives a term up.
+const REPAIRS: usize = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Enemy {
@@ -29,6 +33,10 @@ enum Enemy {
     Stops,
     /// Before each repair it lets the last go, and stops one in every cascade with one or two.
     Floods,
+    /// It disputes where it has most to gain, whenever none of its own is resting.
+    Disputes,
+    /// The same, in one term for which it has saved all its relays.
+    DisputesOnce,
 }
 
 #[derive(Clone, Copy)]
@@ -43,12 +51,14 @@ enum Design {
 pub fn jobs(effort: Effort) -> Vec<Job> {
     use Bound::{AtLeast, AtMost};
     use Design::{Redrawn, Refilled, Shipped};
-    use Enemy::{Floods, Spends, Stops, Waits};
+    use Enemy::{Disputes, DisputesOnce, Floods, Spends, Stops, Waits};
     let cases = [
         (Spends, Shipped, Kind::Limit, AtMost(1.7), "if they spend relays on repairs"),
         (Waits, Shipped, Kind::Limit, AtMost(2.0), "if a tenth of the honest fail as well"),
         (Stops, Shipped, Kind::Limit, AtMost(2.0), "if they can stop chosen relays too"),
-        (Floods, Shipped, Kind::Limit, AtMost(2.1), "if they stop a dozen for every repair"),
+        (Disputes, Shipped, Kind::Limit, AtMost(2.0), "if they dispute to bring repairs about"),
+        (DisputesOnce, Shipped, Kind::Limit, AtMost(4.0), "in one term that they save up for"),
+        (Floods, Shipped, Kind::Limit, AtMost(4.0), "if they stop a dozen for every repair"),
         (Stops, Refilled, Kind::Control, AtLeast(4.0), "if stopped relays' gaps were filled"),
         (Spends, Redrawn, Kind::Control, AtLeast(1.5), "if early epochs were new draws"),
     ];
@@ -61,39 +71,46 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     cases.map(measure).into()
 }
 
-/// Every cascade of every step of a term, as which of its relays are hostile. The repairs that may
-/// come at any time all come before the first.
+/// Every cascade that each term ends with, as which of its relays are hostile.
 fn run(seed: u64, terms: usize, enemy: Enemy, design: Design) -> Vec<[bool; HOPS]> {
-    let (rng, relays) = (&mut Rng::seed_from_u64(seed), candidates());
-    let mut all = Vec::new();
+    let (rng, everyone) = (&mut Rng::seed_from_u64(seed), candidates());
+    let (mut all, mut rests) = (Vec::new(), VecDeque::<BTreeSet<NodeId>>::new());
     for _ in 0..terms {
-        let drawn = place(relays.clone(), &[], &Digest(rng.random()));
+        let relays = without(&everyone, &rests.iter().flatten().copied().collect());
+        let drawn = draw(relays.clone(), &[], &Digest(rng.random()));
         let (mut running, mut away) = (drawn.clone(), BTreeSet::new());
+        let holds_one = |running: &[Cascade]| running.iter().any(|one| hostile(one) == HOPS);
         if enemy == Enemy::Waits {
             let honest = drawn.iter().flatten().filter(|one| !is_hostile(one)).map(|one| one.id);
             away.extend(honest.clone().choose_multiple(rng, honest.count() / 10));
         }
-        let holds_one = |running: &[Cascade]| running.iter().any(|one| hostile(one) == HOPS);
-        if !holds_one(&drawn) {
+        if !holds_one(&drawn) && matches!(enemy, Enemy::Spends | Enemy::Waits | Enemy::Stops) {
             away.extend(spent(&drawn).take(SPENT));
         }
-        for made in 1..=12 {
-            if !holds_one(&running) || made == 1 && enemy == Enemy::Waits {
+        for _ in 0..REPAIRS {
+            if !holds_one(&running) && relays.len() == everyone.len() {
                 match enemy {
                     Enemy::Spends | Enemy::Waits => {}
                     Enemy::Stops => away.extend(stopped(&running, HOPS - 1)),
                     Enemy::Floods => away = stopped(&running, HOPS - 2).collect(),
+                    Enemy::Disputes | Enemy::DisputesOnce => away.extend(disputed(&running)),
                 }
-                let (left, seed) = (without(&relays, &away), Digest(rng.random()));
-                running = match design {
-                    Design::Shipped => repair(&running, drawn.len(), &left, &[], &seed),
-                    Design::Refilled => refill(&drawn, &left, &seed),
-                    Design::Redrawn => place(left, &[], &seed),
-                };
             }
-            if made >= 4 {
-                all.extend(running.iter().map(|one| one.each_ref().map(is_hostile)));
+            let is_broken = running.iter().flatten().any(|relay| away.contains(&relay.id));
+            if !is_broken && (holds_one(&running) || matches!(design, Design::Shipped)) {
+                break;
             }
+            let (left, seed) = (without(&relays, &away), Digest(rng.random()));
+            running = match design {
+                Design::Shipped => repair(&running, drawn.len(), &left, &[], &seed),
+                Design::Refilled => refill(&drawn, &left, &seed),
+                Design::Redrawn => draw(left, &[], &seed),
+            };
+        }
+        all.extend(running.iter().map(|one| one.each_ref().map(is_hostile)));
+        if enemy == Enemy::Disputes {
+            rests.push_front(away);
+            rests.truncate(Rest::TERMS as usize);
         }
     }
     all
@@ -116,6 +133,16 @@ fn hostile(cascade: &Cascade) -> usize {
 fn stopped(running: &[Cascade], least: usize) -> impl Iterator<Item = NodeId> {
     let hit = running.iter().filter(move |one| hostile(one) >= least);
     hit.filter_map(|one| Some(one.iter().find(|relay| !is_hostile(relay))?.id))
+}
+
+/// A hostile relay and an honest neighbour, in each cascade that has three hostile ones, or
+/// failing that two.
+fn disputed(running: &[Cascade]) -> impl Iterator<Item = NodeId> {
+    let most = running.iter().map(hostile).filter(|count| (2..HOPS - 1).contains(count)).max();
+    let hit = running.iter().filter(move |one| Some(hostile(one)) == most);
+    let link =
+        hit.filter_map(|one| one.windows(2).find(|two| is_hostile(&two[0]) != is_hostile(&two[1])));
+    link.flatten().map(|relay| relay.id)
 }
 
 /// One from each of the cascades that leave the most hostile relays to be placed again, short of
