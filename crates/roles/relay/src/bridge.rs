@@ -9,6 +9,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Forwarded, HOPS, Hop, Notice, Round, bulk};
 
 use crate::node::{Cx, Place};
+use crate::placement::Placement;
 
 /// What a mate forwards for one sender in a round, besides its allowance for packets.
 const SPARE_BYTES: usize = 4 << 20;
@@ -40,10 +41,7 @@ pub struct Bridges {
 }
 
 /// What this relay has forwarded for its mates in this round.
-pub struct Tolls {
-    bytes: Allowance<Hop>,
-    has_batch: bool,
-}
+pub struct Tolls(Allowance<Hop>);
 
 impl Way {
     /// The server whose link proves who it is.
@@ -79,13 +77,11 @@ impl Bridges {
     }
 
     /// Whether this relay's own batches may be in line behind one that it bridged. That lasts into
-    /// the next round, and for as long as one of its own `is_late` on the link.
-    pub fn is_laden(&mut self, tolls: &Tolls, is_late: bool, now: Round) -> bool {
-        let was_laden = self.laden.is_some_and(|last| now <= last + 1);
-        if tolls.has_batch && self.is_any_cut() || was_laden && is_late {
-            self.laden = Some(now);
-        }
-        was_laden || self.laden == Some(now)
+    /// the next round, and for as long as one of its own `is_late`.
+    pub fn is_laden(&mut self, is_late: bool, now: Round) -> bool {
+        let is_laden = self.laden.is_some_and(|last| now <= last + 1);
+        self.laden = (is_laden && is_late).then_some(now).or(self.laden);
+        is_laden
     }
 
     /// The hop that bridges the link between two neighbours, if that is cut.
@@ -108,19 +104,26 @@ impl Tolls {
         let params = &place.roster.params;
         let packets = load.min(params.max_packets(HOPS));
         let each = packet_len(params, 0) + answer_len(params, 0) + LIST_BYTES;
-        Self { bytes: Allowance::new((SPARE_BYTES + 2 * packets * each) as u64), has_batch: false }
+        Self(Allowance::new((SPARE_BYTES + 2 * packets * each) as u64))
     }
 
     pub fn take(&mut self, from: Hop, bytes: usize) -> bool {
-        self.bytes.take(from, bytes as u64)
+        self.0.take(from, bytes as u64)
     }
+}
 
-    /// Passes on a mate's message for its neighbour, unread.
-    pub fn forward(&mut self, place: &Place, (from, to): (Hop, Hop), bytes: Bytes, cx: &mut Cx) {
-        if self.take(from, bytes.len()) {
+impl Placement {
+    /// Passes on a mate's message for its neighbour, unread. A relay that is late with a batch of its
+    /// own bridges none: its line would only fall further behind, and hold up its receipts too.
+    pub fn bridge(&mut self, (from, to): (Hop, Hop), bytes: Bytes, cx: &mut Cx) {
+        let is_batch = bulk::batch_of(&bytes).is_some();
+        let is_behind = self.batches.values().any(|held| held.is_late(self.place.hop, cx));
+        if !(is_batch && is_behind) && self.tolls.take(from, bytes.len()) {
+            if is_batch && self.bridges.is_any_cut() {
+                self.bridges.laden = Some(cx.round);
+            }
             cx.node.totals.forwarded += 1;
-            self.has_batch |= bulk::batch_of(&bytes).is_some();
-            place.carry(place.relay(to), bytes, cx);
+            self.place.carry(self.place.relay(to), bytes, cx);
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
-use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
-use lanternwire_protocol::{MailboxId, Owed, Round, Schedule, Verdict, codec};
+use lanternwire_machine::{Awake, Bytes, Duration, NodeId, Steady};
+use lanternwire_protocol::{Hop, MailboxId, Owed, Round, Schedule, Verdict, codec};
 use lanternwire_signer::Pending;
 
 use crate::exit::Parcel;
@@ -31,6 +31,7 @@ pub struct HeldBatch {
     pub passed: BTreeMap<MailboxId, bool>,
     /// Its place in the order in which this relay sent batches on.
     pub sent: u64,
+    sent_at: Awake,
     pub state: BatchState,
     /// When the trail is next to be written.
     save_at: Option<Steady>,
@@ -64,6 +65,7 @@ impl HeldBatch {
         pending: Option<Pending>,
         loops: Loops,
         (sent, transit): (u64, Duration),
+        sent_at: Awake,
     ) -> Self {
         Self {
             chain,
@@ -73,6 +75,7 @@ impl HeldBatch {
             parcels: Vec::new(),
             passed: BTreeMap::new(),
             sent,
+            sent_at,
             state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),
             save_at: None,
             resent: BTreeMap::new(),
@@ -81,6 +84,13 @@ impl HeldBatch {
 
     pub fn is_waiting(&self) -> bool {
         matches!(self.state, BatchState::Forwarded(_))
+    }
+
+    /// Whether it left this relay, at `hop`, over a round ago, and has yet to be signed for.
+    pub fn is_late(&self, hop: Hop, cx: &Cx) -> bool {
+        self.is_waiting()
+            && self.chain.receipts().len() == hop.index() + 1
+            && cx.io.now.awake - self.sent_at > cx.params().round()
     }
 
     pub fn wait(&mut self) -> Option<&mut Wait> {

@@ -202,7 +202,7 @@ impl<M: Mixer + 'static> Relay<M> {
             cx.node.totals.bad_messages += 1;
         } else if to != place.hop {
             if server == place.relay(from) {
-                placement.tolls.forward(place, (from, to), whole, cx);
+                placement.bridge((from, to), whole, cx);
             }
         } else if place.has(server) {
             let through = Some(Through { server, batch, hops: (to, from) });

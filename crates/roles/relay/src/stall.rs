@@ -51,10 +51,7 @@ impl Placement {
 
     pub fn mind_batch(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
-        let is_late = held.is_waiting()
-            && batch.round + 1 < cx.round
-            && held.chain.receipts().len() == self.place.hop.index() + 1;
-        let is_laden = self.bridges.is_laden(&self.tolls, is_late, cx.round);
+        let is_laden = self.bridges.is_laden(held.is_late(self.place.hop, cx), cx.round);
         held.mind_overdue(cx);
         let wait = held.mind_trail(cx);
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };

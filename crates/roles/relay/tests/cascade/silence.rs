@@ -266,7 +266,7 @@ fn the_exit_turns_to_another_replica_and_stops_waiting_for_a_dead_newsroom() {
 #[test]
 fn a_burst_of_held_batches_doesnt_set_honest_hops_on_a_slow_link_against_each_other() {
     let mut rig = Rig::with(1, params(), 5, 4);
-    let (entry, slow) = (rig.at(0).into(), (rig.at(2).into(), rig.at(3).into()));
+    let (entry, slow) = (rig.at(0).into(), rig.at(2).into());
     let (release, mut free) = (rig.world.elapsed() + ROUND * 4, Duration::ZERO);
     // The entry isn't paused, so it goes on closing batches; none leaves until the release.
     rig.meddle(move |passing, message| match message {
@@ -275,13 +275,15 @@ fn a_burst_of_held_batches_doesnt_set_honest_hops_on_a_slow_link_against_each_ot
         }
         Message::Progress(_) | Message::Evidence(_) if passing.to == entry => Fate::Lose,
         Message::Evidence(_) | Message::Produce(..) if passing.from == entry => Fate::Lose,
-        Message::Batch(_) if (passing.from, passing.to) == slow => {
+        // One uplink carries its own batches and those that it bridges.
+        Message::Batch(_) if passing.from == slow => {
             free = free.max(passing.at) + ROUND * 3 / 5;
             Fate::Delay(free - passing.at)
         }
         _ => Fate::Pass,
     });
     rig.run(14);
+    assert!(rig.status(2)["forwarded"].as_u64() > Some(0));
     assert!(rig.status(3)["middle_batches"].as_u64() > Some(4));
     assert_eq!(rig.tap().cuts(), [1].into());
 }
