@@ -53,6 +53,9 @@ pub struct Plan {
     pub path: Duration,
     /// Whether its last try ended in [`End::Crowded`]. Silence and "busy" then earn no other door.
     pub is_wary: bool,
+    /// Whether the sender may have slept through epochs. A door could then give it whichever of them
+    /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
+    pub is_waking: bool,
 }
 
 /// What a try tells its host. Each try ends in one [`Report::Over`].

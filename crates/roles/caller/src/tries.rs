@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternwire_machine::{Bytes, CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Decline, Request, Response, Shown};
-use lanternwire_protocol::{Acceptance, BatchId, Roster, Says, Schedule, codec};
+use lanternwire_protocol::{Acceptance, BatchId, Consensus, Roster, Says, Schedule, codec};
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
 
@@ -148,9 +148,11 @@ impl Try {
         }
         // A door that shows a closed cascade may be keeping back the bulletins that move the lane.
         let is_final = self.receipt.is_none()
-            && (self.batch.is_some() || news.is_some_and(|news| news.lists(&first)));
+            && (self.batch.is_some() || news.as_ref().is_some_and(|news| news.lists(&first)));
         match (placard.body.says, self.lines[line].state, &self.stage) {
-            (Says::Open(offer), State::Held, Stage::Handing(_)) => {
+            (Says::Open(offer), State::Held, Stage::Handing(_))
+                if self.is_current(news.as_ref()) =>
+            {
                 self.lines[line].state = State::Invited;
                 self.drop_greetings(cx.io);
                 if self.batch.is_none() {
@@ -164,6 +166,14 @@ impl Try {
             (Says::Closed, ..) if is_final && placard.body.batch <= first => Some(End::Lost),
             _ => self.fail(line, cx),
         }
+    }
+
+    /// Whether there is no reason to think that a later directory runs the round.
+    fn is_current(&self, news: Option<&Consensus>) -> bool {
+        let Plan { roster, round, is_waking, .. } = &self.plan;
+        let oldest = *round - (Schedule::EARLY_ROUNDS + Schedule::BULLETIN_ROUNDS);
+        let is_recent = |news: &Consensus| news.time_ms() / roster.params.round_ms >= oldest.0;
+        !is_waking || news.is_some_and(|news| is_recent(news) && news.epoch() <= roster.epoch)
     }
 
     pub fn take_packet(&mut self, mut sent: Sent, cx: &mut Cx) -> Option<End> {
@@ -223,8 +233,8 @@ impl Try {
     /// Greets another door, if that is earned and there is still time. Otherwise it waits for the
     /// calls that are open.
     pub fn move_on(&mut self, cx: &mut Cx) -> Option<End> {
-        let Plan { round, group, .. } = self.plan;
-        let hello = Request::Hello { epoch: self.plan.roster.epoch, round, group };
+        let Plan { round, group, is_waking, .. } = self.plan;
+        let hello = Request::Hello { epoch: self.plan.roster.epoch, round, group, is_waking };
         if self.lines.len() < self.earned
             && cx.io.now.steady < self.plan.ends
             && self.dial(&hello, cx)

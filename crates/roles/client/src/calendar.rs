@@ -17,6 +17,11 @@ use crate::{PhoneId, Slot};
 /// A host that falls further behind than this many rounds has been asleep.
 const CATCH_UP: u64 = 2;
 
+/// A phone that has missed this many slots is waking, until a door invites it. It gives up on that
+/// after so many, since witnesses may be down.
+const SLEPT_SLOTS: u64 = 4;
+const WAKING_SLOTS: u8 = 3;
+
 pub struct Calendar {
     cohorts: Vec<Cohort>,
     habits: Vec<Habit>,
@@ -37,6 +42,10 @@ struct Habit {
     /// How long a first response takes, in milliseconds. 0 until one has come.
     path_ms: u16,
     is_wary: bool,
+    /// The round of its last slot, less its high bits.
+    last: Option<u32>,
+    /// The slots left in which it is waking.
+    waking: u8,
 }
 
 impl Calendar {
@@ -71,6 +80,20 @@ impl Calendar {
     /// Whether its last slot found the network crowded.
     pub fn is_wary(&mut self, phone: PhoneId) -> &mut bool {
         &mut self.habits[phone.0 as usize].is_wary
+    }
+
+    /// Notes a slot that the phone takes, and says whether it is waking.
+    pub fn take(&mut self, Slot { round, phone }: Slot) -> bool {
+        let (habit, round) = (&mut self.habits[phone.0 as usize], round.0 as u32);
+        let is_recent =
+            |last: u32| u64::from(last.abs_diff(round)) <= SLEPT_SLOTS * self.slot_rounds;
+        let has_slept = !habit.last.replace(round).is_some_and(is_recent);
+        habit.waking = if has_slept { WAKING_SLOTS } else { habit.waking.saturating_sub(1) };
+        habit.waking > 0
+    }
+
+    pub fn note_invited(&mut self, phone: PhoneId) {
+        self.habits[phone.0 as usize].waking = 0;
     }
 
     /// Lays out the slots of every round for which a phone may call.

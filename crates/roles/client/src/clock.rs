@@ -7,10 +7,7 @@
 use std::ops::RangeInclusive;
 
 use lanternwire_machine::{Duration, Now, Steady};
-use lanternwire_protocol::{Params, Round};
-
-/// A bulletin that an honest server shows is under this many rounds old.
-const LIFE_ROUNDS: u64 = 2;
+use lanternwire_protocol::{Params, Round, Schedule};
 
 /// Microseconds from the steady clock's zero back to the start of round 0.
 type Offset = i128;
@@ -97,7 +94,8 @@ impl Survey {
             time - micros(now.0)..=time + 1000 + micros(age) - micros(self.began.0)
         };
         self.readings.extend(time_ms.map(|time_ms| offsets(time_ms, Duration::ZERO)));
-        let signed = signed_ms.map(|time_ms| offsets(time_ms, self.round * LIFE_ROUNDS as u32));
+        let signed = signed_ms
+            .map(|time_ms| offsets(time_ms, self.round * Schedule::BULLETIN_ROUNDS as u32));
         let both = signed.into_iter().chain(self.signed.take());
         self.signed = both.max_by_key(|offsets| *offsets.end());
     }

@@ -1,7 +1,7 @@
 //! The witnesses' bulletins that a relay passes on to phones.
 
 use lanternwire_machine::{NodeId, Now, Steady};
-use lanternwire_protocol::{Bulletin, Consensus, Signed};
+use lanternwire_protocol::{BatchId, Bulletin, Consensus, Signed};
 
 use crate::Follower;
 
@@ -56,23 +56,27 @@ impl Follower {
             heard.filter_map(|(id, pong)| pong.bulletin.as_ref().filter(|one| one.signer == id));
         let is_recent =
             |one: &&Signed<Bulletin>| u128::from(one.body.time_ms) >= oldest.as_millis();
-        let mut given = Vec::from_iter(heard.chain(&self.bulletins.own).filter(is_recent));
+        let all = Vec::from_iter(heard.chain(&self.bulletins.own).filter(is_recent));
         let count =
-            |says: &dyn Fn(&Bulletin) -> bool| given.iter().filter(|one| says(&one.body)).count();
+            |says: &dyn Fn(&Bulletin) -> bool| all.iter().filter(|one| says(&one.body)).count();
         let batches = [self.round(now), self.round(now) + 1].into_iter().flat_map(|round| {
             let roster = self.running(round);
             (0..roster.cascades.len() as u16).map(move |cascade| roster.batch(cascade, round))
         });
         let closed: Vec<_> =
             batches.filter(|batch| count(&|one| one.lists(batch)) >= enough).collect();
-        let usual = given
-            .iter()
-            .map(|one| one.body.parts)
-            .max_by_key(|parts| count(&|one| one.parts == *parts));
+        // A liar must not spoil them with another `parts`, or with an epoch that is still to come.
+        let parts =
+            |one: &Bulletin, batch: &BatchId| one.listing(batch).map(|listing| listing.parts);
+        let running = self.running(self.round(now)).epoch;
+        let mut given = all.clone();
         given.sort_by_cached_key(|Signed { body, .. }| {
+            let is_spoilt = |batch: &&BatchId| {
+                !body.lists(batch) || count(&|one| parts(one, batch) == parts(body, batch)) < enough
+            };
             (
-                closed.iter().filter(|batch| !body.lists(batch)).count(),
-                Some(body.parts) != usual,
+                body.epoch > running,
+                closed.iter().filter(is_spoilt).count(),
                 std::cmp::Reverse(body.time_ms),
             )
         });

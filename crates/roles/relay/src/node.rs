@@ -197,10 +197,10 @@ impl<'a, 'b> Cx<'a, 'b> {
         params.schedule().let_in(room, time.saturating_sub(params.rounds(round.0)))
     }
 
-    /// The response that shows a phone a placard, with the bulletins if they have moved it.
-    pub fn shown(&mut self, placard: Signed<Placard>, has_moved: bool) -> Bytes {
+    /// The response that shows a phone a placard, with the bulletins if it needs them.
+    pub fn shown(&mut self, placard: Signed<Placard>, with_bulletins: bool) -> Bytes {
         let (follower, now) = (&mut self.node.follower, self.io.now);
-        let bulletins = if has_moved { follower.bulletins(now).to_vec() } else { Vec::new() };
+        let bulletins = if with_bulletins { follower.bulletins(now).to_vec() } else { Vec::new() };
         let shown = Shown { status: follower.status(now), bulletins, placard };
         codec::encode(&Response::Shown(Box::new(shown)))
     }

@@ -19,21 +19,15 @@ pub struct Bulletins {
 
 impl Bulletins {
     /// Returns the time until news that is waiting may be sent.
-    pub fn poll(
-        &mut self,
-        (listings, parts): (Vec<Listing>, u8),
-        station: &mut Station,
-        io: &mut Io,
-    ) -> Duration {
+    pub fn poll(&mut self, listings: Vec<Listing>, station: &mut Station, io: &mut Io) -> Duration {
         let (params, now) = (station.follower.network().params, io.now.steady);
         let (epoch, time_ms) = (
             station.follower.running(station.round).epoch,
             station.follower.status(io.now).time_ms,
         );
         let last = self.last.as_ref().map(|one| &one.body);
-        let is_news = last.is_none_or(|last| {
-            last.parts != parts || listings.iter().any(|one| !last.listings.contains(one))
-        });
+        let is_news =
+            last.is_none_or(|last| listings.iter().any(|one| !last.listings.contains(one)));
         let is_stale =
             last.is_some_and(|one| one.time_ms.abs_diff(time_ms) >= params.round_ms / A_ROUND);
         if !station.settled || !is_news && !is_stale {
@@ -42,7 +36,7 @@ impl Bulletins {
         if now < self.next_push {
             return self.next_push - now;
         }
-        let signed = Signed::new(Bulletin { time_ms, epoch, listings, parts }, &station.identity);
+        let signed = Signed::new(Bulletin { time_ms, epoch, listings }, &station.identity);
         if is_news {
             self.next_push = now + params.round() / PUSHES_A_ROUND;
             let message = codec::encode(&Message::Bulletin(signed.clone()));

@@ -148,8 +148,7 @@ impl Witness {
         let is_behind = self.is_behind(io);
         let Self { listings, station, charges, .. } = self;
         let wait = listings.poll(&charges.closures, station, is_behind, io.now);
-        let news = (listings.current(station), listings.parts(station));
-        wait.min(self.bulletins.poll(news, station, io))
+        wait.min(self.bulletins.poll(listings.current(station), station, io))
     }
 
     /// Does what is done once a round.

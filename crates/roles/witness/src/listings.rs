@@ -13,6 +13,9 @@ use lanternwire_protocol::{BatchId, Epoch, Listing, Placard, Round, Says};
 use crate::charges::closures::Closures;
 use crate::station::Station;
 
+/// No placard is taken for a round so far back, so what it offered is settled.
+const SETTLED_ROUNDS: u64 = 2;
+
 #[derive(Default)]
 pub struct Listings(BTreeMap<(Round, Epoch), Sheet>);
 
@@ -28,13 +31,14 @@ struct Sheet {
 }
 
 impl Listings {
-    /// The cheap check: a placard is news if it is its round's first, or closes what was open.
+    /// The cheap check: a placard is news if it is its round's first, or offers less. So witnesses that
+    /// are shown several all end up with the same.
     pub fn wants(&self, placard: &Placard, station: &Station) -> bool {
         let BatchId { round, epoch, cascade, .. } = placard.batch;
         let held = self.0.get(&(round, epoch)).and_then(|sheet| sheet.offered.get(&cascade));
-        round.0.abs_diff(station.round.0) <= 1
+        round.0.abs_diff(station.round.0) < SETTLED_ROUNDS
             && station.follower.running(round).epoch == epoch
-            && offered(placard).is_some_and(|new| held.is_none_or(|held| *held > 0 && new == 0))
+            && offered(placard).is_some_and(|new| held.is_none_or(|held| new < *held))
     }
 
     /// Takes a checked placard that it wants.
@@ -55,7 +59,7 @@ impl Listings {
         let (params, time) =
             (station.follower.network().params, station.follower.clock().time(now));
         let (schedule, mut wait) = (params.schedule(), Duration::MAX);
-        self.0.retain(|(round, _), _| round.0.abs_diff(station.round.0) <= 1);
+        self.0.retain(|(round, _), _| round.0.abs_diff(station.round.0) <= SETTLED_ROUNDS + 1);
         for round in [station.round, station.round + 1].into_iter().filter(|_| station.settled) {
             let (roster, starts) = (station.follower.running(round), params.rounds(round.0));
             let before = self.0.get(&(round - 1, roster.epoch));
@@ -97,7 +101,8 @@ impl Listings {
         let listing = |round| {
             let epoch = station.follower.running(round).epoch;
             let listed = &self.0.get(&(round, epoch))?.listed;
-            (!listed.is_empty()).then(|| Listing::new(epoch, round, listed.iter().copied()))
+            (!listed.is_empty())
+                .then(|| Listing::new(epoch, round, self.parts(round), listed.iter().copied()))
         };
         [station.round, station.round + 1].into_iter().filter_map(listing).collect()
     }
@@ -109,9 +114,9 @@ impl Listings {
         })
     }
 
-    /// The median of the last round's open offers, which no placard can change while phones go by it.
-    pub fn parts(&self, station: &Station) -> u8 {
-        let last = self.0.iter().filter(|((round, _), _)| *round + 1 == station.round);
+    /// The median of an earlier round's open offers, which no placard can change once `round` is listed.
+    fn parts(&self, round: Round) -> u8 {
+        let last = self.0.iter().filter(|((of, _), _)| *of + (SETTLED_ROUNDS + 1) == round);
         let offers = last.flat_map(|(_, sheet)| sheet.offered.values().copied());
         let mut open: Vec<u8> = offers.filter(|parts| *parts > 0).collect();
         open.sort_unstable();

@@ -129,7 +129,8 @@ impl Loops {
                 let Some(&lane) = lanes.choose(io.rng) else { break };
                 let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
                 let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
-                self.caller.begin(entry.id, Plan { roster, round, ends, group, path, is_wary }, io);
+                let plan = Plan { roster, round, ends, group, path, is_wary, is_waking: false };
+                self.caller.begin(entry.id, plan, io);
                 self.service.sent(round, entry.id);
                 self.sent += 1;
             }

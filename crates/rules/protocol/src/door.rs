@@ -50,8 +50,6 @@ pub struct Bulletin {
     /// For the round of `time_ms` and the next, unless nothing is closed in them.
     #[borsh(deserialize_with = "crate::codec::at_most::<2, _, _>")]
     pub listings: Vec<Listing>,
-    /// How many batches most rounds have. A closed cascade's phones move on in as many groups.
-    pub parts: u8,
 }
 
 /// The cascades that take no packets in one round. It names that round, so it never goes stale.
@@ -62,6 +60,9 @@ pub struct Listing {
     /// Bit `n % 8` of byte `n / 8` is set if cascade `n` is closed.
     #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES / 8 }, _, _>")]
     pub closed: Vec<u8>,
+    /// How many batches most rounds have. A closed cascade's phones move on in as many groups, so it
+    /// is the same in each of a round's listings.
+    pub parts: u8,
 }
 
 impl Offer {
@@ -74,10 +75,12 @@ impl Offer {
 impl Bulletin {
     /// Whether it lists this batch's cascade as closed in this batch's round.
     pub fn lists(&self, batch: &BatchId) -> bool {
-        self.listings.iter().any(|listing| {
-            (listing.epoch, listing.round) == (batch.epoch, batch.round)
-                && listing.has(batch.cascade)
-        })
+        self.listing(batch).is_some_and(|listing| listing.has(batch.cascade))
+    }
+
+    /// The listing for this batch's round.
+    pub fn listing(&self, batch: &BatchId) -> Option<&Listing> {
+        self.listings.iter().find(|one| (one.epoch, one.round) == (batch.epoch, batch.round))
     }
 }
 
@@ -96,29 +99,36 @@ impl Consensus {
         self.0.iter().map(|one| one.time_ms).min().unwrap_or(0)
     }
 
-    /// An epoch that has surely started.
+    /// No later one had started, or the honest seat would have said so. A liar can only make it later.
     pub fn epoch(&self) -> Epoch {
-        self.0.iter().map(|one| one.epoch).min().unwrap_or_default()
+        self.0.iter().map(|one| one.epoch).max().unwrap_or_default()
     }
 
     pub fn lists(&self, batch: &BatchId) -> bool {
         self.0.iter().all(|one| one.lists(batch))
     }
 
-    pub fn parts(&self) -> Option<u8> {
-        let parts = self.0.first()?.parts;
-        self.0.iter().all(|one| one.parts == parts).then_some(parts.clamp(1, GROUPS))
+    /// The groups in which a listed cascade's phones move on, in this batch's round.
+    pub fn parts(&self, batch: &BatchId) -> Option<u8> {
+        let mut said = self.0.iter().map(|one| Some(one.listing(batch)?.parts));
+        let parts = said.next()??;
+        said.all(|other| other == Some(parts)).then_some(parts.clamp(1, GROUPS))
     }
 }
 
 impl Listing {
-    pub fn new(epoch: Epoch, round: Round, cascades: impl IntoIterator<Item = u16>) -> Self {
+    pub fn new(
+        epoch: Epoch,
+        round: Round,
+        parts: u8,
+        cascades: impl IntoIterator<Item = u16>,
+    ) -> Self {
         let mut closed = Vec::new();
         for cascade in cascades.into_iter().map(usize::from) {
             closed.resize(closed.len().max(cascade / 8 + 1), 0);
             closed[cascade / 8] |= 1 << (cascade % 8);
         }
-        Self { epoch, round, closed }
+        Self { epoch, round, closed, parts }
     }
 
     pub fn has(&self, cascade: u16) -> bool {

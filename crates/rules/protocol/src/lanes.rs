@@ -94,7 +94,7 @@ impl Order {
         let batch = |group, step| roster.batch(self.cascade(group, step), self.round);
         let moved = news.and_then(|news| {
             // Each part goes its own way, so that no one cascade gets the whole lane.
-            let groups = GROUPS / news.parts()?;
+            let groups = GROUPS / news.parts(&batch(group, 0))?;
             let first = Group { index: group.index / groups * groups, ..group };
             (0..self.ring.len()).map(|step| batch(first, step)).find(|one| !news.lists(one))
         });

@@ -37,6 +37,8 @@ impl Schedule {
     pub const SLOTS: Range<u32> = 15..75;
     /// A phone on a slow path may call this many rounds before its own.
     pub const EARLY_ROUNDS: u64 = 4;
+    /// A bulletin that an honest server shows is under this many rounds old.
+    pub const BULLETIN_ROUNDS: u64 = 2;
     /// In percent of a round from the start of a packet's own: when its sender gives up on a token,
     /// asks another door for its answer, and takes that to be overdue. An entry holds answers until
     /// the end of the round in which the last falls.

@@ -130,6 +130,8 @@ pub enum Request {
         epoch: Epoch,
         round: Round,
         group: Group,
+        /// It has slept, and needs bulletins to show that its directory still runs.
+        is_waking: bool,
     },
     /// The directory that a holder of this epoch's needs: the running one, or else the next.
     /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.
@@ -166,7 +168,8 @@ pub enum Response {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shown {
     pub status: Status,
-    /// Of enough seats to include an honest one, if they take the phone past its lane's own cascade.
+    /// Of enough seats to include an honest one, if the phone is waking, or they take it past its lane's
+    /// own cascade.
     #[borsh(deserialize_with = "crate::codec::at_most::<255, _, _>")]
     pub bulletins: Vec<Signed<Bulletin>>,
     pub placard: Signed<Placard>,

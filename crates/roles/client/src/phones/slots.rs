@@ -36,7 +36,8 @@ impl Phones {
             }
             let group = self.calendar.cohort(phone).group(&roster.params);
             let (path, is_wary) = (self.calendar.path(phone), *self.calendar.is_wary(phone));
-            let plan = Plan { roster, round, ends: clock.at(round + 1, 0), group, path, is_wary };
+            let (ends, is_waking) = (clock.at(round + 1, 0), self.calendar.take(slot));
+            let plan = Plan { roster, round, ends, group, path, is_wary, is_waking };
             self.flights.begin(slot, due, cargo, plan, io);
         }
     }
@@ -70,6 +71,7 @@ impl Phones {
                 Report::Status(status, asked) => self.view.hear(&status, asked, now),
                 Report::Signed(time_ms) => self.view.hear_witnesses(time_ms, now),
                 Report::Invited(batch, roster, has_moved) => {
+                    self.calendar.note_invited(slot.phone);
                     self.flights.invited(slot, batch, roster, has_moved)
                 }
                 Report::Accepted(Accepted { sent, .. }, acceptance) => {

@@ -12,3 +12,4 @@ mod shares;
 mod steering;
 mod time;
 mod view;
+mod waking;

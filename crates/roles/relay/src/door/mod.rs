@@ -50,6 +50,7 @@ struct Hello {
     epoch: Epoch,
     round: Round,
     group: Group,
+    is_waking: bool,
 }
 
 struct Duty {
@@ -64,8 +65,9 @@ impl Door {
     /// phone whose directory is too old to name its doors.
     pub fn take(&mut self, caller: Caller, request: Request, cx: &mut Cx) -> Option<Request> {
         let result = match request {
-            Request::Hello { epoch, round, group } => {
-                let (hello, is_near) = (Hello { epoch, round, group }, Self::is_near(round, cx));
+            Request::Hello { epoch, round, group, is_waking } => {
+                let (hello, is_near) =
+                    (Hello { epoch, round, group, is_waking }, Self::is_near(round, cx));
                 if is_near && !self.duty(round, cx).lanes.contains(&group.lane) {
                     return Some(request);
                 }
@@ -141,7 +143,7 @@ impl Door {
                 false,
             );
         }
-        let shown = cx.shown(placard, has_moved);
+        let shown = cx.shown(placard, has_moved || hello.is_waking);
         if is_invited {
             cx.invite(caller.request, shown)
         } else {

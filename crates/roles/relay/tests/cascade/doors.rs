@@ -75,7 +75,12 @@ impl Counter {
     }
 
     fn hello(&self, round: Round) -> Request {
-        Request::Hello { epoch: self.rig.roster.epoch, round, group: Group::default() }
+        Request::Hello {
+            epoch: self.rig.roster.epoch,
+            round,
+            group: Group::default(),
+            is_waking: false,
+        }
     }
 
     fn upload(&mut self, caller: usize, door: usize, request: &Request) -> (usize, CallId) {

@@ -102,12 +102,8 @@ fn run(effort: Effort, trick: Trick) -> Score {
         net.with(net.witnesses[0], |witness, io| witness.handle(input, io));
         if trick == Trick::BelievedRefusal {
             let (time_ms, epoch) = (round.0 * net.params.round_ms, batch.epoch);
-            let listings = vec![Listing::new(epoch, round, [batch.cascade])];
-            keep(
-                &hoard,
-                Signed::new(Bulletin { time_ms, epoch, listings, parts: 1 }, &honest),
-                &roster,
-            );
+            let listings = vec![Listing::new(epoch, round, 1, [batch.cascade])];
+            keep(&hoard, Signed::new(Bulletin { time_ms, epoch, listings }, &honest), &roster);
         }
         net.world.run_for(length * (100 - percent) / 100);
 
