@@ -266,8 +266,8 @@ TRAIL = record(
     answers=many(many(DIGEST)),
 )
 STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
-LISTINGS = many(record(epoch=U64, round=U64, closed=blob))
-BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, crowded=U8, parts=U8)
+LISTINGS = many(record(epoch=U64, round=U64, closed=blob, parts=U8))
+BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS)
 BULLETINS = many(BULLETIN)
 RESPONSE = choice(
     Status=STATUS,
@@ -275,18 +275,21 @@ RESPONSE = choice(
     Keys=BUNDLE,
     Taken=fixed(16),
     Accepted=record(receipt=RECEIPT, path=PATH),
-    Answered=record(returned=RETURN, status=STATUS, path=PATH, answer=blob),
+    Answered=record(returned=RETURN, status=STATUS, answer=blob, path=PATH),
     Verdict=VERDICT,
     Trail=TRAIL,
     Document=blob,
     Done=None,
     Declined=record(reason=U8, status=STATUS),
-    Placard=signed(
-        "placard",
-        batch=BATCH,
-        says=choice(Open=record(parts=U8, share=U32, journey=U16), Closed=None, Stalling=None),
+    Shown=record(
+        status=STATUS,
+        bulletins=BULLETINS,
+        placard=signed(
+            "placard",
+            batch=BATCH,
+            says=choice(Open=record(parts=U8, room=U32), Closed=None, Full=None),
+        ),
     ),
-    Bulletins=BULLETINS,
     Delta=record(
         base=U64,
         rest=CERTIFIED,

@@ -1,7 +1,7 @@
 """Phones that join a running lab, and record every packet and all that comes back for it.
 
 They make no attempt to hide. Each round they send a few loops into every cascade, each by any
-door, and they chase each accepted one that isn't answered until someone accounts for it.
+door of a lane that has it, and they chase each accepted one that isn't answered until someone accounts for it.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from typing import Any
 from .channel import LAST, Call
 from .claims import Batch, Network, directory_digest
 from .formats import BATCH, CERTIFIED, RESPONSE, Broken, Reader, Value, batch_id, decode, require
-from .onion import Loop, build
+from .onion import Loop, build, hashed
 
 KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE, HELLO = (
     bytes([index]) for index in (2, 3, 4, 5, 6, 9, 10, 13)
@@ -25,6 +25,13 @@ KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE, HELLO = (
 ANSWER_ROUNDS = 4
 CHASE_ROUNDS = 40
 RECALL_ROUNDS, RECALLS = 4, 5
+GROUPS, FEWEST_DOORS = 6, 5
+
+
+def lane_doors(relays: list[Any], term_seed: bytes, lane: int, params: Any) -> list[Value]:
+    ring = sorted(relays, key=lambda relay: hashed("lanternwire/1/door", term_seed + relay.id))
+    start, end = lane * len(ring) // params.lanes, (lane + 1) * len(ring) // params.lanes
+    return (ring[start:] + ring[:start])[: max(end - start, FEWEST_DOORS)]
 
 
 @dataclass
@@ -32,7 +39,8 @@ class Try:
     """One packet. `responses` holds each one's bytes, with the round in which it came."""
 
     loop: Loop
-    door: int
+    # The id of the relay that it went through.
+    door: bytes
     responses: list[tuple[float, bytes]] = field(default_factory=list)
 
     def batch(self) -> Value:
@@ -75,7 +83,8 @@ class Phones:
     ) -> list[tuple[float, bytes]]:
         """The responses that come before the last one, a failure or the deadline.
 
-        `then` sees the first, and may give a server's id and a second request to seal for it.
+        `then` sees each, until it gives a server's id and a second request to seal for it. Those
+        before that one are left out.
         """
         host, responses = to.peers.host.decode(), []
         require(ip_address(host).is_loopback, "the audit sends load only to loopback")
@@ -87,7 +96,8 @@ class Phones:
                     while call.kind != LAST:
                         body = await call.response()
                         responses.append((self.now(), body))
-                        if then and len(responses) == 1 and (second := then(body)):
+                        if then and (second := then(body)):
+                            then, responses = None, responses[-1:]
                             call.go_on(second[0], b"\x01" + second[1])
         return responses
 
@@ -114,23 +124,27 @@ class Phones:
                 self.record.ended = self.now()
             await asyncio.sleep(self.round_s / 4)
 
-    async def send(self, directory: Value, cascade: int, round_: int, key: Value) -> None:
-        relays = [relay.endpoint for relay in directory.cascades[cascade]]
-        head, begun = struct.pack("<QQ", directory.epoch, round_), list[Try]()
+    async def send(self, directory: Value, lane: int, round_: int, key: Value) -> None:
+        placed = [relay for cascade in directory.cascades for relay in cascade]
+        doors = lane_doors(placed + directory.unplaced, directory.term_seed, lane, directory.params)
+        door, group, begun = random.choice(doors), random.randrange(GROUPS), list[Try]()
 
-        def upload(welcome: bytes) -> tuple[bytes, bytes] | None:
-            kind, placard = decode(RESPONSE, welcome)
-            if kind != "Placard" or placard.says[0] != "Open":
+        def upload(response: bytes) -> tuple[bytes, bytes] | None:
+            kind, shown = decode(RESPONSE, response)
+            if kind != "Shown" or shown.placard.says[0] != "Open":
                 return None
-            part = random.randrange(max(placard.says[1].parts, 1))
-            name = batch_id(directory, directory_digest(directory), cascade, round_, part)
-            loop, packet = build(name, directory, cascade, key)
-            begun.append(Try(loop, door))
-            request = SUBMIT + head + struct.pack("<BI", part, len(packet)) + packet
-            return directory.cascades[cascade][door].id, request
+            offered, parts = shown.placard.batch, shown.placard.says[1].parts
+            running, cascade = self.record.directories.get(offered.epoch), offered.cascade
+            if not running or cascade >= len(running.cascades):
+                return None
+            part = group * min(max(parts, 1), GROUPS) // GROUPS
+            name = batch_id(running, directory_digest(running), cascade, round_, part)
+            loop, packet = build(name, running, cascade, key)
+            begun.append(Try(loop, door.id))
+            return door.id, SUBMIT + name + struct.pack("<I", len(packet)) + packet
 
-        door = random.randrange(len(relays))
-        said = await self.call(relays[door], HELLO + head, ANSWER_ROUNDS, upload)
+        hello = HELLO + struct.pack("<QQHB?", directory.epoch, round_, lane, group, False)
+        said = await self.call(door.endpoint, hello, ANSWER_ROUNDS, upload)
         if not begun:
             self.record.turned_away += 1
             return
@@ -142,15 +156,16 @@ class Phones:
         )
         if receipt is None:
             return
+        directory = self.record.directories[one.batch().epoch]
         batch = Batch(self.network, directory, one.batch())
-        name = loop.batch
-        collect = COLLECT + head + bytes([batch.id.part]) + loop.digests[0]
+        name, collect = loop.batch, COLLECT + loop.batch + loop.digests[0]
+        relays = [relay.endpoint for relay in directory.cascades[batch.id.cascade]]
         new = one.responses
         while not any(batch.fate(decode(RESPONSE, raw), loop) for _, raw in new):
             if self.now() > round_ + CHASE_ROUNDS:
                 return
             calls = [
-                self.call(random.choice(relays), collect),
+                self.call(random.choice(doors).endpoint, collect),
                 self.call(random.choice(self.witnesses), INQUIRE + receipt.raw + receipt.signature),
                 self.call(random.choice(self.witnesses), TRAIL + name),
                 self.call(random.choice(relays), TRAIL + name),
@@ -181,8 +196,11 @@ class Phones:
             keys = [key for (of, _), key in self.keys.items() if of == period]
             if begun and keys and sending():
                 directory = max(begun, key=lambda one: one.epoch)
-                for cascade in list(range(len(directory.cascades))) * self.per_batch:
-                    packet = self.send(directory, cascade, round_, random.choice(keys))
+                # Lanes that follow one another have cascades that do.
+                lanes, count = directory.params.lanes, len(directory.cascades)
+                first = random.randrange(max(lanes - count, 0) + 1)
+                for place in list(range(first, first + count)) * self.per_batch:
+                    packet = self.send(directory, place % lanes, round_, random.choice(keys))
                     tasks.append(asyncio.create_task(packet))
         for task in tasks:
             task.cancel()

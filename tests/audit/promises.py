@@ -108,9 +108,9 @@ class Audit:
         round_ = batch.id.round
         name = f"epoch {batch.id.epoch}, cascade {batch.id.cascade}, round {round_}"
         self.counts["sent"] += 1
-        is_door_honest = not self.part(batch.relays[one.door])["behaviour"]
+        is_door_honest = not self.part(one.door)["behaviour"]
         try:
-            require_signed(heard[0][1][1], batch.relays[0])
+            require_signed(heard[0][1][1].placard, batch.relays[0])
             tokens = {body for _, (kind, body) in heard if kind == "Taken"}
             require(tokens <= {one.loop.token()}, "the token is not this packet's")
         except Broken as error:
@@ -127,7 +127,7 @@ class Audit:
                 self.broken["false receipt"].append(f"{name}: {error}")
             return
         self.counts["accepted"] += 1
-        self.counts["accepted through another door"] += one.door > 0
+        self.counts["accepted through another door"] += one.door != batch.relays[0]
         self.counts["accepted in a later part"] += batch.id.part > 0
         self.counts["accepted in a long batch"] += acceptance.receipt.input.count >= LONG_BATCH
         fates = [(at, fate) for at, said in heard if (fate := batch.fate(said, one.loop))]

@@ -9,7 +9,7 @@ import pytest
 
 from support import PROGRAM
 
-from .formats import DOCUMENT_HEAD, Reader, Value
+from .formats import DOCUMENT_HEAD, RESPONSE, Reader, Value, decode
 from .lab import Json, Run, observe
 from .phones import Try
 from .promises import TIMED, UNSIGNED, Audit
@@ -32,7 +32,7 @@ def test_every_promise_holds_with_a_dropper_and_restarts(run: Run) -> None:
 
 def answered(run: Run) -> Try:
     """A try that was accepted and answered, and asked nothing more."""
-    plain = ["Placard", "Taken", "Accepted", "Answered"]
+    plain = ["Shown", "Taken", "Accepted", "Answered"]
     return next(one for one in run.record.tries if [k for _, (k, _) in one.heard()] == plain)
 
 
@@ -51,7 +51,8 @@ def lose_an_answer(run: Run) -> None:
 
 def forge_an_answer(run: Run) -> None:
     responses = answered(run).responses
-    responses[3] = (responses[3][0], flip(responses[3][1], len(responses[3][1]) - 100))
+    at, raw = responses[3]
+    responses[3] = (at, flip(raw, raw.index(decode(RESPONSE, raw)[1].answer)))
     run.record.ended += 100
 
 
@@ -208,6 +209,8 @@ def test_a_doctored_repair_fails(run: Run, doctor: Callable[[Value, Value], None
     audit = Audit(run)
     draw = audit.epochs[max(audit.epochs)]
     draw.cuts.clear()
+    # The expulsion leaves two cascades, and so few may keep a cut link.
+    draw.certified.directory.cascades.append([Value(id=bytes([9, hop]) * 16) for hop in range(5)])
     for member in draw.members:
         member.standing = ("Good", None)
     repair = copy.deepcopy(draw)

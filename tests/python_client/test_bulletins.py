@@ -14,8 +14,8 @@ from lanternwire_client.signed import Signed
 ROUND, EPOCH = 10, 3
 
 
-def bulletin(key, round=ROUND, closed=b"\x02\x02", crowded=True, parts=3):
-    body = Bulletin(1000 * round, EPOCH, [Listing(EPOCH, ROUND, closed)], crowded, parts)
+def bulletin(key, round=ROUND, closed=b"\x02\x02", parts=3):
+    body = Bulletin(1000 * round, EPOCH, [Listing(EPOCH, ROUND, closed, parts)])
     unsigned = Signed(key.public_key().public_bytes_raw(), body, b"")
     return replace(unsigned, signature=key.sign(unsigned.digest))
 
@@ -24,23 +24,20 @@ def believed(*shown):
     seats = [SimpleNamespace(body=SimpleNamespace(witness=bulletin(key).signer)) for key in SEATS]
     phone: Any = SimpleNamespace(
         genesis=SimpleNamespace(liars=1),
-        params=SimpleNamespace(round_ms=1000),
         newest=SimpleNamespace(seats=seats),
-        now=lambda: ROUND + 0.5,
         held=True,
     )
-    phone._checked = lambda shown: Network._checked(phone, shown)
     return Network.believe(phone, list(shown))
 
 
 def test_only_what_they_all_say_is_believed():
     both = believed(bulletin(SEATS[0]), bulletin(SEATS[1], ROUND - 2))
     assert [cascade for cascade in range(99) if both.lists(EPOCH, ROUND, cascade)] == [1, 9]
-    assert both.crowded and both.parts == 3
+    assert both.parts(EPOCH, ROUND) == 3 and both.time_ms == 1000 * (ROUND - 2)
     assert not both.lists(EPOCH + 1, ROUND, 1) and not both.lists(EPOCH, ROUND + 1, 1)
-    split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03", crowded=False, parts=1))
+    split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03", parts=1))
     assert [cascade for cascade in range(99) if split.lists(EPOCH, ROUND, cascade)] == [1]
-    assert not split.crowded and split.parts is None
+    assert split.parts(EPOCH, ROUND) is None
 
 
 @pytest.mark.parametrize(
@@ -49,7 +46,6 @@ def test_only_what_they_all_say_is_believed():
         pytest.param([], id="too few"),
         pytest.param([bulletin(SEATS[0], ROUND - 1)], id="one seat twice"),
         pytest.param([bulletin(STRANGER)], id="no seat's"),
-        pytest.param([bulletin(SEATS[1], ROUND - 3)], id="out of date"),
         pytest.param([replace(bulletin(SEATS[1]), signature=bytes(64))], id="forged"),
     ],
 )

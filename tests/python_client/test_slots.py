@@ -4,18 +4,20 @@ import asyncio
 from contextvars import ContextVar
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
 from lanternwire_client import doors, wire
 from lanternwire_client.codec import encode
 from lanternwire_client.documents import read_genesis
+from lanternwire_client.lanes import Group, cascade_order, route
 from lanternwire_client.messages import Nothing, Payload, cover, read_answer
 from lanternwire_client.network import Network
 from lanternwire_client.packet import packet_digest
-from lanternwire_client.placards import Bulletin, Bulletins, Closed, Listing, Offer, Placard
+from lanternwire_client.placards import Bulletin, Bulletins, Closed, Full, Listing, Placard
 from lanternwire_client.signed import Signed
-from lanternwire_client.slots import Flight, Slots, cascade_order
+from lanternwire_client.slots import Slots
 from lanternwire_client.statements import Acceptance
 
 LANE = 1
@@ -33,14 +35,21 @@ async def silent(response):
     await asyncio.Event().wait()
 
 
+async def busy(response):
+    return wire.Declined(wire.Why.BUSY, response.status)
+
+
 async def false_token(response):
-    return wire.Taken(bytes(16))
+    return wire.Taken(bytes(16)) if isinstance(response, wire.Taken) else response
+
+
+def saying(shown, says):
+    body = replace(shown.placard.body, says=says)
+    return replace(shown, placard=replace(shown.placard, body=body))
 
 
 async def false_placard(response):
-    if isinstance(response, Signed):
-        return replace(response, body=replace(response.body, says=Closed()))
-    return response
+    return saying(response, Closed())
 
 
 async def false_receipt(response):
@@ -55,118 +64,122 @@ async def false_answer(response):
     return response
 
 
-def fly(demo, monkeypatch, meddle):
-    """Gives what one slot brought, and its tries from the first that a door welcomed.
+def fly(demo, monkeypatch, meddle, is_wary=False):
+    """Gives what the first slot with an invitation brought, its try, and the phone's slots.
 
-    `meddle` gets each of that try's responses from the welcome on, and whether it is that door's.
+    `meddle` gets each of that try's responses from a door's placard on, and whether it is from the
+    door that first invited.
     """
     take, receive, target = doors.Try._converse, wire.Call.receive, list[Any]()
-    line = ContextVar[tuple[Any, Any]]("line", default=(None, None))
+    line = ContextVar[Any]("line", default=None)
 
     async def converse(one, door, request):
-        line.set((one, door))
+        line.set(SimpleNamespace(one=one, door=door))
         await take(one, door, request)
 
     async def meddled(call):
-        response = await receive(call)
-        one, door = line.get()
-        # A slot that falls on the change of epoch is declined first, and that passes untouched.
-        if not target and isinstance(response, Signed) and isinstance(response.body.says, Offer):
-            target.extend([one, door])
-        return await meddle(response, door == target[1]) if one in target[:1] else response
+        response, at = await receive(call), line.get()
+        if not at or isinstance(response, wire.Status | wire.Certified | wire.Delta):
+            return response
+        if not target and isinstance(response, wire.Shown) and not call.is_over:
+            target.extend([at.one, at.door])
+        return await meddle(response, at.door == target[1]) if target else response
 
     async def one_slot():
         slots = Slots(Network(read_genesis(Path(demo["genesis"]).read_bytes())), LANE, phase=0)
-        await slots.wait()
-        # The earliest moment of a slot, which leaves the most time for other doors.
-        slots.round += slots.network.params.slot_rounds
-        await asyncio.sleep(slots.network.seconds_until(slots.round + 0.15))
-        flight = Flight(slots, 0, encode(cover(), Payload))
-        return await flight.run(), list(flight.tries)
+        while not target:
+            await slots.wait()
+            # The earliest moment of a slot, which leaves the most time for other doors.
+            slots.round += slots.network.params.slot_rounds
+            await asyncio.sleep(slots.network.seconds_until(slots.round + 0.15))
+            slots.is_wary = is_wary
+            carried = await slots.carry(0, encode(cover(), Payload))
+        return carried, target[0], slots
 
     monkeypatch.setattr(doors.Try, "_converse", converse)
     monkeypatch.setattr(wire.Call, "receive", meddled)
-    carried, tries = asyncio.run(asyncio.wait_for(one_slot(), 60))
-    return carried, tries[tries.index(target[0]) :]
+    return asyncio.run(asyncio.wait_for(one_slot(), 60))
 
 
-@pytest.mark.parametrize(
-    "door", [honest, broken, silent, false_token, false_placard, false_receipt, false_answer]
-)
+FAILINGS = [broken, silent, busy, false_token, false_placard, false_receipt, false_answer]
+
+
+@pytest.mark.parametrize("door", [honest, *FAILINGS])
 def test_a_door_that_fails_a_phone_leaves_it_in_its_batch(demo, monkeypatch, door):
     async def meddle(response, is_first_door):
         return await (door if is_first_door else honest)(response)
 
-    carried, tries = fly(demo, monkeypatch, meddle)
+    carried, one, slots = fly(demo, monkeypatch, meddle)
     assert read_answer(carried.answer) == Nothing()
-    assert carried.receipt.packet == packet_digest(0, tries[0].sent.packet)
+    assert carried.receipt.packet == packet_digest(0, one.sent.packet)
+    assert one.batch.round == slots.round and not slots.is_wary
 
 
-@pytest.mark.parametrize("door", [broken, false_token, false_placard, false_receipt, false_answer])
-def test_a_phone_that_every_door_fails_moves_on_with_cover(demo, monkeypatch, door):
-    carried, tries = fly(demo, monkeypatch, lambda response, _: door(response))
-    assert carried.receipt.acceptance.receipt.body.batch != tries[0].batch
-    assert carried.answer is None and tries[-1].cargo.is_stand_in
-
-
-@pytest.mark.parametrize("is_listed", [False, True])
-def test_the_payload_goes_on_from_a_closed_cascade_only_if_witnesses_list_it(
-    demo, monkeypatch, is_listed
+@pytest.mark.parametrize("door", FAILINGS)
+def test_a_phone_that_every_door_fails_gives_up_its_slot_within_three_calls(
+    demo, monkeypatch, door
 ):
-    async def close(response, _):
-        batch = response.body.batch
-        bits = (is_listed << batch.cascade).to_bytes(8, "little")
-        listing = [Listing(batch.epoch, batch.round, bits)]
-        shown.append(Bulletins([Bulletin(0, batch.epoch, listing, False, 1)], batch.round))
-        closed = Placard(response.body.batch, Closed())
-        signed.append(closed)
-        return replace(response, body=closed)
-
-    def read(one, *arguments):
-        one.bulletins = shown.pop() if shown else one.bulletins
-        return read_placard(one, *arguments)
-
-    shown, read_placard = list[Bulletins](), doors.Try._read
-    monkeypatch.setattr(doors.Try, "_read", read)
-    signed, authentic = list[Placard](), vars(Signed)["authentic"].fget
-    monkeypatch.setattr(Signed, "authentic", property(lambda s: s.body in signed or authentic(s)))
-    carried, tries = fly(demo, monkeypatch, close)
-    assert not tries[0].sent and tries[1].batch.cascade != tries[0].batch.cascade
-    assert tries[1].cargo.is_stand_in != is_listed
-    assert carried.answer is None or is_listed
+    carried, one, slots = fly(demo, monkeypatch, lambda response, _: door(response))
+    assert carried is None and 2 <= len({door.id for door in one.called}) == len(one.called) <= 3
+    assert slots.has_left == (door in (false_token, false_receipt, false_answer))
+    assert slots.is_wary or door not in (broken, silent, busy)
 
 
-def test_a_phone_stops_connecting_when_its_round_ends_and_tries_again_later(demo, monkeypatch):
-    network = Network(read_genesis(Path(demo["genesis"]).read_bytes()))
-    connect, given_up = asyncio.open_connection, list[float]()
-    slots = Slots(network, LANE, phase=0)
+@pytest.mark.parametrize("door", [silent, busy])
+def test_a_wary_phone_calls_no_second_door_after_silence_or_a_full_one(demo, monkeypatch, door):
+    carried, one, _ = fly(demo, monkeypatch, lambda response, _: door(response), is_wary=True)
+    assert carried is None and len(one.called) == 1
 
-    async def full_port(*address):
-        if network.now() >= slots.round + 1:
-            return await connect(*address)
-        try:
-            await asyncio.Event().wait()
-        finally:
-            given_up.append(network.now() - slots.round)
 
-    async def one_slot():
-        await slots.wait()
-        monkeypatch.setattr(asyncio, "open_connection", full_port)
-        return await slots.carry(0, encode(cover(), Payload))
+@pytest.mark.parametrize(("says", "calls"), [(Full(), 1), (Closed(), 2)])
+def test_an_entrys_word_alone_moves_no_packet_to_another_cascade(demo, monkeypatch, says, calls):
+    async def meddle(response, _):
+        return saying(response, says)
 
-    carried = asyncio.run(asyncio.wait_for(one_slot(), 60))
-    assert given_up and all(0.99 < at < 1.75 for at in given_up)
-    assert carried.receipt.acceptance.receipt.body.batch.round > slots.round
+    def is_signed(one):
+        return isinstance(one.body, Placard) or authentic(one)
+
+    authentic = vars(Signed)["authentic"].fget
+    monkeypatch.setattr(Signed, "authentic", property(is_signed))
+    carried, one, slots = fly(demo, monkeypatch, meddle)
+    assert carried is None and not slots.has_left and len(one.called) == calls
+    assert slots.is_wary == (says == Full())
+
+
+def test_a_waking_phone_takes_no_invitation_without_bulletins(demo, monkeypatch):
+    async def meddle(response, _):
+        return replace(response, bulletins=[])
+
+    _, one, _ = fly(demo, monkeypatch, meddle)
+    assert one.plan.is_waking and not one.sent
+
+
+def directory_of(count):
+    params = SimpleNamespace(lanes=count, slot_rounds=12)
+    return SimpleNamespace(epoch=3, seed=bytes(32), params=params, cascades=range(count))
 
 
 @pytest.mark.parametrize("count", [2, 5, 12])
-def test_lanes_land_evenly_and_each_tries_every_cascade(demo, count):
-    network = Network(read_genesis(Path(demo["genesis"]).read_bytes()))
-    asyncio.run(asyncio.wait_for(network.refresh(), 60))
-    params = replace(network.params, lanes=count)
-    directory = replace(network.newest, params=params, cascades=network.newest.cascades[:1] * count)
-    orders = [cascade_order(directory, lane, 0, 100) for lane in range(count)]
+def test_lanes_land_evenly_and_each_has_every_cascade_in_its_order(count):
+    directory = directory_of(count)
+    orders = [cascade_order(directory, Group(lane, 0), 100) for lane in range(count)]
     for choices in [*orders, *zip(*orders, strict=True)]:
         assert sorted(choices) == list(range(count))
-    next_first = cascade_order(directory, 0, 0, 100 + params.slot_rounds)[0]
-    assert next_first in orders[0][1:][-2:]
+    assert cascade_order(directory, Group(0, 0), 112)[0] in orders[0][1:][-2:]
+
+
+def test_a_listed_cascades_groups_move_on_part_by_part():
+    directory = directory_of(12)
+    own = route(directory, Group(0, 0), 100, None)
+
+    def routes(*said):
+        listings = [Listing(3, at, closed.to_bytes(2, "little"), n) for at, closed, n in said]
+        news = Bulletins([Bulletin(0, 3, [listing]) for listing in listings])
+        return [route(directory, Group(0, index), 100, news) for index in range(6)]
+
+    listed = (100, 1 << own, 2)
+    a, b, c, d, e, f = routes(listed, listed)
+    assert own != a == b == c != d == e == f != own
+    for other in [(100, 0, 2), (100, 1 << own, 3), (101, 1 << own, 2)]:
+        assert routes(listed, other) == [own] * 6
+    assert routes((100, 0xFFF, 2)) == [own] * 6

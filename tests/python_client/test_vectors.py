@@ -8,20 +8,30 @@ from typing import Any
 
 import pytest
 from lanternwire_client import channel, hpke, messages, packet, wire
-from lanternwire_client.codec import U16, Invalid, decode, decode_file, decode_padded, encode
+from lanternwire_client.codec import (
+    U16,
+    U64,
+    Bytes32,
+    Invalid,
+    decode,
+    decode_file,
+    decode_padded,
+    encode,
+)
 from lanternwire_client.documents import Certified, read_genesis
+from lanternwire_client.lanes import Group, cascade_order, doors_of
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
 from lanternwire_client.placards import Offer
 from lanternwire_client.signed import verifies
-from lanternwire_client.slots import cascade_order, group_of
 from lanternwire_client.verdicts import verify_exhibit
 
 from audit import formats
 from audit.claims import is_signed
+from audit.phones import lane_doors
 from support import ROOT
 
-PROSE = {"name", "why", "result", "text", "messages"}
+PROSE = {"name", "why", "result", "text", "messages", "relays"}
 
 
 def unhex(value):
@@ -118,16 +128,39 @@ def test_each_group_has_its_order_of_cascades(case):
     params = SimpleNamespace(lanes=case["lanes"], slot_rounds=case["slot_rounds"])
     directory: Any = SimpleNamespace(seed=case["seed"], params=params)
     directory.cascades = range(case["cascades"])
-    orders = [cascade_order(directory, case["lane"], group, case["round"]) for group in range(6)]
-    assert orders == case["by_group"]
-    assert group_of(case["lane"], case["lanes"]) == case["group"]
+    own = Group.of(case["lane"], case["lanes"])
+    orders = [cascade_order(directory, Group(own.lane, index), case["round"]) for index in range(6)]
+    assert (orders, own.index) == (case["by_group"], case["group"])
+
+
+@pytest.mark.parametrize("case", DOORS["doors"])
+def test_each_lane_has_its_doors(case):
+    relays = [SimpleNamespace(id=bytes([number]) * 32) for number in range(15)]
+    params = SimpleNamespace(lanes=len(case["by_lane"]))
+    directory: Any = SimpleNamespace(relays=relays, term_seed=case["term_seed"], params=params)
+    by_lane = [[door.id[0] for door in doors_of(directory, lane)] for lane in range(params.lanes)]
+    assert by_lane == case["by_lane"]
+    for lane, doors in enumerate(by_lane):
+        assert [door.id[0] for door in lane_doors(relays, case["term_seed"], lane, params)] == doors
+
+
+@pytest.mark.parametrize(
+    ("name", "make", "fields"),
+    [
+        ("Hello", wire.hello_request, tuple[U64, U64, Group, bool]),
+        ("Submit", wire.submit_request, tuple[BatchId, bytes]),
+        ("Collect", wire.collect_request, tuple[BatchId, Bytes32]),
+    ],
+)
+def test_each_request_to_a_door_is_made_as_its_sample_is(name, make, fields):
+    sample = SAMPLES[f"request {name}"]
+    assert make(*decode(sample[2:], fields)) == sample[1:]
 
 
 @pytest.mark.parametrize("case", DOORS["offers"])
-def test_an_offer_fixes_each_groups_part_and_how_long_it_waits(case):
+def test_an_offer_fixes_each_groups_part(case):
     offer = decode(case["bytes"], Offer)
     assert [offer.part(group) for group in range(6)] == case["part_by_group"]
-    assert offer.answered_by == case["answered_by"] / 100
 
 
 @pytest.mark.parametrize("name", [name for name in SAMPLES if name.startswith("response")])

@@ -9,12 +9,14 @@ from . import wire
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
 from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing
-from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
+from .placards import Bulletin, Bulletins
 from .signed import Signed
 
 random = SystemRandom()
 
-SURVEY_ROUNDS, SILENT_ROUNDS, CONTRARY = 250, 32, 4
+STALE_ROUNDS, SILENT_ROUNDS, CONTRARY = 32, 32, 4
+# The most that one door's status moves the clock, in rounds.
+LEAN = 1 / 128
 
 
 class Network:
@@ -23,11 +25,12 @@ class Network:
         self.round_seconds = genesis.params.round_ms / 1000
         self.held: list[Certified] = []
         self.ring = KeyRing()
-        self.greetings: list[float] = []
+        # How long a call takes to bring its first response, in rounds.
+        self.path = 0.0
         self._offset: float | None = None
         self._asked_witnesses = self._wants_time = False
-        # By the device's monotonic clock: the last survey, and the earliest for the next.
-        self._surveyed = self._rested = 0.0
+        # By the device's monotonic clock: when the time was last borne out, and the next survey may be.
+        self._borne_out = self._rested = 0.0
         self._failures = self._idle = self._contrary = self._doubts = 0
         self._epoch_heard = 0
         self._silent_since: float | None = None
@@ -39,10 +42,9 @@ class Network:
     def _steady(self) -> float:
         return time.monotonic() / self.round_seconds
 
-    @property
-    def lead(self) -> float:
-        """How early a slow link makes it take its slots."""
-        return min(max(2 * min(self.greetings[-4:], default=0) - 0.2, 0), 0.75)
+    def note_path(self, took: float) -> None:
+        """Takes the time that a first response took. One slow door can only double the last."""
+        self.path = min(took, 2 * max(self.path, 1 / 8)) if self.path else took
 
     def seconds_until(self, round: float) -> float:
         return max(0.0, round - self.now()) * self.round_seconds
@@ -54,34 +56,33 @@ class Network:
     def running(self, round: int) -> Certified | None:
         return next((each for each in self.held[::-1] if each.directory.starts <= round), None)
 
-    def hear(self, status: wire.Status, asked: float = 0) -> None:
-        """Notes a door's status. `asked` is when the hello left, if it answers one."""
-        self._silent_since, told = None, status.time_ms / self.params.round_ms
-        if asked - 2 * TOLERANCE <= told <= self.now() + 2 * TOLERANCE:
-            self._contrary = max(self._contrary - 2, 0)
-            self._doubts = self._doubts if self._contrary else 0
-        else:
-            self._contrary += 1
+    def keys(self, round: int) -> dict[int, bytes]:
+        """The key of each mailbox that has one for a round."""
+        period = round // self.params.key_rounds
+        return {box: key.body.key for (box, of), key in self.ring.keys.items() if of == period}
 
-    def _checked(self, shown: list[Signed[Bulletin]]) -> list[Signed[Bulletin]]:
-        """Those of enough seats to include an honest one, or none."""
-        shown, seats = (
+    def hear(self, status: wire.Status, asked: float = 0) -> None:
+        """Notes a door's status. `asked` is when its call began, if it was read after that."""
+        self._silent_since, told, now = None, status.time_ms / self.params.round_ms, self.now()
+        if not asked - 2 * TOLERANCE <= told <= now + 2 * TOLERANCE:
+            is_stale = self._steady() - self._borne_out > STALE_ROUNDS
+            self._contrary += CONTRARY if is_stale else 1
+        elif self._offset is not None:
+            behind, ahead = told - now, asked - told - 1 / self.params.round_ms
+            self._offset += min(max(behind, 0), LEAN) - min(max(ahead, 0), LEAN)
+            self._borne_out, self._contrary = self._steady(), max(self._contrary - 2, 0)
+            self._doubts = self._doubts if self._contrary else 0
+
+    def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
+        """The first bulletins, if they are of enough seats to include an honest one."""
+        first, seats = (
             shown[: self.genesis.liars + 1],
             (self.newest if self.held else self.genesis).seats,
         )
-        signers = {one.signer for one in shown if one.authentic}
-        return (
-            shown
-            if len(signers & {seat.body.witness for seat in seats}) > self.genesis.liars
-            else []
-        )
-
-    def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
-        """A door's bulletins, unless they are too few, forged or out of date."""
-        if not (shown := self._checked(shown)):
+        signers = {one.signer for one in first if one.authentic}
+        if len(signers & {seat.body.witness for seat in seats}) <= self.genesis.liars:
             return None
-        last = min(one.body.time_ms for one in shown) // self.params.round_ms + BULLETIN_ROUNDS
-        return Bulletins([one.body for one in shown], last) if int(self.now()) <= last else None
+        return Bulletins([one.body for one in first])
 
     async def _ask(self, kind: type[wire.R], server: Endpoint, request: bytes) -> wire.R | None:
         return await wire.ask_for(kind, self.genesis.id, server, request, self.round_seconds / 2)
@@ -102,8 +103,6 @@ class Network:
                 self._failures and self.round_seconds * 2 ** min(self._failures - 2, 2)
             )
             await self._survey()
-        if self._steady() > self._surveyed + SURVEY_ROUNDS:
-            self._wants_time, self._idle = True, 0
         if (self._wants_time or self._contrary >= CONTRARY) and self._steady() >= self._rested:
             await self._survey()
         while not self.held and not await self._fetch_directory():
@@ -119,8 +118,7 @@ class Network:
         return random.sample([seat.body.witness_address for seat in seats], len(seats))
 
     def _relays(self, count: int) -> list[Endpoint]:
-        cascades = self.newest.cascades if self.held else []
-        relays = [relay.endpoint for cascade in cascades for relay in cascade]
+        relays = [relay.endpoint for relay in self.newest.relays] if self.held else []
         return random.sample(relays, min(count, len(relays)))
 
     def _sources(self) -> list[Endpoint]:
@@ -140,16 +138,15 @@ class Network:
     async def _survey(self) -> None:
         async def read_clock(server: Endpoint) -> None:
             if told := await self._ask(wire.Time, server, wire.TIME):
-                news = [one.body for one in self._checked(told.bulletins)]
-                signed = min((one.time_ms / round_ms for one in news), default=None)
+                news = self.believe(told.bulletins)
+                signed = news.time_ms / round_ms if news else None
                 survey.note(told.status.time_ms / round_ms, signed, self._steady())
                 said = told.status.epoch if self._asked_witnesses else 0
-                epoch = min((one.epoch for one in news), default=said)
-                self._epoch_heard = max(self._epoch_heard, epoch)
+                self._epoch_heard = max(self._epoch_heard, news.epoch if news else said)
 
         survey, round_ms = Survey(self._steady()), self.params.round_ms
         rest = random.uniform(1, 2) * (2 << min(self._idle, 6))
-        self._surveyed, self._rested, self._idle = survey.began, survey.began + rest, self._idle + 1
+        self._rested, self._idle = survey.began + rest, self._idle + 1
         await asyncio.gather(*map(read_clock, self._surveyed_servers()))
         witnesses = self.genesis.liars + 1 if self._asked_witnesses else None
         if (offset := survey.believed(self._offset, witnesses, self._failures)) is None:
@@ -158,6 +155,7 @@ class Network:
         if not is_near(self._offset, offset):
             self._idle = self._contrary = 0
         self._offset, self._wants_time, self._failures = offset, False, 0
+        self._borne_out = self._steady()
 
     async def _fetch_directory(self) -> bool:
         request = wire.directory_after_request(self.newest.epoch if self.held else 0)

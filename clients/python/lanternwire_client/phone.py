@@ -105,7 +105,7 @@ class Phone:
                 misses += 1
 
     async def _exchange(self, payload: Callable[[], Payload], opens: bool = False) -> Answer | None:
-        """Sends one payload to the newsroom, in a slot that it wins, or the next if only cover left."""
+        """Sends one payload to the newsroom, in a slot that it wins, or the next if it didn't leave."""
         while True:
             await self.slots.wait()
             if self.thread.mailbox in self._usable() and (opens or random.getrandbits(1)):
@@ -126,8 +126,7 @@ class Phone:
             await self._fill(random.choice(usable), cover())
 
     def _usable(self) -> list[int]:
-        now = self.slots.round // self.network.params.key_rounds
-        keyed = [mailbox for mailbox, period in self.network.ring.keys if period == now]
+        keyed = list(self.network.keys(self.slots.round))
         return [mailbox for mailbox in keyed if mailbox not in self._avoided] or keyed
 
     async def _fill(self, mailbox: int, payload: Payload) -> Answer | None:

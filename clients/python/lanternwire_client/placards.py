@@ -2,35 +2,19 @@
 
 from dataclasses import dataclass
 
-from .codec import U8, U16, U32, U64
+from .codec import U8, U32, U64
 from .packet import GROUPS, BatchId
 
-JOURNEY_ROUNDS, BULLETIN_ROUNDS = 3, 2
+BULLETIN_ROUNDS = 2
 
 
 @dataclass(frozen=True)
 class Offer:
     parts: U8
-    share: U32
-    journey: U16
+    room: U32
 
     def part(self, group: int) -> int:
         return group * min(max(self.parts, 1), GROUPS) // GROUPS
-
-    @property
-    def allowed(self) -> int:
-        """The journey that a phone allows for, whatever the entry says."""
-        return min(self.journey, 100 * JOURNEY_ROUNDS)
-
-    @property
-    def lag(self) -> float:
-        """What a slow cascade adds to the wait for its acceptance, in rounds."""
-        return max(self.allowed - 100, 0) // 2 / 100
-
-    @property
-    def answered_by(self) -> float:
-        """When the answer should have come, in rounds from the start of the packet's own."""
-        return (125 + self.allowed * 3 // 2) / 100
 
 
 @dataclass(frozen=True)
@@ -39,14 +23,14 @@ class Closed:
 
 
 @dataclass(frozen=True)
-class Stalling:
+class Full:
     pass
 
 
 @dataclass(frozen=True)
 class Placard:
     batch: BatchId
-    says: Offer | Closed | Stalling
+    says: Offer | Closed | Full
 
     @property
     def hop(self) -> int:
@@ -58,6 +42,7 @@ class Listing:
     epoch: U64
     round: U64
     closed: bytes
+    parts: U8
 
 
 @dataclass(frozen=True)
@@ -65,12 +50,10 @@ class Bulletin:
     time_ms: U64
     epoch: U64
     listings: list[Listing]
-    crowded: bool
-    parts: U8
 
-    def lists(self, epoch: int, round: int, cascade: int) -> bool:
+    def listing(self, epoch: int, round: int) -> Listing | None:
         those = (one for one in self.listings if (one.epoch, one.round) == (epoch, round))
-        return any(int.from_bytes(one.closed, "little") >> cascade & 1 for one in those)
+        return next(those, None)
 
 
 @dataclass(frozen=True)
@@ -78,16 +61,24 @@ class Bulletins:
     """Those of enough seats to include an honest one. Only what they all say is believed."""
 
     all: list[Bulletin]
-    last_round: int
+
+    @property
+    def time_ms(self) -> int:
+        """A time that has surely passed."""
+        return min(one.time_ms for one in self.all)
+
+    @property
+    def epoch(self) -> int:
+        """No later one had started, or the honest seat would have said so."""
+        return max(one.epoch for one in self.all)
 
     def lists(self, epoch: int, round: int, cascade: int) -> bool:
-        return all(one.lists(epoch, round, cascade) for one in self.all)
+        listings = (one.listing(epoch, round) for one in self.all)
+        return all(one and int.from_bytes(one.closed, "little") >> cascade & 1 for one in listings)
 
-    @property
-    def crowded(self) -> bool:
-        return all(one.crowded for one in self.all)
-
-    @property
-    def parts(self) -> int | None:
-        told = {one.parts for one in self.all}
-        return min(max(told.pop(), 1), GROUPS) if len(told) == 1 else None
+    def parts(self, epoch: int, round: int) -> int | None:
+        """The groups in which a listed cascade's phones move on."""
+        first, *rest = (one.listing(epoch, round) for one in self.all)
+        if first and all(one and one.parts == first.parts for one in rest):
+            return min(max(first.parts, 1), GROUPS)
+        return None

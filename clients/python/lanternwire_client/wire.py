@@ -8,8 +8,9 @@ from enum import IntEnum
 from typing import Annotated, TypeVar
 
 from .channel import Channel
-from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
+from .codec import U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Endpoint
+from .lanes import Group
 from .merkle import Path
 from .packet import BatchId
 from .placards import Bulletin, Placard
@@ -27,20 +28,16 @@ def directory_after_request(epoch: int) -> bytes:
     return b"\x0e" + encode(epoch, U64)
 
 
-def hello_request(batch: BatchId) -> bytes:
-    return b"\x0d" + encode((batch.epoch, batch.round), tuple[U64, U64])
+def hello_request(epoch: int, round: int, group: Group, is_waking: bool) -> bytes:
+    return b"\x0d" + encode((epoch, round, group, is_waking), tuple[U64, U64, Group, bool])
 
 
 def submit_request(batch: BatchId, packet: bytes) -> bytes:
-    return b"\x03" + _place(batch) + encode(packet)
+    return b"\x03" + encode(batch) + encode(packet)
 
 
 def collect_request(batch: BatchId, packet_digest: bytes) -> bytes:
-    return b"\x04" + _place(batch) + encode(packet_digest, Bytes32)
-
-
-def _place(batch: BatchId) -> bytes:
-    return encode((batch.epoch, batch.round, batch.part), tuple[U64, U64, U8])
+    return b"\x04" + encode(batch) + encode(packet_digest, Bytes32)
 
 
 @dataclass(frozen=True)
@@ -59,13 +56,15 @@ class Taken:
 class Answered:
     returned: Signed[Return]
     status: Status
-    path: Path
     answer: bytes
+    path: Path
 
 
 @dataclass(frozen=True)
 class Shown:
+    status: Status
     bulletins: list[Signed[Bulletin]]
+    placard: Signed[Placard]
 
 
 @dataclass(frozen=True)
@@ -90,7 +89,7 @@ class Declined:
 
 # Responses 7 to 9 answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES |= {10: Declined, 11: Signed[Placard], 12: Shown, 13: Delta, 14: Time}
+RESPONSES |= {10: Declined, 11: Shown, 12: Delta, 13: Time}
 
 
 def read_response(body: bytes) -> object:
