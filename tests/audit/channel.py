@@ -11,6 +11,7 @@ from .formats import require
 from .onion import hashed, hybrid_layer
 
 PART, PLAIN, LAST, KEYED = range(4)
+RELEASE = b"\x03"
 
 
 def masked(key: bytes, number: int, header: bytes) -> bytes:
@@ -19,8 +20,8 @@ def masked(key: bytes, number: int, header: bytes) -> bytes:
 
 
 def frame(key: bytes, number: int, kind: int, body: bytes) -> bytes:
-    header = struct.pack(">IBB", len(body), 0, kind)
-    sealed = AESGCM(key).encrypt(header + number.to_bytes(6), body, None)
+    header = struct.pack(">IBB", len(body), 1, kind)
+    sealed = AESGCM(key).encrypt(header + number.to_bytes(6), body + RELEASE, None)
     return masked(key, number, header) + sealed
 
 

@@ -97,7 +97,7 @@ def test_reading_sorting_writing_and_deleting_outlast_a_kill(desk: Ordeal) -> No
     assert not desk.is_in("all") and not desk.is_in("deleted")
 
 
-def test_settings_keys_and_staff_outlast_a_kill(desk: Ordeal, newsroom: Newsroom) -> None:
+def test_settings_and_staff_outlast_a_kill(desk: Ordeal, newsroom: Newsroom) -> None:
     current = newsroom.demo["desk_passphrase"]
 
     def send(form: str, first: Callable[[Page], object] = id, **fields: str) -> Any:
@@ -129,3 +129,11 @@ def test_settings_keys_and_staff_outlast_a_kill(desk: Ordeal, newsroom: Newsroom
             page.fill(f"#renew [name={name}]", value)
         click(page, "#renew button")
     assert not desk.ask("status", "--name", "Noor")["admin"]
+
+
+def test_a_rotation_outlasts_a_kill(newsroom: Newsroom, visit: Visit) -> None:
+    desk, before = Ordeal(newsroom, visit), newsroom.run("status")["reading_key"]
+    with newsroom.outage(), desk.life("settings") as page:
+        click(page, "#rotate")
+        expect(page.locator("#flash.good")).to_be_attached()
+    assert newsroom.run("status")["reading_key"] == before + 1

@@ -16,8 +16,16 @@ from .signed import verifies
 HEADER = struct.Struct(">IBB")
 SALT, TAG, MAX_BODY, KEY, CARD = 12, 16, 16 << 10, 1216, 1280
 MAX_MESSAGE = 16 << 20
+RELEASE = 3
 
 Kind = IntEnum("Kind", "PART PLAIN LAST KEYED", start=0)
+
+
+class OtherRelease(Invalid):
+    def __init__(self, release: int) -> None:
+        older = "the servers are older than this client, so their operators must upgrade"
+        newer = "the servers are newer than this client, so upgrade it"
+        super().__init__(older if release < RELEASE else newer)
 
 
 def salted(parent: bytes, salt: bytes) -> bytes:
@@ -32,9 +40,9 @@ class Flow:
 
     def write(self, kind: Kind, message: bytes) -> bytes:
         if len(message) > MAX_BODY:
-            first = self._frame(Kind.PART, message[:MAX_BODY], 0)
+            first = self._frame(Kind.PART, message[:MAX_BODY], b"")
             return first + self.write(kind, message[MAX_BODY:])
-        return self._frame(kind, message, secrets.randbelow(256))
+        return self._frame(kind, message, bytes([RELEASE]) + bytes(secrets.randbelow(255)))
 
     async def read(self, reader: asyncio.StreamReader) -> tuple[Kind, bytes]:
         message, kind = bytearray(), Kind.PART
@@ -46,15 +54,19 @@ class Flow:
             require(len(message) + length <= MAX_MESSAGE, "a message is too long")
             sealed, kind = await reader.readexactly(length + padding + TAG), Kind(number)
             try:
-                message += AESGCM(self.key).decrypt(self._nonce(header), sealed, None)[:length]
+                plain = AESGCM(self.key).decrypt(self._nonce(header), sealed, None)
             except InvalidTag:
                 raise Invalid("a frame's tag doesn't verify") from None
+            message += plain[:length]
+        release = plain[length] if padding else 0
+        if release != RELEASE:
+            raise OtherRelease(release)
         return kind, bytes(message)
 
-    def _frame(self, kind: Kind, body: bytes, padding: int) -> bytes:
-        header = HEADER.pack(len(body), padding, kind)
+    def _frame(self, kind: Kind, body: bytes, padding: bytes) -> bytes:
+        header = HEADER.pack(len(body), len(padding), kind)
         masked = self._mask(header)
-        return masked + AESGCM(self.key).encrypt(self._nonce(header), body + bytes(padding), None)
+        return masked + AESGCM(self.key).encrypt(self._nonce(header), body + padding, None)
 
     def _mask(self, header: bytes) -> bytes:
         mask = hashed("lanternwire header", self.key, self._frames.to_bytes(8, "big"))

@@ -6,6 +6,7 @@ from contextlib import suppress
 from random import SystemRandom
 
 from . import wire
+from .channel import OtherRelease
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
 from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing
@@ -34,6 +35,7 @@ class Network:
         self._failures = self._idle = self._contrary = self._doubts = 0
         self._epoch_heard = 0
         self._silent_since: float | None = None
+        self._mismatch: OtherRelease | None = None
 
     def now(self) -> float:
         """The time in rounds, by the network's clock and never by this device's date."""
@@ -85,7 +87,12 @@ class Network:
         return Bulletins([one.body for one in first])
 
     async def _ask(self, kind: type[wire.R], server: Endpoint, request: bytes) -> wire.R | None:
-        return await wire.ask_for(kind, self.genesis.id, server, request, self.round_seconds / 2)
+        seconds = self.round_seconds / 2
+        try:
+            return await wire.ask_for(kind, self.genesis.id, server, request, seconds)
+        except OtherRelease as mismatch:
+            self._mismatch = mismatch
+            return None
 
     def begin_slot(self) -> None:
         """A phone to which no door says anything may have only dead addresses."""
@@ -99,6 +106,9 @@ class Network:
     async def refresh(self) -> None:
         """Fetches whatever is missing. It returns only with the time and a directory."""
         while self._offset is None:
+            # Anyone can claim another release, so that counts only if no survey succeeds.
+            if self._mismatch and self._failures > 2:
+                raise self._mismatch
             await asyncio.sleep(
                 self._failures and self.round_seconds * 2 ** min(self._failures - 2, 2)
             )

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
-from .channel import Channel
+from .channel import Channel, OtherRelease
 from .codec import U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Endpoint
 from .lanes import Group
@@ -121,10 +121,12 @@ R = TypeVar("R")
 async def ask_for(
     kind: type[R], network: bytes, server: Endpoint, request: bytes, seconds: float
 ) -> R | None:
-    """The one response, if it comes in time and is of that kind."""
+    """The one response, if it comes in time and is of that kind. May raise `OtherRelease`."""
     try:
         async with asyncio.timeout(seconds), call(network, server, request) as one:
             response = await one.receive()
+    except OtherRelease:
+        raise
     except FAILURES:
         return None
     return response if isinstance(response, kind) else None

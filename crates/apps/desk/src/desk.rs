@@ -9,6 +9,7 @@ use lanternwire_crypto::{Digest, Identity, MixSecret, Secret};
 use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{MessageId, ThreadId, ThreadKey};
+use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
 use rand::Rng as _;
 
@@ -57,6 +58,8 @@ pub struct Desk {
     pub(crate) waited: bool,
     /// The day on which retention last ran.
     pub(crate) swept: Option<Day>,
+    /// What the driver last knew of the replicas that it can't reach.
+    pub(crate) other_releases: OtherReleases,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -157,6 +160,7 @@ impl Desk {
             unsaved: Unsaved { owed: lost, ..Unsaved::default() },
             queued: HashMap::new(),
             swept: None,
+            other_releases: OtherReleases::default(),
             opened: io.now.steady,
             waited: false,
             vault,

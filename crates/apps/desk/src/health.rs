@@ -72,7 +72,9 @@ impl Desk {
                 report.tips_shut
             ));
         }
-        if self.has_tried() && replicas_up < replicas {
+        if let Some(advice) = self.other_releases.advice() {
+            warnings.push(advice);
+        } else if self.has_tried() && replicas_up < replicas {
             warnings.push(format!(
                 "{replicas_up} of {replicas} mailbox replicas answer, and tips need two. Check \
                  this machine's connection, then tell whoever runs them."

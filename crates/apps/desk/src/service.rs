@@ -153,7 +153,12 @@ impl Service {
         work: impl FnOnce(&mut Desk, &mut Io) -> Result<R, Error> + Send + 'static,
     ) -> Result<R, Error> {
         let handle: Handle<Desk> = self.running().as_ref().ok_or(Error::Locked)?.handle();
-        handle.with(work).map_err(|_| Error::Locked)?
+        let other_releases = handle.traffic().map_err(|_| Error::Locked)?.other_releases;
+        let informed = move |desk: &mut Desk, io: &mut Io| {
+            desk.other_releases = other_releases;
+            work(desk, io)
+        };
+        handle.with(informed).map_err(|_| Error::Locked)?
     }
 
     /// Waits until the desk and its mailbox agree. It gives up, and returns false, once `patience`

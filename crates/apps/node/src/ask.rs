@@ -7,16 +7,18 @@ use std::time::{Duration, Instant};
 use lanternwire_machine::{Address, Rng};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, codec};
-use lanternwire_transport::channel::Caller;
+use lanternwire_transport::channel::{BadFrame, Caller};
 use mio::{Events, Interest, Poll, Token};
 use rand::SeedableRng;
 
 use crate::dial::{Dial, HEAD_START};
 use crate::{Options, names};
 
-const UNANSWERED: &str = "it hung up unanswered, as a server of another network or version does";
+const UNANSWERED: &str =
+    "it hung up unanswered, as a server of another network or of version 0.1 may";
 
-/// Sends a request on a new connection and returns its first response.
+/// Sends a request on a new connection and returns its first response. From a server of another
+/// release, the error holds a [`Mismatch`](lanternwire_machine::Mismatch).
 pub fn ask(
     network: &Network,
     to: &Address,
@@ -39,9 +41,16 @@ pub fn ask(
             Err(error) if error.kind() == ErrorKind::WouldBlock => Err(ErrorKind::TimedOut)?,
             other => other?,
         };
-        if let Some(reply) = channel.next(&mut &buffer[..len], limit).map_err(Error::other)? {
+        if let Some(reply) = channel.next(&mut &buffer[..len], limit).map_err(unwrapped)? {
             return codec::decode(&reply.bytes).map_err(Error::other);
         }
+    }
+}
+
+fn unwrapped(frame: BadFrame) -> Error {
+    match frame {
+        BadFrame::Release(mismatch) => Error::other(mismatch),
+        other => Error::other(other),
     }
 }
 

@@ -201,7 +201,7 @@ impl Calls {
         net.traffic.public_bytes_received += len as u64;
         let (mut input, limit) = (&net.scratch[..len], net.options.limits.message);
         while let Some(Reply { bytes, last }) =
-            line.channel.next(&mut input, limit).map_err(|_| io::ErrorKind::InvalidData)?
+            line.channel.next(&mut input, limit).map_err(io::Error::other)?
         {
             line.failure = None;
             self.contact.answered(net.now.awake);
@@ -214,7 +214,7 @@ impl Calls {
             }
         }
         if len > 0 && line.channel.held() >= LONG {
-            self.contact.answered(net.now.awake);
+            self.contact.arriving(net.now.awake);
             self.arriving.push((line.call, line.channel.held()));
         }
         Ok(Served::Partly)

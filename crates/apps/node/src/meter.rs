@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternwire_machine::Steady;
 
-use crate::Strain;
+use crate::{OtherReleases, Strain};
 
 /// Totals since the node started. Bytes are those of TCP's payload, so they include TLS.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -28,6 +28,7 @@ pub struct Traffic {
     pub open_connections: u64,
     pub descriptor_limit: u64,
     pub strain: Strain,
+    pub other_releases: OtherReleases,
 }
 
 impl Traffic {
@@ -37,7 +38,10 @@ impl Traffic {
 
     /// What the operator most needs to put right, if anything.
     pub fn trouble(&self) -> Option<String> {
-        self.strain.stalls().or_else(|| self.strain.slow_line())
+        self.other_releases
+            .advice()
+            .or_else(|| self.strain.stalls())
+            .or_else(|| self.strain.slow_line())
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use lanternwire_machine::Awake;
+use lanternwire_machine::{Awake, Mismatch, RELEASE};
+use lanternwire_transport::channel::BadFrame;
 
 #[derive(Clone, Debug, Default)]
 pub struct Reach {
@@ -47,6 +48,34 @@ pub enum Failure {
     NoAnswer,
     /// What came was in another protocol.
     Foreign,
+    /// The server runs an older release than this.
+    Older,
+    /// The server runs a newer release than this.
+    Newer,
+}
+
+/// How many of the servers that a node last failed to link to run another release.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct OtherReleases {
+    pub older: usize,
+    pub newer: usize,
+}
+
+impl OtherReleases {
+    /// Who must upgrade, if anyone.
+    pub fn advice(self) -> Option<String> {
+        let (count, which, advice) = match self {
+            Self { older: 0, newer: 0 } => return None,
+            Self { older, newer } if older > newer => {
+                (older, "an older", "Ask their operators to upgrade")
+            }
+            Self { newer, .. } => (newer, "a newer", "Upgrade this program"),
+        };
+        Some(format!(
+            "It can't talk to {count} of its servers, which run {which} Lanternwire than this \
+             one, 0.{RELEASE}. {advice}."
+        ))
+    }
 }
 
 impl Reach {
@@ -84,6 +113,13 @@ impl Contact {
         self.answered = Some(now);
     }
 
+    /// Part of a long response shows that the way is open. Only its end names its release.
+    pub fn arriving(&mut self, now: Awake) {
+        let releases = self.failures.split_off(&Failure::Older);
+        self.answered(now);
+        self.failures = releases;
+    }
+
     pub fn failed(&mut self, failure: Failure) {
         let count = self.failures.entry(failure).or_default();
         *count = count.saturating_add(1);
@@ -93,7 +129,11 @@ impl Contact {
 impl Failure {
     /// `reached` is what the call would have failed of, had it been given up just before.
     pub(crate) fn of(error: &io::Error, reached: Self) -> Self {
+        let frame = error.get_ref().and_then(|cause| cause.downcast_ref::<BadFrame>());
         match error.kind() {
+            _ if frame == Some(&BadFrame::Release(Mismatch::Older)) => Self::Older,
+            _ if frame == Some(&BadFrame::Release(Mismatch::Newer)) => Self::Newer,
+            _ if frame.is_some() => Self::Foreign,
             ErrorKind::InvalidData => Self::Foreign,
             ErrorKind::NetworkUnreachable
             | ErrorKind::NetworkDown

@@ -36,6 +36,10 @@ pub enum Connection {
     ProxyBlocked,
     /// Tor's SOCKS port was named as an HTTP proxy.
     ProxyIsSocks,
+    /// The servers run a newer release, so this program must be upgraded.
+    Outdated,
+    /// The servers run an older release.
+    ServersOutdated,
 }
 
 /// What a [`Connection`] is judged from, besides the driver's [`Reach`].
@@ -58,6 +62,8 @@ impl Connection {
         match reach.commonest_failure() {
             Some((Failure::NoRoute, run)) if cut_off || run >= Reach::RUN => Self::Offline,
             Some((Failure::Foreign, run)) if cut_off || run >= Reach::RUN => Self::Portal,
+            Some((Failure::Newer, run)) if cut_off || run >= Reach::RUN => Self::Outdated,
+            Some((Failure::Older, run)) if cut_off || run >= Reach::RUN => Self::ServersOutdated,
             Some((Failure::ProxyLogin, _)) => Self::ProxyLogin,
             Some((Failure::ProxyIsSocks, _)) => Self::ProxyIsSocks,
             Some((Failure::NoProxy, run)) if cut_off || run >= Reach::RUN => Self::NoProxy,
@@ -95,6 +101,14 @@ impl Connection {
             Self::Outage => {
                 "Lanternwire has an outage: its servers can be reached, but they are not carrying \
                  messages. Nothing is wrong with this device."
+            }
+            Self::Outdated => {
+                "Lanternwire's servers run a newer version than this one. Upgrade this program, from \
+                 where you first got it. It keeps your messages."
+            }
+            Self::ServersOutdated => {
+                "Lanternwire's servers run an older version than this one, and the coalition has yet \
+                 to upgrade them. Nothing is wrong with this device."
             }
             Self::NoProxy => {
                 "The proxy can't be reached, and nothing is sent without it. Check that it is \

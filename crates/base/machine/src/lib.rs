@@ -10,6 +10,7 @@ mod allowance;
 mod disk;
 mod queue;
 mod rate;
+mod release;
 mod time;
 mod timers;
 
@@ -20,6 +21,7 @@ pub use disk::{Disk, DiskChange, WatchedDisk};
 pub use lanternwire_crypto::{NodeId, Rng};
 pub use queue::FairQueue;
 pub use rate::{Metered, Rate};
+pub use release::{Mismatch, RELEASE};
 pub use std::time::Duration;
 pub use time::{Awake, Now, Steady, Wall};
 pub use timers::Timers;

@@ -92,7 +92,7 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
 
     fn recover(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
         let last = self.segment(disk, self.end.segment)?;
-        let (version, durable) = last.header(disk, self.version)?;
+        let (outdated, durable) = last.header(disk, self.version)?;
         while let Some(body) = last.record(disk, self.end.offset)? {
             self.end.offset += (RECORD_HEADER + body.len()) as u64;
         }
@@ -105,7 +105,7 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         }
         last.settle(disk, durable..self.end.offset)?;
         self.durable = self.end.offset;
-        if version < self.version {
+        if outdated {
             self.roll(disk)?;
         }
         Ok(())

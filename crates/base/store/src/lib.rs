@@ -15,8 +15,9 @@ pub use file_disk::FileDisk;
 pub use journal::{Journal, Position};
 pub use memory_disk::MemoryDisk;
 
-/// The version of the framing that this crate puts round its callers' records.
-const FORMAT: u16 = 1;
+/// Every file names the release that wrote it. So an earlier one asks for an upgrade, even if what
+/// has changed lies under encryption, or its caller's version was not raised.
+const FORMAT: u16 = lanternwire_machine::RELEASE as u16;
 
 /// Why stored state could not be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -45,23 +46,23 @@ impl Error {
     }
 }
 
-/// The eight bytes that open every file: its kind, the framing's version and the caller's.
+/// The eight bytes that open every file: its kind, its release and the caller's version.
 fn preamble(magic: &[u8; 4], version: u16) -> Vec<u8> {
     [&magic[..], &FORMAT.to_le_bytes(), &version.to_le_bytes()].concat()
 }
 
-/// Checks a [`preamble`] and returns the caller's version in it.
-fn check_preamble(file: &str, bytes: &[u8], magic: &[u8; 4], known: u16) -> Result<u16, Error> {
+/// Checks a [`preamble`] and returns whether either of its numbers is behind.
+fn check_preamble(file: &str, bytes: &[u8], magic: &[u8; 4], known: u16) -> Result<bool, Error> {
     let Some(&[a, b, c, d]) = bytes.strip_prefix(magic).and_then(<[u8]>::first_chunk) else {
         return Err(Error::damaged(file, 0, "it doesn't start as this kind of file does"));
     };
-    let version = u16::from_le_bytes([c, d]);
-    for (found, known) in [(u16::from_le_bytes([a, b]), FORMAT), (version, known)] {
+    let numbers = [(u16::from_le_bytes([a, b]), FORMAT), (u16::from_le_bytes([c, d]), known)];
+    for (found, known) in numbers {
         if found > known {
             return Err(Error::Newer { file: file.to_owned(), found, known });
         }
     }
-    Ok(version)
+    Ok(numbers.iter().any(|(found, known)| found < known))
 }
 
 /// Writes a whole file so that a crash leaves either its old contents or its new ones.

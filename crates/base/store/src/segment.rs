@@ -56,20 +56,20 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// The records' version, and the length known to be durable.
-    pub fn header(&self, disk: &mut dyn Disk, known: u16) -> Result<(u16, u64), Error> {
+    /// Whether it is of an earlier release or version, and the length known to be durable.
+    pub fn header(&self, disk: &mut dyn Disk, known: u16) -> Result<(bool, u64), Error> {
         if self.len < FIRST_RECORD {
             return Err(Error::damaged(&self.file, self.len, "its header is cut short"));
         }
         let bytes = self.read(disk, 0, FIRST_RECORD as usize)?;
-        let version = check_preamble(&self.file, &bytes, MAGIC, known)?;
+        let outdated = check_preamble(&self.file, &bytes, MAGIC, known)?;
         let stored = &bytes[MARK_AT as usize..];
         // The mark is overwritten in place, so a crash may tear it. It then promises nothing.
         let durable = stored
             .first_chunk()
             .map(|len| u64::from_le_bytes(*len))
             .filter(|&durable| mark(self.number, durable) == stored);
-        Ok((version, durable.unwrap_or(FIRST_RECORD)))
+        Ok((outdated, durable.unwrap_or(FIRST_RECORD)))
     }
 
     /// The body of the record at `offset`, or `None` if no whole, correct record is there.

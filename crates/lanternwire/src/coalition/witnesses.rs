@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternwire_directory::{BadChange, Document, Ledger};
+use lanternwire_machine::Mismatch;
 use lanternwire_node::ask;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{Address, Change, Epoch, Network, Roster, Standing, codec};
@@ -29,20 +30,26 @@ impl Witnesses {
     /// Asks those in the genesis, and then any that have moved since.
     pub fn find(network: &Network) -> Result<Self> {
         let mut newest = Roster::founding(network);
-        let (mut asked, mut answered) = (BTreeSet::new(), Vec::new());
+        let (mut asked, mut answered, mut mismatches) = (BTreeSet::new(), Vec::new(), Vec::new());
         loop {
             let listed = newest.seats.iter().map(|seat| seat.body.witness_address.public());
             let new: Vec<_> = listed.filter(|address| asked.insert(address.clone())).collect();
             if new.is_empty() {
                 break;
             }
-            let ask = |at: &Address| Some((at.clone(), directory_at(network, at).ok()?));
-            for (address, roster) in in_parallel(&new, ask).into_iter().flatten() {
+            let answers = in_parallel(&new, |at| directory_at(network, at));
+            for (address, answer) in new.into_iter().zip(answers) {
+                let Ok(roster) = answer.map_err(|why| mismatches.extend(mismatch_in(&why))) else {
+                    continue;
+                };
                 answered.push((std::cmp::Reverse(roster.epoch), address));
                 if roster.supersedes(&newest) {
                     newest = roster;
                 }
             }
+        }
+        if let ([], [mismatch, ..]) = (&answered[..], &mismatches[..]) {
+            return Err(anyhow!(*mismatch).context("no witness can be asked"));
         }
         ensure!(
             !answered.is_empty(),
@@ -151,6 +158,10 @@ pub fn show(network: &Network) -> Result<()> {
         println!("  {}  {}, {standing}", member.id.short(), quoted(&member.operator));
     }
     Ok(())
+}
+
+fn mismatch_in(error: &anyhow::Error) -> Option<Mismatch> {
+    error.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref().copied()
 }
 
 fn directory_at(network: &Network, at: &Address) -> Result<Roster> {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_desk::Service;
+use lanternwire_machine::{Mismatch, RELEASE};
 use lanternwire_protocol::codec;
 
 use super::job::{Done, Job};
@@ -25,7 +26,7 @@ pub fn connect(home: &Path) -> Option<UnixStream> {
 
 pub fn hand_over(mut server: UnixStream, job: &Job) -> Result<Done> {
     let mut reply = Vec::new();
-    server.write_all(&codec::encode(job))?;
+    server.write_all(&codec::encode(&(RELEASE, job)))?;
     server.shutdown(Shutdown::Write)?;
     server.read_to_end(&mut reply)?;
     let result: Result<Done, String> = codec::decode(&reply)
@@ -67,7 +68,14 @@ fn answer(mut client: UnixStream, service: &Service, url: &str) -> Result<()> {
     client.set_write_timeout(Some(Duration::from_secs(30)))?;
     let mut bytes = Vec::new();
     BufReader::new(&client).take(MAX_JOB).read_to_end(&mut bytes)?;
-    let result =
-        codec::decode::<Job>(&bytes)?.run(service, Some(url)).map_err(|error| error.to_string());
+    let result = match bytes.get(1).copied().and_then(Mismatch::with) {
+        Some(_) => {
+            Err(format!("the running desk is version 0.{RELEASE}; restart it with this program"))
+        }
+        None => {
+            let (_, job): (u8, Job) = codec::decode(&bytes)?;
+            job.run(service, Some(url)).map_err(|error| error.to_string())
+        }
+    };
     Ok(client.write_all(&codec::encode(&result))?)
 }

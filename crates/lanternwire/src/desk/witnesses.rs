@@ -6,16 +6,14 @@ use anyhow::{Context, Result};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, NodeId, Roster};
 
+use crate::coalition::Witnesses;
+
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// For a newsroom that was admitted after the genesis.
 pub fn newest_directory(network: &Network) -> Result<Roster> {
-    let rosters =
-        ask_all(network, &Request::Directory(None)).filter_map(|response| match response {
-            Response::Directory(certified) => certified.verify(network).ok(),
-            _ => None,
-        });
-    rosters.max_by_key(|roster| roster.epoch).context("that key is no founding newsroom's, and no witness answered to say whether it joined later; check the key file and the connection")
+    let why = "that key is no founding newsroom's, and only a witness knows if it joined later";
+    Ok(Witnesses::find(network).context(why)?.newest)
 }
 
 /// Whether a witness has a card that this root signed. If none answers, the new desk finds out at

@@ -63,6 +63,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     check("ports", ports::check(home, running.is_some(), traffic));
     if let Some(traffic) = traffic {
         check("line", line(traffic));
+        check("version", version(traffic));
     }
     match Witnesses::find(&home.network) {
         Ok(found) => {
@@ -105,6 +106,11 @@ fn process(running: Option<&Process>, traffic: &Result<Option<Traffic>, String>)
     };
     let well = format!("running, id {pid}; stalled for {} ms in all", traffic.paused_ms);
     Ok(traffic.strain.stalls().map_or((Grade::Ok, well), |stalls| (Grade::Warn, stalls)))
+}
+
+fn version(traffic: &Traffic) -> Found {
+    let well = format!("{}, and no server that it called has another", env!("CARGO_PKG_VERSION"));
+    Ok(traffic.other_releases.advice().map_or((Grade::Ok, well), |advice| (Grade::Warn, advice)))
 }
 
 fn line(traffic: &Traffic) -> Found {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lanternwire_follower::Follower;
@@ -11,6 +11,7 @@ use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
 use lanternwire_protocol::{Epoch, Params, Schedule, codec};
 use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
+use sd_notify::NotifyState;
 
 use super::Process;
 use super::ration::{Ration, Spent};
@@ -18,6 +19,10 @@ use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
 const DRAIN_ROUNDS: u64 = 2 * Schedule::DELIVERY_ROUNDS;
+
+/// A drain lasts as long as the network's rounds make it, so no fixed limit suits the service. For
+/// as long as its node answers, a draining relay asks for this much more time.
+const STOP_GRACE: Duration = Duration::from_secs(120);
 
 pub fn run(home: &Home) -> Result<()> {
     let (network, identity) = (home.network.clone(), home.identity.clone());
@@ -63,6 +68,7 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
         .inspect_err(|error| tracing::warn!("`status` and `drain` won't find me: {error}"));
     let (role, id) = (home.settings.role, home.identity.id());
     tracing::info!(%id, version = env!("CARGO_PKG_VERSION"), "the {role} has started");
+    tell_systemd(NotifyState::Ready);
     node.run()?;
     tracing::info!("the {role} has stopped");
     Ok(())
@@ -109,12 +115,21 @@ fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
         leaving.store(true, Ordering::SeqCst);
         let deadline = Instant::now() + params.rounds(DRAIN_ROUNDS);
         relay.post(|relay, _| relay.drain()).ok();
-        while Instant::now() < deadline
-            && matches!(relay.with(|one, _| one.is_drained()), Ok(false))
-        {
-            std::thread::sleep(params.round() / 10);
+        while Instant::now() < deadline {
+            tell_systemd(NotifyState::ExtendTimeoutUsec(STOP_GRACE.as_micros() as u32));
+            if relay.with(|one, _| one.is_drained()).unwrap_or(true) {
+                break;
+            }
+            std::thread::sleep(params.round().min(STOP_GRACE) / 10);
         }
     })?)
+}
+
+/// It does nothing unless this process is a service.
+fn tell_systemd(state: NotifyState) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!("can't reach the service manager: {error}");
+    }
 }
 
 /// Keeps the relay out while its ration is spent. Ends only when the node does.

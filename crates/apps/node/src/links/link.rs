@@ -5,14 +5,14 @@ use std::io::{self, BufRead, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Awake, NodeId, Origin};
+use lanternwire_machine::{Awake, Mismatch, NodeId, Origin};
 use lanternwire_transport::freight::{Frame, Mark};
 use lanternwire_transport::path::{Echo, Probe};
 use mio::net::TcpStream;
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
-use super::tls::{is_side, peer_of};
+use super::tls::{is_side, mismatch, peer_of};
 use crate::frame::{ONLY, Outbox, Oversize, Reader};
 use crate::net::{Net, would_block};
 
@@ -92,6 +92,8 @@ pub enum Broken {
     Frame(#[from] Oversize),
     #[error("the server at its address has the key {}; check the address", .0.short())]
     WrongKey(NodeId),
+    #[error(transparent)]
+    Release(Mismatch),
     #[error("it sent a frame that the rules for long messages don't allow")]
     Rule,
     #[error("{0}")]
@@ -144,7 +146,14 @@ impl Link {
                 Ok(len) => {
                     net.traffic.link_bytes_received += len as u64;
                     budget = budget.checked_sub(len).ok_or(Broken::Other("a long handshake"))?;
-                    self.tls.process_new_packets()?;
+                    let failure = self.tls.process_new_packets().err();
+                    if let Some(mismatch) = mismatch(&self.tls, failure.as_ref()) {
+                        return Err(Broken::Release(mismatch));
+                    } else if let Some(failure) = failure {
+                        // The alert tells an older caller why.
+                        self.write_tls(net).ok();
+                        return Err(failure.into());
+                    }
                 }
                 Err(error) if would_block(&error) => self.readable = false,
                 Err(error) => return Err(error.into()),

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_crypto::Identity;
-use lanternwire_machine::{Awake, Input, NodeId, Peer};
+use lanternwire_machine::{Awake, Input, Mismatch, NodeId, Peer};
 use lanternwire_protocol::bulk;
 use lanternwire_transport::freight::{Frame, SIDES};
 use lanternwire_transport::path::Probe;
@@ -30,10 +30,10 @@ use slab::Slab;
 use self::link::{Broken, Link, State};
 use self::peer::{Admitted, Try};
 use self::tls::Tls;
-use crate::Error;
 use crate::names::Lookup;
 use crate::net::{Net, Source, listen, would_block};
 use crate::strain::{Hindrances, LATELY};
+use crate::{Error, OtherReleases};
 
 /// Strangers served in one turn. A handshake costs about 0.2 ms, and anyone can ask for one.
 const TURN_STRANGERS: usize = 16;
@@ -99,6 +99,11 @@ impl Links {
 
     pub fn open_count(&self) -> usize {
         self.peers.values().filter(|peer| !peer.links.is_empty()).count()
+    }
+
+    fn other_releases(&self) -> OtherReleases {
+        let count = |which| self.peers.values().filter(|peer| peer.mismatch == Some(which)).count();
+        OtherReleases { older: count(Mismatch::Older), newer: count(Mismatch::Newer) }
     }
 
     pub fn is_busy(&self, net: &Net) -> bool {
@@ -386,6 +391,8 @@ impl Links {
             }
             State::Dialling(id) if link.side => self.peer(id).sides.retain(|one| *one != slot),
             State::Dialling(id) => {
+                self.peer(id).mismatch =
+                    if let Broken::Release(it) = why { Some(*it) } else { None };
                 self.peer(id).unreachable(id, why, net);
                 self.to_dial.insert(id);
             }
@@ -447,6 +454,7 @@ impl Links {
         }
         let lags = |peer: &&Admitted| peer.lagged.is_some_and(|at| now - at <= round * LATELY);
         let peers = self.peers.values().filter(|peer| lags(peer) || !peer.links.is_empty());
+        net.traffic.other_releases = self.other_releases();
         let own = self.hindrances.sample(net.now, !net.may_send(), round);
         net.traffic.strain =
             own.with_links(peers.clone().count(), peers.filter(lags).count(), dialled_in);

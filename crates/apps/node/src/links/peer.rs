@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Address, Awake, NodeId};
+use lanternwire_machine::{Address, Awake, Mismatch, NodeId};
 use lanternwire_transport::freight::{Incoming, Outgoing};
 
 use crate::frame::HEADER;
@@ -29,6 +29,8 @@ pub struct Admitted {
     pub incoming: Incoming,
     pub dial_at: Awake,
     failures: u32,
+    /// What the last call showed.
+    pub mismatch: Option<Mismatch>,
     /// When a link with it last lagged.
     pub lagged: Option<Awake>,
     waiting: VecDeque<(Awake, Bytes, Try)>,
@@ -66,7 +68,7 @@ impl Admitted {
     /// A connection has opened. Returns the messages that were waiting for it.
     pub fn reached(&mut self, slot: usize) -> impl Iterator<Item = (Bytes, Try)> + use<> {
         self.dialling.take_if(|dialling| *dialling == slot);
-        (self.failures, self.waiting_len) = (0, 0);
+        (self.failures, self.waiting_len, self.mismatch) = (0, 0, None);
         std::mem::take(&mut self.waiting).into_iter().map(|(_, message, which)| (message, which))
     }
 

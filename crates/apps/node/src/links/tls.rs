@@ -7,6 +7,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use lanternwire_crypto::{Identity, NodeId};
+use lanternwire_machine::{Mismatch, RELEASE};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
@@ -15,14 +16,14 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
-    DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, ClientConnection, Connection,
+    DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
+    ServerConnection, SignatureScheme,
 };
 use zeroize::Zeroizing;
 
-const ALPN: &[u8] = b"lanternwire/1";
-/// Names a connection that carries only pieces of long messages.
-const SIDE_ALPN: &[u8] = b"lanternwire/1/side";
+/// Ends the protocol's name on a connection that carries only pieces of long messages.
+const SIDE: &str = "/side";
 
 /// What precedes an Ed25519 key's 32 bytes in its DER forms (RFC 8410).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -58,16 +59,17 @@ impl Tls {
                 key.clone(),
             )));
         client.resumption = Resumption::disabled();
-        client.alpn_protocols = vec![ALPN.to_vec()];
+        // A server takes only its own, so its choice or its refusal shows which of the two is older.
+        client.alpn_protocols = (1..=RELEASE).rev().map(|release| alpn(release, "")).collect();
         let mut side = client.clone();
-        side.alpn_protocols = vec![SIDE_ALPN.to_vec()];
+        side.alpn_protocols = vec![alpn(RELEASE, SIDE)];
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = vec![ALPN.to_vec(), SIDE_ALPN.to_vec()];
+        server.alpn_protocols = vec![alpn(RELEASE, ""), alpn(RELEASE, SIDE)];
         Ok(Self { client: client.into(), side: side.into(), server: server.into() })
     }
 
@@ -92,7 +94,20 @@ pub fn peer_of(connection: &Connection) -> Option<NodeId> {
 }
 
 pub fn is_side(connection: &Connection) -> bool {
-    connection.alpn_protocol() == Some(SIDE_ALPN)
+    connection.alpn_protocol().is_some_and(|name| name.ends_with(SIDE.as_bytes()))
+}
+
+/// Whether the handshake so far, or its failure, shows a server of another release.
+pub fn mismatch(connection: &Connection, failure: Option<&Error>) -> Option<Mismatch> {
+    if failure == Some(&Error::AlertReceived(AlertDescription::NoApplicationProtocol)) {
+        return Some(Mismatch::Newer);
+    }
+    let chosen = connection.alpn_protocol()?;
+    (1..RELEASE).any(|release| chosen == alpn(release, "")).then_some(Mismatch::Older)
+}
+
+fn alpn(release: u8, suffix: &str) -> Vec<u8> {
+    format!("lanternwire/{release}{suffix}").into_bytes()
 }
 
 fn id_in(key: &CertificateDer) -> Result<NodeId, Error> {
@@ -171,6 +186,33 @@ impl ClientCertVerifier for RawKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What this release makes of a server of that one.
+    fn meeting(server: u8) -> Option<Mismatch> {
+        let mut tls = Tls::new(&Identity::from_seed([1; 32])).unwrap();
+        Arc::make_mut(&mut tls.server).alpn_protocols = vec![alpn(server, "")];
+        let [mut caller, mut server] = [true, false].map(|it| tls.connection(it, false).unwrap());
+        let pass = |from: &mut Connection, to: &mut Connection| {
+            let mut bytes = Vec::new();
+            from.write_tls(&mut bytes).unwrap();
+            let mut bytes = &bytes[..];
+            while !bytes.is_empty() {
+                to.read_tls(&mut bytes).unwrap();
+                to.process_new_packets()?;
+            }
+            Ok(())
+        };
+        pass(&mut caller, &mut server).ok();
+        let failure = pass(&mut server, &mut caller).err();
+        mismatch(&caller, failure.as_ref())
+    }
+
+    #[test]
+    fn a_caller_learns_which_end_is_the_older() {
+        let found = [1, RELEASE - 1, RELEASE, RELEASE + 1].map(meeting);
+        let (older, newer) = (Some(Mismatch::Older), Some(Mismatch::Newer));
+        assert_eq!(found, [older, older, None, newer]);
+    }
 
     #[test]
     fn a_key_of_small_order_is_no_peer() {

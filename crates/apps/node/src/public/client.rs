@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lanternwire_machine::{Awake, Origin, RequestId};
-use lanternwire_transport::channel::{Arrival, BadFrame, Callee};
+use lanternwire_machine::{Awake, Bytes, Origin, RequestId};
+use lanternwire_transport::channel::{Arrival, BadFrame, Callee, Then};
 use lanternwire_transport::request_life;
 use lanternwire_transport::share::Load;
 use mio::net::TcpStream;
@@ -83,6 +83,11 @@ impl Client {
         match self.channel.next(&mut input, net.options.limits.request) {
             Ok(arrival) if input.is_empty() => Ok(arrival),
             Ok(_) => Err(refuse(&BadFrame::Foreign, net)),
+            Err(BadFrame::Release(_)) => {
+                self.channel.respond(Bytes::new(), Then::Close, &mut net.rng);
+                self.stage = Stage::Closing;
+                self.write(net).map(|()| None)
+            }
             Err(why) => Err(refuse(&why, net)),
         }
     }

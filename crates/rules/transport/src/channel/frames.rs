@@ -1,11 +1,14 @@
 //! One direction of a connection: a salt, then messages in encrypted frames with masked headers.
+//!
+//! A message's padding begins with its sender's release. Earlier ones left it zero and ignore it.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::iter::repeat;
 
 use lanternwire_crypto::aead::{self, TAG_LEN};
 use lanternwire_crypto::{Digest, Rng, Secret};
-use lanternwire_machine::Bytes;
+use lanternwire_machine::{Bytes, Mismatch, RELEASE};
 use rand::Rng as _;
 
 use super::BadFrame;
@@ -93,7 +96,7 @@ impl Writer {
     }
 
     pub(super) fn push(&mut self, kind: Kind, message: Bytes, most_padding: u8, rng: &mut Rng) {
-        let padding = rng.random_range(0..=most_padding);
+        let padding = rng.random_range(1..=most_padding);
         self.len += wire_len(message.len(), padding);
         self.queue.push_back((kind, message, padding));
     }
@@ -138,7 +141,7 @@ impl Writer {
             self.ready.extend(self.flow.mask(&header));
             let (start, nonce) = (self.ready.len(), self.flow.next_nonce(&header));
             self.ready.extend_from_slice(&body);
-            self.ready.resize(self.ready.len() + usize::from(padding), 0);
+            self.ready.extend([RELEASE].into_iter().chain(repeat(0)).take(padding.into()));
             aead::seal_tail(&self.flow.key.0, &nonce, &mut self.ready, start);
         }
     }
@@ -195,8 +198,10 @@ impl Reader {
                     let plain = &mut self.message[start..];
                     aead::open_into(&self.flow.key.0, &nonce, &[], &bytes, plain)
                         .ok_or(BadFrame::Foreign)?;
+                    let release = plain.get(len).copied().unwrap_or(0);
                     self.message.truncate(start + len);
                     if kind != Kind::Part {
+                        Mismatch::with(release).map(BadFrame::Release).map_or(Ok(()), Err)?;
                         return Ok(Some((kind, std::mem::take(&mut self.message).into())));
                     }
                 }

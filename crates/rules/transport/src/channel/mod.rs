@@ -11,14 +11,14 @@ mod seal;
 mod tests;
 
 use lanternwire_crypto::{Digest, Rng, Secret};
-use lanternwire_machine::Bytes;
+use lanternwire_machine::{Bytes, Mismatch};
 
 pub use self::frames::Writer;
 use self::frames::{Kind, Reader, SALT, wire_len};
 use self::seal::{CARD, OVERHEAD};
 pub use self::seal::{Envelope, Invitation, Opened, SealKey, Sealed, Sealer, open_all};
 
-/// The most padding on a message. A response's is small because a relay's line pays for it.
+/// The most padding on a message, of which the first byte names the release. A response's is small because a relay's line pays for it.
 const REQUEST_PADDING: u8 = 255;
 const RESPONSE_PADDING: u8 = 24;
 
@@ -28,6 +28,9 @@ pub enum BadFrame {
     Foreign,
     #[error("a message is over the limit of {0} bytes")]
     Oversize(usize),
+    /// A server should respond with nothing and close, so that its caller learns the same.
+    #[error(transparent)]
+    Release(Mismatch),
 }
 
 /// What follows a response.
@@ -151,7 +154,7 @@ impl Callee {
 
 /// What a request of `len` bytes takes on the wire, on average. Only the first is not sealed.
 pub fn request_len(len: usize, sealed: bool) -> usize {
-    let padding = REQUEST_PADDING / 2;
+    let padding = REQUEST_PADDING.div_ceil(2);
     if sealed { wire_len(len + OVERHEAD, padding) } else { SALT + wire_len(len, padding) }
 }
 

@@ -171,10 +171,10 @@ fn envelopes_open_together_whatever_their_keys_and_a_bad_one_fails_alone() {
 #[test]
 fn an_invited_request_must_be_sealed_and_a_first_one_cannot_be() {
     let mut call = Call::invited(1, 99, &key());
-    call.caller.writer.push(Kind::Plain, "packet".into(), 0, &mut call.rng);
+    call.caller.writer.push(Kind::Plain, "packet".into(), 1, &mut call.rng);
     assert_eq!(call.up().err(), Some(BadFrame::Foreign));
     let mut call = Call::greeted(1, 99);
-    call.caller.writer.push(Kind::Keyed, "packet".into(), 0, &mut call.rng);
+    call.caller.writer.push(Kind::Keyed, "packet".into(), 1, &mut call.rng);
     assert_eq!(call.up().err(), Some(BadFrame::Foreign));
 }
 

@@ -1,0 +1,32 @@
+//! Files of other releases.
+
+use lanternwire_machine::{Disk, RELEASE};
+use lanternwire_store::{Error, Journal, MemoryDisk, snapshot};
+
+const RELEASE_AT: u64 = 4;
+
+fn releases(disk: &mut MemoryDisk) -> Vec<u8> {
+    let mut names = disk.list().unwrap();
+    names.sort();
+    names.iter().map(|name| disk.read(name, RELEASE_AT, 1).unwrap()[0]).collect()
+}
+
+#[test]
+fn a_file_names_its_release_and_a_later_ones_asks_for_an_upgrade() {
+    let disk = &mut MemoryDisk::new();
+    snapshot::save(disk, "value", 1, &7_u8).unwrap();
+    assert_eq!(releases(disk), [RELEASE]);
+    disk.write("value", RELEASE_AT, &[RELEASE + 1]).unwrap();
+    let error = snapshot::load::<u8>(disk, "value", 1).unwrap_err();
+    assert!(matches!(error, Error::Newer { .. }) && error.to_string().contains("upgrade"));
+}
+
+#[test]
+fn an_earlier_releases_journal_goes_on_in_a_segment_that_it_would_refuse() {
+    let disk = &mut MemoryDisk::new();
+    Journal::<u8>::open_unread(disk, "log", 1).unwrap();
+    let [first] = &disk.list().unwrap()[..] else { panic!("a new journal has one segment") };
+    disk.write(first, RELEASE_AT, &[1]).unwrap();
+    Journal::<u8>::open_unread(disk, "log", 1).unwrap();
+    assert_eq!(releases(disk), [1, RELEASE]);
+}
