@@ -4,7 +4,7 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::{Address, Rng};
+use lanternwire_machine::{Address, Rng, download};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, codec};
 use lanternwire_transport::channel::{BadFrame, Caller};
@@ -19,13 +19,15 @@ const UNANSWERED: &str =
 
 /// Sends a request on a new connection and returns its first response. From a server of another
 /// release, the error holds a [`Mismatch`](lanternwire_machine::Mismatch).
+///
+/// A long response has more than `timeout`, for as long as it keeps coming.
 pub fn ask(
     network: &Network,
     to: &Address,
     request: &Request,
     timeout: Duration,
 ) -> Result<Response> {
-    let deadline = Instant::now() + timeout;
+    let began = Instant::now();
     let mut stream = connect(to, timeout)?;
     stream.set_write_timeout(Some(timeout))?;
     let mut channel = Caller::new(network.id(), codec::encode(request), &mut Rng::from_os_rng());
@@ -34,7 +36,8 @@ pub fn ask(
     }
     let (mut buffer, limit) = (vec![0; 64 << 10], Options::new(network).limits.message);
     loop {
-        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+        let allowed = download::limit(timeout, channel.held(), began.elapsed());
+        let left = allowed.checked_sub(began.elapsed()).ok_or(ErrorKind::TimedOut)?;
         stream.set_read_timeout(Some(left))?;
         let len = match stream.read(&mut buffer) {
             Ok(0) => return Err(Error::new(ErrorKind::UnexpectedEof, UNANSWERED)),

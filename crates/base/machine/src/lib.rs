@@ -8,6 +8,7 @@
 mod address;
 mod allowance;
 mod disk;
+pub mod download;
 mod queue;
 mod rate;
 mod release;

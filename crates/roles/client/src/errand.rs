@@ -6,16 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternwire_machine::{Address, Bytes, CallId, Duration, Io, Steady};
+use lanternwire_machine::{Address, Bytes, CallId, Duration, Io, Steady, download};
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Request;
-
-/// The bytes that earn a call one more second. That is 16 kbit/s.
-const LEAST_RATE: u32 = 2000;
-
-/// The most that a call may be given after its last bytes, and in all.
-const LONGEST_STALL: Duration = Duration::from_secs(20);
-const LONGEST_DOWNLOAD: Duration = Duration::from_secs(300);
 
 pub struct Errands<K> {
     next_call: u64,
@@ -78,9 +71,8 @@ impl<K: Ord + Copy> Errands<K> {
         if let Some((&key, errand)) =
             self.calls.get(&call).and_then(|key| self.open.get_key_value(key))
         {
-            let earned = (Duration::from_secs(bytes as u64) / LEAST_RATE).min(LONGEST_DOWNLOAD);
-            let due = errand.called + errand.patience + earned;
-            self.set_wake(key, due.min(now + LONGEST_STALL).max(errand.wake));
+            let limit = download::limit(errand.patience, bytes, now - errand.called);
+            self.set_wake(key, errand.called + limit);
         }
     }
 
@@ -162,8 +154,8 @@ mod tests {
     #[test]
     fn a_download_is_waited_for_while_it_moves_and_a_trickle_is_not() {
         assert_eq!(given_up(0, 0), 8);
-        assert_eq!(given_up(8000, 100), 100 + LONGEST_STALL.as_secs());
+        assert_eq!(given_up(8000, 100), 100 + download::LONGEST_STALL.as_secs());
         assert_eq!(given_up(100, 1000), 9);
-        assert_eq!(given_up(8000, 1000), 8 + LONGEST_DOWNLOAD.as_secs());
+        assert_eq!(given_up(8000, 1000), 8 + download::LONGEST.as_secs());
     }
 }

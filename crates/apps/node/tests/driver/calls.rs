@@ -1,9 +1,14 @@
 //! Calls on lines that are slow or narrow, and from a node that is offline.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 
-use lanternwire_machine::{Action, CallId, Input};
-use lanternwire_node::Options;
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::{Action, CallId, Duration, Input, Rng};
+use lanternwire_node::{Options, ask};
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Params, codec};
+use rand::SeedableRng;
 use socket2::SockRef;
 
 use crate::{Probe, address, any_port, options};
@@ -40,4 +45,29 @@ fn an_offline_node_connects_nowhere() {
     assert!(matches!(phone.next(), Input::Ended { .. }));
     server.set_nonblocking(true).unwrap();
     assert!(server.accept().is_err());
+}
+
+#[test]
+fn a_command_waits_for_a_long_response_past_its_time_limit_while_that_keeps_coming() {
+    let spec = Spec::named(Params::default(), 1, 0, 1);
+    let network = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap().network;
+    let server = Probe::start(Options { public: any_port(), network: network.id(), ..options() });
+    let document = Response::Document(vec![7; 64_000].into());
+    let bytes = codec::encode(&document);
+    server.node.with(|echo, _| echo.answer = Some(bytes)).unwrap();
+    let line = TcpListener::bind(any_port().unwrap()).unwrap();
+    let to = address(line.local_addr().ok());
+    std::thread::scope(|scope| {
+        let asked = scope.spawn(|| ask(&network, &to, &Request::Keys, Duration::from_secs(2)));
+        let mut near = line.accept().unwrap().0;
+        let mut far = TcpStream::connect(server.node.listening.public.unwrap()).unwrap();
+        let mut chunk = [0; 2000];
+        let len = near.read(&mut chunk).unwrap();
+        far.write_all(&chunk[..len]).unwrap();
+        while let Ok(len @ 1..) = far.read(&mut chunk) {
+            near.write_all(&chunk[..len]).ok();
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(asked.join().unwrap().unwrap(), document);
+    });
 }

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Instant;
 
-use lanternwire_machine::{Action, Address, CallId, Duration, Input, Io, Machine};
+use lanternwire_machine::{Action, Address, Bytes, CallId, Duration, Input, Io, Machine};
 use lanternwire_node::{Node, Options, Running, Traffic};
 use lanternwire_store::MemoryDisk;
 
@@ -30,11 +30,15 @@ struct Echo {
     /// How many inputs had come by each poll.
     polls: Vec<u64>,
     arriving: Vec<(CallId, usize)>,
+    /// Its one response to every request, in place of the echo.
+    answer: Option<Bytes>,
 }
 
 impl Machine for Echo {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        if let Input::Request { request, bytes, .. } = &input
+        if let (Input::Request { request, .. }, Some(answer)) = (&input, &self.answer) {
+            io.finish(*request, answer.clone());
+        } else if let Input::Request { request, bytes, .. } = &input
             && bytes != "hold"
         {
             io.respond(*request, "first".into());
@@ -66,7 +70,8 @@ struct Probe {
 impl Probe {
     fn start(options: Options) -> Self {
         let (sender, seen) = mpsc::channel();
-        let echo = Echo { seen: sender, inputs: 0, polls: Vec::new(), arriving: Vec::new() };
+        let echo =
+            Echo { seen: sender, inputs: 0, polls: Vec::new(), arriving: Vec::new(), answer: None };
         let node = Node::spawn(options, MemoryDisk::default(), |_| Ok::<_, Infallible>(echo));
         Self { node: node.unwrap(), seen }
     }
