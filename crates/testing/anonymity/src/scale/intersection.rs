@@ -33,12 +33,21 @@ struct Model {
     refusing: bool,
     /// Hostile doors turn every phone away.
     shutting: bool,
+    /// They do so by saying that they are busy, after which a phone tries one door in its next slot.
+    feigning: bool,
     /// Without cohorts, each phone draws each slot's cascade.
     cohorts: bool,
 }
 
-const USUAL: Model =
-    Model { awake: 0.9, spell: None, pace: PACE, refusing: false, shutting: false, cohorts: true };
+const USUAL: Model = Model {
+    awake: 0.9,
+    spell: None,
+    pace: PACE,
+    refusing: false,
+    shutting: false,
+    feigning: false,
+    cohorts: true,
+};
 
 /// A point on a curve that the threat model bounds.
 struct Mark {
@@ -72,6 +81,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         limit(SHORT, 250.0),
         Mark { count: Count::Unlucky, ..limit(SHORT, 15.0) },
     ];
+    let busy = vec![limit(SHORT, 250.0), Mark { count: Count::Unlucky, ..limit(SHORT, 5.0) }];
+    let feigning = Model { shutting: true, feigning: true, ..USUAL };
     let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
     let spells = Model { spell: Some(12.5), ..sleepy };
     let cases = [
@@ -81,6 +92,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (SLEEP, "awake 1 slot in 10, ten minutes at a time", spells, vec![limit(SHORT, 2.0)]),
         (OTHERS, "a third of the entries refuse", refusing, vec![limit(SHORT, 2.0)]),
         (OTHERS, "a third of the doors refuse", Model { shutting: true, ..USUAL }, shut),
+        (OTHERS, "a third of the doors feign to be busy", feigning, busy),
         (OTHERS, "tips take every slot", Model { pace: 1.0, ..USUAL }, vec![control(SHORT, 600.0)]),
         (OTHERS, "no cohorts", Model { cohorts: false, ..USUAL }, vec![control(3, 2.0)]),
     ];
@@ -115,6 +127,8 @@ impl Mark {
 struct Phone {
     lane: u32,
     awake: bool,
+    /// In the last slot for which it was awake.
+    is_shut_out: bool,
     /// The slots between the conversation's packets for which it was awake.
     passed: u32,
 }
@@ -176,14 +190,22 @@ impl Model {
         slots: impl Iterator<Item = Round>,
         rng: &mut Rng,
     ) -> impl Iterator<Item = Suspects> {
-        let mut source = Phone { lane, awake: true, passed: 0 };
-        let phone = |lane| Phone { lane, awake: rng.random_bool(self.awake), passed: 0 };
+        let mut source = Phone { lane, awake: true, is_shut_out: false, passed: 0 };
+        let phone = |lane| Phone {
+            lane,
+            awake: rng.random_bool(self.awake),
+            is_shut_out: false,
+            passed: 0,
+        };
         let mut others: Vec<Phone> = others.into_iter().map(phone).collect();
         slots.enumerate().filter_map(move |(slot, round)| {
+            for one in others.iter_mut().chain([&mut source]).filter(|one| one.awake) {
+                one.is_shut_out = self.shuts_out(term, one, rng);
+            }
             let mut sends = source.awake && (slot == 0 || rng.random_bool(self.pace));
             if sends && !others.is_empty() {
                 let order = Order::new(&term.directory, round).expect("it has cascades");
-                let mut way = |one: &Phone| self.way(term, &order, one.lane, rng);
+                let mut way = |one: &Phone| self.way(term, &order, one, rng);
                 let taken = way(&source);
                 sends = taken.is_some();
                 others.retain(|one| !sends || one.awake && way(one) == taken);
@@ -191,7 +213,7 @@ impl Model {
             let passed = others.iter().chain([&source]).map(|one| one.passed);
             let left = sends.then(|| Suspects::among(passed, self.pace));
             for one in others.iter_mut().chain([&mut source]) {
-                one.passed += u32::from(one.awake && !sends);
+                one.passed += u32::from(one.awake && !one.is_shut_out && !sends);
                 one.awake = self.wakes(one.awake, rng);
             }
             left
@@ -199,18 +221,23 @@ impl Model {
     }
 
     /// The cascade that takes a phone's packet, if one does.
-    fn way(self, term: &Term, order: &Order, lane: u32, rng: &mut Rng) -> Option<u16> {
-        let Term { directory, hostile_doors } = term;
+    fn way(self, term: &Term, order: &Order, phone: &Phone, rng: &mut Rng) -> Option<u16> {
+        let (directory, lane) = (&term.directory, phone.lane);
         let group = Group { lane: (lane % u32::from(directory.params.lanes)) as u16, index: 0 };
         let count = directory.cascades.len() as u16;
         let cascade =
             if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count) };
         let entry = &directory.cascades[usize::from(cascade)][0];
         let is_refused = self.refusing && is_hostile(entry) && rng.random_ratio(3, 4);
-        // Only a refused connection earns the last call.
-        let doors = &hostile_doors[usize::from(group.lane)];
-        let is_shut_out = self.shutting && doors.choose_multiple(rng, MOST_CALLS - 1).all(|is| *is);
-        (!is_refused && !is_shut_out).then_some(cascade)
+        (!is_refused && !phone.is_shut_out).then_some(cascade)
+    }
+
+    /// Whether every door that a phone calls in its next slot turns it away. Only a refused connection
+    /// earns the last call.
+    fn shuts_out(self, term: &Term, phone: &Phone, rng: &mut Rng) -> bool {
+        let calls = if self.feigning && phone.is_shut_out { 1 } else { MOST_CALLS - 1 };
+        let doors = &term.hostile_doors[phone.lane as usize % term.hostile_doors.len()];
+        self.shutting && doors.choose_multiple(rng, calls).all(|is_hostile| *is_hostile)
     }
 
     fn wakes(self, was_awake: bool, rng: &mut Rng) -> bool {
