@@ -9,14 +9,15 @@ use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::{GROUPS, HOPS, Params, Round};
 
 /// The part of the least line, in percent, that packets may take, and that they and refusals may.
-const PACKETS_PERCENT: u64 = 66;
+const PACKETS_PERCENT: u64 = 58;
 const ALL_PERCENT: u64 = 85;
 /// What a connection costs its door's line each way, whatever is said on it.
 const CONNECTION_BYTES: usize = 1000;
 /// The same for a phone that is turned away.
 const REFUSAL_BYTES: u64 = CONNECTION_BYTES as u64 + 400;
-/// A packet's digests, its token and its two Merkle paths.
+/// A packet's digests, its token and its two Merkle paths, and what the entry must send of those.
 const PROOF_BYTES: usize = 850;
+const OWN_PROOF_BYTES: usize = 350;
 /// A door's card, and the three statements that it shows a phone.
 const SHOWN_BYTES: usize = 2200;
 /// Slow links and refusals can bring the room down to this fraction of the most, and no further.
@@ -83,8 +84,9 @@ fn line(params: &Params) -> u64 {
 /// What one packet takes of the busiest line, which is the way out of its entry. That relay is also
 /// the door of about one packet in five.
 fn cost(params: &Params) -> usize {
-    let told = answer_len(params, 0) + PROOF_BYTES;
-    packet_len(params, 0) + told + (CONNECTION_BYTES + SHOWN_BYTES + told) / HOPS
+    let answer = answer_len(params, 0);
+    let as_door = CONNECTION_BYTES + SHOWN_BYTES + answer + PROOF_BYTES;
+    packet_len(params, 0) + answer + OWN_PROOF_BYTES + as_door / HOPS
 }
 
 /// The room of a cascade that nothing slows.

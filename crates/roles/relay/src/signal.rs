@@ -47,15 +47,33 @@ pub struct Requests {
     pub packets: Bytes,
 }
 
-/// Encoded responses that begin alike. Each is `head`, and then its own bytes of `tails`.
+/// Encoded responses that begin alike. Each is `head`, its own bytes of `tails`, and the last
+/// bytes of the one before. Merkle paths to nearby leaves end alike, so most of each is left out.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Responses {
     pub head: Bytes,
     /// Whether each ends its request.
     pub last: bool,
-    /// Each with the length of its tail.
-    pub tickets: Vec<(Ticket, u16)>,
+    /// Each with how many bytes are its own, and how many are of the one before.
+    pub tickets: Vec<(Ticket, u16, u16)>,
     pub tails: Bytes,
+}
+
+impl Responses {
+    /// Each whole. It stops at one that is malformed, or longer than `most`.
+    pub fn each(&self, most: usize) -> impl Iterator<Item = (Ticket, Bytes)> {
+        let (mut tails, mut before) = (&self.tails[..], self.head.clone());
+        self.tickets.iter().map_while(move |&(ticket, own, shared)| {
+            let own = tails.split_off(..usize::from(own))?;
+            let shared = &before[before.len().checked_sub(shared.into())?..];
+            before = match own.len() + shared.len() {
+                len if self.head.len() + len > most => return None,
+                0 => self.head.clone(),
+                _ => [&self.head, own, shared].concat().into(),
+            };
+            Some((ticket, before.clone()))
+        })
+    }
 }
 
 impl Signal {

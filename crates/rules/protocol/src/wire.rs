@@ -193,8 +193,8 @@ pub struct Answered {
     pub returned: Signed<Return>,
     /// So that a phone hears of new keys without asking.
     pub status: Status,
-    pub path: Path,
     pub answer: Bytes,
+    pub path: Path,
 }
 
 /// Why a request was turned down. Nothing was acknowledged.

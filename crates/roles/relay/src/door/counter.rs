@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use lanternwire_machine::{Bytes, NodeId, Origin, RequestId, Rng};
+use lanternwire_machine::{NodeId, Origin, RequestId, Rng};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{BatchId, Digest, Placard, Says, Signed};
@@ -45,7 +45,11 @@ struct Open {
 /// How far ahead of its pace a door may be for addresses that it has not yet invited in the round.
 /// So it refuses no address while it has room, and a flood from a few can't take all of it.
 pub fn first_timers_room(share: u32) -> u32 {
-    16 + share / 16
+    (2 + share / 8).min(16) + share / 16
+}
+
+fn most_told(cx: &Cx) -> usize {
+    RESPONSE_BYTES + usize::from(cx.params().room_out)
 }
 
 impl Counter {
@@ -162,8 +166,7 @@ impl Counter {
             cx.respond(request, shown, true);
             return None;
         }
-        let bytes_left = RESPONSE_BYTES + usize::from(cx.params().room_out);
-        self.tickets.push(Some(Open { request, part, bytes_left }));
+        self.tickets.push(Some(Open { request, part, bytes_left: most_told(cx) }));
         Some(self.first_ticket.wrapping_add(self.tickets.len() as u32 - 1))
     }
 
@@ -185,18 +188,13 @@ impl Counter {
         Requests { callers: self.callers, packets: packets.into(), ..requests }
     }
 
-    pub fn hand_over(&mut self, Responses { head, last, tickets, tails }: Responses, cx: &mut Cx) {
-        let mut tails = &tails[..];
-        for (ticket, len) in tickets {
-            let Some(tail) = tails.split_off(..usize::from(len)) else { return };
+    pub fn hand_over(&mut self, responses: Responses, cx: &mut Cx) {
+        let last = responses.last;
+        for (ticket, bytes) in responses.each(most_told(cx)) {
             let at = ticket.wrapping_sub(self.first_ticket) as usize;
             let Some(Some(open)) = self.tickets.get_mut(at) else { continue };
-            let Some(left) = open.bytes_left.checked_sub(head.len() + tail.len() + 64) else {
-                continue;
-            };
+            let Some(left) = open.bytes_left.checked_sub(bytes.len() + 64) else { continue };
             open.bytes_left = left;
-            let bytes: Bytes =
-                if tail.is_empty() { head.clone() } else { [&head, tail].concat().into() };
             cx.respond(open.request, bytes, last);
             if last {
                 self.tickets[at] = None;

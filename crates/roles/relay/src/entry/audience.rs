@@ -37,7 +37,8 @@ impl Audience {
         now <= if self.ending.is_some() { collected } else { Schedule::last_held(round) }
     }
 
-    pub fn join(&mut self, waiters: Vec<(Waiter, usize)>, cx: &mut Cx) {
+    pub fn join(&mut self, mut waiters: Vec<(Waiter, usize)>, cx: &mut Cx) {
+        waiters.sort_by_key(|(_, at)| *at);
         let paths = waiters.iter().map(|&(waiter, at)| (waiter, self.inputs.path(at..at + 1)));
         let accepted =
             |path| Response::Accepted(Box::new(Acceptance { receipt: self.receipt.clone(), path }));
@@ -61,9 +62,9 @@ impl Audience {
             }
             Ending::Answers(returned, tree, answers) => {
                 let len = answers.len() / tree.leaves().len().max(1);
-                let own = |at| (tree.path(at..at + 1), answers.slice(at * len..(at + 1) * len));
+                let own = |at| (answers.slice(at * len..(at + 1) * len), tree.path(at..at + 1));
                 let status = cx.node.follower.status(cx.io.now);
-                let answered = |(path, answer)| {
+                let answered = |(answer, path)| {
                     let returned = Signed::clone(returned);
                     Response::Answered(Box::new(Answered { returned, status, path, answer }))
                 };

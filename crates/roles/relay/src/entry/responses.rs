@@ -17,8 +17,13 @@ pub struct Waiter {
     pub ticket: Ticket,
 }
 
-/// One door's tickets, each with the length of its tail, and the tails.
-type Gathered = (Vec<(Ticket, u16)>, Vec<u8>);
+/// One door's next signal, and the whole of the last tail in it.
+#[derive(Default)]
+struct Gathered {
+    tickets: Vec<(Ticket, u16, u16)>,
+    tails: Vec<u8>,
+    last: Vec<u8>,
+}
 
 /// Gives each waiter of a batch's round a response whose last fields are its own. `whole` makes one
 /// of them, and `last` says whether it ends the request.
@@ -33,20 +38,23 @@ pub fn tell<T: BorshSerialize + Clone>(
     let sample = codec::encode(&whole(first.clone()));
     let head = sample.strip_suffix(&codec::bare(first)[..]).expect("its own fields come last");
     let head = sample.slice_ref(head);
-    let mut send = |door, (tickets, tails): Gathered| {
+    let mut send = |door, Gathered { tickets, tails, .. }| {
         let responses = Responses { head: head.clone(), last, tickets, tails: Bytes::from(tails) };
         cx.signal(door, batch.first(), Body::Responses(responses));
     };
     let mut doors = BTreeMap::<NodeId, Gathered>::new();
     for (Waiter { door, ticket }, own) in waiters {
         let gathered = doors.entry(door).or_default();
-        let before = gathered.1.len();
-        own.serialize(&mut gathered.1).expect("a vector takes any write");
-        gathered.0.push((ticket, (gathered.1.len() - before) as u16));
-        if gathered.1.len() + 6 * gathered.0.len() >= SIGNAL_BYTES {
+        let tail = borsh::to_vec(&own).expect("a vector takes any write");
+        let pairs = tail.iter().rev().zip(gathered.last.iter().rev());
+        let shared = pairs.take_while(|(new, old)| new == old).count();
+        gathered.tails.extend_from_slice(&tail[..tail.len() - shared]);
+        gathered.tickets.push((ticket, (tail.len() - shared) as u16, shared as u16));
+        gathered.last = tail;
+        if gathered.tails.len() + 8 * gathered.tickets.len() >= SIGNAL_BYTES {
             send(door, std::mem::take(gathered));
         }
     }
-    let rest = doors.into_iter().filter(|(_, gathered)| !gathered.0.is_empty());
+    let rest = doors.into_iter().filter(|(_, gathered)| !gathered.tickets.is_empty());
     rest.for_each(|(door, gathered)| send(door, gathered));
 }

@@ -357,15 +357,12 @@ impl HostileRelay {
     /// The same, for the phones at another door.
     fn excuse_at_door(&self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
         let Some(Body::Responses(responses)) = signal(&message) else { return true };
-        let mut tails = &responses.tails[..];
-        for (ticket, len) in responses.tickets {
-            let whole =
-                [&responses.head, tails.split_off(..len.into()).unwrap_or_default()].concat();
-            let head = self.excuse(&whole).map_or(whole.into(), |verdict| codec::encode(&verdict));
+        for (ticket, whole) in responses.each(usize::MAX) {
+            let head = self.excuse(&whole).map_or(whole, |verdict| codec::encode(&verdict));
             let one = Responses {
                 head,
                 last: responses.last,
-                tickets: vec![(ticket, 0)],
+                tickets: vec![(ticket, 0, 0)],
                 tails: Bytes::new(),
             };
             io.send(out.to, Signal { batch: out.batch, body: Body::Responses(one) }.encode());

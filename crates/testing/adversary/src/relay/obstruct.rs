@@ -166,7 +166,7 @@ impl HostileRelay {
         let shown =
             Shown { status: self.relay.follower().status(io.now), bulletins: Vec::new(), placard };
         let head = codec::encode(&Response::Shown(Box::new(shown)));
-        let tickets = all.tickets.iter().map(|(ticket, _)| (*ticket, 0)).collect();
+        let tickets = all.tickets.iter().map(|(ticket, ..)| (*ticket, 0, 0)).collect();
         let body = Body::Responses(Responses { head, last: false, tickets, tails: Bytes::new() });
         let bytes = rewrapped(Signal { batch: named, body }.encode(), wrapping);
         self.held.entry(io.now.steady).or_default().push(Action::Send { to: *to, bytes });
@@ -283,6 +283,5 @@ impl HostileRelay {
 }
 
 fn first(all: &Responses) -> Option<Response> {
-    let len = all.tickets.first().map_or(0, |(_, len)| usize::from(*len));
-    codec::decode(&[&all.head, &all.tails[..len]].concat()).ok()
+    codec::decode(&all.each(usize::MAX).next()?.1).ok()
 }
