@@ -185,9 +185,9 @@ impl Placement {
         };
         let params = self.place.roster.params;
         let mut missing = held.parcels.iter().filter(|parcel| parcel.delivered.is_none());
-        // Slices may still be in line here, and a mailbox's work grows with its own. A second
-        // copy would only add to both.
-        let sizes = missing.clone().map(|one| one.message.in_memory().len());
+        // The last slice is in line here behind all the others, and a mailbox's work grows with its
+        // own. A second copy would only add to both.
+        let sizes = held.parcels.iter().map(|one| one.message.in_memory().len());
         let work = params.schedule().transit(sizes.clone().sum())
             + params.schedule().slice_work(sizes.max().unwrap_or(0));
         let gap = params.schedule().nudge() + work;
