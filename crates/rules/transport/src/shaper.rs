@@ -33,7 +33,7 @@ const DEBT: Duration = Duration::from_millis(250);
 
 const FAIR_TURN: u64 = 16;
 
-/// A last response of this size costs less than the connection that asked for it.
+/// A response of this size costs less than the connection that asked for it.
 const SMALL_RESPONSE: usize = 512;
 const PUBLIC_PARTS: u32 = 4;
 
@@ -132,10 +132,10 @@ impl Shaper {
         }
     }
 
-    /// Whether a response waits for its turn. Those in the middle of a call don't, unless they are
-    /// long, since a phone goes to another door if they are late.
-    pub fn holds(len: usize, is_last: bool) -> bool {
-        len > if is_last { SMALL_RESPONSE } else { SMALL }
+    /// Whether a response waits for its turn. An invitation to upload doesn't, unless it is long,
+    /// since a phone goes to another door if that is late.
+    pub fn holds(len: usize, is_invitation: bool) -> bool {
+        len > if is_invitation { SMALL } else { SMALL_RESPONSE }
     }
 
     /// When the first held response may be written.

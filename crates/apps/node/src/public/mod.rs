@@ -170,7 +170,7 @@ impl Public {
         client.stage = stage;
         self.load += client.load();
         let len = client.channel.writer.len() - before;
-        if Shaper::holds(len, stage == Stage::Closing) {
+        if Shaper::holds(len, stage == Stage::Listening) {
             return self.held.push(len, slot);
         }
         let is_prompt = request.0 >> SLOT_BITS > self.earlier;

@@ -137,7 +137,7 @@ impl Wires {
         let is_first = !std::mem::replace(&mut connection.has_responded, true);
         let len = response_len(bytes.len(), is_first, then == Then::Listen);
         connection.unsent.push((len, Cargo::Response { bytes, last }));
-        if !Shaper::holds(len, last) {
+        if !Shaper::holds(len, then == Then::Listen) {
             return self.write(request);
         }
         let End { held, links, .. } = self.end(server);
