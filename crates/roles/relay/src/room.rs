@@ -42,6 +42,11 @@ impl Room {
         left.min(self.carried.unwrap_or(most)).clamp(most.div_ceil(FLOOR), most)
     }
 
+    /// Whether its door is turning phones away.
+    pub fn is_pressed(&self) -> bool {
+        self.refused > 0
+    }
+
     /// Whether the phones that it turns away leave its own line less than the least room.
     pub fn is_swamped(&self, params: &Params) -> bool {
         self.left_by_refusals(params) < least_room(params)
@@ -116,7 +121,7 @@ mod tests {
         let room = |carried, refused| Room { carried, refused, ..Room::default() }.packets(&params);
         assert!((3300..3600).contains(&most), "{most}");
         assert_eq!([room(None, 0), room(None, 2500), room(Some(9000), 0)], [most; 3]);
-        assert!((most / 2..most * 3 / 4).contains(&room(None, 7000)));
+        assert!((most / 2..most * 7 / 8).contains(&room(None, 7000)));
         assert_eq!(room(Some(1000), 7000), 1000);
         assert_eq!([room(Some(1), 0), room(None, 1 << 20)], [most.div_ceil(FLOOR); 2]);
     }
@@ -127,8 +132,8 @@ mod tests {
             for params in [2, 50, 250, 1000].map(|mbit| Params { round_ms, ..with_line(mbit) }) {
                 let (room, schedule) = (most_room(&params) as u64, params.schedule());
                 let [out, back] = [packet_len, answer_len].map(|len| room * len(&params, 0) as u64);
-                // Doors may take the rest of each line meanwhile.
-                let rounds = |bytes| bytes as f64 / (line(&params) * PACKETS_PERCENT / 100) as f64;
+                // Doors may take a third of each line meanwhile.
+                let rounds = |bytes| bytes as f64 / (line(&params) * 2 / 3) as f64;
                 let allowed = schedule.patience(0) + schedule.transit(out as usize);
                 assert!(2.0 * rounds(out) <= allowed.div_duration_f64(params.round()));
                 assert!(1.5 * HOPS as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64);

@@ -51,7 +51,9 @@ impl Placement {
 
     pub fn mind_batch(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
-        let is_laden = self.bridges.is_laden(held.is_late(self.place.hop, cx), cx.round);
+        // Lines that phones have filled lose packets, and a few losses in a row take a round to mend.
+        let is_laden = self.bridges.is_laden(held.is_late(self.place.hop, cx), cx.round)
+            || cx.node.room.is_pressed();
         held.mind_overdue(cx);
         let wait = held.mind_trail(cx);
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };

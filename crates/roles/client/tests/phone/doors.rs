@@ -265,10 +265,11 @@ fn placard_ends_slot(says: Says, signer: usize) -> Vec<usize> {
 }
 
 #[test]
-fn only_the_entrys_word_that_its_round_is_full_or_closed_spares_the_second_call() {
-    for says in [Says::Full, Says::Closed] {
-        assert_eq!([0, 1].map(|signer| placard_ends_slot(says, signer)), [[1; 3], [2; 3]]);
-    }
+fn only_the_entrys_word_that_its_round_is_full_spares_the_second_call() {
+    let calls = |says| [0, 1].map(|signer| placard_ends_slot(says, signer));
+    assert_eq!(calls(Says::Full), [[1; 3], [2; 3]]);
+    // The next door may show the bulletins that move the lane.
+    assert_eq!(calls(Says::Closed), [[2; 3], [2; 3]]);
 }
 
 /// The slots that three short tips take in a network of two cascades, and the calls a slot.
