@@ -125,8 +125,11 @@ impl Try {
             Some(Response::Declined(why, status)) => {
                 (cx.report)(Report::Status(status, Some(dialled)));
                 self.was_busy |= why == Decline::Busy;
-                if why == Decline::Busy && self.plan.is_wary {
-                    self.earned = self.lines.len();
+                match why {
+                    Decline::Busy if self.plan.is_wary => self.earned = self.lines.len(),
+                    // No load makes a door say this, so no load comes of another call.
+                    Decline::Closed if self.batch.is_none() => self.earned = MOST_CALLS,
+                    _ => {}
                 }
                 self.fail(line, cx)
             }
