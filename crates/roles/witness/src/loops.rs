@@ -38,7 +38,8 @@ const SHUN_ROUNDS: u64 = 100;
 pub struct Loops {
     /// Each try is named by the entry that it is meant for.
     caller: Caller<NodeId>,
-    pub service: Service,
+    receipts: Service,
+    answers: Service,
     round: Round,
     /// This round's cascades that are still to be sent to, the latest first.
     plan: Vec<Planned>,
@@ -84,9 +85,11 @@ impl Loops {
     pub fn new(network: Network) -> Self {
         let (round, plan, invited, flying, full, largest, shunned) = Default::default();
         let (caller, is_crowded, [sent, intact, damaged]) = (Caller::new(network), false, [0; 3]);
+        let [receipts, answers] = Service::both();
         Self {
             caller,
-            service: Service::default(),
+            receipts,
+            answers,
             round,
             plan,
             invited,
@@ -131,7 +134,7 @@ impl Loops {
                 let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
                 let plan = Plan { roster, round, ends, group, path, is_wary, is_waking: false };
                 self.caller.begin(entry.id, plan, io);
-                self.service.sent(round, entry.id);
+                self.receipts.owed(round, entry.id);
                 self.sent += 1;
             }
         }
@@ -151,7 +154,8 @@ impl Loops {
         self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * roster.cascades.len();
         self.full = [BTreeSet::new(), std::mem::take(&mut self.full[0])];
         let entries = Vec::from_iter(roster.cascades.iter().map(|[entry, ..]| entry.id));
-        self.service.begin_round(round, &entries, self.is_crowded);
+        self.receipts.begin_round(round, &entries, self.is_crowded);
+        self.answers.begin_round(round, &entries, self.is_crowded);
 
         let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
         let planned = |cascade| Planned {
@@ -233,7 +237,8 @@ impl Loops {
                     let packets = receipt.body.input.count;
                     let slack = u64::from(transit_rounds(params, packets));
                     let due = Some(sent.batch.round + OVERDUE_ROUNDS + slack);
-                    self.service.accepted(sent.batch.round, entry);
+                    self.receipts.met(sent.batch.round, entry);
+                    self.answers.owed(sent.batch.round, entry);
                     self.largest[0] = self.largest[0].max(packets);
                     self.flying.insert(id, Loop { sent, receipt, due });
                 }
@@ -242,6 +247,9 @@ impl Loops {
                     let Some(Loop { sent, receipt, .. }) = self.flying.remove(&id) else {
                         continue;
                     };
+                    if matches!(end, End::Answered(..) | End::Failed(..)) {
+                        self.answers.met(sent.batch.round, entry);
+                    }
                     let sent = Box::new(Sent::clone(&sent));
                     signs.extend(match end {
                         End::Answered(_, answered) => Some(self.open(sent, receipt, answered)),
@@ -270,6 +278,10 @@ impl Loops {
             sent.digest(0),
             failed.then_some(sent),
         )
+    }
+
+    pub fn is_neglectful(&self, entry: NodeId) -> bool {
+        self.receipts.is_neglectful(entry) || self.answers.is_neglectful(entry)
     }
 
     pub fn shun(&mut self, mailbox: MailboxId) {

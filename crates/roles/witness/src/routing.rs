@@ -24,7 +24,7 @@ impl Witness {
         match message {
             Message::Ping(ping) => {
                 let news = (charges.closures.spoken_against(station), self.bulletins.last.clone());
-                station.answer_ping(from, &ping, news, &self.loops.service, io);
+                station.answer_ping(from, &ping, news, &self.loops, io);
                 if accounts.allow(from, Spending::Pings, station) {
                     station.liaison.heard(from, *ping, io);
                 }

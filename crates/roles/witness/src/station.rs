@@ -13,7 +13,7 @@ use lanternwire_protocol::{
 };
 
 use crate::freight::trail_bytes;
-use crate::service::Service;
+use crate::loops::Loops;
 
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
@@ -129,14 +129,14 @@ impl Station {
         from: NodeId,
         ping: &Ping,
         (closed, bulletin): (Vec<u16>, Option<Signed<Bulletin>>),
-        service: &Service,
+        loops: &Loops,
         io: &mut Io,
     ) {
         let roster = self.follower.running(self.round);
         let entry = roster.cascades.iter().find(|one| one[1].id == from).map(|one| one[0].id);
         let pong = Pong {
             closed: (roster.epoch, closed),
-            neglectful: entry.filter(|entry| service.is_neglectful(*entry)),
+            neglectful: entry.filter(|entry| loops.is_neglectful(*entry)),
             bulletin,
             standing: self.standing(from),
             ..self.follower.pong(from, ping, io.now)

@@ -84,7 +84,7 @@ pub struct Pong {
     pub standing: Standing,
     /// For relays to pass on to phones.
     pub bulletin: Option<Signed<Bulletin>>,
-    /// The sender's entry, if the sender is its second hop and it gives most loops no receipt.
+    /// The sender's entry, if the sender is its second hop and it gives most loops no receipt, or no answer.
     pub neglectful: Option<NodeId>,
 }
 
