@@ -200,7 +200,7 @@ fn mind_company(
     if room.is_some_and(|room| disputes.company.rounds.is_starved(room, params, round)) {
         disputes.count(round, Side::Before, Trouble::Slow);
     }
-    let is_told = |(_, pong): &(_, &Pong)| pong.neglectful == Some(place.entry().id);
+    let is_told = |(_, pong): &(_, &Pong)| pong.neglectful == Some(place.relay(Hop::ENTRY));
     let told = cx.node.follower.pongs(cx.io.now).filter(is_told).count();
     if told >= cx.node.follower.network().some_honest()
         && room.is_some_and(|room| disputes.company.rounds.is_left_empty(room, round))
