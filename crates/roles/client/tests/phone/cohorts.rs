@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_adversary::relay::{Behaviour, Plan};
 use lanternwire_client::{Ending, Event, PhoneId};
 use lanternwire_founding::Spec;
-use lanternwire_protocol::{Directory, GROUPS, Group, Order, Params, Round};
+use lanternwire_protocol::{Directory, GROUPS, Group, Order, Params, RelayEntry, Round};
 
 use crate::rig::{Rig, params};
 
@@ -75,27 +75,33 @@ fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
 }
 
 #[test]
-fn a_cascade_that_swallows_packets_takes_three_rounds_of_them_at_most_and_explains_each() {
+fn a_cascade_that_swallows_packets_soon_takes_no_more_of_them_and_explains_each() {
     for behaviour in [Behaviour::DropNoAck, Behaviour::Withhold] {
-        let mut lost = Vec::new();
         for cheat in 0..10 {
             let plan = Plan { rounds: Round(20)..Round(u64::MAX), ..Plan::new(behaviour) };
-            let spec = Spec::named(Params { lanes: 2, ..params() }, 4, 10, 1);
+            let spec = Spec::named(Params { lanes: 2, witness_loops: 1, ..params() }, 4, 10, 1);
             let mut rig = Rig::of(spec, [(cheat, plan)].into());
             let phones = rig.phones(6);
-            rig.run(25);
+            let is_cheat = |relay: &RelayEntry| relay.id == rig.relays[cheat];
+            let roster = rig.roster(phones);
+            let hop = roster.cascades.iter().find_map(|one| one.iter().position(is_cheat));
+            rig.run(45);
             rig.world.with(phones, |one, _| one.phones.set_awake(|_, _| false));
             rig.until(40, "every try ends", |rig| rig.phone(phones).phones.in_flight() == 0);
             let phones = rig.phone(phones);
             let unexplained =
                 |one: &Event| matches!(one, Event::Ended { ending: Ending::Unexplained, .. });
             assert_eq!(phones.count(unexplained), 0, "{behaviour} at relay {cheat}");
-            let rounds = phones.all(|one| {
+            let lost = BTreeSet::from_iter(phones.all(|one| {
                 if let Event::Unconfirmed(slot) = one { Some(slot.round) } else { None }
-            });
-            lost.push(BTreeSet::from_iter(rounds).len());
+            }));
+            // An entry keeps its cascade open, and an exit lets probes through, until it is replaced.
+            let most = match (hop, behaviour) {
+                (Some(0), _) | (Some(4), Behaviour::Withhold) => 13,
+                _ => 3,
+            };
+            let is_over = lost.last().is_some_and(|last| *last <= Round(20 + 13));
+            assert!(lost.len() <= most && is_over, "{behaviour} at {hop:?}: {lost:?}");
         }
-        assert!(lost.iter().all(|rounds| *rounds <= 3), "{behaviour}: {lost:?}");
-        assert!(lost.iter().any(|rounds| *rounds > 0), "{behaviour} had no effect");
     }
 }

@@ -232,7 +232,7 @@ fn doors_that_are_full_or_silent_earn_a_second_call_only_until_a_slot_has_shown_
         });
         hellos_in_vain(&mut rig, Fate::Pass)
     };
-    assert_eq!(declined(Decline::Closed), [2, 2, 2]);
+    assert_eq!(declined(Decline::Closed), [3, 3, 3]);
     assert_eq!(declined(Decline::Busy), [2, 1, 1]);
     assert_eq!(hellos_in_vain(&mut cascade().0, Fate::Lose), [2, 1, 1]);
 }
@@ -293,7 +293,8 @@ fn cost_of_tips(fail: impl FnOnce(&mut Rig, [NodeId; HOPS])) -> (usize, f64) {
     let newsroom = rig.roster(phone).newsroom_mailboxes().next().unwrap().0;
     for _ in 0..3 {
         rig.world.with(phone, |one, io| one.phones.send_tip(ME, newsroom, "A tip.", io).unwrap());
-        rig.run(8 * 20);
+        // An odd number of slots, so that the tips don't all begin in the same cascade.
+        rig.run(8 * 21);
     }
     let stored = |event: &Event| matches!(event, Event::Message { state: State::Stored, .. });
     assert_eq!(rig.phone(phone).count(stored), 3);

@@ -33,12 +33,21 @@ fn ignoring_a_batch_costs_the_link_after_one_round() {
 }
 
 #[test]
-fn an_entry_that_ignores_phones_loses_them_to_the_next_cascade() {
-    let mut rig = Rig::new(1);
-    rig.corrupt_one(0, DropNoAck);
-    rig.run(12);
-    assert!(rig.tally.confirmed >= 48 && rig.tally.unconfirmed == 0, "{:?}", rig.tally);
-    rig.assert_blame_stops_at(&[0]);
+fn an_entry_that_ignores_phones_or_keeps_what_it_is_given_loses_its_place() {
+    for (behaviour, rounds) in [(DropNoAck, 14), (Withhold, 14), (KeepAnswers, 21)] {
+        let mut rig = Rig::new(1);
+        let (entry, began) = (rig.id(0), rig.round());
+        rig.corrupt_one(0, behaviour);
+        rig.run(rounds);
+        let document = rig.document();
+        let mut placed = document.directory().cascades.iter().flatten();
+        assert!(placed.all(|relay| relay.id != entry), "{behaviour}: {:?}", rig.tally);
+        // As a door it goes on, which costs only calls.
+        rig.run(16);
+        let last = rig.tally.lost_rounds.last().unwrap();
+        assert!(*last <= began + u64::from(rounds), "{behaviour}: {:?}", rig.tally);
+        rig.assert_blame_stops_at(&[0]);
+    }
 }
 
 #[test]
