@@ -29,6 +29,9 @@ use crate::recent::Recent;
 use crate::vault::{Contents, Key, Salt, Vault};
 use crate::{Connection, Message, Progress, SourceError, Thread, Trace, trace, wipe};
 
+/// A slot has ended within this many rounds, however many repairs came meanwhile.
+const SLOT_LIFE_ROUNDS: u64 = 64;
+
 const ME: PhoneId = PhoneId(0);
 
 pub struct Handset {
@@ -313,12 +316,15 @@ impl Handset {
         for event in self.phones.events().collect::<Vec<_>>() {
             match event {
                 Event::Directory(roster) => {
-                    self.rosters.retain(|held| held.epoch + 3 > roster.epoch);
+                    let has_ended = |next: &Roster| next.starts + SLOT_LIFE_ROUNDS < roster.starts;
+                    while self.rosters.get(1).is_some_and(has_ended) {
+                        self.rosters.pop_front();
+                    }
                     let at = self.rosters.partition_point(|held| held.epoch < roster.epoch);
                     self.rosters.insert(at, roster);
                 }
                 Event::Offered(slot) => {
-                    self.carrying.retain(|old, _| old.round + 64 > slot.round);
+                    self.carrying.retain(|old, _| old.round + SLOT_LIFE_ROUNDS > slot.round);
                     self.slots += 1;
                     due = true;
                 }
