@@ -1,8 +1,16 @@
 //! Cascades that lose a relay come back within rounds, and traffic crosses over at once.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lanternwire_evidence::accused;
 use lanternwire_machine::Duration;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Evidence, Round, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Report;
+use lanternwire_world::Fate;
 
 /// An epoch that outlasts the load, and trouble from round 10.
 fn simulation(relays: u32, trouble: &str) -> Simulation {
@@ -70,6 +78,46 @@ fn within_ten_rounds_of_a_tenth_dying_all_the_rest_carry() {
 #[test]
 fn within_ten_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
     assert_eq!(carrying_ten_rounds_on(61, 1), 12);
+}
+
+#[test]
+fn in_a_term_of_an_hour_every_cascade_carries_again_within_four_rounds_of_each_proof() {
+    let liar = |from_s| {
+        format!(
+            r#"{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = {from_s} }}"#
+        )
+    };
+    let mut simulation = Simulation::of(&format!(
+        r#"name = "hour"
+        seed = 1
+        duration_s = 200
+        network = {{ relays = 44, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 900 }}
+        traffic = {{ phones = 48, rate = 6 }}
+        params = {{ relay_loops = 1, witness_loops = 1 }}
+        adversary = [{}]"#,
+        [20, 36].map(liar).join(", ")
+    ));
+    let proved = Rc::new(RefCell::new(BTreeMap::new()));
+    let seen = proved.clone();
+    simulation.watch(move |passing| {
+        if let Ok(Message::Evidence(Evidence::Proof(proof))) = codec::decode(passing.bytes) {
+            seen.borrow_mut().entry(accused(&proof).0).or_insert(Round(passing.at.as_secs() / 4));
+        }
+        Fate::Pass
+    });
+    simulation.run_to(Duration::from_secs(100));
+    assert_eq!(proved.borrow().len(), 2);
+    simulation.stage.recorder.with(|record| {
+        for (liar, shown) in proved.take() {
+            let mut epochs = record.epochs().into_iter();
+            let (epoch, repair) = epochs.find(|(_, one)| one.expelled.contains(&liar)).unwrap();
+            let starts = repair.certified.directory.starts;
+            assert!(shown < starts && starts <= shown + 4, "{shown} and {starts}");
+            let back =
+                record.returned.iter().filter(|one| (one.epoch, one.round) == (epoch, starts));
+            assert_eq!(back.count(), 8, "epoch {epoch}");
+        }
+    });
 }
 
 #[test]

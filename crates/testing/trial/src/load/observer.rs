@@ -3,7 +3,7 @@
 use lanternwire_directory::{Item, Offence, Snub};
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Dispute, Epoch, Signed, Silence, codec};
+use lanternwire_protocol::{Epoch, Signed, Silence, codec};
 
 use crate::{Backlog, Charge, ChargeKind, Document, Node, Role, Stage};
 
@@ -59,14 +59,11 @@ impl Observer {
                     Item::Snub(Signed { body: Snub(Silence { batch, hop, .. }), .. }) => {
                         Some(Charge { batch: batch.into(), hop: *hop, kind: ChargeKind::Silence })
                     }
-                    Item::Dispute(Signed { body: Dispute { batch, hop, against }, .. }) => {
-                        let hop = *hop.max(against);
-                        Some(Charge { batch: batch.into(), hop, kind: ChargeKind::Link })
-                    }
                     Item::Descriptor(_)
                     | Item::Change(_)
                     | Item::Lapse(_)
                     | Item::Late(_)
+                    | Item::Dispute(_)
                     | Item::Setback(_) => None,
                 };
                 let alone = whole.record.rests.resting.iter().filter(|rest| rest.with.is_none());
