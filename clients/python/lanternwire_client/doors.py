@@ -189,6 +189,9 @@ class Try:
                 require(outcome.batch == self.batch, "the verdict is another batch's")
                 require(outcome.kind != "returned" and outcome.mailbox is None, "it didn't fail")
                 self._over = True
+            case wire.Declined(wire.Why.CLOSED) if not self.batch:
+                self._earned = MOST_CALLS
+                raise Invalid("the door takes no packets")
             case wire.Declined(wire.Why.BUSY):
                 self._was_busy = True
                 self._earned = len(self.called) if self.plan.is_wary else self._earned
