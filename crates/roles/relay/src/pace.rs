@@ -12,7 +12,7 @@ use crate::dispute::allowance;
 use crate::room::{Room, least_room};
 
 /// The part of a round, in percent, that its batches may take over their slowest link.
-const TARGET_PERCENT: u128 = 75;
+const TARGET_PERCENT: u128 = 85;
 
 #[derive(Default)]
 pub struct Pace {
@@ -118,7 +118,7 @@ mod tests {
     #[test]
     fn the_slowest_link_sets_the_room() {
         let most = crate::room::most_room(&Params::default());
-        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 7500);
+        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 8500);
         assert_eq!(room_after(2500, &[[100; 4]; 2]), most);
     }
 
