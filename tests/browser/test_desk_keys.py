@@ -4,7 +4,7 @@ from playwright.sync_api import Page, expect
 
 from newsroom import Newsroom
 
-from .desk_steps import click, delay, key, open_thread, rows, search
+from .desk_steps import click, delay, key, loading, open_thread, rows, search
 
 REPLY = "#reply-text"
 SENTENCE = "Thanks, she must hear us"
@@ -82,3 +82,16 @@ def test_a_sentence_with_no_box_to_go_to_runs_no_shortcut(editor: Page, newsroom
     editor.keyboard.press("x")
     expect(rows(editor).locator("input")).to_be_checked()
     assert marks(newsroom, word) == [set()]
+
+
+def test_back_and_forward_on_a_slow_link_never_move_the_address_by_themselves(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    thread, visited = open_thread(editor, newsroom.spare_tip()).url, list[str]()
+    delay(editor, 500)
+    editor.on("framenavigated", lambda frame: visited.append(frame.url))
+    with loading(editor):
+        editor.go_back()
+        editor.go_forward()
+    expect(editor.locator("#reader")).to_be_visible()
+    assert visited[1:] == [thread]

@@ -84,17 +84,20 @@ const turns = (() => {
       say(one("#flash", page));
       return one("[name=current]", form)?.select();
     }
-    if (response.url !== location.href) history.pushState(null, "", response.url);
     address = response.url;
     show(page, Boolean(form) && form.id !== "search");
   }
 
   async function go(cause, ...request) {
     [turning, document.body.ariaBusy] = [cause, "true"];
+    const from = location.href;
     count += 1;
     // The session's script says when the desk isn't answering.
     await turn(...request).catch(() => {});
-    if (location.href !== address) history.pushState(null, "", address);
+    // After a Back or Forward in the meantime, the address bar is ahead, and a held turn follows it.
+    if (location.href === from && from !== address) {
+      history[cause === history ? "replaceState" : "pushState"](null, "", address);
+    }
     [turning, document.body.ariaBusy] = [null, null];
     while (held.length && !turning) held.shift()();
   }
@@ -122,10 +125,7 @@ const turns = (() => {
     if (turning !== link) inTurn(() => go(link, link.href));
   });
 
-  addEventListener("popstate", () => {
-    const to = location.href;
-    inTurn(() => go(history, to));
-  });
+  addEventListener("popstate", () => inTurn(() => go(history, location.href)));
 
   // After the browser's own reload, too, typing goes on in its box.
   document.addEventListener("focusin", ({ target }) => target.matches("textarea") && history.replaceState(target.id, ""));
