@@ -41,3 +41,15 @@ posted the second round's placard just before its probe came back. Now it holds 
 
 An entry with two hostile seats can time a closed placard so that just one honest witness takes it before the quarter is up. Ruling that out takes
 agreement among witnesses in every round, and such an entry can already let one phone in alone.
+
+## Two ways for a door to steer
+
+Both were found by reading the phone's one call a slot.
+
+| A door could | Fix |
+| --- | --- |
+| Choose between two true bulletins for one round that differed in `parts`, and so which group's order a moved phone followed | `parts` belongs to the round's listing, and comes from offers three rounds back, which nothing can change any more |
+| Give a waking phone whichever missed directory had its lane in a wholly hostile cascade. By calculation that is one chance in ten after a day of draws, in place of one in 240 | A waking phone needs recent bulletins that name no later epoch |
+
+For the second, a survey at each waking would cost several connections, and bulletins in every call about 400 bytes a slot. A flag in the hello costs one byte.
+Expiring a directory with its term would leave the door that term's repairs to choose from. A test showed six uploads of six going to an epoch that was over, and now shows none.
