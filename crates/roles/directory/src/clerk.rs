@@ -11,6 +11,7 @@ use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
 
 use crate::pool::{Pool, Unwanted};
+use crate::search::Search;
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Item, Ledger};
 
@@ -39,6 +40,7 @@ pub(crate) struct Clerk {
     asked: Option<(Steady, Epoch)>,
     /// The peer that sent the last new document.
     source: Option<NodeId>,
+    pub search: Search,
 }
 
 /// What a peer last said.
@@ -85,6 +87,7 @@ impl Clerk {
             next_push: io.now.steady,
             asked: None,
             source: None,
+            search: Search::new(network, me, io.now),
         })
     }
 
@@ -220,7 +223,10 @@ impl Clerk {
 
     /// Asks a peer that is ahead for the next documents: at once the one that answered in full,
     /// or after a tick one drawn at random, since a liar may claim to be ahead.
+    /// With most authorities out of touch, it looks in public too.
     pub fn catch_up(&mut self, io: &mut Io) {
+        let is_lost = 2 * self.in_touch(io.now).count() <= self.ledger.network().seats.len();
+        self.search.poll(is_lost, &self.ledger, io);
         let next = self.ledger.next_epoch();
         let waited = |(at, _): (Steady, Epoch)| io.now.steady - at >= tick(self.params());
         let answered = self.asked.is_some_and(|(_, beyond)| beyond <= next);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternwire_machine::{Awake, Bytes, Io, Now, Peer, Steady};
+use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
 use lanternwire_protocol::wire::Ping;
 use lanternwire_protocol::{
     Change, Dispute, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence, codec,
@@ -76,6 +76,14 @@ impl Liaison {
             _ => {}
         }
         None
+    }
+
+    /// Takes every `Input::Reply`. Returns any new document, checked.
+    pub fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Arc<Document>> {
+        let clerk = &mut self.clerk;
+        let document = clerk.search.hear(call, bytes, &clerk.ledger, io)?;
+        clerk.take_document(clerk.me, document.clone()).then(|| clerk.search.go_on(io))?;
+        Some(document)
     }
 
     /// `time` is the time since round 0 began, once the witnesses have agreed on it. The

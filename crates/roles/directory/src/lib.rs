@@ -22,6 +22,7 @@ mod pool;
 mod released;
 mod rest;
 mod rulebook;
+mod search;
 pub mod talk;
 mod term;
 

@@ -50,8 +50,13 @@ impl Follower {
 
     /// Takes every `Input::Reply`, and ignores those to calls that aren't its own.
     pub fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) {
-        if let Some(Response::Directory(certified)) = self.seeker.hear(call, bytes, io)
-            && self.shelf.lacks(certified.directory.epoch)
+        let Some(Response::Directory(certified)) = self.seeker.hear(call, bytes, io) else {
+            return;
+        };
+        if certified.directory.epoch == self.newest().epoch {
+            // The witnesses may just be down, and every server is then asking.
+            self.seeker.rest(io.now);
+        } else if self.shelf.lacks(certified.directory.epoch)
             && let Ok(roster) = certified.verify(&self.network)
         {
             self.adopt(roster, io);

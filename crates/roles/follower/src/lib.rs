@@ -38,7 +38,7 @@ const FRESH_ROUNDS: u64 = 3;
 /// A server that has had no time to work by for this many rounds says so.
 const WARNING_ROUNDS: u64 = 8;
 
-/// The one public call that a follower makes.
+/// The last id of the only public calls that a follower makes.
 const SEEKING: CallId = CallId(u64::MAX);
 
 pub struct Follower {
@@ -310,7 +310,7 @@ impl Follower {
             self.ping(io);
         }
         self.fetch_keys(io);
-        if self.seeker.is_due(!self.hears_most_witnesses(io.now), &self.network, io) {
+        if self.seeker.is_due(!self.hears_most_witnesses(io.now), io) {
             self.seeker.ask_for_directory(self.shelf.newest(), io);
         }
         self.wall.keep(&self.clock, self.shelf.newest(), io);

@@ -4,37 +4,58 @@
 //! Public ports take anyone, and a directory proves itself from the genesis. So it asks there, at
 //! the last addresses that it knows.
 
-use lanternwire_machine::{Address, CallId, Io, Now, Steady};
+use std::collections::BTreeMap;
+
+use lanternwire_machine::{Address, CallId, Duration, Io, Now, Steady};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, Roster, codec};
 
-/// The rounds out of touch before the first call, and the rounds that each call is given.
-const PATIENCE_ROUNDS: u64 = 4;
+/// The rounds out of touch before the first call.
+const PATIENCE_ROUNDS: u64 = 2;
 
-/// Makes one call at a time, to one address after another.
+/// Calls another address each round, so that those which don't answer hold nothing up.
 pub struct Seeker {
-    call: CallId,
-    is_calling: bool,
+    first_id: u64,
+    round: Duration,
     due: Steady,
-    /// The calls that have brought nothing. It starts anywhere, so that servers spread out.
+    /// The calls so far, and those that are open, each with its turn.
+    calls: u64,
+    open: BTreeMap<CallId, usize>,
+    /// Which address was asked last. It starts anywhere, so that servers spread out.
     turn: usize,
+    /// The turn of the last call that was answered.
+    answered: usize,
 }
 
 impl Seeker {
-    /// Its machine makes no other call under that id.
-    pub fn new(call: CallId, turn: u8, network: &Network, now: Now) -> Self {
-        let due = now.steady + network.params.rounds(PATIENCE_ROUNDS);
-        Self { call, is_calling: false, due, turn: turn.into() }
+    /// The most calls that are open at once, and so the rounds that each is given.
+    pub const CALLS: u64 = 4;
+
+    /// Its machine makes no other call under the ids that end with `last`.
+    pub fn new(last: CallId, turn: u8, network: &Network, now: Now) -> Self {
+        let (first_id, turn) = (last.0 - (Self::CALLS - 1), turn.into());
+        let (round, due) =
+            (network.params.round(), now.steady + network.params.rounds(PATIENCE_ROUNDS));
+        Self { first_id, round, due, calls: 0, open: BTreeMap::new(), turn, answered: 0 }
     }
 
     /// Returns whether it is time to ask.
-    pub fn is_due(&mut self, is_lost: bool, network: &Network, io: &mut Io) -> bool {
-        let is_due = io.now.steady >= self.due;
-        if is_due || !is_lost {
-            self.due = io.now.steady + network.params.rounds(PATIENCE_ROUNDS);
-            self.hang_up(io);
+    pub fn is_due(&mut self, is_lost: bool, io: &mut Io) -> bool {
+        if !is_lost {
+            self.wait(PATIENCE_ROUNDS, io);
         }
-        is_due && is_lost
+        is_lost && io.now.steady >= self.due
+    }
+
+    /// Puts off the next call, after an answer that was no news.
+    pub fn rest(&mut self, now: Now) {
+        self.due = now.steady + self.round * Self::CALLS as u32;
+    }
+
+    /// Gives up its calls, and makes none for so many rounds.
+    fn wait(&mut self, rounds: u64, io: &mut Io) {
+        self.due = io.now.steady + self.round * rounds as u32;
+        std::mem::take(&mut self.open).into_keys().for_each(|call| io.hang_up(call));
     }
 
     /// Asks witnesses and relays by turns, since every witness may have moved.
@@ -55,29 +76,26 @@ impl Seeker {
         self.ask(witness(known, self.turn), request, io);
     }
 
-    /// Makes the next call due now, and to the same witness.
-    pub fn go_on(&mut self, now: Now) {
-        (self.due, self.turn) = (now.steady, self.turn - 1);
+    /// Makes the next call due now, and to the witness that has just answered.
+    pub fn go_on(&mut self, io: &mut Io) {
+        self.wait(0, io);
+        self.turn = self.answered - 1;
     }
 
-    /// The response, if the reply is to its call.
+    /// The response, if the reply is to one of its calls.
     pub fn hear(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Response> {
-        if call != self.call || !self.is_calling {
-            return None;
-        }
-        self.hang_up(io);
+        self.answered = self.open.remove(&call)?;
+        io.hang_up(call);
         codec::decode(bytes).ok()
     }
 
     fn ask(&mut self, to: Address, request: &Request, io: &mut Io) {
-        self.is_calling = true;
-        io.call(self.call, to, codec::encode(request));
-    }
-
-    fn hang_up(&mut self, io: &mut Io) {
-        if std::mem::take(&mut self.is_calling) {
-            io.hang_up(self.call);
+        let call = CallId(self.first_id + self.calls % Self::CALLS);
+        (self.calls, self.due) = (self.calls + 1, io.now.steady + self.round);
+        if self.open.insert(call, self.turn).is_some() {
+            io.hang_up(call);
         }
+        io.call(call, to, codec::encode(request));
     }
 }
 

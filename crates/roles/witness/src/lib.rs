@@ -185,6 +185,9 @@ impl Machine for Witness {
             }
             Input::Reply { call, bytes } => {
                 self.station.follower.hear_reply(call, &bytes, io);
+                if self.station.liaison.hear_reply(call, &bytes, io).is_some() {
+                    self.take_document(io);
+                }
                 self.hear_door(call, Some(&bytes), io)
             }
             Input::Ended { call } => self.hear_door(call, None, io),

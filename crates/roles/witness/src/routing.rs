@@ -32,8 +32,7 @@ impl Witness {
             Message::Private(private) => {
                 let document = station.liaison.handle(from, &private, io);
                 if document.is_some() {
-                    station.take_document(io);
-                    charges.review(station, io);
+                    self.take_document(io);
                 }
             }
             Message::Slice(slice) if station.seat() == Some(slice.mailbox.0.into()) => {
@@ -145,6 +144,12 @@ impl Witness {
             }
             _ => return Err(Decline::Invalid),
         }))
+    }
+
+    /// Call when the liaison has a new document.
+    pub(crate) fn take_document(&mut self, io: &mut Io) {
+        self.station.take_document(io);
+        self.charges.review(&mut self.station, io);
     }
 
     /// Hands each waiting event to the part that it is for.

@@ -214,8 +214,10 @@ impl Authority {
 
 impl Machine for Authority {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        if let Input::Peer { from, bytes } = input {
-            self.receive(from, &bytes, io);
+        match input {
+            Input::Peer { from, bytes } => self.receive(from, &bytes, io),
+            Input::Reply { call, bytes } => self.hear_reply(call, &bytes, io),
+            _ => {}
         }
     }
 

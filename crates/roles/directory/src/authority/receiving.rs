@@ -1,6 +1,7 @@
-//! Messages from the other authorities and from witnesses. Nobody else is heard.
+//! Messages from the other authorities and from witnesses. Nobody else is heard, but for the
+//! documents that it has asked for in public.
 
-use lanternwire_machine::Io;
+use lanternwire_machine::{CallId, Io};
 use lanternwire_protocol::NodeId;
 
 use super::Authority;
@@ -31,6 +32,15 @@ impl Authority {
             (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
             _ => {}
+        }
+    }
+
+    pub(super) fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) {
+        let (before, clerk) = (self.ledger().epoch(), &mut self.clerk);
+        let Some(document) = clerk.search.hear(call, bytes, &clerk.ledger, io) else { return };
+        self.take_document(self.clerk.me, document, io);
+        if self.ledger().epoch() > before {
+            self.clerk.search.go_on(io);
         }
     }
 

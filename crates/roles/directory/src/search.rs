@@ -1,0 +1,65 @@
+//! How an authority or a witness that knows none of the seats' present keys gets the archive.
+//!
+//! It finds the newest directory in public, and asks that directory's witnesses for one document
+//! after another. Each is checked as any other is. Once it is in touch again, the links take over.
+
+use std::sync::Arc;
+
+use lanternwire_follower::Seeker;
+use lanternwire_machine::{CallId, Io, Now};
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Network, NodeId, Roster, codec};
+
+use crate::{Document, Ledger};
+
+/// A witness's follower has the last ids.
+const SEEKING: CallId = CallId(u64::MAX - Seeker::CALLS);
+
+pub(crate) struct Search {
+    seeker: Seeker,
+    /// The newest directory that has been found.
+    found: Option<Roster>,
+}
+
+impl Search {
+    pub fn new(network: &Network, me: NodeId, now: Now) -> Self {
+        Self { seeker: Seeker::new(SEEKING, me.0[0], network, now), found: None }
+    }
+
+    pub fn poll(&mut self, is_lost: bool, ledger: &Ledger, io: &mut Io) {
+        self.found.take_if(|found| found.epoch <= ledger.epoch());
+        if self.seeker.is_due(is_lost, io) {
+            match &self.found {
+                None => self.seeker.ask_for_directory(ledger.roster(), io),
+                Some(found) => {
+                    self.seeker.ask_witness(found, &Request::Document(ledger.next_epoch()), io)
+                }
+            }
+        }
+    }
+
+    /// Returns what claims to be the next document.
+    pub fn hear(
+        &mut self,
+        call: CallId,
+        bytes: &[u8],
+        ledger: &Ledger,
+        io: &mut Io,
+    ) -> Option<Arc<Document>> {
+        match self.seeker.hear(call, bytes, io)? {
+            Response::Directory(certified) if self.found.is_none() => {
+                let roster = certified.verify(ledger.network()).ok();
+                self.found = Some(roster.filter(|roster| roster.supersedes(ledger.roster()))?);
+                self.go_on(io);
+                None
+            }
+            Response::Document(document) => codec::decode(&document).ok(),
+            _ => None,
+        }
+    }
+
+    /// Call when a document has been taken, since whoever sent it may have the next.
+    pub fn go_on(&mut self, io: &mut Io) {
+        self.seeker.go_on(io);
+    }
+}
