@@ -60,6 +60,10 @@ impl Args {
         let mut plan = Scenario::parse(&scenario)
             .and_then(Plan::new)
             .with_context(|| format!("can't run {}", self.scenario.display()))?;
+        ensure!(
+            plan.faults.iter().all(|fault| fault.kind != FaultKind::Rekey),
+            "only the simulator can change a seat's keys; use `lanternwire-lab simulate`"
+        );
         let phone_nodes = self.phone_processes.unwrap_or(plan.phone_nodes);
         plan.phone_nodes = phone_nodes.min(plan.scenario.traffic.phones);
         let (layout, listener) = self.hosts.lay_out(&plan)?;

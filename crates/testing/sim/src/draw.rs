@@ -9,6 +9,8 @@ use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 
 const ROUNDS: u64 = 40;
+/// Long enough for four seats to change their keys, one in each epoch of 15 rounds.
+const REKEYING_ROUNDS: u64 = 80;
 const PACKETS_A_ROUND: f64 = 12.0;
 /// One seed in so many has obstructors, and one in so many a heavy load too. Each with its remainder.
 const OBSTRUCTED: (u64, u64) = (8, 2);
@@ -29,7 +31,21 @@ pub fn draw(seed: u64) -> Scenario {
     if is_heavy {
         load(&mut scenario, rng);
     }
+    add_comebacks(&mut scenario, rng);
     scenario
+}
+
+/// Adds nodes that come back to a network which has moved on.
+fn add_comebacks(scenario: &mut Scenario, rng: &mut Rng) {
+    let (round_s, faults) = (scenario.network.round_ms as f64 / 1000.0, &mut scenario.faults);
+    faults.extend(disks_that_return(faults, round_s, rng));
+    faults.extend(restores(faults, round_s, rng));
+    let sleeper = sleeper(&scenario.network, round_s, rng);
+    // A heavy load of twice the length would take too long.
+    if !sleeper.is_empty() && scenario.limits.is_none() {
+        faults.extend(sleeper);
+        scenario.duration_s = REKEYING_ROUNDS as f64 * round_s;
+    }
 }
 
 /// Puts obstructors in the place of any other hostile relays.
@@ -250,6 +266,71 @@ fn wrong_date(
         ));
     }
     blocks
+}
+
+/// A fault that happens once, from and for so many rounds.
+fn once(
+    kind: FaultKind,
+    role: FaultRole,
+    count: u32,
+    rounds: [f64; 2],
+    round_s: f64,
+) -> FaultBlock {
+    let [at_s, for_s] = rounds.map(|rounds| rounds * round_s);
+    let (for_s, every_s, ms, ppm) = (Some(for_s), None, None, None);
+    FaultBlock { at_s, kind, role, count, for_s, every_s, ms, ppm, in_turn: false }
+}
+
+fn loses_disk(faults: &[FaultBlock], role: FaultRole) -> bool {
+    faults.iter().any(|one| one.role == role && one.kind.loses_disk())
+}
+
+/// In one seed of four, nodes run on empty disks for a while and then get their own back.
+fn disks_that_return(faults: &[FaultBlock], round_s: f64, rng: &mut Rng) -> Option<FaultBlock> {
+    use FaultRole::{Authority, Mailbox, Newsroom, Relay};
+    let (role, count) = pick(
+        rng,
+        &[(Mailbox, 3), (Mailbox, 3), (Mailbox, 2), (Relay, 3), (Authority, 1), (Newsroom, 1)],
+    );
+    let rounds = [rng.random_range(0.0..28.0), pick(rng, &[0.45, 2.5, 6.0, 10.0])];
+    // What a desk posts to the empty disks is then left on its own alone.
+    let loses_only_copy = role != Relay && loses_disk(faults, role)
+        || role == Mailbox && loses_disk(faults, Newsroom)
+        || role == Newsroom && loses_disk(faults, Mailbox);
+    (rng.random_range(0..4) == 0 && !loses_only_copy)
+        .then(|| once(FaultKind::OldDiskAfterEmpty, role, count, rounds, round_s))
+}
+
+/// In one seed of four, a desk changes its keys and is restored from any of its backups, once or
+/// again and again. A copy of its disk is no backup, so none is put back in such a seed.
+fn restores(faults: &[FaultBlock], round_s: f64, rng: &mut Rng) -> Option<FaultBlock> {
+    let puts_back = |one: &FaultBlock| match one.kind {
+        FaultKind::OldDisk => one.role == FaultRole::Newsroom,
+        FaultKind::OldDiskAfterEmpty => {
+            matches!(one.role, FaultRole::Newsroom | FaultRole::Mailbox)
+        }
+        _ => false,
+    };
+    let rounds = [rng.random_range(2.0..30.0), pick(rng, &[0.3, 2.5])];
+    let block = FaultBlock {
+        every_s: pick(rng, &[None, Some(7.0 * round_s), Some(11.0 * round_s)]),
+        ..once(FaultKind::Restore, FaultRole::Newsroom, 1, rounds, round_s)
+    };
+    (rng.random_range(0..4) == 0 && !faults.iter().any(puts_back)).then_some(block)
+}
+
+/// In one seed of eight, every honest seat changes its keys while a node is down or frozen.
+fn sleeper(network: &Sizes, round_s: f64, rng: &mut Rng) -> Vec<FaultBlock> {
+    use FaultRole::{Authority, Mailbox, Relay};
+    if (network.authorities, network.epoch_rounds) != (4, 15) || rng.random_range(0..3) > 0 {
+        return Vec::new();
+    }
+    let (kind, role) =
+        (pick(rng, &[FaultKind::Kill, FaultKind::Pause]), pick(rng, &[Relay, Mailbox]));
+    vec![
+        once(FaultKind::Rekey, Authority, network.authorities, [0.0, 0.0], round_s),
+        once(kind, role, 1, [1.0, REKEYING_ROUNDS as f64 - 10.0], round_s),
+    ]
 }
 
 fn most_at_once(role: FaultRole, network: &Sizes, hostile: &[Adversary]) -> u32 {

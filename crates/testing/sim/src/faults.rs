@@ -57,6 +57,7 @@ impl Simulation {
             self.apply(step, index, node);
         }
         self.stop_drained(time);
+        self.rekey(time);
         let now_ms = self.now_ms();
         let round_ms = self.cast().plan.params.round_ms;
         for node in self.faults.down.keys().copied().collect::<Vec<_>>() {

@@ -3,7 +3,9 @@
 
 mod draw;
 mod faults;
+mod rekey;
 mod seeds;
+mod stragglers;
 mod tap;
 
 use std::cell::RefCell;
@@ -195,6 +197,7 @@ impl Simulation {
     /// Runs to the end, and checks the record against the promises.
     pub fn finish(&mut self) -> Report {
         while self.step() {}
+        let stragglers = self.stragglers();
         // A relay may have started again in the run's last moment.
         for _ in 0..Schedule::DELIVERY_ROUNDS {
             if !self.tap.borrow().findings().is_empty() {
@@ -207,6 +210,7 @@ impl Simulation {
             report.broken.push("no epoch with cascades began".to_owned());
         }
         report.notes.extend(self.conductor.is_cut_short().then(|| CUT_SHORT.to_owned()));
+        report.broken.extend(stragglers);
         report.broken.append(&mut self.broken);
         report.broken.extend(self.tap.borrow().findings());
         report.broken.extend(self.progress(&report));

@@ -9,9 +9,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use lanternwire_machine::{Action, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk};
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::Message;
 use lanternwire_world::{Cache, Flaky, Odds};
 
-use crate::{Cast, Cue, Fault, FaultKind, Node};
+use crate::{Cast, Cue, Fault, FaultKind, Node, Role};
 
 /// The share of its calls that a flaky disk fails. Most tasks take several, so some get through.
 const FLAKINESS: f64 = 0.05;
@@ -30,11 +32,12 @@ pub struct Afflictions {
     /// The drift from before this start, which a monotonic clock doesn't remember.
     drift_at_start: f64,
     cache: RefCell<Cache>,
+    is_replica: bool,
 }
 
 impl Afflictions {
     pub fn new(cast: &Cast, node: Node, cue: Cue, now: Now) -> Self {
-        let group = |fault: &Fault| fault.nodes.iter().filter_map(|node| cast.id(*node)).collect();
+        let group = |fault: &Fault| fault.nodes.iter().flat_map(|node| cast.ids(*node)).collect();
         let faults = cast
             .plan
             .faults_of(node)
@@ -42,7 +45,13 @@ impl Afflictions {
             .map(|fault| (fault.clone(), group(fault)))
             .collect();
         let cache = Cache::new(cast.plan.rng(&format!("disk of {node} at {:?}", now.wall))).into();
-        let mut new = Self { cue, faults, drift_at_start: 0.0, cache };
+        let mut new = Self {
+            cue,
+            faults,
+            drift_at_start: 0.0,
+            cache,
+            is_replica: node.role == Role::Mailbox,
+        };
         new.drift_at_start = new.drift(now);
         new
     }
@@ -98,6 +107,14 @@ impl Afflictions {
             .all(|(_, group)| other.is_some_and(|id| group.contains(&id)))
     }
 
+    /// A replica gets no slices while it runs on a disk that will be thrown away, since no tip
+    /// could survive that.
+    fn withholds(&self, message: &[u8], now: Now) -> bool {
+        self.is_replica
+            && self.active(FaultKind::OldDiskAfterEmpty, now).next().is_some()
+            && matches!(codec::decode(message), Ok(Message::Slice(_)))
+    }
+
     fn is_open_to_public(&self, now: Now) -> bool {
         self.reaches(None, now) && self.active(FaultKind::BlockPublicPort, now).next().is_none()
     }
@@ -130,6 +147,7 @@ fn shifted(reading: Duration, seconds: f64) -> Duration {
 impl<M: Machine> Machine for Afflicted<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
         let arrives = match &input {
+            Input::Peer { bytes, .. } if self.afflictions.withholds(bytes, io.now) => false,
             Input::Peer { from: peer, .. }
             | Input::Piece { from: peer, .. }
             | Input::Underway { peer, .. } => self.afflictions.reaches(Some(*peer), io.now),

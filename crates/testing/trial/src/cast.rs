@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use lanternwire_founding::{Coalition, NewsroomSpec, SeatSpec, Spec};
 use lanternwire_machine::Wall;
 use lanternwire_protocol::{
-    Address, BadGenesis, Endpoint, Identity, MailboxId, Network, NodeId, Round,
+    Address, BadGenesis, Endpoint, Identity, MailboxId, Network, NodeId, Round, Seat, Signed,
 };
 
 use crate::{Cue, Node, Plan, REPLICAS, Role};
@@ -19,6 +20,8 @@ pub struct Cast {
     endpoints: BTreeMap<Node, Endpoint>,
     ids: BTreeMap<Node, NodeId>,
     nodes: BTreeMap<NodeId, Node>,
+    /// For each authority and witness, its key after a `rekey`, and whether it has come to that.
+    successors: BTreeMap<Node, (Identity, AtomicBool)>,
 }
 
 impl Cast {
@@ -49,11 +52,15 @@ impl Cast {
             relays: plan.nodes_of(Role::Relay).map(|node| node.to_string()).collect(),
         };
         let coalition = Coalition::generate(spec, &mut plan.rng("keys"))?;
-        let mut cast =
-            Self { plan, coalition, endpoints, ids: BTreeMap::new(), nodes: BTreeMap::new() };
+        let seats = plan.nodes_of(Role::Authority).chain(plan.nodes_of(Role::Witness));
+        let successor = |node| Identity::generate(&mut plan.rng(&format!("new key of {node}")));
+        let successors = seats.map(|node| (node, (successor(node), false.into()))).collect();
+        let (ids, nodes) = Default::default();
+        let mut cast = Self { plan, coalition, endpoints, ids, nodes, successors };
         let ids = cast.plan.nodes().filter_map(|node| Some((node, cast.identity(node)?.id())));
         cast.ids = ids.collect();
-        cast.nodes = cast.ids.iter().map(|(node, id)| (*id, *node)).collect();
+        let all = cast.ids.keys().flat_map(|node| cast.ids(*node).map(|id| (id, *node)));
+        cast.nodes = all.collect();
         Ok(cast)
     }
 
@@ -69,6 +76,9 @@ impl Cast {
 
     /// The key with which a node makes server links.
     pub fn identity(&self, node: Node) -> Option<&Identity> {
+        if self.is_rekeyed(node) {
+            return Some(&self.successors[&node].0);
+        }
         let Coalition { relays, authorities, newsrooms, .. } = &self.coalition;
         let (index, replicas) = (node.index as usize, REPLICAS as usize);
         match node.role {
@@ -82,7 +92,33 @@ impl Cast {
     }
 
     pub fn id(&self, node: Node) -> Option<NodeId> {
-        self.ids.get(&node).copied()
+        self.ids(node).nth(self.is_rekeyed(node).into())
+    }
+
+    /// Its first id, and for a seat's servers the one that a `rekey` gives.
+    pub fn ids(&self, node: Node) -> impl Iterator<Item = NodeId> {
+        let successor = self.successors.get(&node).map(|(identity, _)| identity.id());
+        self.ids.get(&node).copied().into_iter().chain(successor)
+    }
+
+    /// An authority's seat with its next keys.
+    pub fn petition(&self, authority: Node) -> Signed<Seat> {
+        let new = |role: Role| self.successors[&role.node(authority.index)].0.id();
+        let (index, serial) = (authority.index as usize, 1);
+        let (authority, witness) = (new(Role::Authority), new(Role::Witness));
+        let seat = Seat { serial, authority, witness, ..self.network().seats[index].body.clone() };
+        Signed::new(seat, &self.coalition.authorities[index].root)
+    }
+
+    /// From now on, an authority and its witness start with the keys of its petition.
+    pub fn rekey(&self, authority: Node) {
+        for role in [Role::Authority, Role::Witness] {
+            self.successors[&role.node(authority.index)].1.store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_rekeyed(&self, node: Node) -> bool {
+        self.successors.get(&node).is_some_and(|(_, has)| has.load(Ordering::Relaxed))
     }
 
     pub fn node(&self, id: NodeId) -> Option<Node> {

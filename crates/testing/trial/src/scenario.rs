@@ -203,6 +203,12 @@ words! {
         BlockPublicPort,
         /// Any disk call fails now and then, and the process lives on.
         FlakyDisk,
+        /// A node runs on an empty disk, and then gets the one that it had back.
+        OldDiskAfterEmpty,
+        /// A desk is restored from any of its backups.
+        Restore,
+        /// A seat replaces its keys, and its servers start afresh.
+        Rekey,
     }
 }
 
@@ -398,6 +404,8 @@ impl FaultBlock {
             FaultKind::Drain | FaultKind::BlockPublicPort if self.role != FaultRole::Relay => {
                 "role = \"relay\""
             }
+            FaultKind::Restore if self.role != FaultRole::Newsroom => "role = \"newsroom\"",
+            FaultKind::Rekey if self.role != FaultRole::Authority => "role = \"authority\"",
             _ => return Ok(()),
         };
         Err(BadScenario::Conflict(format!("fault {number} is a {} and needs {lacks}", self.kind)))

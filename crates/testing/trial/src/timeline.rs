@@ -60,7 +60,8 @@ impl Fault {
 impl FaultKind {
     /// Whether the fault ends the node's process.
     pub fn stops(self) -> bool {
-        matches!(self, Self::Kill | Self::Restart | Self::Drain) || self.loses_disk()
+        matches!(self, Self::Kill | Self::Restart | Self::Drain | Self::Restore)
+            || self.loses_disk()
     }
 
     pub fn loses_disk(self) -> bool {
@@ -106,8 +107,21 @@ pub(crate) fn draw(plan: &Plan) -> Result<Vec<Fault>, BadScenario> {
             ppm: block.ppm.unwrap_or(0.0),
         });
     }
+    faults.extend(faults.iter().flat_map(swaps).collect::<Vec<_>>());
     revive_readers(plan, &mut faults);
     Ok(faults)
+}
+
+/// A spell on an empty disk begins as a wipe does, and ends with the disk of that moment.
+fn swaps(fault: &Fault) -> Vec<Fault> {
+    let Some(end) = fault.end.filter(|_| fault.kind == FaultKind::OldDiskAfterEmpty) else {
+        return Vec::new();
+    };
+    let swap = |kind, at, copied| Fault { kind, start: at, end: Some(at), copied, ..fault.clone() };
+    vec![
+        swap(FaultKind::WipeDisk, fault.start, None),
+        swap(FaultKind::OldDisk, end, Some(fault.start)),
+    ]
 }
 
 fn starts(block: &FaultBlock, duration: Duration) -> impl Iterator<Item = Duration> {
@@ -121,6 +135,7 @@ fn end(block: &FaultBlock, start: Duration, duration: Duration) -> Option<Durati
     let length = match block.kind {
         FaultKind::Kill | FaultKind::ClockSkew | FaultKind::ClockDrift => given?,
         FaultKind::BlockPublicPort => given?,
+        FaultKind::OldDiskAfterEmpty => given.unwrap_or(duration),
         kind if kind.fails_disk() || matches!(kind, FaultKind::Pause | FaultKind::Partition) => {
             let in_ms = block.ms.map(|ms| Duration::from_secs_f64(ms.abs() / 1000.0));
             given.or(in_ms).unwrap_or(duration)
@@ -171,6 +186,11 @@ fn shuffled(plan: &Plan, block: &FaultBlock, rng: &mut Rng) -> Vec<Node> {
             nodes.sort_by_cached_key(|node| {
                 *drawn.entry(node.index / REPLICAS).and_modify(|count| *count += 1).or_default()
             });
+        }
+        if *role == Role::Mailbox && block.kind == FaultKind::OldDiskAfterEmpty {
+            // No disk is lost for good, so it takes whole newsrooms.
+            let first = nodes.first().map(|node| node.index / REPLICAS);
+            nodes.sort_by_key(|node| (Some(node.index / REPLICAS) != first, node.index / REPLICAS));
         }
         let (offset, count) = (rng.random::<f64>(), nodes.len() as f64);
         placed.extend((0..).zip(nodes).map(|(at, node)| ((f64::from(at) + offset) / count, node)));

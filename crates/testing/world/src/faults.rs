@@ -1,6 +1,6 @@
 //! Starting, stopping, pausing and cutting off nodes, and setting their clocks wrong.
 
-use lanternwire_machine::Duration;
+use lanternwire_machine::{Duration, NodeId};
 
 use crate::host::Process;
 use crate::{Node, World};
@@ -48,6 +48,13 @@ impl World {
         let node = node.into();
         self.kill(node);
         self.servers[node.0].disk.crash(&mut self.rng);
+    }
+
+    /// Gives a node that is down another identity. Nobody has the old one any more.
+    pub fn set_id(&mut self, node: impl Into<Node>, id: NodeId) {
+        let node = node.into();
+        self.servers[node.0].id = Some(id);
+        self.traffic.rename(node, id);
     }
 
     /// The disk changes and actions that a node has made.

@@ -90,6 +90,11 @@ impl Traffic {
         self.by_address.extend(place.public.clone().map(|address| (address, node)));
     }
 
+    pub fn rename(&mut self, node: Node, id: NodeId) {
+        self.by_id.retain(|_, holder| *holder != node);
+        self.by_id.insert(id, node);
+    }
+
     pub fn node_of(&self, id: NodeId) -> Option<Node> {
         self.by_id.get(&id).copied()
     }

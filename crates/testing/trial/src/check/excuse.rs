@@ -27,11 +27,21 @@ impl Run<'_> {
             (self.record.outages.iter()).map(|((node, kind, from), to)| (*node, *kind, *from..*to));
         let mut outages = Outages::new();
         for (node, kind, span) in planned.chain(real) {
+            let span = if kind == FaultKind::Rekey { self.handover(node) } else { Some(span) };
+            let Some(span) = span else { continue };
             let is_start = matches!(kind, FaultKind::Kill | FaultKind::Restart);
             let end = if is_start { self.told_the_time(node, span.end) } else { span.end };
             outages.entry(node).or_default().extend(self.excuse(kind, span.start..end));
         }
         outages
+    }
+
+    /// From the making of the first directory with a seat's new keys until its start. Its old
+    /// servers are stopped, and batches still name them.
+    fn handover(&self, node: Node) -> Option<Range<u64>> {
+        let mut directories = self.epochs.values().map(|one| &one.certified.directory);
+        let first = directories.find(|one| one.seats[node.index as usize].body.serial > 0)?;
+        Some(self.span(first.starts - self.cast.plan.params.lead_rounds..first.starts))
     }
 
     /// When a server that starts at `ms` can know the time. With a wrong date it needs most witnesses.
@@ -57,7 +67,10 @@ impl Run<'_> {
             FaultKind::Pause if end.saturating_sub(start) <= round_ms / 2 => return None,
             FaultKind::Pause | FaultKind::Partition | FaultKind::FullDisk => end,
             FaultKind::SyncFails | FaultKind::FlakyDisk | FaultKind::BlockPublicPort => end,
-            FaultKind::Kill | FaultKind::Restart => started,
+            FaultKind::Kill | FaultKind::Restart | FaultKind::Restore => started,
+            FaultKind::Rekey => started,
+            // Its two changes of disk are faults of their own.
+            FaultKind::OldDiskAfterEmpty => return None,
             // The disk held the mix keys of the running epoch and of the next.
             FaultKind::WipeDisk | FaultKind::OldDisk => {
                 let starts = self.epochs.values().map(|one| one.certified.directory.starts);

@@ -2,27 +2,24 @@
 //!
 //! Seeing a tip is a synced note on the desk's disk. A tip that is offered again after a crash is
 //! the same showing. After the disk is lost, it is a second one, unless the desk calls it recovered.
-//! A journalist who finds the disk empty restores the backup that was made with the desk.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use lanternwire_crypto::MixSecret;
-use lanternwire_desk::{Desk, DeskKeys, Login, Member, Setup, ThreadId};
+use lanternwire_desk::{Desk, Login, ThreadId};
 use lanternwire_inbox::Event;
-use lanternwire_machine::{Duration, Input, Io, Machine, Now, Steady};
+use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::MessageId as LetterId;
-use lanternwire_store::{Journal, MemoryDisk, snapshot};
+use lanternwire_store::Journal;
 use rand::Rng as _;
 
+use super::backups::Backups;
 use super::writing;
 use crate::stage::OpenError;
-use crate::{Backlog, Cast, Message, MessageId, Node, Showing, Stage};
+use crate::{Backlog, Message, MessageId, Node, Showing, Stage};
 
 /// No run lasts as long as a desk keeps its threads, so any of these breaks a promise.
 pub const ERASED: &str = "threads erased before their time";
-
-/// A file that is there once the backup has been restored whole.
-const RESTORED: &str = "restored";
 
 pub struct Journalist {
     stage: Stage,
@@ -30,6 +27,7 @@ pub struct Journalist {
     desk: Desk,
     login: Login,
     notes: Notes,
+    backups: Backups,
     /// Replies wait for the next poll, as a person would, so that the tips' marks leave first.
     unsent: Vec<(LetterId, ThreadId, String)>,
     /// How many threads the desk had when last asked.
@@ -46,17 +44,13 @@ struct Notes {
 impl Journalist {
     pub fn open(stage: Stage, node: Node, io: &mut Io) -> Result<Self, OpenError> {
         let key = MixSecret::from_bytes(stage.cast.plan.rng(&format!("key of {node}")).random());
-        if snapshot::load::<()>(io.disk, RESTORED, 1)?.is_none() {
-            io.disk.list()?.iter().try_for_each(|file| io.disk.remove(file))?;
-            Desk::unpack(&backup(&stage.cast, node, &key)?, io.disk)?;
-            snapshot::save(io.disk, RESTORED, 1, &())?;
-        }
+        let backups = Backups::open(&stage, node, &key, io)?;
         let mut showings = BTreeMap::new();
         let journal = Journal::open(io.disk, "showings", 1, |_, one| showings.extend([one]))?;
         let (desk, login) = Desk::unlock_with(&key, io)?;
         let (notes, threads) = (Notes { journal, showings }, desk.report(&login)?.threads);
         let (unsent, report_at) = Default::default();
-        Ok(Self { stage, node, desk, login, notes, unsent, threads, report_at })
+        Ok(Self { stage, node, desk, login, notes, backups, unsent, threads, report_at })
     }
 
     fn report(&mut self, is_over: bool, now: Steady) {
@@ -73,18 +67,6 @@ impl Journalist {
             }
         });
     }
-}
-
-/// It follows from the seed, so every start of the node has the same one.
-fn backup(cast: &Cast, node: Node, key: &MixSecret) -> Result<Vec<u8>, OpenError> {
-    let (disk, rng) = (&mut MemoryDisk::new(), &mut cast.plan.rng(&format!("backup of {node}")));
-    let keys = DeskKeys::generate(cast.identity(node).ok_or("a desk has a root key")?, rng);
-    // The work that a first contact costs would only measure the load generator.
-    let setup = Setup { network: cast.network().clone(), directory: None, keys, work_bits: 0 };
-    let io = &mut Io { now: Now::default(), disk, rng, actions: &mut Vec::new() };
-    Desk::create(setup, Member::holding("journalist", key), io)?;
-    let (mut desk, login) = Desk::unlock_with(key, io)?;
-    Ok(desk.backup(&login, io)?)
 }
 
 impl Notes {
@@ -113,6 +95,9 @@ impl Machine for Journalist {
         // The network's round, because this machine's wall clock may be wrong.
         let (all, round) = (cast.rounds_from(0.0, cue), self.desk.round());
         let is_over = all.zip(round).is_some_and(|(all, now)| now >= all.end);
+        if !is_over {
+            self.backups.tend(&mut self.desk, &self.login, io);
+        }
         let unsent = std::mem::take(&mut self.unsent);
         let replies: Vec<_> =
             unsent.iter().map(|(id, to, text)| (*id, *to, text.as_str())).collect();

@@ -1,6 +1,7 @@
 //! The machines that stand in for people: sources' phones, journalists' desks and a reader of the
 //! public documents. Each wraps the product's own code, and records what a user of it would see.
 
+mod backups;
 mod desk;
 mod fetches;
 mod observer;
