@@ -126,3 +126,6 @@ the commit that found it, since any change to a machine moves the run.
   while the checker took every draw to be reported for `lead_rounds` ahead. It now reads the round from the document, for such a draw alone. After
   other changes the seed passed for a bad reason: the run ended without the expulsion, which nothing asked of a feigned restart. Any proof that an
   honest witness holds must now end in one.
+- Seed 400309 (`189c3fa`): a sound link was cut. An entry that had been cut off went on with its epoch 6 rounds past the end, and its batch met a
+  third hop that had drained and restarted, as it was free to. The second hop now refuses from the fifth round on. Before that, the same can still
+  happen (`the_second_hop_stops_an_entry_that_goes_on_long_after_its_epoch`).

@@ -21,6 +21,9 @@ use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::stowage::Goods;
 
+/// An entry that hears late of the next directory may go on for this many rounds.
+const OVERRUN_ROUNDS: u64 = 4;
+
 /// A checked batch, and what came with it.
 pub struct Arrival {
     /// The earlier hops' receipts. Empty at the entry.
@@ -110,10 +113,12 @@ impl Placement {
             let Message::Evidence(Evidence::Proof(proof)) = ground else { return false };
             accused(proof).0 == self.place.relay(Hop::ENTRY)
         });
+        // Later hops may have left an epoch that has ended, and would be named for it.
+        let is_past = link == 1 && self.ends.is_some_and(|ends| round >= ends + OVERRUN_ROUNDS);
         let reasons = [
             (!self.has_key, Reason::NoMixKey),
             (cx.node.began_before_start(round), Reason::Restarted),
-            (!self.is_in_time(round, cx), Reason::TooLate),
+            (!self.is_in_time(round, cx) || is_past, Reason::TooLate),
             (cx.node.disk_failed, Reason::DiskFull),
             (self.rounds_in_flight() > most, Reason::Busy),
             (self.gate.is_defied(round, self.place.hop, entry_lied), Reason::Invalid),

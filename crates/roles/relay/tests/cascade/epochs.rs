@@ -30,6 +30,25 @@ fn nothing_is_lost_across_twenty_boundaries_when_half_the_relays_hear_late() {
     rig.assert_only_closed_for(5 * (1 + 2 + 3 + 4));
 }
 
+/// The later hops owe an ended epoch nothing, and may have drained or restarted.
+#[test]
+fn the_second_hop_stops_an_entry_that_goes_on_long_after_its_epoch() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 15, lead_rounds: 4, ..params() }, 10, 8);
+    let (entry, ends) = (rig.at(0), rig.roster.due());
+    rig.meddle(move |passing, message| match message {
+        Message::Directory(_) if passing.to == entry.into() => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.run_until(30, |rig| rig.round() > ends + 8);
+    let last = |hop| {
+        let tap = rig.tap();
+        let own = tap.receipts.keys().filter(|(id, _)| *id == rig.id(hop));
+        own.filter(|(_, batch)| batch.epoch == rig.roster.epoch).map(|(_, batch)| batch.round).max()
+    };
+    assert!(last(0) > Some(ends + 3));
+    assert_eq!(last(1), Some(ends + 3));
+}
+
 #[test]
 fn tips_flow_and_relays_restart_through_four_epochs_without_a_quorum() {
     let mut rig = Rig::with(1, Params { epoch_rounds: 15, ..params() }, 10, 8);
