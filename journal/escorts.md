@@ -8,7 +8,7 @@ of the relays left 1.8 of 12 cascades carrying, and nobody was suspended ([obstr
 
 ## The two answers
 
-**Escorts** are in [isolation.md](../docs/isolation.md#escorts). **Its mates name it** is `losing-designs/mates-name-it.patch`. There, each
+**Escorts** have since been [deleted](disputes.md), and are in `losing-designs/escorts.patch`. **Its mates name it** is `losing-designs/mates-name-it.patch`. There, each
 mate that bridges a link watches for the reply, and names the end that gave none, or that filed a notice for a reply which it had been
 passed. A neighbour's notice names too. Witnesses report a relay once all four mates have named it, and escort nothing.
 

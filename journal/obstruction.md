@@ -60,7 +60,7 @@ The same scenario cut to 2,400 s, with `--settle-s 200`, after doors, escorts, [
 | `lie_about_time` | 1.7 | 4.0 | 1.00 | 445 |
 | Mixed | 2.0 | 4.5 | 1.13 | 413 |
 
-`sim/tests/tip-slots.rs` holds a network of 15 relays to 3 and 12, with `shift_time` and `replay_time` as well. `keep_answers` alone is not in it, because it has no margin there:
+`sim/tests/tip-slots.rs` holds a network of 15 relays to 3 and 12, with `shift_time` and `replay_time` as well. `keep_answers` is back in it, at 2.81 and 8.0, since an entry that keeps answers now [rests](disputes.md). Before that it had no margin there:
 three seeds gave medians of 3.01, 2.5 and 2.4, and p99s of 9.5, 7.5 and 6.0, and the first gave 3.01 and 11.0 over twice the time. If a third of the entries keep answers for good, the
 coin alone makes the expected median 2.75, and at 40% it makes 3.1. The larger run does better because keepers are suspended. Sending a fragment again without the coin would give 2.35, but a mailbox that
 refuses fragments could then see when a source falls asleep, so we kept it.

@@ -1,5 +1,4 @@
-//! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs, and
-//! says why `keep_answers` alone is not here.
+//! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs.
 
 use lanternwire_sim::Simulation;
 
@@ -34,6 +33,7 @@ macro_rules! tips_get_past {
 }
 
 tips_get_past! {
+    tips_get_past_relays_that_keep_answers: ["keep_answers"],
     tips_get_past_shut_doors: ["shut_door"],
     tips_get_past_doors_that_swallow: ["swallow"],
     tips_get_past_exits_that_fail_slices: ["fail_slice"],

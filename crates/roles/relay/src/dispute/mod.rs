@@ -202,7 +202,8 @@ fn mind_company(
     }
     let is_told = |(_, pong): &(_, &Pong)| pong.neglectful == Some(place.relay(Hop::ENTRY));
     let told = cx.node.follower.pongs(cx.io.now).filter(is_told).count();
-    if told >= cx.node.follower.network().some_honest()
+    // Hostile doors can make an entry seem so to one honest witness, but hardly to most.
+    if told > 2 * cx.node.follower.network().liars()
         && room.is_some_and(|room| disputes.company.rounds.is_left_empty(room, round))
     {
         disputes.count(round, Side::Before, Trouble::Lost);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::Awake;
-use lanternwire_protocol::{Hop, Params, Round};
+use lanternwire_protocol::{Hop, Params, Round, Schedule};
 
 use super::Side;
 use super::crossings::{Crossings, Sighting};
@@ -89,7 +89,11 @@ impl Rounds {
 
     /// Whether the entry leaves most of its `room` unused, so that it need turn nobody away.
     pub fn is_left_empty(&self, room: usize, now: Round) -> bool {
-        2 * self.newest.1.values().sum::<usize>() < room && self.has_kept_up(now)
+        // Witnesses remember for long the answers that a later hop has kept.
+        let is_forgotten = |last: Round| last + Schedule::RECENT_ROUNDS + RECOVERY_ROUNDS < now;
+        2 * self.newest.1.values().sum::<usize>() < room
+            && self.has_kept_up(now)
+            && self.slowed.is_none_or(is_forgotten)
     }
 
     fn has_kept_up(&self, now: Round) -> bool {

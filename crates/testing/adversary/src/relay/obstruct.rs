@@ -210,12 +210,10 @@ impl HostileRelay {
         }
         let bars = matches!(
             (tactic, codec::decode(bytes)),
-            (
-                ShutDoor | DrainAndStay | Obstruct,
-                Ok(Request::Hello { .. } | Request::Submit { .. })
-            ) | (Swallow, Ok(Request::Submit { .. }))
+            (ShutDoor | DrainAndStay, Ok(Request::Hello { .. } | Request::Submit { .. }))
+                | (Swallow | Obstruct, Ok(Request::Submit { .. }))
         ) && self.pick_request(request, 0, io);
-        if bars && tactic != Swallow {
+        if bars && !matches!(tactic, Swallow | Obstruct) {
             io.finish(request, self.relay.follower().decline(Decline::Closed, io.now));
         }
         bars

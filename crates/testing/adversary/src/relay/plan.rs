@@ -135,8 +135,8 @@ behaviours! {
     Limp = "limp",
     /// Fails every batch by a notice against a colluder after it, and neither ever disputes.
     Feud = "feud",
-    /// The most damaging mix that is known. It lies about the time, drains while that is free, and
-    /// then shuts its door and is deaf.
+    /// The most damaging mix that is known. As a door it lies about the time and swallows packets. It
+    /// drains while that is free, is deaf and feigns setbacks while those are free, and is then deaf.
     Obstruct = "obstruct",
 }
 

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use lanternwire_protocol::Round;
 use serde::Serialize;
 
 use super::{NEVER, Run};
@@ -14,6 +15,8 @@ pub struct Carriage {
     pub batch_packets: Company,
     pub carrying_cascades: f64,
     pub cascades_carrying_phones: f64,
+    /// The mean, over the rounds of load, of the share of places that hostile relays held.
+    pub hostile_placed_share: f64,
     /// `None` if no real phone wrote a tip.
     pub tip_slots: Option<TipSlots>,
 }
@@ -73,8 +76,21 @@ impl Run<'_> {
             batch_packets: Company { p5: by_packet(&sizes, 5), p50: by_packet(&sizes, 50) },
             carrying_cascades: carried.len() as f64 / rounds,
             cascades_carrying_phones: answered.len() as f64 / rounds,
+            hostile_placed_share: (loaded.start.0..loaded.end.0)
+                .map(|round| self.hostile_share(Round(round)))
+                .sum::<f64>()
+                / rounds,
             tip_slots: (record.real_tips > 0).then_some(TipSlots { p50, p99 }),
         }
+    }
+
+    fn hostile_share(&self, round: Round) -> f64 {
+        let directories = self.epochs.values().map(|one| &one.certified.directory);
+        let running = directories.rev().find(|one| one.starts <= round);
+        let placed = running.map_or(&[][..], |one| one.cascades.as_flattened());
+        let nodes = placed.iter().filter_map(|relay| self.cast.node(relay.id));
+        nodes.filter(|node| !self.cast.plan.is_honest(*node)).count() as f64
+            / placed.len().max(1) as f64
     }
 }
 
