@@ -129,3 +129,5 @@ the commit that found it, since any change to a machine moves the run.
 - Seed 400309 (`189c3fa`): a sound link was cut. An entry that had been cut off went on with its epoch 6 rounds past the end, and its batch met a
   third hop that had drained and restarted, as it was free to. The second hop now refuses from the fifth round on. Before that, the same can still
   happen (`the_second_hop_stops_an_entry_that_goes_on_long_after_its_epoch`).
+- Seed 400221 (`b96ac70`): two entries named sound links soon after a newsroom was cut off. Every phone of a small batch with a failed slice
+  fetches its trail from the entry, which served those at up to 16 MiB a second on a line of 2. They now get an eighth of the least line.

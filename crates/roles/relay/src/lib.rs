@@ -108,10 +108,10 @@ impl<M: Mixer + 'static> Relay<M> {
     pub fn with_mixer(config: Config, mixer: M, io: &mut Io) -> Result<Self, Error> {
         Ok(Self {
             allowance: Allowance::new(share(&config.network.params)),
+            queries: Queries::new(&config.network.params),
             node: Node::open(config, mixer, io)?,
             door: Door::default(),
             placements: BTreeMap::new(),
-            queries: Queries::default(),
             offered: None,
             tidied: None,
             now: io.now,

@@ -23,6 +23,9 @@ const PUBLIC_QUEUE: (usize, usize) = (4096, 256);
 const PEER_QUEUE: (usize, usize) = (4096, 64);
 /// Bytes a second, and the most that may be saved up is a second's worth.
 const PUBLIC_RATE: Rate = Rate::new(16 << 20, Duration::from_secs(1));
+/// The public's trails take one part in this many of the least line. Every phone of a small batch
+/// may ask for one at once, and the line must still carry the next batch.
+const TRAIL_SHARE: u64 = 8;
 const PEER_RATE: Rate = Rate::new(Params::ANSWER_RATE, Duration::from_secs(1));
 /// One call serves no more than this before batches get their turn.
 const BYTES_A_CALL: usize = 1 << 20;
@@ -45,11 +48,12 @@ pub struct Queries {
     pub lane: Allowance<NodeId>,
 }
 
-impl Default for Queries {
-    fn default() -> Self {
-        let counter = |_| Metered {
+impl Queries {
+    pub fn new(params: &Params) -> Self {
+        let trails = Rate::new(params.least_line / TRAIL_SHARE, Duration::from_secs(1));
+        let counter = |kind| Metered {
             queue: FairQueue::new(PUBLIC_QUEUE.0, PUBLIC_QUEUE.1),
-            rate: PUBLIC_RATE,
+            rate: if kind == TRAILS { trails } else { PUBLIC_RATE },
         };
         Self {
             lookup: Lookup::default(),
@@ -59,9 +63,7 @@ impl Default for Queries {
             lane: Allowance::new(2 * Schedule::OLD_QUESTIONS),
         }
     }
-}
 
-impl Queries {
     pub fn request(
         &mut self,
         placements: &Placements,
