@@ -1,0 +1,44 @@
+# Staying level when the lines are full
+
+[one-call.md](one-call.md) bounds what phones ask. This is the other half: what an entry lets in, and why a full line no longer names sound links.
+
+## The problem
+
+An entry learnt its room from how slowly batches crossed, so it needed two bad rounds to find out, and by then the lines had lost
+receipts. `collapse.toml` and `overload-third.toml` confirmed next to nothing in their spikes and did not recover.
+
+## Each change by itself
+
+All runs are simulated, one each, and each row includes those above it. A change that moves one digest moves goodput by up to 5%.
+
+| Change | `collapse`: confirmed in all | In the spike, a second | Tries wrongly named | `overload-third`: in the spike | Wrongly named |
+| --- | --- | --- | --- | --- | --- |
+| Room from the charter's least line, with the old doors | 49% | | 7,699 | 5.6% in all | 43,934 |
+| One call a slot, with journeys of 3 rounds | 68% | | 1,806 | | |
+| A link's first rate from the least line, and journeys of 5 | 79% | | 1,658 | 1,100 to 1,400 | |
+| Journeys of 6, and fewer loops while crowded | 95% | 576 | 307 | 1,626 | 2,360 |
+| Merkle paths sent without their shared tops, with the room recounted | 94% | 566 | 1,219 | 1,631 | 3,014 |
+| An exit's last slice gets the time of all of them | 98% | 620 | 0 | 1,631 | 3,014 |
+| Acceptances paced, and a longer wait for a receipt while refusing phones | | | | 1,692 | 0 |
+| The slowest link may take 85% of a round, not 75% | 99% | 625 | 0 | 1,781 | 0 |
+
+The two changes in the seventh row were not run apart at full length. In a spike of 32 s, pacing alone took the drops in a round's first tenth from
+8,043 to 1,885, and the link segments that were lost three times running from 70 to 46. The longer wait changes nothing but when a notice is filed.
+
+Raising the packets' part of the line from 58% to 60%, in place of the last row, gave 609 and 1,602. That is within the noise, so it stayed at 58%.
+
+## What we got wrong
+
+- **We expected the room alone to stop the collapse.** It did not: phones made 5 calls a slot, and 45 in the worst round, and those filled the lines.
+- **We took a journey to last 3 rounds.** Five links that each carry a full round, out and back, need 4 to 6. Phones then collected
+  answers that were only on their way, at the worst moment.
+- **We blamed the entry's bytes for the false notices.** Shorter paths save about 550 of its 4,750 bytes a packet, and cured none.
+  One cause was the exit. Its patience was counted from the slices still missing, so it shrank as others were signed for. The exit then sent
+  the rest again, doubled its own load, and its receipt to the hop before came too late.
+- **We blamed the order of the entry's queue for the rest.** A count of drops showed one segment lost four times running, which TCP takes
+  just over a round to mend. The drops come when doors write a whole round's acceptances at once, and when uploads fill the entry's way in.
+
+## What remains
+
+Slots fall in 60% of a round, so an entry's way in is full for that time at about 3,500 packets on 50 Mbit/s. A wider window would help, and would leave
+less time for a second door. Five losses running still outlast the longer wait. Under overload a packet waits 4 to 7 rounds for its answer.
