@@ -286,11 +286,12 @@ impl Sources {
     }
 
     /// Has the phones that the load left awake and unanswered go on, and returns how many they are.
+    /// It begins in the load's last round, since a slot may come before the next round's first report.
     fn keep_awake(&self, round: Round) -> usize {
         let (Stage { cast, cue, .. }, mut phones) = (&self.stage, BTreeSet::new());
         let plan = &cast.plan;
         if let Some(Range { end, .. }) = cast.rounds_from(0.0, cue)
-            && (end..end + LAST_SLOTS * plan.params.slot_rounds).contains(&round)
+            && (end - 1..end + LAST_SLOTS * plan.params.slot_rounds).contains(&round)
         {
             let last = (plan.duration().saturating_sub(plan.params.round())).as_secs_f64();
             let awake = own_share(plan, self.node, plan.crowd_for(plan.scenario.rate_at(last)));
