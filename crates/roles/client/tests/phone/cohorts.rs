@@ -70,7 +70,7 @@ fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
     );
     let waits = rig.phone(phones).waits();
     let longest = waits.iter().max().unwrap();
-    assert!(waits.len() >= 120 * 19, "{} were confirmed", waits.len());
+    assert!(waits.len() >= 120 * 20 * 99 / 100, "{} were confirmed", waits.len());
     assert!(*longest < rig.params.round() * 3 / 2, "{longest:?}");
 }
 
@@ -97,8 +97,9 @@ fn a_cascade_that_swallows_packets_soon_takes_no_more_of_them_and_explains_each(
             }));
             // An entry keeps its cascade open, and an exit lets probes through, until it is replaced.
             let most = match (hop, behaviour) {
-                (Some(0), _) | (Some(4), Behaviour::Withhold) => 13,
-                _ => 3,
+                (Some(0), Behaviour::DropNoAck) | (Some(4), Behaviour::Withhold) => 10,
+                (Some(1..), Behaviour::Withhold) => 3,
+                _ => 2,
             };
             let is_over = lost.last().is_some_and(|last| *last <= Round(20 + 13));
             assert!(lost.len() <= most && is_over, "{behaviour} at {hop:?}: {lost:?}");

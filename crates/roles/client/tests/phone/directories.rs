@@ -101,10 +101,11 @@ fn each_phone_of_a_crowd_that_slept_through_draws_is_sent_one_delta_on_its_first
 
 #[test]
 fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
-    for forges in [false, true] {
+    // Two liars among five doors have both calls of one slot in ten.
+    for (forges, liars, lost) in [(false, 1, 0), (true, 1, 0), (false, 2, 10), (true, 2, 10)] {
         let mut rig = Rig::new(params(), 5);
         let phone = rig.phones(1);
-        let (roster, liars) = (rig.roster(phone), rig.relays[..1].to_vec());
+        let (roster, liars) = (rig.roster(phone), rig.relays[..liars].to_vec());
         let mut forged = Delta::between(&roster, roster.certified());
         forged.rest.directory.epoch = roster.epoch + 1;
         let status = Status { epoch: roster.epoch + 1, ..Status::default() };
@@ -117,8 +118,10 @@ fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
         });
         let seen = watch(&mut rig, phone);
         rig.run(40);
-        assert!(rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 38);
-        assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 0);
+        assert!(
+            rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 38 - lost
+        );
+        assert!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))) <= lost);
         assert_eq!((rig.roster(phone).epoch, seen.borrow().fetches), (roster.epoch, 0));
     }
 }

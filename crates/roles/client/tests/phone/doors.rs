@@ -134,6 +134,17 @@ fn a_shut_door_costs_one_more_call_and_no_upload() {
 }
 
 #[test]
+fn two_shut_doors_keep_no_phone_from_its_cohorts_batch() {
+    let (mut rig, doors) = cascade();
+    rig.lie(move |door, request| {
+        let shut = doors[..2].contains(&door) && matches!(request, Request::Hello { .. });
+        shut.then_some(Response::Declined(Decline::Closed, Status::default()))
+    });
+    let (phones, calls) = one_slot(&mut rig, 50, |_, _| Fate::Pass);
+    assert_eq!((answered(rig.phone(phones)), calls.uploads), ((1, 50), 50));
+}
+
+#[test]
 fn a_door_that_is_silent_or_swallows_or_forges_the_token_costs_only_its_turn() {
     for trick in 0..3 {
         let (mut rig, doors) = cascade();

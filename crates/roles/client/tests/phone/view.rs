@@ -91,7 +91,7 @@ fn a_phone_never_rolls_back_even_across_a_restart() {
 }
 
 #[test]
-fn nothing_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
+fn no_tip_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
     let mut rig = Rig::new(Params { lanes: 2, slot_rounds: 2, ..short_epochs() }, 10);
     let phones = rig.phones(20);
     // Each of these relays gets no directory until two rounds after it has started.

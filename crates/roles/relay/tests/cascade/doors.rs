@@ -265,7 +265,7 @@ fn a_packet_sent_through_two_doors_is_taken_once_and_answered_at_any() {
     let collect = |sent: &Sent| Request::Collect { batch, packet: sent.digest(0) };
     calls.push(counter.send(0, 2, &collect(&sent)));
     let stranger = counter.send(0, 2, &collect(&other));
-    counter.rig.run(6);
+    counter.rig.run(3);
     assert_eq!(counter.told(calls[0])[0], Response::Taken(sent.token()));
     for call in calls {
         let [.., Response::Accepted(acceptance), Response::Answered(one)] = &counter.told(call)[..]
@@ -278,6 +278,7 @@ fn a_packet_sent_through_two_doors_is_taken_once_and_answered_at_any() {
         check_answered(roster, acceptance, (&one.returned, &one.path, &one.answer)).unwrap();
         assert!(check_acceptance(roster, other.digest(0), acceptance).is_err());
     }
+    counter.rig.run(3);
     let late = counter.send(0, 2, &collect(&sent));
     counter.rig.run(1);
     assert_eq!([stranger, late].map(|call| counter.why(call)), [Some(Decline::Unknown); 2]);

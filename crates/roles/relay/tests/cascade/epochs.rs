@@ -11,7 +11,7 @@ use lanternwire_world::{Fate, Node};
 use crate::rig::{ROUND, Rig, params};
 
 #[test]
-fn nothing_is_lost_across_twenty_boundaries_when_half_the_relays_hear_late() {
+fn relays_that_hear_late_of_twenty_epochs_turn_slots_away_only_until_they_hear() {
     let mut rig = Rig::with(1, Params { epoch_rounds: 15, lead_rounds: 4, ..params() }, 10, 8);
     let late: BTreeSet<Node> = rig.relays.values().step_by(2).map(|one| (*one).into()).collect();
     rig.meddle(move |passing, message| match message {
@@ -59,7 +59,7 @@ fn tips_flow_and_relays_restart_through_four_epochs_without_a_quorum() {
     rig.world.start(rig.at(2)).unwrap();
     rig.run(40);
     assert_eq!(rig.document().epoch(), rig.roster.epoch);
-    rig.assert_loses_at_most(3);
+    rig.assert_loses_at_most(2);
     assert_eq!(rig.status(0)["cascades"][0]["state"], "open");
     rig.assert_blame_stops_at(&[2]);
 }

@@ -161,15 +161,15 @@ fn a_full_disk_signs_no_receipt_and_service_resumes_when_there_is_room() {
 }
 
 #[test]
-fn a_dead_relay_loses_its_own_links_and_phones_the_slots_of_three_rounds() {
+fn a_dead_relay_loses_its_own_links_and_phones_the_slots_of_two_rounds() {
     at_each(0..HOPS, |hop| {
         let mut rig = Rig::new(hop as u64);
         rig.run_into_round(ROUND / 2);
         rig.world.kill(rig.at(hop));
         rig.run(12);
         assert_eq!(rig.tap().cuts(), [hop.max(1)].into());
-        assert!(rig.tally.longest_wait < ROUND * 4, "{:?}", rig.tally);
-        rig.assert_loses_at_most(3);
+        assert!(rig.tally.longest_wait < ROUND * 3 / 2, "{:?}", rig.tally);
+        rig.assert_loses_at_most(2);
         rig.assert_blame_stops_at(&[hop]);
     });
 }
@@ -248,7 +248,7 @@ fn a_quick_restart_between_two_batches_costs_no_link() {
         assert_eq!(rig.status(0)["cascades"][0]["state"], "open");
     }
     rig.run(1);
-    rig.assert_only_closed_for(HOPS + 1);
+    rig.assert_only_closed_for(HOPS);
 }
 
 #[test]

@@ -129,6 +129,7 @@ fn colluders_who_keep_their_lists_to_themselves_get_no_batch_past_an_honest_rela
         assert!(!rig.tap().returns.contains_key(&(rig.id(2), batch)));
         assert_eq!(rig.tap().cuts(), [link].into());
         rig.assert_loses_only_with_failed_batches();
+        rig.assert_loses_at_most(2);
         rig.assert_blame_stops_at(&hops);
     }
 }

@@ -253,12 +253,11 @@ impl Rig {
         assert!(self.tally.confirmed > 0 && lost.len() <= rounds && is_over, "{:?}", self.tally);
     }
 
-    /// A slot was lost only with a batch that is known to have failed, or in the two rounds after one.
+    /// A slot was lost only with a batch that is known to have failed.
     #[track_caller]
     pub fn assert_loses_only_with_failed_batches(&self) {
         let Tally { lost_rounds, failed_rounds, confirmed, unexplained, .. } = &self.tally;
-        let is_explained = |lost: &Round| failed_rounds.range(*lost - 2..=*lost).next().is_some();
-        let is_sound = *confirmed > 0 && *unexplained == 0 && lost_rounds.iter().all(is_explained);
+        let is_sound = *confirmed > 0 && *unexplained == 0 && lost_rounds.is_subset(failed_rounds);
         assert!(is_sound, "{:?}", self.tally);
     }
 

@@ -27,14 +27,15 @@ fn ignoring_a_batch_costs_the_link_after_one_round() {
         assert_eq!((filer.index(), *owed), (hop - 1, Owed::Receipt));
         let waited = *filed - tap.forwarded[&(*batch, hop - 1)];
         assert!((ROUND..ROUND + ROUND / 100).contains(&waited), "{waited:?}");
-        rig.assert_loses_at_most(3);
+        rig.assert_loses_at_most(2);
         rig.assert_blame_stops_at(&[hop]);
     });
 }
 
 #[test]
 fn an_entry_that_ignores_phones_or_keeps_what_it_is_given_loses_its_place() {
-    for (behaviour, rounds) in [(DropNoAck, 14), (Withhold, 14), (KeepAnswers, 21)] {
+    for (behaviour, rounds, lost) in [(DropNoAck, 14, 8), (Withhold, 14, 2), (KeepAnswers, 21, 21)]
+    {
         let mut rig = Rig::new(1);
         let (entry, began) = (rig.id(0), rig.round());
         rig.corrupt_one(0, behaviour);
@@ -46,6 +47,7 @@ fn an_entry_that_ignores_phones_or_keeps_what_it_is_given_loses_its_place() {
         rig.run(16);
         let last = rig.tally.lost_rounds.last().unwrap();
         assert!(*last <= began + u64::from(rounds), "{behaviour}: {:?}", rig.tally);
+        rig.assert_loses_at_most(lost);
         rig.assert_blame_stops_at(&[0]);
     }
 }
@@ -60,6 +62,7 @@ fn withholding_a_batch_costs_the_link_and_a_suspension() {
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
         assert_eq!(document.record.expelled().count(), 0);
         rig.assert_loses_only_with_failed_batches();
+        rig.assert_loses_at_most(3);
         rig.assert_blame_stops_at(&[hop]);
     });
 }
@@ -121,7 +124,7 @@ fn a_false_notice_costs_the_filers_link_and_leaves_no_packet_unexplained() {
         let document = rig.next_document();
         assert!(document.record.cuts.iter().any(|cut| cut.ends.contains(&rig.id(hop))));
         rig.run(8);
-        rig.assert_loses_at_most(3);
+        rig.assert_loses_at_most(2);
         rig.assert_blame_stops_at(&[hop]);
     });
 }

@@ -156,9 +156,12 @@ fn a_witness_that_restarts_with_its_clock_a_week_ahead_keeps_its_mailbox_keys() 
 
 #[test]
 fn with_every_relay_dead_for_good_each_accepted_packet_gets_a_verdict() {
-    let report =
-        Simulation::of(include_str!("../../../../../scenarios/dead-network.toml")).finish();
-    assert_eq!(report.broken, Vec::<String>::new());
+    let scenario = include_str!("../../../../../scenarios/dead-network.toml");
+    assert_eq!(Simulation::of(scenario).finish().broken, [""; 0]);
+    // As the round ends, the entries have seldom signed for any packet that is still out.
+    let sooner = scenario.replace("at_s=12.03", "at_s=12").replace("named=1", "named=0");
+    assert!(sooner.contains("at_s=12\n"));
+    assert_eq!(Simulation::of(&sooner).finish().broken, [""; 0]);
 }
 
 #[test]
