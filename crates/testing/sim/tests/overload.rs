@@ -16,8 +16,7 @@ fn stays_level(scenario: &str, goodput: f64) {
     assert_eq!((report.packets.named, report.sanctions.cuts.len()), (0, 0));
     assert!(spike.confirmed_rate >= goodput, "{spike:?}");
     assert!(spike.recovery_rounds.unwrap() <= 5.0, "{spike:?}");
-    // The worst round is the first after the spike, when its phones collect and few slots are due.
-    assert!(calls.mean <= 2.0 && calls.worst <= 4.0, "{calls:?}");
+    assert!(calls.mean <= 1.5 && calls.worst <= 2.5, "{calls:?}");
 }
 
 #[test]
