@@ -29,6 +29,9 @@ impl Run<'_> {
         for (node, kind, span) in planned.chain(real) {
             let span = if kind == FaultKind::Rekey { self.handover(node) } else { Some(span) };
             let Some(span) = span else { continue };
+            // The fault keeps every slice from a replica for as long as it lasts.
+            let is_kept_from = kind == FaultKind::OldDiskAfterEmpty && node.role == Role::Mailbox;
+            let kind = if is_kept_from { FaultKind::Partition } else { kind };
             let is_start = matches!(kind, FaultKind::Kill | FaultKind::Restart);
             let end = if is_start { self.told_the_time(node, span.end) } else { span.end };
             outages.entry(node).or_default().extend(self.excuse(kind, span.start..end));
