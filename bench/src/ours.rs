@@ -58,7 +58,9 @@ pub fn pass(watch: &mut Stopwatch, rng: &mut Rng) {
     let answers: Vec<Vec<u8>> = (0..BATCH).map(answer).collect();
     watch.time("sender opens the answer", BATCH, |_| {
         assert!(
-            sent.iter().zip(&answers).all(|(sent, answer)| sent.open(answer, &[]).unwrap() == reply)
+            sent.iter()
+                .zip(&answers)
+                .all(|(sent, answer)| sent.open(answer, &[]).unwrap() == reply)
         );
     });
     exchanges(watch, rng);
