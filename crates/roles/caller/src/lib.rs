@@ -1,6 +1,6 @@
 //! Handing packets to cascades, as phones and witnesses both do. See `docs/spec/doors.md`.
 //!
-//! Each packet has one [try](Try), which is one call to one door. A door that fails earns another
+//! Each packet has one try, which is one call to one door. A door that fails earns another
 //! call for the same bytes, up to [`MOST_CALLS`], and nothing else does: trouble makes no load.
 //!
 //! A door is believed in nothing. Where the packet goes follows from the directory and the
