@@ -12,6 +12,7 @@ mod obstruct;
 mod plan;
 mod pleas;
 mod slow;
+mod starve;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -157,6 +158,11 @@ impl Machine for HostileRelay {
         if self.obstructs() && self.blocks(&input, io) {
             return;
         }
+        if let (Input::Peer { bytes, .. }, true) = (&mut input, self.obstructs())
+            && let Some(sifted) = unwrapped(bytes).and_then(|(message, _)| self.sift(&message))
+        {
+            *bytes = sifted;
+        }
         if self.relay.mixer().plan.is_dormant() || self.hears(&input, io) {
             self.run(io, |relay, io| relay.handle(input, io));
         }
@@ -168,7 +174,7 @@ impl Machine for HostileRelay {
         if self.round.replace(round) != Some(round) {
             self.refuse_nothing(round, io);
             self.ask_again(round, io);
-            for bytes in self.drains(round, io) {
+            for bytes in self.drains(round, io).into_iter().chain(self.skip(round)) {
                 let from = self.identity.id();
                 self.run(io, |relay, io| relay.handle(Input::Peer { from, bytes }, io));
             }

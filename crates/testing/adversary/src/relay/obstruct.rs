@@ -40,6 +40,7 @@ impl HostileRelay {
     /// Whether an input is kept from the honest relay.
     pub(super) fn blocks(&mut self, input: &Input, io: &mut Io) -> bool {
         match input {
+            Input::Request { bytes, .. } if self.drops_upload(bytes) => true,
             Input::Request { request, origin, .. } if self.spares(origin) => {
                 self.witness_requests.insert(*request);
                 false
@@ -75,6 +76,7 @@ impl HostileRelay {
             }
             Action::Send { to, bytes } => match unwrapped(bytes)?.0 {
                 message if self.shuns(*to, &message) || self.keeps_back(&message) => return None,
+                message if self.conceals(&message) => return None,
                 message @ Message::Batch(_) if self.is_deaf_to(&message) => return None,
                 Message::Slice(slice) => *bytes = self.send_slice(*to, &slice, bytes)?,
                 Message::Ping(mut ping) => {
@@ -85,8 +87,10 @@ impl HostileRelay {
                     return None;
                 }
                 message => {
-                    if let Some(narrowed) = self.narrow(&message) {
-                        *bytes = narrowed;
+                    if let Some(changed) =
+                        self.narrow(&message).or_else(|| self.misaddress(&message))
+                    {
+                        *bytes = changed;
                     }
                 }
             },
@@ -221,8 +225,9 @@ impl HostileRelay {
 
     fn tell_phone(&mut self, request: RequestId, mut response: Response, io: &Io) -> Response {
         if let Response::Answered(one) = &response
-            && self.tactic_for(&one.returned.body.batch) == Some(KeepAnswers)
-            && self.pick_request(request, 1, io)
+            && (self.drops_answer(one)
+                || self.tactic_for(&one.returned.body.batch) == Some(KeepAnswers)
+                    && self.pick_request(request, 1, io))
         {
             response = Response::Declined(Decline::Unknown, one.status);
         }

@@ -135,6 +135,14 @@ behaviours! {
     Limp = "limp",
     /// Fails every batch by a notice against a colluder after it, and neither ever disputes.
     Feud = "feud",
+    /// As an entry, takes no packet, sends empty batches, and shows its mates no placard.
+    Unposted = "unposted",
+    /// As an entry, offers the least room, so that its batches look full, and keeps every answer.
+    Hoard = "hoard",
+    /// As an entry, drops as many packets and answers as witnesses let pass.
+    Skim = "skim",
+    /// As an entry, sends no batch in a round that the second hop excuses and later hops don't.
+    Stutter = "stutter",
     /// The most damaging mix that is known. As a door it lies about the time and swallows packets. It
     /// drains while that is free, is deaf and feigns setbacks while those are free, and is then deaf.
     Obstruct = "obstruct",

@@ -47,14 +47,14 @@ impl HostileRelay {
 
     /// An entry's open placard signed again with less room, or a door's terms with its part of that.
     pub(super) fn narrow(&mut self, message: &Message) -> Option<Bytes> {
-        let body = signal(message).filter(|_| self.chokes())?;
+        let body = signal(message).filter(|_| self.chokes() || self.does(Hoard))?;
         let (Body::Placard(placard) | Body::Terms(placard, _)) = &body else { return None };
         let Placard { batch, says: Says::Open(offer) } = placard.body else { return None };
         if self.place(&batch)?.0 != Hop::ENTRY || !self.pick(&batch, 0) {
             return None;
         }
         let least = least_room(&self.relay.follower().network().params) as u32;
-        let room = if self.does(Choke) { least } else { 0 };
+        let room = if self.does(Strangle) { 0 } else { least };
         let says = Says::Open(Offer { room, ..offer });
         let placard = Box::new(Signed::new(Placard { batch, says }, &self.identity));
         let body = match body {
