@@ -71,9 +71,9 @@ impl Run<'_> {
         under_load().for_each(|slots| waits.merge(&slots.waits));
         let confirmed: u64 = under_load().map(|slots| slots.confirmed).sum();
         let answered_later = record.slots.values().any(|slots| slots.confirmed > 0);
-        if confirmed == 0 && answered_later && self.lost_disks_left_no_cascade() {
+        if waits.count() == 0 && answered_later && self.lost_disks_left_no_cascade() {
             findings.notes.push("lost disks left no cascade until the load was over".to_owned());
-        } else if confirmed == 0 {
+        } else if waits.count() == 0 {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
