@@ -14,7 +14,12 @@ pub struct Histogram(BTreeMap<u32, u64>);
 impl Histogram {
     pub fn add(&mut self, value: u32) {
         let dropped = (u32::BITS - value.leading_zeros()).saturating_sub(KEPT_BITS);
-        *self.0.entry(value | ((1 << dropped) - 1)).or_default() += 1;
+        self.add_exact(value | ((1 << dropped) - 1));
+    }
+
+    /// For a measure that takes few values, which a bucket would only overstate.
+    pub fn add_exact(&mut self, value: u32) {
+        *self.0.entry(value).or_default() += 1;
     }
 
     pub fn merge(&mut self, other: &Self) {

@@ -54,7 +54,9 @@ impl Writer {
                 let passed = (now - open.written).div_duration_f64(plan.slot_period()).round();
                 let text = writing::text(plan, MessageId::Tip(self.number));
                 let fragments = SealedTip::fragments_for(&plan.params, text.len()) as f64;
-                record.tip_slots.add((100.0 * passed.max(open.slots.into()) / fragments) as u32);
+                record
+                    .tip_slots
+                    .add_exact((100.0 * passed.max(open.slots.into()) / fragments) as u32);
                 self.open = None;
             }
             Event::Message { state: State::Failed, .. } => self.open = None,
