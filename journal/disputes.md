@@ -31,6 +31,10 @@ Only the chosen column was built. The other options were dropped on the argument
 - **A restart on an empty disk.** The relay had lost its place meanwhile, so it had no placement to plead for, and rested with its neighbour (seed 170).
 - **An entry that keeps answers.** Hop 2 compared the witnesses' word with its own id, so no such entry was ever disputed. With a third of the relays
   keeping answers a fragment took 3.61 slots at the median, and takes 2.81 now.
+- **A record that outlived its cascade.** Witnesses held late answers against the entry's id. A repair replaced the `dribble` relay that had kept them, and the new hop 2,
+  which had seen nothing slow, disputed the honest entry within seven rounds (seeds 9000132, 9000943, 9001048 and 9001172). A bad round now ages by the clock, and outlasts
+  its five only if the entry's return was seen in time. Forgetting every round at a change also let `keep_answers` off: a fragment took 3.01 slots at the median, against 2.83.
+  Hop 2 also waits it out after a setback of its own. Having the pong name its oldest bad round would shorten that wait, and was not built.
 
 ## Measured
 

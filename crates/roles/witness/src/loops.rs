@@ -69,6 +69,8 @@ struct Loop {
     receipt: Signed<Receipt>,
     /// The round in which it is reported missing, until it has been.
     due: Option<Round>,
+    /// Whether the entry has signed its batch's return.
+    is_back: bool,
 }
 
 /// What a loop shows.
@@ -153,9 +155,10 @@ impl Loops {
         let full = self.full[0].union(&self.full[1]).count();
         self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * roster.cascades.len();
         self.full = [BTreeSet::new(), std::mem::take(&mut self.full[0])];
-        let entries = Vec::from_iter(roster.cascades.iter().map(|[entry, ..]| entry.id));
-        self.receipts.begin_round(round, &entries, self.is_crowded);
-        self.answers.begin_round(round, &entries, self.is_crowded);
+        let cascades =
+            Vec::from_iter(roster.cascades.iter().map(|one| one.each_ref().map(|relay| relay.id)));
+        self.receipts.begin_round(round, &cascades, self.is_crowded);
+        self.answers.begin_round(round, &cascades, self.is_crowded);
 
         let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
         let planned = |cascade| Planned {
@@ -240,7 +243,7 @@ impl Loops {
                     self.receipts.met(sent.batch.round, entry);
                     self.answers.owed(sent.batch.round, entry);
                     self.largest[0] = self.largest[0].max(packets);
-                    self.flying.insert(id, Loop { sent, receipt, due });
+                    self.flying.insert(id, Loop { sent, receipt, due, is_back: false });
                 }
                 Report::Over(End::Crowded) => _ = self.full[0].insert(entry),
                 Report::Over(end) => {
@@ -278,6 +281,16 @@ impl Loops {
             sent.digest(0),
             failed.then_some(sent),
         )
+    }
+
+    /// An entry that has signed a batch's return in good time has the answers, whoever is after it.
+    pub fn returned(&mut self, batch: &BatchId) {
+        let is_timely = self.round <= batch.round + Schedule::JOURNEY_ROUNDS;
+        for one in self.flying.values_mut().filter(|one| is_timely && one.sent.batch == *batch) {
+            if !std::mem::replace(&mut one.is_back, true) {
+                self.answers.able(batch.round, one.receipt.signer);
+            }
+        }
     }
 
     pub fn is_neglectful(&self, entry: NodeId) -> bool {

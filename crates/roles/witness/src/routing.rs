@@ -161,7 +161,10 @@ impl Witness {
                 Event::Conflict(evidence) => events.extend(charges.weigh(evidence, station, io)),
                 Event::Guilty(conviction) => charges.convict(conviction, station, io),
                 Event::Shown(evidence) => drop(cases.file(&evidence, station, io.now)),
-                Event::Returned(batch) => charges.closures.returned(&batch),
+                Event::Returned(batch) => {
+                    charges.closures.returned(&batch);
+                    self.loops.returned(&batch);
+                }
                 Event::Wanted(batch, job) => events.extend(examiner.want(batch, job)),
                 Event::LoopBack(batch, digest) => examiner.withdraw(&batch, digest),
                 Event::Junk(mailbox) => self.loops.shun(mailbox),

@@ -202,9 +202,10 @@ fn mind_company(
     }
     let is_told = |(_, pong): &(_, &Pong)| pong.neglectful == Some(place.relay(Hop::ENTRY));
     let told = cx.node.follower.pongs(cx.io.now).filter(is_told).count();
+    let Company { rounds, missed, .. } = &disputes.company;
     // Hostile doors can make an entry seem so to one honest witness, but hardly to most.
     if told > 2 * cx.node.follower.network().liars()
-        && room.is_some_and(|room| disputes.company.rounds.is_left_empty(room, round))
+        && room.is_some_and(|room| rounds.is_left_empty(room, *missed, round))
     {
         disputes.count(round, Side::Before, Trouble::Lost);
     }

@@ -88,12 +88,14 @@ impl Rounds {
     }
 
     /// Whether the entry leaves most of its `room` unused, so that it need turn nobody away.
-    pub fn is_left_empty(&self, room: usize, now: Round) -> bool {
-        // Witnesses remember for long the answers that a later hop has kept.
-        let is_forgotten = |last: Round| last + Schedule::RECENT_ROUNDS + RECOVERY_ROUNDS < now;
+    /// `missed` is the last round of this hop's own mishaps, which may have hidden a slow link.
+    pub fn is_left_empty(&self, room: usize, missed: Option<Round>, now: Round) -> bool {
+        // Witnesses remember for long the answers that this hop or a later one has kept.
+        let memory = u64::from(Schedule::OVERDUE_FROM.div_ceil(100)) + Schedule::RECENT_ROUNDS;
+        let is_forgotten = |last: Round| last + memory < now;
         2 * self.newest.1.values().sum::<usize>() < room
             && self.has_kept_up(now)
-            && self.slowed.is_none_or(is_forgotten)
+            && self.slowed.max(missed).is_none_or(is_forgotten)
     }
 
     fn has_kept_up(&self, now: Round) -> bool {
