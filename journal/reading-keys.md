@@ -19,6 +19,8 @@ each backup of each newsroom.
 
 A key that can't be derived again must be on the desk's disk before any phone has it, so the card
 waits for that write. It also gives a desk a way to know another: a card whose key it lacks.
+The card also waits until two replicas have its spares on disk. Sent together, a card once outlived
+its spares, and no backup opened the tips that were sealed to it ([seed 9001182](simulator-bugs.md)).
 
 X-Wing adds 1,088 bytes, so the shortest tip went from one packet to two. The second is paced like
 any other fragment. Sending it in the very next slot would save one slot on average, but a gap would

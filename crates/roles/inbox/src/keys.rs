@@ -201,13 +201,16 @@ impl DeskKeys {
         !new.is_empty()
     }
 
-    /// Takes the keys that were left for the backup which this desk came from, if any were.
+    /// Takes the keys that were left for the backup which this desk came from, if it lacks any.
     pub(crate) fn recover(&mut self, spares: &Spares) -> bool {
         let open = |seed: &Secret| spares::open(spares, &HybridSecret::from_seed(seed.0));
         let plain = self.ring.recovery.iter().rev().find_map(open);
         let left = plain.and_then(|plain| borsh::from_slice(&plain).ok());
         let Some(left): Option<Vec<ReadingKey>> = left else { return false };
         let reading = &mut self.ring.reading;
+        if left.iter().all(|one| reading.iter().any(|key| one.is_same(key))) {
+            return false;
+        }
         // A key that has been on no card which the lost desk remembered has no use left.
         reading.retain(|key| key.terms.is_some() && !left.iter().any(|one| one.is_same(key)));
         reading.extend(left);

@@ -2,6 +2,9 @@
 //!
 //! The desk holds a dated key only until enough replicas list it. It never replaces a card whose
 //! key it lacks, which is another desk's, unless it is told to take over.
+//!
+//! One replica is enough to make a card public, and the desk may be lost at any moment. So its next
+//! card stays with it until enough replicas have stored the spares that hold the card's key.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +28,8 @@ pub(crate) struct Publisher {
     pub(crate) papers: Papers,
     /// Signed, and held back until the desk's owner has stored the new key.
     held_back: Option<Papers>,
+    /// Signed, and held back until enough replicas list its spares.
+    next_card: Option<Signed<NewsroomCard>>,
     unlisted: BTreeMap<u64, DatedKey>,
 }
 
@@ -33,10 +38,11 @@ impl Publisher {
     pub(crate) fn hear(&mut self, papers: Papers, config: &mut Config) -> bool {
         let changed = self.papers.merge(papers, config.signer());
         let Some(card) = self.papers.card.as_ref().filter(|_| changed) else { return false };
-        let (spares, displaced) = (self.spares(), self.is_displaced(config));
+        let spares = self.spares();
         let inherited = spares.is_some_and(|spares| config.keys.inherit(spares));
-        let restored = config.keys.note(&card.body)
-            || spares.is_some_and(|spares| displaced && config.keys.recover(spares));
+        // The spares may be ahead of the card, and their card on a replica that is away.
+        let restored =
+            config.keys.note(&card.body) | spares.is_some_and(|spares| config.keys.recover(spares));
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
             config.work_bits = card.body.work_bits;
@@ -60,15 +66,16 @@ impl Publisher {
 
     /// The card, if it is this desk's and is as its owner wants it.
     fn own_card(&self, config: &Config) -> Option<&Signed<NewsroomCard>> {
-        self.papers.card.as_ref().filter(|Signed { body, .. }| {
-            config.keys.is_newest(&body.reading_key) && body.work_bits == config.work_bits
-        })
+        self.papers.card.as_ref().filter(|card| is_wanted(&card.body, config))
     }
 
     /// Whether there is such a card, and every backup can get its key.
     fn is_settled(&self, config: &Config) -> bool {
-        let papers = self.own_card(config).zip(self.spares());
-        papers.is_some_and(|(card, spares)| config.keys.are_spared(spares, card.digest()))
+        self.own_card(config).is_some_and(|card| self.is_spared(card, config))
+    }
+
+    fn is_spared(&self, card: &Signed<NewsroomCard>, config: &Config) -> bool {
+        self.spares().is_some_and(|spares| config.keys.are_spared(spares, card.digest()))
     }
 
     /// Signs a new card if one is due: each lasts two `keep_rounds`, and is replaced after one.
@@ -77,7 +84,7 @@ impl Publisher {
     pub(crate) fn renew(
         &mut self,
         config: &mut Config,
-        feeds: &[Feed],
+        feeds: &mut [Feed],
         (now, confirmed): (Round, Confirmed),
         rng: &mut Rng,
     ) -> bool {
@@ -87,12 +94,27 @@ impl Publisher {
         if self.held_back.is_some() || self.stands_aside(config) {
             return changed;
         }
+        let next = self
+            .next_card
+            .take()
+            .filter(|card| is_wanted(&card.body, config) && card.body.serial == self.next_serial());
+        if next.as_ref().is_some_and(|card| self.is_spared(card, config)) {
+            match self.is_held(feeds) {
+                true => self.publish(Papers { card: next, spares: None }, config, feeds),
+                false => self.next_card = next,
+            }
+            return changed;
+        }
         let card = self.own_card(config).filter(|card| card.body.lapses > now + keep);
         if card.is_some() && self.is_settled(config) {
             changed |= self.is_held(feeds) && config.keys.settle();
             return changed;
         }
-        let card = card.cloned().unwrap_or_else(|| self.new_card(config, now + 2 * keep, rng));
+        // A first card's key is in every backup. In a take-over, the other desk would replace
+        // spares that came ahead of their card.
+        let waits = card.is_none() && self.papers.card.is_some() && !self.is_displaced(config);
+        let card =
+            card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now + 2 * keep, rng));
         // By the round, so that these outrank any that come back on an old disk.
         let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
         let serial = u32::try_from(now.0).unwrap_or(u32::MAX).max(after);
@@ -100,13 +122,18 @@ impl Publisher {
         let spares =
             Spares { network: config.network.id(), mailbox: config.mailbox, serial, sealed };
         let spares = Signed::new(spares, &config.keys.root());
-        self.held_back = Some(Papers { card: Some(card), spares: Some(spares) });
+        self.next_card = waits.then(|| card.clone());
+        self.held_back = Some(Papers { card: (!waits).then_some(card), spares: Some(spares) });
         true
+    }
+
+    fn next_serial(&self) -> u32 {
+        self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(1))
     }
 
     fn new_card(&self, config: &mut Config, lapses: Round, rng: &mut Rng) -> Signed<NewsroomCard> {
         let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
-        let serial = self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(1));
+        let serial = self.next_serial();
         let (reading_key, desks) = (config.keys.issue(lapses, work_bits, rng), Vec::new());
         let card = NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits, desks };
         Signed::new(card, &config.keys.root())
@@ -120,9 +147,13 @@ impl Publisher {
     /// Call once the desk's keys are stored.
     pub(crate) fn release(&mut self, config: &Config, feeds: &mut [Feed]) {
         if let Some(papers) = self.held_back.take() {
-            self.papers.merge(papers, config.signer());
-            feeds.iter_mut().for_each(|feed| feed.reported |= feed.heard.is_some());
+            self.publish(papers, config, feeds);
         }
+    }
+
+    fn publish(&mut self, papers: Papers, config: &Config, feeds: &mut [Feed]) {
+        self.papers.merge(papers, config.signer());
+        feeds.iter_mut().for_each(|feed| feed.reported |= feed.heard.is_some());
     }
 
     /// Whether enough replicas list the card and every key that has been made.
@@ -167,4 +198,9 @@ impl Publisher {
             }
         }
     }
+}
+
+/// Whether a card is as the desk's owner wants it.
+fn is_wanted(card: &NewsroomCard, config: &Config) -> bool {
+    config.keys.is_newest(&card.reading_key) && card.work_bits == config.work_bits
 }

@@ -124,8 +124,8 @@ impl Inbox {
         let params = self.config.network.params;
         self.tell_time(io.now.steady);
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
-            if self.publisher.renew(&mut self.config, &self.feeds, (round, self.confirmed), io.rng)
-            {
+            let time = (round, self.confirmed);
+            if self.publisher.renew(&mut self.config, &mut self.feeds, time, io.rng) {
                 self.events.push(Event::KeysChanged);
             }
             self.audit(io.now.steady);

@@ -78,6 +78,8 @@ struct Replica {
     /// That of the network's key ring, when the keys and the card were last compared with it.
     ring_digest: Digest,
     papers: Papers,
+    /// What its desk is told: the newest card, and the spares that are on the disk.
+    listed_papers: Papers,
     intake: Intake,
     depot: Depot,
     receipts: Receipts,
@@ -220,6 +222,7 @@ impl Replica {
         let Some((mailbox, newsroom)) = mine else { return Ok(None) };
         let peers: Vec<NodeId> =
             newsroom.replicas.iter().map(|one| one.id).filter(|id| *id != me).collect();
+        let papers = Papers::load(io.disk)?;
         Ok(Some(Self {
             params: roster.params,
             me,
@@ -228,7 +231,8 @@ impl Replica {
             keys: DatedKeys::open(follower.network(), mailbox, io)?,
             keys_digest: Digest::default(),
             ring_digest: Digest::default(),
-            papers: Papers::load(io.disk),
+            listed_papers: papers.clone(),
+            papers,
             intake: Intake::new(identity.clone()),
             depot: Depot::open(io.disk, io.rng.random())?,
             receipts: Receipts::open(io.disk, round)?,

@@ -55,9 +55,13 @@ impl Papers {
         Digest::of("lanternwire/1/papers", &[&codec::bare(&(card, spares))])
     }
 
-    /// If the file can't be read, its peers or its desk send them again.
-    pub(crate) fn load(disk: &mut dyn Disk) -> Self {
-        snapshot::load(disk, FILE, 1).ok().flatten().unwrap_or_default()
+    /// If the file is damaged, its peers or its desk send them again. A read that fails is an
+    /// error, or older papers would be saved over what may be the last copy.
+    pub(crate) fn load(disk: &mut dyn Disk) -> Result<Self, Error> {
+        match snapshot::load(disk, FILE, 1) {
+            Err(error @ Error::Disk { .. }) => Err(error),
+            loaded => Ok(loaded.ok().flatten().unwrap_or_default()),
+        }
     }
 
     pub(crate) fn save(&self, disk: &mut dyn Disk) -> Result<(), Error> {

@@ -46,8 +46,8 @@ impl Replica {
                 let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
                 let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
                 let periods = self.keys.periods();
-                let papers = (peer.is_none() && keys != Some(self.papers.digest()))
-                    .then(|| self.papers.clone());
+                let papers = (peer.is_none() && keys != Some(self.listed_papers.digest()))
+                    .then(|| self.listed_papers.clone());
                 let listing =
                     Listing { id, rows, next, more, caught_up, now, confirmed, periods, papers };
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
@@ -140,8 +140,15 @@ impl Replica {
         is_new
     }
 
-    /// On a full disk they serve from memory, and each checkpoint tries again.
+    /// On a full disk the card serves from memory, and each checkpoint tries again. The desk counts
+    /// on the spares that are listed, so those wait for the disk.
     pub(crate) fn save_papers(&mut self, io: &mut Io) {
-        self.disk.papers_unsaved = self.disk.papers_unsaved && self.papers.save(io.disk).is_err();
+        if self.disk.papers_unsaved {
+            self.disk.papers_unsaved = self.papers.save(io.disk).is_err();
+            self.listed_papers.card.clone_from(&self.papers.card);
+            if !self.disk.papers_unsaved {
+                self.listed_papers.spares.clone_from(&self.papers.spares);
+            }
+        }
     }
 }

@@ -155,6 +155,26 @@ fn every_backup_opens_later_tips_whichever_was_restored_before_it() {
 }
 
 #[test]
+fn a_backup_opens_later_tips_though_the_only_replica_that_stored_a_rotation_loses_its_disk() {
+    let mut office = office();
+    let (saved, replicas) = (backup(&mut office), office.rig.replicas.clone());
+    office.rig.run(4);
+    replicas[1..].iter().for_each(|one| office.rig.world.disk(*one).set_full(true));
+    rotate(&mut office);
+    office.rig.world.kill(office.desk);
+    replicas.iter().for_each(|one| office.rig.world.kill(*one));
+    office.rig.wipe(replicas[0]);
+    for one in &replicas[1..] {
+        office.rig.world.disk(*one).set_full(false);
+        office.rig.world.start(*one).unwrap();
+    }
+    office.rig.run(6);
+    office.tip("later");
+    office.restore(&saved);
+    assert_eq!((office.list(Folder::All, "later").total, alarm(&mut office)), (1, (false, 0)));
+}
+
+#[test]
 fn no_backup_is_pushed_out_by_newer_ones() {
     let mut office = office();
     let first = backup(&mut office);
