@@ -131,3 +131,9 @@ the commit that found it, since any change to a machine moves the run.
   happen (`the_second_hop_stops_an_entry_that_goes_on_long_after_its_epoch`).
 - Seed 400221 (`b96ac70`): two entries named sound links soon after a newsroom was cut off. Every phone of a small batch with a failed slice
   fetches its trail from the entry, which served those at up to 16 MiB a second on a line of 2. They now get an eighth of the least line.
+- Seed 9001182 (`2f31134`): 14 confirmed tips could never be opened. A desk sent a new card with its spare keys, and the card became public. Failing disks,
+  restarts and one old disk then left no replica with those spares, and the desk was restored. Now the spares go first, a replica lists them only from its disk, and the card follows
+  once two list them. A restored desk takes spares that are ahead of the card. A take-over still sends both at once, because the other desk would replace spares that came alone.
+- Seed 9002221 (`2f31134`): six tips were shown twice. The desk was destroyed 3 ms after showing them, on a line that takes 5 ms to cross. The replicas held what they
+  would have if it had died just before, so any successor repeats the tips in one case or never calls them new in the other ([showing a tip once](showing-a-tip-once.md)).
+  The checker now allows a repeat of a showing that came within one round trip before a desk's loss, and no other. Seed 45 does the same in the very step of the loss.

@@ -128,6 +128,29 @@ fn a_confirmed_message_must_be_shown_once_and_as_written() {
 }
 
 #[test]
+fn a_tip_may_come_again_only_if_its_desk_was_lost_within_a_round_trip_of_showing_it() {
+    let (cast, record, zero_ms) = &*PASSED;
+    let is_broken = |kind: &str, rtt_ms: u64, shown_ms: [u64; 2]| {
+        let (limits, fault) = (
+            format!("limits = {{ rtt_ms = {rtt_ms} }}"),
+            format!("fault = [{{ at_s = 3, kind = '{kind}', role = 'newsroom', count = 1 }}, "),
+        );
+        let scenario = toml::from_str(&(limits + &SCENARIO.replace("fault = [", &fault))).unwrap();
+        let cast = Cast::named(Plan::new(scenario).unwrap(), cast.network().start_ms).unwrap();
+        let mut record = record.clone();
+        let (_, tip) = record.shown.pop_first().unwrap();
+        record.shown.extend(shown_ms.map(|ms| (Showing(zero_ms + ms, 0), tip)));
+        let report = Run::new(&cast, &record, *zero_ms).check();
+        report.broken.iter().any(|one| one.contains("shown twice"))
+    };
+    assert!(!is_broken("restore", 10, [2997, 4000]) && !is_broken("wipe_disk", 10, [2997, 4000]));
+    assert!(is_broken("restore", 10, [2990, 4000]), "its mark had time");
+    assert!(is_broken("restore", 10, [2000, 2997]), "the repeat came before the loss");
+    assert!(is_broken("restore", 0, [3000, 4000]), "there is no line");
+    assert!(is_broken("restart", 10, [2997, 4000]), "the disk was kept");
+}
+
+#[test]
 fn no_honest_relay_may_be_expelled_and_no_sound_one_suspended() {
     let expel = |record: &mut Record, cast: &Cast| {
         last_document(record).expelled.insert(sound_relay(cast));

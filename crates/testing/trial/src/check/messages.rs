@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::{Findings, Run, share};
 use crate::load::ERASED;
-use crate::{Fault, FaultKind, MessageId, Node, Role};
+use crate::{Fault, FaultKind, MessageId, Node, Role, Showing};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Messages {
@@ -25,6 +25,34 @@ impl Run<'_> {
         let mut times = BTreeMap::new();
         self.record.shown.values().for_each(|(id, _)| *times.entry(*id).or_default() += 1);
         times
+    }
+
+    /// The tips that were shown within a line's round trip before a desk lost its disk, and again
+    /// after it. Their marks may have died on the line. The replicas then hold just what they
+    /// would if it had died before showing them, so its successor must show them as new.
+    fn shown_as_a_desk_died(&self) -> Vec<MessageId> {
+        let plan = &self.cast.plan;
+        let rtt_ms = plan.scenario.limits.as_ref().map_or(0, |limits| limits.rtt_ms as u64);
+        let losses_of = |desk| {
+            let faults = (plan.faults_of(desk))
+                .filter(|fault| fault.kind.loses_disk() || fault.kind == FaultKind::Restore);
+            faults.map(move |fault| {
+                // The driver brings a fault about at its next step.
+                let due = self.zero_ms + fault.start.as_millis() as u64;
+                let stops = self.record.outages.keys().filter(|(node, ..)| *node == desk);
+                let real = stops.map(|(.., at)| *at).filter(|at| (due..due + rtt_ms).contains(at));
+                real.min().unwrap_or(due) + 1
+            })
+        };
+        let losses = plan.nodes_of(Role::Desk).flat_map(losses_of);
+        let (shown, mut tips) = (&self.record.shown, Vec::new());
+        for end in losses {
+            let (from, to) = (Showing(end.saturating_sub(rtt_ms), 0), Showing(end, 0));
+            let last = shown.range(from..to).map(|(_, (id, _))| *id);
+            let comes_again = |id: &MessageId| shown.range(to..).any(|(_, (next, _))| next == id);
+            tips.extend(last.filter(|id| matches!(id, MessageId::Tip(_))).filter(comes_again));
+        }
+        tips
     }
 
     /// Whether sanctions and deaths have left too few relays for a cascade, and so for a poll.
@@ -58,11 +86,19 @@ impl Run<'_> {
 
     pub(super) fn messages(&self, findings: &mut Findings) -> Messages {
         let (sent, shown, unshown) = (&self.record.messages, self.showings(), self.unshown());
-        let twice = shown.iter().filter(|(_, times)| **times > 1).map(|(id, _)| id.to_string());
+        let (twice, unmarked) =
+            (shown.iter().filter(|(_, times)| **times > 1), self.shown_as_a_desk_died());
+        let (bound_to, avoidable): (Vec<_>, Vec<_>) = twice.clone().partition(|(id, times)| {
+            **times <= 1 + unmarked.iter().filter(|one| one == id).count() as u64
+        });
         let altered = (self.record.shown.values())
             .filter(|(id, sha256)| sent.get(id).is_none_or(|one| one.sha256 != *sha256));
         findings.broke("confirmed and never shown", unshown.iter().map(MessageId::to_string));
-        findings.broke("shown twice", twice.clone());
+        findings.broke("shown twice", avoidable.iter().map(|(id, _)| id.to_string()));
+        if !bound_to.is_empty() {
+            let cause = "their desk lost its disk within a round trip of showing them";
+            findings.notes.push(format!("{} tips were shown again: {cause}", bound_to.len()));
+        }
         findings.broke("shown, but not as written", altered.map(|(id, _)| id.to_string()));
         let erased = self.record.counts.get(ERASED).map(u64::to_string);
         findings.broke(ERASED, erased);
