@@ -204,8 +204,7 @@ fn mind_company(
     let told = cx.node.follower.pongs(cx.io.now).filter(is_told).count();
     let Company { rounds, missed, .. } = &disputes.company;
     // Hostile doors can make an entry seem so to one honest witness, but hardly to most.
-    if told > 2 * cx.node.follower.network().liars()
-        && room.is_some_and(|room| rounds.is_left_empty(room, *missed, round))
+    if told > 2 * cx.node.follower.network().liars() && rounds.is_left_empty(params, *missed, round)
     {
         disputes.count(round, Side::Before, Trouble::Lost);
     }

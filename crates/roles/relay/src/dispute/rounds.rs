@@ -12,7 +12,7 @@ use super::Side;
 use super::crossings::{Crossings, Sighting};
 use crate::held::HeldBatch;
 use crate::placement::Placement;
-use crate::room::least_room;
+use crate::room::{least_room, most_room};
 
 /// A failure keeps its cascade closed for at most this many rounds: the longest gap between probes,
 /// and a probe's journey.
@@ -87,13 +87,15 @@ impl Rounds {
         room < least_room(params) && self.has_kept_up(now)
     }
 
-    /// Whether the entry leaves most of its `room` unused, so that it need turn nobody away.
+    /// Whether batches still come, and leave most of an honest entry's room unused, so that it need
+    /// turn nobody away. What the entry offers is its own word, and counts for nothing here.
     /// `missed` is the last round of this hop's own mishaps, which may have hidden a slow link.
-    pub fn is_left_empty(&self, room: usize, missed: Option<Round>, now: Round) -> bool {
+    pub fn is_left_empty(&self, params: &Params, missed: Option<Round>, now: Round) -> bool {
         // Witnesses remember for long the answers that this hop or a later one has kept.
         let memory = u64::from(Schedule::OVERDUE_FROM.div_ceil(100)) + Schedule::RECENT_ROUNDS;
         let is_forgotten = |last: Round| last + memory < now;
-        2 * self.newest.1.values().sum::<usize>() < room
+        self.newest.0 + 2 >= now
+            && 2 * self.newest.1.values().sum::<usize>() < most_room(params)
             && self.has_kept_up(now)
             && self.slowed.max(missed).is_none_or(is_forgotten)
     }
