@@ -71,8 +71,8 @@ pub enum Report {
     Invited(BatchId, Roster, bool),
     Accepted(Accepted, Box<Acceptance>),
     /// It was accepted, and no door has given its answer or a verdict in time. Its calls stay open
-    /// until [`Caller::end`].
-    Overdue(Accepted),
+    /// until [`Caller::end`]. With whether any still is.
+    Overdue(Accepted, bool),
     Over(End),
 }
 

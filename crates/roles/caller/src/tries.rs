@@ -283,7 +283,7 @@ impl Try {
             }
             (Stage::Waiting, _) => match self.accepted() {
                 Some(accepted) => {
-                    (cx.report)(Report::Overdue(accepted));
+                    (cx.report)(Report::Overdue(accepted, self.has(|state| state != State::Spent)));
                     None
                 }
                 None => Some(End::Lost),

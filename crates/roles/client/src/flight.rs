@@ -81,12 +81,18 @@ impl Flights {
         self.invited.push_back((slot, batch, roster, has_moved));
     }
 
-    /// A few of a batch's phones ask the witnesses at once. The rest give its verdict time to come
-    /// down their calls, and then spread their questions.
-    pub fn overdue(&mut self, slot: Slot, accepted: Accepted, clock: &Clock, io: &mut Io) {
+    /// A few of a batch's phones ask the witnesses at once, and so does one that has no call left.
+    /// The rest give its verdict time to come down their calls, and then spread their questions.
+    pub fn overdue(
+        &mut self,
+        slot: Slot,
+        (accepted, has_call): (Accepted, bool),
+        clock: &Clock,
+        io: &mut Io,
+    ) {
         let Some(flight) = self.open.get_mut(&slot) else { return };
         let late = 100 * Schedule::DELIVERY_ROUNDS as u32;
-        let at = match is_sampled(&accepted.receipt.signed, io.rng) {
+        let at = match is_sampled(&accepted.receipt.signed, io.rng) || !has_call {
             true => io.now.steady,
             false => clock.at(slot.round, io.rng.random_range(late..2 * late)),
         };

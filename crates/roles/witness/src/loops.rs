@@ -260,7 +260,7 @@ impl Loops {
                         End::Lost | End::Crowded | End::Left(_) => None,
                     });
                 }
-                Report::Path(_) | Report::Status(..) | Report::Signed(_) | Report::Overdue(_) => {}
+                Report::Path(_) | Report::Status(..) | Report::Signed(_) | Report::Overdue(..) => {}
             }
         }
         signs

@@ -85,12 +85,12 @@ impl Phones {
                         mail.accepted(cargo.purpose, context!(self, slot.phone, io.rng));
                     }
                 }
-                Report::Overdue(accepted) => {
+                Report::Overdue(accepted, has_call) => {
                     // Its verdict may take longer than the next slot can wait.
                     if let Some(Flight { cargo, .. }) = self.flights.get(slot) {
                         self.post.settle(cargo, None, context!(self, slot.phone, io.rng));
                     }
-                    self.flights.overdue(slot, accepted, &clock, io);
+                    self.flights.overdue(slot, (accepted, has_call), &clock, io);
                 }
                 Report::Over(end) => self.close(slot, end, io),
             }
