@@ -20,7 +20,10 @@ make the hostile relay an entry, which a draw does one time in five. A change to
 | `hoard` | 50.0% | None | 2.42 | Nobody |
 | `skim` | 62.8% | About 26% | 1.65 | Nobody |
 
-No link was cut and nobody was suspended. The causes below are read from the code, and none of the mends has been tried.
+No link was cut and nobody was suspended. The causes below are read from the code.
+
+One mend has been tried. Hop 2 now holds the batches that it gets against the most room, and ignores what the entry offers or hides. `unposted` then rests
+with hop 2, and 90.7% is confirmed. `hoard` loses its place after about 33 rounds. `skim` and `stutter` are as they were.
 
 ## `stutter` rests two honest relays
 

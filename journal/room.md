@@ -38,7 +38,12 @@ Raising the packets' part of the line from 58% to 60%, in place of the last row,
 - **We blamed the order of the entry's queue for the rest.** A count of drops showed one segment lost four times running, which TCP takes
   just over a round to mend. The drops come when doors write a whole round's acceptances at once, and when uploads fill the entry's way in.
 
+With later changes elsewhere, `collapse` confirms 631 and `overload-third` 1,731.
+
 ## What remains
+
+The whole of `overload.toml` confirms 4,292 a second, not three times its third. At ten times capacity, `overload-tenfold` confirms 63: each door gets over 3,000 connections a second
+while slots fall, which fill its line whatever it says to them. No room can mend that. Phones must call less often after a full round, or keep their calls.
 
 Slots fall in 60% of a round, so an entry's way in is full for that time at about 3,500 packets on 50 Mbit/s. A wider window would help, and would leave
 less time for a second door. Five losses running still outlast the longer wait. Under overload a packet waits 4 to 7 rounds for its answer.
