@@ -27,7 +27,7 @@ impl Run<'_> {
         times
     }
 
-    /// The tips that were shown within a line's round trip before a desk lost its disk, and again
+    /// The tips that were shown within a line's one-way delay before a desk lost its disk, and again
     /// after it. Their marks may have died on the line. The replicas then hold just what they
     /// would if it had died before showing them, so its successor must show them as new.
     fn shown_as_a_desk_died(&self) -> Vec<MessageId> {
@@ -45,14 +45,15 @@ impl Run<'_> {
             })
         };
         let losses = plan.nodes_of(Role::Desk).flat_map(losses_of);
-        let (shown, mut tips) = (&self.record.shown, Vec::new());
+        let (shown, mut tips) = (&self.record.shown, BTreeMap::new());
         for end in losses {
-            let (from, to) = (Showing(end.saturating_sub(rtt_ms), 0), Showing(end, 0));
-            let last = shown.range(from..to).map(|(_, (id, _))| *id);
-            let comes_again = |id: &MessageId| shown.range(to..).any(|(_, (next, _))| next == id);
-            tips.extend(last.filter(|id| matches!(id, MessageId::Tip(_))).filter(comes_again));
+            let (from, to) =
+                (Showing(end.saturating_sub(rtt_ms.min(rtt_ms / 2 + 1)), 0), Showing(end, 0));
+            let last = shown.range(from..to).map(|(showing, (id, _))| (*showing, *id));
+            let comes_again = |id| shown.range(to..).any(|(_, (next, _))| *next == id);
+            tips.extend(last.filter(|(_, id)| matches!(id, MessageId::Tip(_)) && comes_again(*id)));
         }
-        tips
+        tips.into_values().collect()
     }
 
     /// Whether sanctions and deaths have left too few relays for a cascade, and so for a poll.
@@ -96,7 +97,7 @@ impl Run<'_> {
         findings.broke("confirmed and never shown", unshown.iter().map(MessageId::to_string));
         findings.broke("shown twice", avoidable.iter().map(|(id, _)| id.to_string()));
         if !bound_to.is_empty() {
-            let cause = "their desk lost its disk within a round trip of showing them";
+            let cause = "their desk lost its disk before their marks could arrive";
             findings.notes.push(format!("{} tips were shown again: {cause}", bound_to.len()));
         }
         findings.broke("shown, but not as written", altered.map(|(id, _)| id.to_string()));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_protocol::Schedule;
 use lanternwire_protocol::{NodeId, Round};
 use serde::Serialize;
 
@@ -71,9 +72,11 @@ impl Run<'_> {
         under_load().for_each(|slots| waits.merge(&slots.waits));
         let confirmed: u64 = under_load().map(|slots| slots.confirmed).sum();
         let answered_later = record.slots.values().any(|slots| slots.confirmed > 0);
-        if waits.count() == 0 && answered_later && self.lost_disks_left_no_cascade() {
+        let mut in_time = record.slots.range(..self.last_round() + Schedule::DELIVERY_ROUNDS);
+        let is_dead = in_time.all(|(_, slots)| slots.confirmed == 0);
+        if is_dead && answered_later && self.lost_disks_left_no_cascade() {
             findings.notes.push("lost disks left no cascade until the load was over".to_owned());
-        } else if waits.count() == 0 {
+        } else if is_dead {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
