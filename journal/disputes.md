@@ -52,21 +52,12 @@ an honest one with it. These runs came before one call a slot, except that of `l
 | `feud` | 11.9 | None: a repair parts them | | 0 |
 | `limp` | 12.0 | None | | 0 |
 
-So `obstruct` spends its free drains and setbacks before it takes a neighbour. In `collapse.toml`, before phones were bounded, 72 sound links were cut and nobody rested.
+In `collapse.toml`, before phones were bounded, 72 sound links were cut and nobody rested.
 
-With full-size batches, 2 of 15 relays hostile and 90 rounds (`cargo test -p lanternwire-sim --test rests -- --ignored`, which asks for 1.8 cascades):
-
-| Behaviour | Cascades carrying, of 3 | Confirmed | In the last third | Hostile share of places, from 13.3% | Rests |
-| --- | --- | --- | --- | --- | --- |
-| `deaf_long` | 1.90 | 95.1% | 100% | 1.3% | 2 |
-| `choke` | 2.42 | 98.8% | 100% | 6.9% | 2 |
-| `obstruct` | 1.38, which fails | 84.2% | 84.2% | 13.3% | 0 |
-
-The other behaviours have not been run at that size.
+[Obstructing rests](obstructing-rests.md) has the behaviours that beat this first design, and what replaced its rules for entries and for free setbacks.
 
 ## What is left
 
-- Three free drains and three free setbacks let `obstruct` keep its cascade down for about 110 rounds before anyone rests. It gets one of each back every three days.
 - A relay may stay under its neighbour's tally for ever: up to 47 slow rounds in 64 at hop 2, where the entry has the most patience.
 - A repair that changes a cascade starts its tallies again, which is why slow relays take minutes to go.
 - A hostile relay can dispute a neighbour that has just had a real setback, at no cost to itself. The fourth time in three days, that neighbour rests alone.

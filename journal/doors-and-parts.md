@@ -53,5 +53,5 @@ Each came from treating a retry as harmless.
 - When bridges came, we narrowed `a_burst_of_held_batches…` from a slow uplink to one slow link. With the uplink, the slow relay is also
   the bridge, carries each batch twice, and two sound links are named. The uplink is back in the test. Its own batch waited 1.8 rounds
   behind two bridged ones. Half a round's more patience was not enough, and neither was more patience in that round alone, since the line stayed behind
-  for several. A mate now waits 1⅞ rounds until it has caught up. One more bridged batch still held up its
+  for several. A mate then waited 1⅞ rounds until it had caught up, and now [only while it is hindered](a-hindered-relay.md). One more bridged batch still held up its
   receipts to the hop before, so it bridges none while it is late with its own. A longer queue of bridged batches is left to the shaper, which sends a relay's own first.

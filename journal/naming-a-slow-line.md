@@ -14,4 +14,9 @@ An echo counts as late only while other bytes keep coming, so a neighbour that i
 One late link may be the other end's fault, so it takes two, and a quarter of all. Two hostile mates can thus make a relay suspect
 its line. That is advice to its operator, and never evidence.
 
+That told the relay in only one run of five once cascades were bridged and repaired within rounds. Only the links that others dialled cross a slow
+port, an echo passes the pieces of a long message, and the cascade reopens before two links have lagged. So the relay now also speaks for itself. For 15 rounds
+after a notice or a refusal for lateness names one of its links, it says so and asks for its line to be checked. That reaches two relays of the five,
+and both would rest if it went on.
+
 The wrong guess was that a slow line slows every connection in both directions.

@@ -1,71 +1,108 @@
 # Obstructing rests
 
-[Disputes](disputes.md) were measured against behaviours that were written with them. These four were written afterwards, from the specification and
-the code, to find what those had missed. Each needs one hostile relay, placed as an entry, and signs none of the three lies. All four succeed.
+## The problem
 
-## The runs
+[Disputes](disputes.md) were measured against behaviours that were written with them. Four more were written afterwards, from the specification and
+the code, and all four succeeded. Each needs one hostile entry, and signs none of the three lies.
 
 ```sh
-lanternwire-lab simulate scenarios/starve.toml --out out --settle-s 60
+lanternwire-lab simulate scenarios/starve.toml --out out --settle-s 160
 ```
 
-That is `unposted`: two cascades of about 2,667 packets a batch, 4 s rounds, lines of 250 Mbit/s and 70 rounds of load, which is longer than a tally
-remembers. `hoard` and `skim` change only the behaviour. `stutter` also has `seed = 2`, `relay_mbit_s = 50` and `duration_s = 240`. The seeds were chosen to
-make the hostile relay an entry, which a draw does one time in five. A change to the genesis changes the draw. Each was run once.
+That is `unposted`: two cascades of about 2,667 packets a batch, lines of 250 Mbit/s, and 70 rounds. The others change only the behaviour, and `stutter` also has
+`seed = 2`, `relay_mbit_s = 50` and `duration_s = 240`. The seeds make the hostile relay an entry. Each was run once, before and after.
 
-| Behaviour | Confirmed, of both cascades | So of its own | Calls a slot | Who rests |
-| --- | --- | --- | --- | --- |
-| `stutter` | 82.6% | | 1.19 | **Honest hops 3 and 4, as a pair**, from round 49 of the load |
-| `unposted` | 49.6% | None | 1.64 | Nobody while it cheats |
-| `hoard` | 50.0% | None | 2.42 | Nobody |
-| `skim` | 62.8% | About 26% | 1.65 | Nobody |
+| Behaviour | What the entry does | Confirmed before | Who rested | Confirmed now | It rests with hop 2 after |
+| --- | --- | --- | --- | --- | --- |
+| `stutter` | Sends no batch in one round of four | 82.6% | **Honest hops 3 and 4** | 76.5%, since one cascade is left for two's load | 26 rounds |
+| `unposted` | Takes no packet, and shows its mates no placard | 49.6% | Nobody | 95.0% | 7 |
+| `hoard` | Offers the least room, and keeps every answer | 50.0% | Nobody | 87.1% | 18 |
+| `skim` | Loses just under what witnesses minded, in several ways that multiply | 62.8% | Nobody | 94.7% | 10 |
 
-No link was cut and nobody was suspended. The causes below are read from the code.
+Three more faults turned up beside them. An entry that kept answers took 6 to 21 rounds to go, which left `doors-keep.toml` at 92.0%. `obstruct` kept its cascade down
+for about 110 rounds on free drains and setbacks, and left 1.38 cascades of the 1.8 asked for. And on paths that jitter by 200 ms, nobody was ever disputed.
 
-One mend has been tried. Hop 2 now holds the batches that it gets against the most room, and ignores what the entry offers or hides. `unposted` then rests
-with hop 2, and 90.7% is confirmed. `hoard` loses its place after about 33 rounds. `skim` and `stutter` are as they were.
+## No hop has an excuse of its own
 
-## `stutter` rests two honest relays
+A hop forgave a missing batch while one of its own had been out for over a round. On a thin line that is so at hop 2 and not at hop 4, so hop 4 disputed hop 3.
 
-In one round of four the entry posts a closed placard and sends no batch. A hop doesn't count a missing batch if one of its own has just been out for
-over a round. On a thin line a full batch is out that long for hop 2, and not for hop 4, which is two links nearer to the exit. So hop 2 forgives what hop 4
-counts, and hop 4 disputes hop 3. The entry doesn't rest, so it can do that again wherever it is next an entry.
+| Option | Verdict |
+| --- | --- |
+| Hop 2 passes its excuse on, as it does a drain | A hostile hop 2 could excuse its entry for ever |
+| Forgive only a batch that has been out for six rounds | Each hop still sees another time, so the gap only moves |
+| **An honest entry always sends a batch, empty if need be** | Chosen. Empty batches no longer count towards `max_in_flight`, and the excuse is deleted |
 
-It was not run at 250 Mbit/s, where batches return within a round. There the entry would have to pad its batches, or have an exit hold the answers.
+Without the excuse, a padded round could be in time at one hop and late at the next. So hop 2 refuses a round that is over what an honest entry takes, and each hop waits two rounds
+longer than the one before. Only the chosen option was built.
 
-A hop must never forgive a round that a later hop counts. Hop 2 could pass its excuse on, as it does a drain. Or it could forgive only what holds an
-honest entry up, which is a batch that has been out for six rounds or `max_in_flight` rounds out, and not one that has been out for one.
+## The second hop judges, and witnesses only count
 
-## `unposted` carries nothing
+Witnesses used to give a verdict on each entry. They couldn't see whether it had had the room or the answers, so they waited nine rounds, and both they and hop 2 kept
+memories of whose fault a round was. Now a pong has plain counts, and hop 2, which handed the answers over, holds them against those of the other entries.
+That replaced the tally's two rules for entries, and both memories. It didn't make the code shorter: the disputes and the witnesses' counts went from 923 lines to 1,100.
 
-The entry shows doors and witnesses an open placard, drops every packet, and sends an empty batch each round. It shows its mates no placard. Hop 2 judges
-both the room and the witnesses' word by the offer that it holds, and with none it counts nothing. Witnesses list nothing as closed, so phones keep coming.
+The comparison alone judged nobody where there was one cascade, or a hostile entry in each. With a third of the relays as `hoard`, a fragment took 14 slots at p99.
+With three quarters of the accepted loops expected in any case, it takes 10.
 
-When the cheating stopped and its placards came again, it rested with hop 2 eight rounds later, on the witnesses' word. So the missing placard was all
-that protected it.
+We first judged crowded rounds too, and then only their answers. Both rested honest entries with their second hops in `overload.toml`, the second on seeds 12 and 13 alone.
+A witness now leaves crowded rounds out, so an entry goes unjudged for as long as most of the network is overloaded. That alone was not enough: both seeds still rested one honest pair,
+in 13 after repeated notices on its link.
 
-A round with no open placard, and no failure, drain or slow link to explain that, should count as lost.
+**Our wrong guess** was that hostile doors could hardly fool most witnesses. A cascade kept one lane for a slot's 12 rounds, and every witness's loops went through
+that lane's five doors. So a lane with four hostile doors could have had every entry disputed in turn, and a stricter share would have let three do it. The lane now moves on each round.
+With a third of the doors hostile, two neighbouring lanes are wholly hostile in about one term of 1,000 (calculated). `smear` is that attack. With a lane that stays it rests two honest relays, and with one that moves, none.
 
-## `hoard` confirms nothing
+| Step | `doors-keep.toml` | Rounds from a draw to the repair |
+| --- | --- | --- |
+| Before | 91.9% | Over 10 |
+| Hop 2 judges two rounds, and pings when the second is due | 94.7% | 6 |
+| Authorities look at a new dispute at once, and not at the next round | 95.4% | 5 |
+| Three rounds in place of two, since a short partition can cost an honest entry two | 94.7% | Not timed |
 
-The entry offers a quarter of the full room, which is the least that is free, carries its packets, and keeps every answer. The witnesses' word counts only while
-half the room is unused, and the ordinary load fills more than half of that offer. Its phones send again and complain: 179,000 messages and complaints were still unsent when the run ended.
+That scenario draws two hostile entries in its three terms, where chance gives over three. So most seeds would do worse.
 
-A full round explains a missing receipt, but not a missing answer. Witnesses should say which they mean, and the room should excuse receipts alone. It should
-also be the room that an honest entry would have, not the one on offer.
+We considered having witnesses list a cascade as closed once its entry is disputed, which would save two rounds more. A hostile hop 2 could then move chosen phones to another
+cohort's batch, which today only an entry can. We also considered having the entry acknowledge the answers, so that hop 2 knows that its own link works. A hostile entry would
+never do so. Instead hop 2 waits while the entry is asking for something, which `hoard` now does, for six rounds more.
 
-## `skim` carries a quarter
+## A second trouble brings a short rest
 
-The entry drops 40% of packets and 30% of answers, chosen by their bytes so that a second door does no better. It also takes no packet in one round of four, and
-keeps every answer in one of eight. A witness minds only rounds in which over half are lost, and only 12 of those in 32, for receipts and answers apart. The
-losses multiply. These shares were the first tried, and leave a margin.
+| Option | Verdict |
+| --- | --- |
+| One allowance for lapses and setbacks | A flood brings setbacks, and so could have a running relay suspended |
+| Every setback rests its relay until the draw | One overload could take half the network out for an hour |
+| A short rest for each, and no allowance | An enemy could bring on repairs for ever, and each is a throw for a wholly hostile cascade |
+| **The allowances stay, and a second draw on either within 128 rounds brings a rest of 128** | Chosen. It replaced the rule that one setback excuses 32 rounds |
 
-Witnesses should judge the share of all loops that were answered over the 32 rounds, against that of the median entry.
+Our first version let one setback answer for two disputes, so a hostile neighbour could bring a short rest and spend two of the allowance, for free. A setback is now spent with its epoch,
+and a watched relay draws nothing more. We didn't make the second dispute void, as it once was, since a feigner would get its 32 rounds back.
 
-## What these runs don't show
+With terms of 15 to 120 rounds, a rest that outlasted the draw was most of a suspension, so it ends at the draw. Feigning is now of no use to `obstruct`: a setback
+answers for the next dispute too, and it would sit out alone. It drains once, and then takes a neighbour.
 
-- `--settle-s 60` cut `hoard` and `skim` short, with 6,348 and 1,118 packets of the last rounds still being traced. The checker calls those lost in silence, and
-  says that only 93% of `hoard`'s messages arrived. Neither was run until it settled.
-- No way to get an honest relay suspended, or rested alone, was tried. A false `Full` and tiny shares were not built: by the code, they cost the
-  entry its place unless it also does as `unposted` or `hoard` does.
-- No seed draws these four, so the drawn seeds say nothing of them. Each should leave `UNSTOPPED` in the simulator's draw when it is mended.
+## Jitter is not a full line
+
+A relay took its line for full when most pongs were 0.1 s over their best ever. Where delays run from 33 to 133 ms, that is so in half of all rounds, so every
+failure was the relay's own doing. It now goes by the time that a third of a witness's pongs are under. A mean would have followed a slow flood up.
+
+## Hops that share a mishap
+
+A relay's own setback keeps it from disputing for 32 rounds. In two seeds a hop became free in the very round in which the hop behind it disputed, and those two rested (9200377 and 9302958).
+A hop now signs a round before it is free, and the further from the trouble it is, the later in that round.
+
+## Measured
+
+The figures are in [Performance](../docs/performance.md#obstruction). With seed 12 neither hostile relay is an entry, so the first test at full size said nothing of the behaviours on this page. A second draws until one is.
+`obstruct` is the worst that we know over a day, since it takes an honest relay with it. Over 90 rounds `feign_setback` and `witnesses_only` cost a little more.
+
+## What is left
+
+These were found by reading, and none has a behaviour.
+
+- An entry may lose up to a third of its packets for ever. It may lose more if it fills its batches to half of the room with its own, since a full round excuses missing receipts.
+- Only hop 2 judges an entry, so two hostile relays in those places starve their cascade until the draw.
+- An entry that gives answers only to hostile doors, which give them only to witnesses, passes if a third of the doors are hostile.
+- Phones that follow one entry from lane to lane, take its doors' invitations and upload nothing, make it seem neglectful without filling its line. They need half again as many calls as
+  the whole room, for 24 rounds. We didn't let an entry plead that it was full, since three hostile doors of one lane can bring that about.
+- After a mishap of its own, a hop may go on pleading for 64 rounds while its neighbour obstructs, and so dispute nobody for 96.
+- While a relay's real trouble lasts into the next epoch, or its neighbour gives it bad rounds soon after, it pleads afresh. A hostile neighbour can then bring it a short rest at no cost.

@@ -47,8 +47,6 @@ would have marked honest entries whenever a lane with four hostile doors came ro
 Only about 32 of a failed batch's phones ask the witnesses at once, and the rest wait for the verdict to come down their calls. That broke the ten rounds for a phone
 with no call left: 8 of 3,006 drawn seeds gave a late verdict. Such a phone now asks at once, which mends five of the eight. The other three are not explained.
 
-## Not built
+## What followed
 
-Keeping the call from slot to slot. Each slot still pays for a connection, a mask and a seal, and a relay's profile is flat: 38% is the kernel's, and no
-function of ours has over 8%. So five relays still cost 1.3 to 1.8 times what they do in `ebb0eb2`, and `steady.toml` outruns 32 cores. There phones and relays each spend 45% of their time in the kernel. With rounds of 0.5 s it is worse, since a step is then
-10 ms and gathers little.
+[kept-calls.md](kept-calls.md) keeps the call from slot to slot, and has the costs.

@@ -22,6 +22,10 @@ waits for that write. It also gives a desk a way to know another: a card whose k
 The card also waits until two replicas have its spares on disk. Sent together, a card once outlived
 its spares, and no backup opened the tips that were sealed to it ([seed 9001182](simulator-bugs.md)).
 
+A take-over waits too. Spares that simply went ahead would replace the other desk's: that desk would put its own back, and if it was lost, its
+backups would lack the key of a card that was still public. So the new spares keep the other desk's copies beside their own, and a restored desk
+takes on only the backups that share a card with it.
+
 X-Wing adds 1,088 bytes, so the shortest tip went from one packet to two. The second is paced like
 any other fragment. Sending it in the very next slot would save one slot on average, but a gap would
 then tell a broken mailbox that the source had been asleep.

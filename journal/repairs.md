@@ -119,4 +119,5 @@ Those cascades also make the rest flap. While a third are closed, cut cascades r
 which shows as a jump of 5 to 10 open cascades for a round or two. The back-off spaces the jumps out, and each new
 epoch starts it afresh. We left that rule alone: it is what ends an outage when no quorum can agree on a repair.
 
-The ration, the ten-round epoch and the cuts that repairs ignored have since gone: see [rests.md](rests.md).
+The ration, the ten-round epoch and the cuts that repairs ignored have since gone: see [rests.md](rests.md). A repair now starts from the draw
+once in 100 rounds: see [fishing.md](fishing.md).

@@ -18,8 +18,10 @@ an obstructor carries nothing, and one of its links is disputed after a set time
 
 | Obstructors of 300 | Cascades with no rests, by arithmetic | Disputed after 10 rounds | After 60 |
 | --- | --- | --- | --- |
-| 60 | 19.5 | 35.9 | 35.4 |
-| 100 | 7.8 | 19.8 | 19.2 |
+| 60 | 19.5 | 35.9 | 35.2 |
+| 100 | 7.8 | 19.8 | 18.9 |
+
+On the shipped state machines, [a simulated day](../docs/simulator.md#a-day-of-terms) gives 35.9 and 19.9.
 
 With rounds of 4 s, each of twenty proofs in a row, and of eight disputes, had its repair start within four rounds. Three changes make that so:
 the ration went, an epoch may be two rounds long, and an authority that finds damage reports at once unless a relay has only just gone missing.
@@ -70,19 +72,19 @@ An offer now stands for as long as its key is the listed one.
 
 ## One chosen term
 
-Each rebuilt cascade changes five, so each is five more chances of a wholly hostile one. Over time rests pay for that, and the shipped code gives 1.86 times
-chance. In the term in which the enemy spends all its relays it gives 3.8. An enemy that floods a dozen relays before each repair went from 2.02 with the ration to 3.4 without.
+Each rebuilt cascade changes five, so each is five more chances of a wholly hostile one. Over time rests pay for that, and the code gave 1.86 times
+chance. In the term in which the enemy spends all its relays it gave 3.8. An enemy that floods a dozen relays before each repair went from 2.02 with the ration to 3.4 without.
 
 [`losing-designs/chosen-term.py`](losing-designs/chosen-term.py) tries four mends over 1,000 terms, so its figures are good to about 5%. Its enemy
 breaks four cascades a repair, and pays with disputes or with its relays' free lapses.
 
 | Design | Disputes | Lapses | Why not |
 | --- | --- | --- | --- |
-| Shipped | 3.5 | 4.5 | |
+| No mend | 3.5 | 4.5 | |
 | A new cascade trades two relays, not four | 3.4 | 4.6 | No gain |
 | Ten cascades rebuilt in a term | 2.0 | 1.9 | Sixty obstructors need about 40, and whoever spends the ration keeps the rest closed |
 | Once four are rebuilt, all are dealt again every 150 rounds | 1.7 | 4.0 | The enemy pays with lapses instead |
 | The same, every 30 rounds | 1.5 | 2.4 | Still over twice, and four reboots would have every link set up afresh every two minutes |
 
 We had guessed that the deal on a clock would do, until we gave the enemy its lapses. Whoever can break cascades cheaply and see the result can go on
-until it holds one, which is 4.3 times chance. So no mend is shipped. The one to try next is that deal, with free lapses limited in each term.
+until it holds one, which is 4.3 times chance. So none of these was shipped. [fishing.md](fishing.md) has what was.

@@ -40,10 +40,24 @@ Raising the packets' part of the line from 58% to 60%, in place of the last row,
 
 With later changes elsewhere, `collapse` confirms 631 and `overload-third` 1,731.
 
+## An entry that falls behind
+
+With kept calls, `overload` rested an honest entry and its second hop as a pair in about one run of three. We inferred that witnesses had found the entry
+neglectful, and one change was made on that guess. A print of each dispute's cause showed otherwise. The entry's batches were two rounds late at the second hop
+for six rounds running, and each counted as lost. They stayed late because the room leaves out time spent in line.
+
+| Change (seeds 11 to 16; each row includes the one above) | Runs with a dispute | Honest pairs | Runs with a sound link cut | Confirmed a second |
+| --- | --- | --- | --- | --- |
+| A disputed entry pleads the rounds in which it was hindered | 2 of 6 | 0 | 1 | 5,267 to 5,375, in the four that we let finish |
+| An entry offers ⅝ of its room while a batch is late on its own link | 0 of 5 | 0 | 0 | 5,117 to 5,283 |
+
+Slow rounds still add up. After the spike's 30 rounds, entries had 26 to 28 of the 48 points at which they dispute, and second hops up to 23 of 40.
+
 ## What remains
 
+These were the figures before [calls were kept](kept-calls.md).
 The whole of `overload.toml` confirms 4,292 a second, not three times its third. At ten times capacity, `overload-tenfold` confirms 63: each door gets over 3,000 connections a second
 while slots fall, which fill its line whatever it says to them. No room can mend that. Phones must call less often after a full round, or keep their calls.
 
 Slots fall in 60% of a round, so an entry's way in is full for that time at about 3,500 packets on 50 Mbit/s. A wider window would help, and would leave
-less time for a second door. Five losses running still outlast the longer wait. Under overload a packet waits 4 to 7 rounds for its answer.
+less time for a second door. The longer wait has since given way to [a measured one](a-hindered-relay.md). Under overload a packet waits 4 to 7 rounds for its answer.

@@ -24,5 +24,12 @@ The simulator shortened the gap twice more:
   a replica whose disk is full keeps marks in memory and lists them. None of 200 seeds
   then repeated a tip or lost a message.
 
+Seed 9802509 found a gap that was not meant to be there. A post is dated, so none leaves while
+fewer than two replicas tell the round, as after their restart. The leave to show was only
+reviewed while the round was known, so it outlasted the round, and a fetch that was already out was
+shown with its marks held back. Each step now earns that leave anew. Dating the marks by the last
+known round would also have sent them, but a desk without the round doesn't renew its check that
+two replicas sync, and it fetches nothing more in any case.
+
 What remains: if two replicas fail in the half round before a tip is shown, and the desk and the
 third replica both lose their disks before those two return, the tip is shown again.

@@ -133,7 +133,49 @@ the commit that found it, since any change to a machine moves the run.
   fetches its trail from the entry, which served those at up to 16 MiB a second on a line of 2. They now get an eighth of the least line.
 - Seed 9001182 (`2f31134`): 14 confirmed tips could never be opened. A desk sent a new card with its spare keys, and the card became public. Failing disks,
   restarts and one old disk then left no replica with those spares, and the desk was restored. Now the spares go first, a replica lists them only from its disk, and the card follows
-  once two list them. A restored desk takes spares that are ahead of the card. A take-over still sends both at once, because the other desk would replace spares that came alone.
+  once two list them. A restored desk takes spares that are ahead of the card. A take-over does the same.
 - Seed 9002221 (`2f31134`): six tips were shown twice. The desk was destroyed 3 ms after showing them, on a line that takes 5 ms to cross. The replicas held what they
   would have if it had died just before, so any successor repeats the tips in one case or never calls them new in the other ([showing a tip once](showing-a-tip-once.md)).
-  The checker now allows a repeat of a showing that came within one round trip before a desk's loss, and no other. Seed 45 does the same in the very step of the loss.
+  The checker now allows a repeat of a showing that came within a one-way delay before its own desk's loss, and no other. Seed 45 does the same in the very step of the loss.
+- Seed 9201339 (`2f63489`): eight accepted packets had no verdict, ever. Their entry hid the batch, the second hop was dead, and three seats of four changed their keys in the
+  next 20 rounds, as quick repairs now allow. Reports counted only from the witnesses of the batch's own directory. Spacing the changes out would have left late inquiries without
+  a verdict, so a later witness now signs that the entry gave no account, and the verdict carries its seat (`a_batch_gets_its_verdict_after_every_seat_has_changed_its_keys`).
+- Seed 9101028 (`2f63489`): four witnesses were cut off when an entry filed its notice, and named that entry as soon as they were back. A first mend held the verdict back once a witness
+  was in touch again, but that takes it a round or two to notice, and the seed failed again. Now only a question that follows a relay's ping or a phone's inquiry counts
+  (`witnesses_that_were_cut_off_ask_the_entry_again_before_they_name_it`).
+- Seeds 9001229 and 9200442 (`2f63489`): one full disk was two lapses. A refusal counted two rounds after its batch's round, but is signed a round or more after that, so a repair could
+  charge it and place the relay again on a stale offer. Giving it no place in that document would have cost a whole term a cascade for a disk that was full for a moment. Counting the refusal
+  only after 16 rounds mended the seeds, but let a relay that feigns it hold a cascade down that long. A witness now passes it on once its relay offers again, so one that has gone is charged once, as absent (`a_full_disk_is_one_lapse_even_if_its_refusal_is_heard_before_its_relay_is_missed`).
+- Seed 9302132 (`cf97f59`): 14 sound relays lapsed at once. A change that waits lets an authority report with no relay live, and so kept its wait for offers running through a
+  partition. The wait now starts again when five operators are back (`relays_that_are_heard_again_get_their_time_to_offer_even_while_a_change_waits`).
+- Seed 9102381 (`2f63489`): 52 cuts among 16 relays left one cascade of three that no order could part. Such a cascade is now left out, unless there would be under two.
+- Seeds 9101654, 9102237, 9200701, 9200813, 9200829 and 9202850 (`2f63489`): "late verdicts". The entry had each in time, but every door that the phone asked was dead or kept it. The checker's
+  ten rounds dated from when phones called the entry. No phone can meet them behind three hostile doors unless all of a stalled batch's phones go to the witnesses at once. Each overdue
+  try now names its doors. One sound door among them holds it to ten rounds, and otherwise it has the witnesses' 24.
+- Seeds 9001924 and 9200606 (`2f63489`): a dropper "escaped". All that it had dropped were a probe's loops, whose senders lost their disks within a tenth of a round. Only a sender can prove
+  a drop, so that alone is now excused (`a_dropper_goes_free_only_if_all_that_it_harmed_could_be_loops_whose_senders_then_stopped`).
+- Seed 9301373 (`cf97f59`): seed 9002221 again, but the power failed a quarter of a round before the disk was lost. The checker now counts from when the desk last ran.
+  Seed 9401795 (`542c774`) is the same without lines: the power failed between the showing and the send.
+- Seed 9403487 (`542c774`): a garbler "escaped". The hop before it was a dribbler that passed no answer on, which the promises already list as a limit. That alone is now excused.
+- Seed 9401277 (`542c774`): a verdict took 12 rounds with a sound entry. A later link was cut for half a round in every two or three, and its answers came in dribs, so its sender's
+  notice waited for its last timer. That is the bound that a dribbler has, and the checker now gives it to a cascade with a partitioned line.
+- Seed 9405549 (`542c774`): verdicts took 25 rounds behind a paused entry. A phone that heard in the 20th round that its batch was back waited two more for an answer, which no door holds after the tenth.
+  It now waits only up to the 16th.
+- Seed 9404721 (`542c774`): a confirmed tip was lost. One replica's disk was full, and the two that synced the tip both lost those disks at once. A write has two copies, so no seed now draws that.
+- Seed 9405253 (`542c774`), not mended: an equivocator "escaped". It showed its second receipt only to a relay that had just been killed. The checker asks for an expulsion although nobody saw both.
+- Seeds 9403885 and 9404189 (`542c774`) took over 9 GB each, and ended a sweep. While syncs failed, a mailbox's journal wrote its unsynced records again at each try, and the simulated
+  disk kept every copy. It now skips a write that changes nothing.
+- Seeds 9500749 and 9503709 (`05dd299`): two honest relays rested as a pair. A drain that was called off left two closed rounds with empty batches, and the second hop took their missing loops for
+  the entry's neglect. It now counts a drain as it does a failure (`an_entry_is_not_taken_to_neglect_the_rounds_that_a_drain_closed`).
+- Seed 9503698 (`05dd299`): the one "sound" door that a late phone had asked had drained and stopped. Seed 9101969 came to draw a garbler whose previous hop was wiped as the answers reached it,
+  and seed 9002221 a mark that was lost 6 ms into a crossing that the simulator rounds up to 6.25. The checker's rules for doors, garblers and repeats now cover these.
+- Seed 9601794 (`7cf755a`): a newsroom's three replicas all went back to old disks while its desk was dead, so none had its key. The verdicts rightly named them. Their excuse now lasts until the desk is back.
+- Seed 9610880 (`7cf755a`): two honest relays rested as a pair. The entry was cut off for 0.3 of a round, which no ping showed, and lost that round's loops and the next one's placard. Two
+  empty rounds were enough for neglect, and it now takes three (`an_entry_that_is_cut_off_as_it_posts_a_placard_is_not_taken_to_neglect_phones`).
+- Seed 9612288 (`7cf755a`): a confirmed reply was never shown. A desk whose syncs failed was offered the same word of lost letters at every poll, and posted an older reply again each time,
+  in dozens of niches ahead of the new one. Each loss is now mended once (`a_lost_reply_is_posted_once_more_however_often_the_loss_is_taken`).
+- Seed 9800374 (`112faa4`): a quorum of seats was cut off from every relay while a change of keys waited, reported nobody live, and charged ten placed relays as absent. Only a draw now goes ahead so.
+- Seed 9802509 (`112faa4`): a desk that had lost the round showed two tips, and showed them again after a restore. See [showing-a-tip-once.md](showing-a-tip-once.md).
+- Seed 9802829 (`112faa4`): a phone's one sound door turned its `Collect` away as past its share, and the verdict came in the 18th round. A verdict now goes past the share.
+- Not traced, not mended, and so not kept yet. Of 3,000 just before those three mends: late verdicts in 9911181 and 9912637, and two honest relays resting as a pair in 9912699.
+  Of 3,000 just after them: a late verdict in 9920937, an epoch that ran over by 55 rounds in 9921575, a sound link cut in 9921974, and an honest pair in 9922654.

@@ -54,6 +54,23 @@ So the list that a phone acts on now comes in the exit's return, which the entry
 still leave it off, as it can leave off the whole answer. An entry and an exit together can still sign lists for one phone,
 but each such list is half of a fork or of a doubled receipt.
 
+### A return that only one phone sees
+
+An entry could still give one phone a damaged answer under a return that nobody else saw. The phone's complaint opened
+whichever layer the damage pointed at, and honest witnesses found nothing wrong with the trail. So four hostile relays and a
+hostile witness traced a packet for free. I found this by reading.
+
+| Option | Why, or why not |
+| --- | --- |
+| Every complaint carries the entry's return | A signer chooses its own nonce, so it can sign one return differently for each phone, which is no fork. An entry, an exit and a witness would then trace a packet across three honest hops |
+| The phone shows the two returns openly | A call that follows damage to one packet names its phone |
+| Carry the return alone | The entry writes another boot id into a second receipt, and the two returns are no fork |
+| **The complaint about the entry carries its receipt and its return** | Chosen. That complaint already shows the packet as the entry knows it. A complaint about a later hop walks back to it on those hops' signatures |
+| Open a layer only once that hop's own signature contradicts the phone | It would never open an honest hop's layer, even when the relays before it hide their lists, which is still free. It needs a second exchange with a witness for every complaint, and so would double the time to a proof. Not built |
+
+An entry had a cheaper way to open the second hop's layer: keep the answer. A complaint with no answer now holds one secret,
+since the phone already knows which hop it accuses.
+
 ### Why a restart can't expel an honest relay
 
 Suppose that an honest relay signed two returns that name one receipt.

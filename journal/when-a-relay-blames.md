@@ -20,6 +20,22 @@ The first one's figures come from taking its fix out again.
 A timer also starts at the call after the one that queued the message. A call's clock is read before its work, so
 otherwise a relay's own peeling and syncing would be charged to its neighbour.
 
+## Six that drawn seeds found
+
+Each came up once or a few times in thousands of seeds. In each, two honest relays went by different views of the same batches.
+
+| Accident | What went wrong | The rule now |
+| --- | --- | --- |
+| A directory reaches a cascade long after its start | The entry closed the batch that it had begun, and hop 2 refused it as over 4 rounds past the epoch's end | Each hop counts the end from the newest batch that it holds. Counting from when it heard would let a relay that had slept take batches for hops that had left |
+| The first honest hop restarts while colluders ignore a proof | It counted afresh the batches that it takes, and passed on more than the next hop would | It keeps the round of the proof on disk, and counts its own receipts since |
+| A hop restarts, and a batch that it has lost then crosses a later link | The receipt restarted the next hop's wait for a later batch, and not its own, so it filed first | It checks such a receipt, takes it as news once, and passes it upstream |
+| A relay without its key starts after its epoch has ended | It had the time before it had the next directory, and refused a round that the epoch never had | It volunteers no refusal while witnesses tell of a newer directory |
+| A hop restarts, and begins to drain in the same round | The second drain took the place of the first at the entry, which sent a batch for the round of the restart | The entry keeps both |
+| A relay drains while a probe is held up before it | A closed round has no parts, so the relay took it to have passed, and refused the probe after its restart | It waits for that round's batch, or until that would be too late |
+
+Seven more seeds were the checker's mistake. It allowed a lost disk the keys of two epochs, but several repairs can be reported before the relay is back.
+[A relay that can't hear](a-hindered-relay.md) is a further kind.
+
 ## A notice for one phone's eyes
 
 One adversary did escape (`private_notice`, `b2aff1f`). An entry dropped one accepted packet and gave that phone, and

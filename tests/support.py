@@ -7,7 +7,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
 PROGRAM = os.environ.get("LANTERNWIRE", str(ROOT / "target/debug/lanternwire"))
-LAB = f"{PROGRAM}-lab"
+LAB = os.environ.get("LANTERNWIRE_LAB", f"{PROGRAM}-lab")
 
 AWKWARD = (
     '=HYPERLINK("#x")&1+1\n'

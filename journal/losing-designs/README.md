@@ -8,6 +8,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `smaller-packets` | [packet-size.md](../packet-size.md) |
 | `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
 | `late-close` (a plain diff against `e68d909`, for `git apply`) | [cost-of-a-packet.md](../cost-of-a-packet.md) |
+| `late-acceptance` (a plain diff against `d3f0d06`) | [kept-calls.md](../kept-calls.md) |
 | `mates-name-it` (a plain diff against `fa96c5f`) | [escorts.md](../escorts.md) |
 | `escorts` (a plain diff that puts them back, for `git apply` on the commit that added the file) | [escorts.md](../escorts.md) |
 | `public-tls` (a plain diff against `71bfcdf`) | [the-seal.md](../the-seal.md) |
@@ -15,4 +16,4 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 
 `repairs.py` and `charges.py` are the models behind [repairs.md](../repairs.md) and [charges.md](../charges.md), with the rules that lost.
-`chosen-term.py` has the mends that [rests.md](../rests.md) turned down.
+`chosen-term.py` has the mends that [rests.md](../rests.md) turned down, and `fishing.py` those of [fishing.md](../fishing.md).

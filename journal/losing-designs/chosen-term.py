@@ -26,7 +26,7 @@ class Design:
 
 
 DESIGNS = {
-    "shipped": Design(),
+    "no mend": Design(),
     "two trades": Design(trades=2),
     "ten rebuilt a term": Design(ration=10),
     "a deal every 150 rounds, after 4": Design(period=150, after=4),

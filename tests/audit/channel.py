@@ -10,7 +10,7 @@ from .claims import is_signed
 from .formats import require
 from .onion import hashed, hybrid_layer
 
-PART, PLAIN, LAST, KEYED = range(4)
+PART, PLAIN, LAST, KEYED, KEPT = range(5)
 RELEASE = b"\x03"
 
 
@@ -31,7 +31,7 @@ class Call:
     ) -> None:
         self.network, (self.reader, self.writer), salt = network, ends, os.urandom(12)
         self.up, self.down = hashed("lanternwire channel", network + salt), b""
-        self.frames, self.kind, self.card = 0, PLAIN, b""
+        self.frames, self.kind, self.card, self.is_sealed = 0, PLAIN, b"", False
         self.writer.write(salt + frame(self.up, 0, PLAIN, first))
 
     async def response(self) -> bytes:
@@ -44,6 +44,8 @@ class Call:
             sealed = await self.reader.readexactly(length + padding + 16)
             nonce, self.frames = header + self.frames.to_bytes(6), self.frames + 1
             body += AESGCM(self.down).decrypt(nonce, sealed, None)[:length]
+        if self.is_sealed:
+            self.down, self.frames = hashed("lanternwire next key", self.down), 0
         if self.kind == KEYED:
             self.card, body = body[:1280], body[1280:]
         return body
@@ -54,4 +56,4 @@ class Call:
         require(is_signed(server, signature, claim), "a door showed a key that is not its own")
         layer = hybrid_layer(key, b"lanternwire seal" + self.down)
         self.writer.write(frame(self.up, 1, KEYED, layer.wrap(request)))
-        self.down, self.frames = layer.export(b"responses"), 0
+        self.down, self.frames, self.is_sealed = layer.export(b"responses"), 0, True

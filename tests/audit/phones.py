@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from ipaddress import ip_address
 from typing import Any
 
-from .channel import LAST, Call
+from .channel import KEPT, LAST, Call
 from .claims import Batch, Network, directory_digest
 from .formats import BATCH, CERTIFIED, RESPONSE, Broken, Reader, Value, batch_id, decode, require
 from .onion import Loop, build, hashed
@@ -93,7 +93,7 @@ class Phones:
                 ends = await asyncio.open_connection(host, to.public_port)
                 with closing(ends[1]):
                     call = Call(self.network.id, ends, b"\x01" + request)
-                    while call.kind != LAST:
+                    while call.kind not in (LAST, KEPT):
                         body = await call.response()
                         responses.append((self.now(), body))
                         if then and (second := then(body)):

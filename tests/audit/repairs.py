@@ -7,6 +7,8 @@ from .claims import standing
 from .formats import HOPS, Value
 
 LEAST_ROUNDS = 2
+STINT_ROUNDS = 100
+CUT_EPOCHS = 24
 
 
 def cuts_of(head: Value) -> set[frozenset[bytes]]:
@@ -22,11 +24,22 @@ def due(head: Value) -> int:
     return int(directory.starts + directory.params.epoch_rounds)
 
 
+def is_reset(head: Value, last: Value, draw: Value) -> bool:
+    """Whether it is a stint's first, after a directory with a cascade that wasn't drawn."""
+    first, rounds = draw.certified.directory.starts, draw.certified.directory.params.epoch_rounds
+    stint = -(-rounds // max(1, rounds // STINT_ROUNDS))
+    before, now = ((one.certified.directory.starts - first) // stint for one in (last, head))
+    drawn = {frozenset(cascade) for cascade in cascades_of(draw)}
+    new = [cascade for cascade in cascades_of(last) if frozenset(cascade) not in drawn]
+    return bool(now > before and new)
+
+
 def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     cascades, drawn = cascades_of(head), cascades_of(draw)
     placed = [relay for cascade in cascades for relay in cascade]
     positions = {relay: hop for cascade in cascades for hop, relay in enumerate(cascade)}
-    whole = [cascade for cascade in cascades_of(last) if positions.keys() >= {*cascade}]
+    kept = drawn if is_reset(head, last, draw) else cascades_of(last)
+    whole = [cascade for cascade in kept if positions.keys() >= {*cascade}]
     # Only the relays of a cascade with a cut within it, before or after, may change their order.
     reordered = {
         relay
@@ -37,11 +50,13 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     suspended = standing(head, "Suspended")
     freed = standing(last, "Suspended") & standing(head, "Good")
     began = head.certified.directory.starts - last.certified.directory.starts
+    oldest = head.certified.directory.epoch - CUT_EPOCHS
+    lasting = {frozenset(cut.ends) for cut in last.cuts if cut.drawn or cut.epoch >= oldest}
     checks = {
         "it moves the next draw": due(head) != due(draw),
         "it comes too soon": began < LEAST_ROUNDS,
         "it adds to the draw": len(cascades) > len(drawn),
-        "it forgets a cut": cuts_of(last) - cuts_of(head),
+        "it forgets a cut": lasting - cuts_of(head),
         "it places a relay twice": len(set(placed)) < len(placed),
         "it gives a working relay another position": any(
             positions[relay] != hop and relay not in reordered

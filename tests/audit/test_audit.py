@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from support import PROGRAM
+from support import LAB
 
 from .formats import DOCUMENT_HEAD, RESPONSE, Reader, Value, decode
 from .lab import Json, Run, observe
@@ -19,7 +19,7 @@ from .repairs import cascades_of, check_repairs
 @pytest.fixture(scope="module")
 def run(tmp_path_factory: pytest.TempPathFactory) -> Run:
     scenario = Path(__file__).with_name("short.toml")
-    return observe(f"{PROGRAM}-lab", scenario, tmp_path_factory.mktemp("audit"), per_batch=3)
+    return observe(LAB, scenario, tmp_path_factory.mktemp("audit"), per_batch=3)
 
 
 def test_every_promise_holds_with_a_dropper_and_restarts(run: Run) -> None:
@@ -177,7 +177,7 @@ def add_a_cascade(repair: Value, _: Value) -> None:
 
 
 def forget_a_cut(_: Value, draw: Value) -> None:
-    draw.cuts.append(Value(ends=[bytes(32), b"1" * 32]))
+    draw.cuts.append(Value(ends=[bytes(32), b"1" * 32], drawn=1))
 
 
 def keep_a_cut_link(repair: Value, _: Value) -> None:

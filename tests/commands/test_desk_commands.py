@@ -32,6 +32,20 @@ def test_a_reply_with_no_room_on_the_disk_is_refused_and_can_be_sent_again(
     assert [one["text"] for one in newsroom.run("read", thread)["messages"][1:]] == ["Again"]
 
 
+def test_a_backup_that_the_desk_cannot_record_is_written_and_not_called_done(
+    newsroom: Newsroom, tmp_path: Path
+) -> None:
+    # Settings are written under this name first.
+    obstacle = next(newsroom.home.rglob("settings")).with_suffix(".new")
+    obstacle.mkdir()
+    try:
+        said = refusal(newsroom.command("backup", tmp_path / "saved"))
+    finally:
+        obstacle.rmdir()
+    assert "won't open tips that are sealed to a later key" in said
+    assert (tmp_path / "saved").stat().st_size > 0
+
+
 def test_a_deleted_thread_comes_back_and_an_erased_one_does_not(
     newsroom: Newsroom, word: str
 ) -> None:

@@ -40,6 +40,13 @@ def test_the_alerts_are_sound_and_name_only_metrics_that_are_served(demo: dict[s
     assert set(names(ALERTS.read_text())) <= served
 
 
+def test_the_manual_names_only_metrics_that_are_served(demo: dict[str, str]) -> None:
+    served = {name for home in HOMES for name in re.findall(r"lanternwire_\w+", scrape(demo, home))}
+    manual = "".join(page.read_text() for page in (ROOT / "docs").glob("*.md"))
+    named = set(re.findall(r"`(lanternwire_\w*[a-z])[`{]", manual))
+    assert named and named <= served
+
+
 def test_every_alert_fires_on_its_trouble_and_none_on_a_sound_server() -> None:
     cases = Path(__file__).with_name("alerts_test.yml")
     subprocess.run(["promtool", "test", "rules", cases], check=True)

@@ -8,8 +8,9 @@ import pytest
 from proxies import proxy
 from terminal import Phone
 
-# An upload is a packet and its seal. Any other request is far shorter.
-UPLOAD = 3000
+# A call's first upload is a packet and its seal, and a later one the packet alone. Any other
+# request is far shorter.
+UPLOAD, PACKET = 3000, 2400
 
 
 @pytest.fixture
@@ -28,7 +29,7 @@ def test_a_tip_is_stored_through_a_proxy_that_sees_no_constant_bytes(
         monkeypatch.setenv("NO_PROXY", "*")
         assert phone.json("send", "--to", demo["newsroom"], "Hi")["state"] == "stored"
     calls = [bytes(sent) for sent in server.recordings if sent]
-    assert sum(len(sent) > UPLOAD for sent in calls) >= 2
+    assert sum(len(range(UPLOAD, len(sent), PACKET)) for sent in calls) >= 2
     assert all(len({sent[at] for sent in calls}) > 1 for at in range(36))
 
 

@@ -167,6 +167,18 @@ def test_a_batch_that_is_unaccounted_for_names_its_entry(court):
         assert court.hops_named(v.NoAccount([first, *false])) is None
 
 
+def test_a_later_witness_speaks_for_a_batch_only_in_a_seat_that_its_root_signed(court):
+    first, second, heir = (
+        court.sign(signer, s.Unaccounted(court.batch))
+        for signer in (*court.witnesses[:2], court.relays[0])
+    )
+    seat = court.certified.directory.seats[1]
+    later = replace(seat.body, serial=1, witness=heir.signer)
+    assert court.hops_named(v.Inherited([first, second], [])) == [0]
+    for false in (replace(seat, body=later), court.sign(heir.signer, later)):
+        assert court.hops_named(v.Inherited([first, heir], [false])) is None
+
+
 def test_a_failed_slice_needs_the_exits_word(court):
     assert court.hops_named(v.FailedSlice(court.returned(4, failed=[1]), 1), receipts=4) == [4]
     assert court.hops_named(v.FailedSlice(court.returned(4, failed=[1]), 2)) is None

@@ -1,6 +1,8 @@
 """A slot on a running network, whose doors misbehave on the way to this client only."""
 
 import asyncio
+import os
+import subprocess
 from contextvars import ContextVar
 from dataclasses import replace
 from pathlib import Path
@@ -19,6 +21,8 @@ from lanternwire_client.placards import Bulletin, Bulletins, Closed, Full, Listi
 from lanternwire_client.signed import Signed
 from lanternwire_client.slots import Slots
 from lanternwire_client.statements import Acceptance
+
+from support import PROGRAM
 
 LANE = 1
 
@@ -65,7 +69,7 @@ async def false_answer(response):
 
 
 def fly(demo, monkeypatch, meddle, is_wary=False):
-    """Gives what the first slot with an invitation brought, its try, and the phone's slots.
+    """Gives what the first slot invited on its only call brought, its try, and the phone's slots.
 
     `meddle` gets each of that try's responses from a door's placard on, and whether it is from the
     door that first invited.
@@ -81,7 +85,8 @@ def fly(demo, monkeypatch, meddle, is_wary=False):
         response, at = await receive(call), line.get()
         if not at or isinstance(response, wire.Status | wire.Certified | wire.Delta):
             return response
-        if not target and isinstance(response, wire.Shown) and not call.is_over:
+        is_invitation = isinstance(response, wire.Shown) and not call.is_over
+        if not target and is_invitation and len(at.one.called) == 1:
             target.extend([at.one, at.door])
         return await meddle(response, at.door == target[1]) if target else response
 
@@ -112,7 +117,7 @@ def test_a_door_that_fails_a_phone_leaves_it_in_its_batch(demo, monkeypatch, doo
     carried, one, slots = fly(demo, monkeypatch, meddle)
     assert read_answer(carried.answer) == Nothing()
     assert carried.receipt.packet == packet_digest(0, one.sent.packet)
-    assert one.batch.round == slots.round and not slots.is_wary
+    assert one.batch.round == slots.round and not (slots.is_wary or slots.strays)
 
 
 @pytest.mark.parametrize("door", FAILINGS)
@@ -123,6 +128,7 @@ def test_a_phone_that_every_door_fails_gives_up_its_slot_within_three_calls(
     assert carried is None and 2 <= len({door.id for door in one.called}) == len(one.called) <= 3
     assert slots.has_left == (door in (false_token, false_receipt, false_answer))
     assert slots.is_wary or door not in (broken, silent, busy)
+    assert slots.strays == (door != false_answer)
 
 
 @pytest.mark.parametrize("door", [silent, busy])
@@ -152,6 +158,71 @@ def test_a_waking_phone_takes_no_invitation_without_bulletins(demo, monkeypatch)
 
     _, one, _ = fly(demo, monkeypatch, meddle)
     assert one.plan.is_waking and not one.sent
+
+
+@pytest.mark.parametrize(
+    "stale", [{"time_ms": -60_000}, {"epoch": 1 << 40}], ids=["old", "later epoch"]
+)
+def test_nor_one_whose_bulletins_are_old_or_show_that_its_directory_is(demo, monkeypatch, stale):
+    def believe(network, shown):
+        news = honest_belief(network, shown)
+        return news and Bulletins([replace(one, **stale) for one in news.all])
+
+    async def meddle(response, _):
+        monkeypatch.setattr(Network, "believe", believe)
+        return response
+
+    honest_belief = Network.believe
+    _, one, _ = fly(demo, monkeypatch, meddle)
+    assert one.plan.is_waking and not one.sent
+
+
+def test_a_phone_whose_connections_hang_gives_up_its_slot_and_fills_the_next(demo, monkeypatch):
+    slots = Slots(Network(read_genesis(Path(demo["genesis"]).read_bytes())), LANE, phase=0)
+    hung = list[tuple[float, float]]()
+
+    async def full_port(*address, **options):
+        began = slots.network.now() - slots.round
+        try:
+            await asyncio.Event().wait()
+        finally:
+            hung.append((began, slots.network.now() - slots.round))
+
+    async def two_slots():
+        await slots.wait()
+        with monkeypatch.context() as patch:
+            patch.setattr(asyncio, "open_connection", full_port)
+            assert await slots.carry(0, encode(cover(), Payload)) is None
+            await asyncio.sleep(0)
+        assert 1 <= len(hung) <= 2 and not slots.has_left
+        assert all(began < 1.1 and ended < doors.GIVEN_UP_BY + 0.75 for began, ended in hung)
+        await slots.wait()
+        while not await slots.carry(0, encode(cover(), Payload)):
+            await slots.wait()
+
+    asyncio.run(asyncio.wait_for(two_slots(), 60))
+
+
+def test_a_running_phone_takes_up_a_new_reading_key(demo):
+    slots = Slots(Network(read_genesis(Path(demo["genesis"]).read_bytes())), LANE, phase=0)
+    desk = [PROGRAM, "desk", "--home", f"{demo['folder']}/lanternwire-desk"]
+    environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": demo["desk_passphrase"]}
+
+    def serials():
+        return [card.body.serial for card in slots.network.ring.cards.values()]
+
+    async def until_it_has():
+        while not serials():
+            await slots.wait()
+        before = serials()
+        await asyncio.to_thread(subprocess.run, [*desk, "rotate"], env=environment, check=True)
+        while serials() == before or slots.network._other_keys:
+            await slots.carry(0, encode(cover(), Payload))
+            await slots.wait()
+        await slots.carry(0, encode(cover(), Payload))
+        assert slots.network._other_keys == 0, "its ring has the digest that doors name"
+
+    asyncio.run(asyncio.wait_for(until_it_has(), 60))
 
 
 def directory_of(count):

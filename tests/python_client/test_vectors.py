@@ -292,10 +292,15 @@ def test_both_ends_of_the_recorded_call_are_read():
     upload = message(up, flights[2])
     context = hpke.x_wing_recipient(seed, upload[:1120], b"lanternwire seal" + down.key)
     assert context.open(upload[1120:]) == said[2]
-    sealed = channel.Flow(context.export(b"responses"))
     with pytest.raises(Invalid):
         message(down, flights[3])
-    assert [message(sealed, flight) for flight in flights[3:]] == said[3:]
+    up, down = (channel.Flow(context.export(way), True) for way in (b"requests", b"responses"))
+    ways = [down, down, down, up, down, up, down]
+    read_back = [asyncio.run(read(*pair)) for pair in zip(ways, flights[3:], strict=True)]
+    kinds = ["PLAIN", "PLAIN", "KEPT", "PLAIN", "PLAIN", "PLAIN", "LAST"]
+    assert [(kind.name, text) for kind, text in read_back] == list(
+        zip(kinds, said[3:], strict=True)
+    )
 
 
 def test_the_sample_delta_makes_the_last_sample_directory():

@@ -280,6 +280,13 @@ class KeyRing:
         self.keys: dict[tuple[int, int], Signed[MailboxKey]] = {}
         self.cards: dict[int, Signed[NewsroomCard]] = {}
 
+    def digest(self) -> bytes:
+        """As much of it as a status gives."""
+        held: list[Published] = [self.keys[place] for place in sorted(self.keys)]
+        held += [self.cards[mailbox] for mailbox in sorted(self.cards)]
+        signatures = encode([one.signature for one in held], list[Signature])
+        return digest("key-ring", signatures)[:8]
+
     def absorb(self, bundle: Bundle, directory: Directory, round: int) -> None:
         period = round // directory.params.key_rounds
         for key in bundle.keys:

@@ -1,7 +1,7 @@
 """One try: a slot's packet, handed over through its lane's doors (docs/spec/doors.md).
 
 A door is believed in nothing. One that fails earns another call for the same bytes, and nothing
-else does.
+else does. The first call is kept for the next slot, if its door agrees.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from . import wire
 from .codec import Invalid, encode, require
 from .documents import Certified, Delta
+from .kept import Kept
 from .lanes import Door, Group, doors_of, route
 from .messages import Payload, cover
 from .network import Network, random
@@ -21,6 +22,8 @@ from .statements import Acceptance, belonging, check_return
 from .verdicts import ReceiptExhibit
 
 MOST_CALLS, EARLY_ROUNDS = 3, 4
+# The full slots in a row after which a phone tries another door than its home.
+FULL_SLOTS = 8
 # In rounds from the start of the packet's own.
 GIVEN_UP_BY, COLLECTED_FROM, OVERDUE_FROM = 3, 7, 8.25
 
@@ -34,6 +37,8 @@ class Plan:
     group: Group
     mailbox: int
     payload: bytes
+    # Picks the door that it calls first.
+    home: int
     is_wary: bool = False
     is_waking: bool = False
 
@@ -48,8 +53,9 @@ class Carried:
 
 
 class Try:
-    def __init__(self, network: Network, plan: Plan) -> None:
+    def __init__(self, network: Network, plan: Plan, kept: Kept) -> None:
         self.network, self.plan, self.certified = network, plan, plan.certified
+        self._kept = kept
         # Both are known from the first invitation.
         self.batch: BatchId | None = None
         self.sent: Sent | None = None
@@ -63,7 +69,7 @@ class Try:
         self._earned = MOST_CALLS - 1
         self._due = float(plan.round + GIVEN_UP_BY)
         self._needs_door = True
-        self._has_heard = self._was_busy = self._is_full = self._taken = self._over = False
+        self._has_heard = self._was_busy = self.is_full = self._taken = self._over = False
         self._acceptance: Acceptance | None = None
         self._carried: Carried | None = None
         self._changed = asyncio.Event()
@@ -71,7 +77,11 @@ class Try:
     @property
     def was_crowded(self) -> bool:
         """Whether it got no place, and doors were full or said nothing at all."""
-        return self._is_full or not self._taken and (self._was_busy or not self._has_heard)
+        return self.is_full or not self._taken and (self._was_busy or not self._has_heard)
+
+    def strays(self, full_slots: int) -> bool:
+        """Whether the next slot draws its first door, so that no home can shut its phone out."""
+        return full_slots % FULL_SLOTS == 0 if self.is_full else not self._acceptance
 
     async def run(self) -> Carried | None:
         try:
@@ -134,7 +144,8 @@ class Try:
         doors, called = doors_of(self.certified.directory, self.plan.group.lane), self.called
         if not (fresh := [door for door in doors if all(door.id != one.id for one in called)]):
             return None
-        called.append(door := random.choice(fresh))
+        home = self.plan.home ^ int.from_bytes(self.certified.directory.term_seed[:2], "little")
+        called.append(door := random.choice(fresh) if called else fresh[home % len(fresh)])
         self._lines[door] = asyncio.create_task(self._converse(door, request))
         return door
 
@@ -143,19 +154,31 @@ class Try:
             self._lines.pop(self._greeted.pop()).cancel()
 
     async def _converse(self, door: Door, request: bytes) -> None:
-        began, has_spoken = self.network.now(), False
-        with suppress(*wire.FAILURES):
-            async with wire.call(self.network.genesis.id, door.endpoint, request) as call:
-                while not (self._over or call.is_over):
-                    response = await call.receive()
-                    if not self._has_heard:
-                        self.network.note_path(self.network.now() - began)
-                    has_spoken = self._has_heard = True
-                    if isinstance(response, wire.Shown | wire.Declined):
-                        self.network.hear(response.status, began)
-                    if upload := self._take(response, door):
-                        call.go_on(door.id, upload)
-                    self._changed.set()
+        network, is_first = self.network, door == self.called[0]
+        began, has_spoken = network.now(), False
+        call = kept = await self._kept.take(door.id, began) if is_first else None
+        try:
+            call = call or await wire.connect(network.genesis.id, door.endpoint)
+            call.ask(request)
+            while not (self._over or call.is_over):
+                response = await call.receive()
+                if not self._has_heard:
+                    # A new call has a handshake too, so it takes up to twice as long as a kept one.
+                    took = network.now() - began
+                    network.note_path(min(max(network.path, took), 2 * took) if kept else took)
+                has_spoken = self._has_heard = True
+                if isinstance(response, wire.Shown | wire.Declined):
+                    network.hear(response.status, began)
+                if upload := self._take(response, door):
+                    call.go_on(door.id, upload)
+                self._changed.set()
+        except wire.FAILURES:
+            pass
+        finally:
+            if call and call.is_kept and is_first:
+                self._kept.keep(call, door.id, network.now() + network.params.slot_rounds + 2)
+            elif call:
+                call.close()
         if not has_spoken:
             # A refused connection has cost the network nothing.
             self._earned = MOST_CALLS
@@ -217,7 +240,7 @@ class Try:
                 self._allow_for_door()
                 return self._upload(replace(ours, part=placard.says.part(plan.group.index)))
             case Full() if not self.batch:
-                self._is_full = self._over = True
+                self.is_full = self._over = True
             case Closed() if not self._acceptance and placard.batch.part <= ours.part:
                 # A door may be keeping back the bulletins that move the lane.
                 is_listed = news and news.lists(ours.epoch, ours.round, ours.cascade)

@@ -44,7 +44,7 @@ def cascade_order(directory: Directory, group: Group, round: int) -> list[int]:
     turning = count - 3 if count > 4 else count - 1
     first = 1 + group.index * turning // GROUPS
     steps[1 : 1 + turning] = steps[first : 1 + turning] + steps[1:first]
-    start = group.lane + round // directory.params.slot_rounds
+    start = group.lane + sum(divmod(round, directory.params.slot_rounds))
     return [ring[(start + step) % count] for step in steps]
 
 

@@ -1,6 +1,7 @@
 """What a phone knows: the time, directories and keys (docs/spec/phones.md)."""
 
 import asyncio
+import sys
 import time
 from contextlib import suppress
 from random import SystemRandom
@@ -15,9 +16,18 @@ from .signed import Signed
 
 random = SystemRandom()
 
-STALE_ROUNDS, SILENT_ROUNDS, CONTRARY = 32, 32, 4
+STALE_ROUNDS, SILENT_ROUNDS, CONTRARY, OTHER_KEYS = 32, 32, 4, 3
 # The most that one door's status moves the clock, in rounds.
 LEAN = 1 / 128
+
+
+def since_boot() -> float:
+    """Seconds on a clock that runs on while the device sleeps. Only on Windows does Python's own."""
+    if sys.platform == "win32":
+        return time.monotonic()
+    if sys.platform == "linux":
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    return time.clock_gettime(time.CLOCK_MONOTONIC)
 
 
 class Network:
@@ -34,6 +44,8 @@ class Network:
         self._borne_out = self._rested = 0.0
         self._failures = self._idle = self._contrary = self._doubts = 0
         self._epoch_heard = 0
+        # The statuses in a row that have named another key ring, and the fetches that brought none.
+        self._other_keys = self._vain_fetches = 0
         self._silent_since: float | None = None
         self._mismatch: OtherRelease | None = None
 
@@ -42,7 +54,7 @@ class Network:
         return self._steady() + (self._offset or 0)
 
     def _steady(self) -> float:
-        return time.monotonic() / self.round_seconds
+        return since_boot() / self.round_seconds
 
     def note_path(self, took: float) -> None:
         """Takes the time that a first response took. One slow door can only double the last."""
@@ -66,6 +78,7 @@ class Network:
     def hear(self, status: wire.Status, asked: float = 0) -> None:
         """Notes a door's status. `asked` is when its call began, if it was read after that."""
         self._silent_since, told, now = None, status.time_ms / self.params.round_ms, self.now()
+        self._other_keys = 0 if status.keys == self.ring.digest() else self._other_keys + 1
         if not asked - 2 * TOLERANCE <= told <= now + 2 * TOLERANCE:
             is_stale = self._steady() - self._borne_out > STALE_ROUNDS
             self._contrary += CONTRARY if is_stale else 1
@@ -120,7 +133,7 @@ class Network:
         if self._epoch_heard > self.newest.epoch:
             await self._fetch_directory()
         self._epoch_heard = 0
-        if not self._has_keys():
+        if not self._has_keys() or self._other_keys >= OTHER_KEYS << min(self._vain_fetches, 10):
             await self._fetch_keys()
 
     def _witnesses(self) -> list[Endpoint]:
@@ -202,8 +215,12 @@ class Network:
         )
 
     async def _fetch_keys(self) -> None:
+        before, self._other_keys = self.ring.digest(), 0
+        self._vain_fetches += 1
         for server in self._sources():
             if bundle := await self._ask(Bundle, server, wire.KEYS):
                 self.ring.absorb(bundle, self.newest, int(self.now()))
+                if self.ring.digest() != before:
+                    self._vain_fetches = 0
                 if self._has_keys():
                     return

@@ -8,6 +8,7 @@ import asyncio
 
 from .codec import require
 from .doors import EARLY_ROUNDS, Carried, Plan, Try
+from .kept import Kept
 from .lanes import Group
 from .network import Network, random
 
@@ -21,9 +22,10 @@ class Slots:
         self.round = -1
         # Whether the last payload that it was given went into a packet.
         self.has_left = False
-        self.is_wary = False
+        self.is_wary = self.strays = False
+        self._home, self._kept = random.getrandbits(16), Kept()
         self._last: int | None = None
-        self._waking = 0
+        self._waking = self._full = 0
 
     async def wait(self) -> None:
         """Sleeps until it is time to call for the next slot. A slow path makes that earlier."""
@@ -47,9 +49,12 @@ class Slots:
         has_slept = self._last is None or self.round - self._last > SLEPT_SLOTS * params.slot_rounds
         self._last, self._waking = self.round, WAKING_SLOTS if has_slept else self._waking - 1
         group = Group.of(self.lane, certified.directory.params.lanes)
-        plan = Plan(certified, self.round, group, mailbox, payload, self.is_wary, self._waking > 0)
-        one = Try(self.network, plan)
+        home, is_waking = random.getrandbits(16) if self.strays else self._home, self._waking > 0
+        plan = Plan(certified, self.round, group, mailbox, payload, home, self.is_wary, is_waking)
+        one = Try(self.network, plan, self._kept)
         carried = await one.run()
+        self._full = self._full + 1 if one.is_full else 0
         self.has_left, self.is_wary = one.has_left, one.was_crowded
+        self.strays = one.strays(self._full)
         self._waking = 0 if one.sent else self._waking
         return carried

@@ -109,7 +109,9 @@ S = TypeVar(
 )
 
 
-def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
+def belonging(
+    statement: Signed[S], directory: Directory, batch: BatchId, witnesses: list[bytes] | None = None
+) -> S:
     """The statement's body, if it is about `batch` and signed by whoever holds its place."""
     body, label = statement.verified(), statement.label
     require(body.batch == batch, f"a {label} is about another batch")
@@ -123,7 +125,7 @@ def belonging(statement: Signed[S], directory: Directory, batch: BatchId) -> S:
     if isinstance(body, Delivery):
         holders = directory.replicas(body.mailbox)
     elif isinstance(body, Silence | Unaccounted):
-        holders = [seat.body.witness for seat in directory.seats]
+        holders = witnesses or [seat.body.witness for seat in directory.seats]
     else:
         holders = [directory.cascades[batch.cascade][body.hop].id]
     require(statement.signer in holders, f"a {label}'s signer doesn't hold that place")

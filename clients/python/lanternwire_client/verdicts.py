@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from .codec import U16, Bytes32, decode_file, require
-from .documents import Certified, Directory, Genesis
+from .documents import Certified, Directory, Genesis, Seat
 from .merkle import Path
 from .packet import EXIT, HOPS, BatchId, mailbox_of, packet_digest
 from .proofs import Proof, check_pair, judge
@@ -132,9 +132,25 @@ class NoAccount:
 
 
 @dataclass(frozen=True)
+class Inherited:
+    reports: list[Signed[Unaccounted]]
+    heirs: list[Signed[Seat]]
+
+    def witnesses(self, directory: Directory) -> list[bytes]:
+        """Each later seat takes the place of its root's earlier one, which keeps one voice."""
+        seats = {seat.signer: seat.body for seat in directory.seats}
+        require(len(self.heirs) <= len(seats), "there are more later seats than seats")
+        for heir in self.heirs:
+            require(heir.signer in seats, "a later seat has no root in the directory")
+            require(heir.verified().serial > seats[heir.signer].serial, "a seat is not later")
+            seats[heir.signer] = heir.body
+        return [seat.witness for seat in seats.values()]
+
+
+@dataclass(frozen=True)
 class Stalled:
     receipts: list[Signed[Receipt]]
-    stall: Noticed | Refused | Silent | FailedSlice | NoAccount
+    stall: Noticed | Refused | Silent | FailedSlice | NoAccount | Inherited
 
     def check(self, genesis: Genesis, directory: Directory) -> Outcome:
         batch, hops, mailbox = self._place(genesis, directory)
@@ -160,13 +176,16 @@ class Stalled:
             case Refused(refused):
                 refusal = belonging(refused, directory, refused.body.batch)
                 return refusal.batch, sorted({max(refusal.hop - 1, 0), refusal.hop}), None
-            case Silent(reports) | NoAccount(reports):
+            case Silent(reports) | NoAccount(reports) | Inherited(reports):
+                stall = self.stall
+                seated = stall.witnesses(directory) if isinstance(stall, Inherited) else None
                 witnesses = {report.signer for report in reports}
                 require(len(witnesses) == len(reports), "a witness reports twice")
                 require(len(witnesses) > genesis.liars, "too few witnesses report silence")
                 first = reports[0].body
                 for report in reports:
-                    require(belonging(report, directory, first.batch) == first, "reports differ")
+                    body = belonging(report, directory, first.batch, seated)
+                    require(body == first, "reports differ")
                 return first.batch, [first.hop if isinstance(first, Silence) else 0], None
             case FailedSlice(exits, mailbox):
                 returned = belonging(exits, directory, exits.body.batch)

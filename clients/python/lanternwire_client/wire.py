@@ -98,6 +98,9 @@ def read_response(body: bytes) -> object:
 
 
 class Call(Channel):
+    def ask(self, request: bytes) -> None:
+        self.begin(VERSION + request)
+
     def go_on(self, server: bytes, request: bytes) -> None:
         self.seal(server, VERSION + request)
 
@@ -105,13 +108,15 @@ class Call(Channel):
         return read_response(await self.read())
 
 
+async def connect(network: bytes, server: Endpoint) -> Call:
+    return Call(network, *await asyncio.open_connection(server.peers.host, server.public_port))
+
+
 @asynccontextmanager
 async def call(network: bytes, server: Endpoint, request: bytes) -> AsyncIterator[Call]:
     """Connects and makes the first request. The caller sets the time limit."""
-    reader, writer = await asyncio.open_connection(server.peers.host, server.public_port)
-    with closing(writer):
-        one = Call(network, reader, writer)
-        one.begin(VERSION + request)
+    with closing(await connect(network, server)) as one:
+        one.ask(request)
         yield one
 
 

@@ -1,4 +1,4 @@
-//! Requests to other nodes' public ports, each on a connection of its own.
+//! Requests to other nodes' public ports, each call on a connection of its own.
 //!
 //! Every call that is not hung up ends in exactly one [`Input::Ended`].
 
@@ -106,9 +106,19 @@ impl Calls {
         }
     }
 
-    pub fn go_on(&mut self, call: CallId, server: NodeId, bytes: Bytes) {
+    pub fn go_on(&mut self, call: CallId, server: NodeId, bytes: Bytes, net: &mut Net) {
         if let Some(&slot) = self.calls.get(&call) {
+            if self.lines[slot].channel.is_sealed_to(server) {
+                return self.resume(call, bytes, net);
+            }
             self.lines[slot].unsealed = Some((server, bytes));
+            self.list(slot);
+        }
+    }
+
+    pub fn resume(&mut self, call: CallId, bytes: Bytes, net: &mut Net) {
+        if let Some(&slot) = self.calls.get(&call) {
+            self.lines[slot].channel.resume(bytes, &mut net.rng);
             self.list(slot);
         }
     }
@@ -207,9 +217,6 @@ impl Calls {
             self.contact.answered(net.now.awake);
             net.inputs.push(Input::Reply { call: line.call, bytes });
             if last {
-                // A reset now loses nothing. It spares the server a segment each way, and a minute
-                // of remembering the caller's address.
-                SockRef::from(stream).set_linger(Some(Duration::ZERO)).ok();
                 return Ok(Served::Wholly);
             }
         }
@@ -223,6 +230,10 @@ impl Calls {
     fn remove(&mut self, slot: usize, net: &mut Net) -> CallId {
         let line = self.lines.remove(slot);
         self.calls.remove(&line.call);
+        if let Some(stream) = line.stream.as_ref().filter(|_| line.channel.is_idle) {
+            // A reset spares the server a segment each way, and a minute of remembering the caller.
+            SockRef::from(stream).set_linger(Some(Duration::ZERO)).ok();
+        }
         line.failure.into_iter().for_each(|failure| self.contact.failed(failure));
         if let Some(address) = line.address.filter(|_| line.failure.is_some()) {
             net.names.failed(line.first_stop(&net.options), address);

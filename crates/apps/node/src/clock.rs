@@ -1,15 +1,22 @@
 //! The three clocks.
 //!
 //! A running node reads its clock at least once a tick. So any longer gap between two readings is
-//! time in which it wasn't listening, whether it was stopped, swapped out or stuck on its disk,
+//! time in which it wasn't listening, whether it was stopped, suspended, swapped out or stuck on its disk,
 //! and the awake clock leaves it out.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use lanternwire_machine::{Now, Steady, Wall};
+use nix::time::{ClockId, clock_gettime};
+
+/// The clock that runs on while the device is suspended, as the one behind `Instant` doesn't.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const COUNTS_SLEEP: ClockId = ClockId::CLOCK_BOOTTIME;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const COUNTS_SLEEP: ClockId = ClockId::CLOCK_MONOTONIC;
 
 pub struct Clock {
-    start: Instant,
+    start: Duration,
     longest_step: Duration,
     now: Now,
     paused: bool,
@@ -18,20 +25,52 @@ pub struct Clock {
 impl Clock {
     pub fn new(tick: Duration) -> Self {
         let longest_step = tick + tick / 2;
-        Self { start: Instant::now(), longest_step, now: Now::default(), paused: false }
+        Self { start: since_boot(), longest_step, now: Now::default(), paused: false }
     }
 
     pub fn read(&mut self) -> Now {
-        let steady = Steady(self.start.elapsed());
+        let steady = Steady(since_boot() - self.start);
         let step = steady - self.now.steady;
         self.paused |= step > self.longest_step;
         let wall = Wall(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        self.now = Now { steady, awake: self.now.awake + step.min(self.longest_step), wall };
+        self.now =
+            Now { steady, awake: self.now.awake + step.min(self.longest_step), wall, ..self.now };
         self.now
+    }
+
+    /// Adds to [`Now::hindered`].
+    pub fn hinder(&mut self, time: Duration) {
+        self.now.hindered += time;
     }
 
     /// Whether a reading has followed a pause since this was last asked.
     pub fn take_pause(&mut self) -> bool {
         std::mem::take(&mut self.paused)
+    }
+}
+
+fn since_boot() -> Duration {
+    clock_gettime(COUNTS_SLEEP).expect("the system has this clock").into()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// The test runs itself again in a time namespace, as on a device that has slept for a year.
+    #[test]
+    fn the_steady_clock_counts_the_time_that_the_device_was_suspended() {
+        const SLEPT: Duration = Duration::from_secs(365 * 86_400);
+        if std::env::var_os("HAS_SLEPT").is_some() {
+            let awake: Duration = clock_gettime(ClockId::CLOCK_MONOTONIC).unwrap().into();
+            let mut clock = Clock { start: awake, ..Clock::new(Duration::from_secs(1)) };
+            let now = clock.read();
+            return assert!(now.steady.0 >= SLEPT && now.awake.0.as_secs() < 2, "{now:?}");
+        }
+        let mut again = std::process::Command::new("unshare");
+        again.args(["--map-root-user", "--time", "--fork", "--boottime"]);
+        again.arg(SLEPT.as_secs().to_string()).arg(std::env::current_exe().unwrap());
+        again.arg(std::thread::current().name().unwrap()).env("HAS_SLEPT", "1");
+        assert!(again.status().unwrap().success());
     }
 }

@@ -12,6 +12,7 @@ mod dial;
 pub mod files;
 mod frame;
 mod handle;
+mod hindrance;
 mod home;
 mod links;
 #[cfg(feature = "coalition")]

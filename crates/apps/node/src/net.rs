@@ -39,7 +39,6 @@ pub enum Source {
     LinkPort,
     PublicPort,
     Link(usize),
-    Client(usize),
     Call(usize),
 }
 
@@ -50,8 +49,7 @@ impl From<Source> for Token {
             Source::LinkPort => 1,
             Source::PublicPort => 2,
             Source::Link(slot) => slot << 3 | 3,
-            Source::Client(slot) => slot << 3 | 4,
-            Source::Call(slot) => slot << 3 | 5,
+            Source::Call(slot) => slot << 3 | 4,
         })
     }
 }
@@ -62,8 +60,7 @@ impl From<Token> for Source {
             1 => Self::LinkPort,
             2 => Self::PublicPort,
             3 => Self::Link(token >> 3),
-            4 => Self::Client(token >> 3),
-            5 => Self::Call(token >> 3),
+            4 => Self::Call(token >> 3),
             _ => Self::Waker,
         }
     }

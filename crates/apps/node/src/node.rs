@@ -16,6 +16,7 @@ use rand::SeedableRng;
 use crate::calls::Calls;
 use crate::clock::Clock;
 use crate::handle::{Job, MAX_JOBS};
+use crate::hindrance::Hindrance;
 use crate::links::Links;
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
@@ -159,12 +160,21 @@ impl<M: Machine + 'static> Node<M> {
 
     /// Runs on this thread until [`Handle::stop`], and gives the machine back.
     pub fn run(mut self) -> Result<M, Error> {
+        let mut hindrance = self.links.as_ref().map(|_| Hindrance::of_this_thread());
         self.perform();
         while !self.stopping {
+            if self.net.options.naps && !self.idle_for().is_zero() {
+                std::thread::sleep(self.net.options.gather() / 2);
+                self.read_clock();
+            }
             self.listen(self.idle_for())?;
             self.run_jobs();
             self.catch_up()?;
             if self.net.now.steady >= self.poll_at {
+                if let Some(hindrance) = &mut hindrance {
+                    let full = self.net.shaper.full_for(self.net.line_time());
+                    self.lent.clock.hinder(hindrance.take(self.net.now, full));
+                }
                 let mut io = self.lent.io();
                 self.poll_at = io.now.steady + self.machine.poll(&mut io);
                 self.perform();
@@ -203,7 +213,6 @@ impl<M: Machine + 'static> Node<M> {
                 (Source::LinkPort, Some(links), _) => links.knock(),
                 (Source::Link(slot), Some(links), _) => links.event(slot, event),
                 (Source::PublicPort, _, Some(public)) => public.knock(&self.net),
-                (Source::Client(slot), _, Some(public)) => public.event(slot, event),
                 (Source::Call(slot), _, _) => self.calls.event(slot, event),
                 _ => {}
             }
@@ -294,13 +303,16 @@ impl<M: Machine + 'static> Node<M> {
                 (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
                 (Action::GoOn { call, server, bytes }, _, _) => {
-                    self.calls.go_on(call, server, bytes)
+                    self.calls.go_on(call, server, bytes, net)
                 }
+                (Action::Resume { call, bytes }, _, _) => self.calls.resume(call, bytes, net),
+                (Action::Keep(request), _, Some(public)) => public.keep(request),
                 (
                     Action::Admit(_)
                     | Action::Send { .. }
                     | Action::Respond { .. }
-                    | Action::Invite { .. },
+                    | Action::Invite { .. }
+                    | Action::Keep(_),
                     _,
                     _,
                 ) => {}

@@ -40,6 +40,10 @@ pub struct Options {
     /// Makes each call from one of this many addresses, from this one on, drawn at random. Those on
     /// loopback serve only for calls to loopback.
     pub spread_sources: Option<(Ipv4Addr, u32)>,
+    /// Rests for half a step whenever it runs out of work, so that one waking serves many calls. That
+    /// saves a third of a crowd's CPU (`journal/kept-calls.md`). It is off because it delays every
+    /// response, and one phone has nothing to gather. Turn it on in a process that plays many phones.
+    pub naps: bool,
     pub origins: Origins,
     /// Looks up host names. It is called on other threads.
     pub resolver: Resolver,
@@ -97,6 +101,7 @@ impl Options {
             offline: false,
             small_segments: false,
             spread_sources: None,
+            naps: false,
             origins: Origins::default(),
             resolver: names::resolve,
             limits: Limits::new(params),

@@ -228,7 +228,7 @@ fn stall_in_words(roster: &Roster, stall: &Stall) -> String {
                 report.hop
             )
         }
-        Stall::Unaccounted(reports) => format!(
+        Stall::Unaccounted(reports) | Stall::Inherited(reports, _) => format!(
             "{} witnesses signed that the batch's time ran out, and its entry gave them no account \
              of it.",
             reports.len()

@@ -4,7 +4,7 @@
 //! two results could split the directory. `docs/spec/statements.md` states the one rule.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,15 +14,14 @@ use zeroize::Zeroizing;
 use crate::x25519::number;
 use crate::{Digest, Rng};
 
-/// How many good signatures each thread remembers, in 129 bytes each.
+/// How many good signatures each thread remembers, in 136 bytes each.
 const REMEMBERED: usize = 1024;
 
-type Good = (NodeId, Digest, Signature);
+type Good = Option<(NodeId, Digest, Signature)>;
 
 thread_local! {
-    /// One statement reaches a node in many messages, and the simulator's nodes share a thread.
-    /// Each signature has one place here, and replaces whatever was in it.
-    static GOOD: RefCell<Vec<Option<Good>>> = RefCell::new(vec![None; REMEMBERED]);
+    /// One statement reaches a node in many messages.
+    static GOOD: RefCell<GoodSignatures> = RefCell::new(GoodSignatures::new(REMEMBERED));
 
     /// Set only inside [`with_unsound_ids`].
     static LENIENT: Cell<bool> = const { Cell::new(false) };
@@ -40,6 +39,26 @@ crate::hex32::hex32! {
 /// An Ed25519 signature over a labelled digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Signature(pub [u8; 64]);
+
+/// Signatures that have been checked. Each has one place here, and replaces whatever was in it.
+#[derive(Clone)]
+pub struct GoodSignatures(Arc<[Mutex<Good>]>);
+
+impl GoodSignatures {
+    pub fn new(places: usize) -> Self {
+        Self((0..places.max(1)).map(|_| Mutex::new(None)).collect())
+    }
+
+    /// Has this thread use these in place of its own, so that a simulator's threads check each once.
+    pub fn adopt(&self) {
+        GOOD.set(self.clone());
+    }
+
+    fn place(&self, Signature(bytes): &Signature) -> MutexGuard<'_, Good> {
+        let place = usize::from(u16::from_le_bytes([bytes[0], bytes[1]])) % self.0.len();
+        self.0[place].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 impl Identity {
     pub fn generate(rng: &mut Rng) -> Self {
@@ -84,14 +103,13 @@ impl NodeId {
             return false;
         }
         let claim = Some((*self, *digest, *signature));
-        let place = usize::from(u16::from_le_bytes([signature.0[0], signature.0[1]])) % REMEMBERED;
-        if GOOD.with_borrow(|good| good[place] == claim) {
+        if GOOD.with_borrow(|good| *good.place(signature) == claim) {
             return true;
         }
         let key = UnparsedPublicKey::new(&ED25519, &self.0);
         let is_good = key.verify(&digest.0, &signature.0).is_ok();
         if is_good {
-            GOOD.with_borrow_mut(|good| good[place] = claim);
+            GOOD.with_borrow(|good| *good.place(signature) = claim);
         }
         is_good
     }

@@ -77,9 +77,9 @@ pub enum Input {
     /// A message from an admitted server, whose identity the link has proved.
     Peer { from: NodeId, bytes: Bytes },
     /// A long message to `peer` (if `leaving`) or from it has moved. This comes about eight times
-    /// a round while one does, and to the sender once more when the peer has all of it.
+    /// a round while one does, and to the sender once more when it `is_whole` at the peer.
     /// `head` is the message's first kilobyte.
-    Underway { peer: NodeId, leaving: bool, head: Bytes },
+    Underway { peer: NodeId, leaving: bool, is_whole: bool, head: Bytes },
     /// The bytes at `at` of a long message of `len`, in order. The whole follows as a `Peer` input
     /// if it arrives, so a machine needs these only to start its work early.
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
@@ -89,7 +89,8 @@ pub enum Input {
     Request { request: RequestId, origin: Origin, crowded: bool, sealed: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
-    /// A call is over: its last response came, or it failed. Not sent after a hang-up.
+    /// A call is over: it failed, or its last response came and the server did not keep it. Not
+    /// sent after a hang-up.
     Ended { call: CallId },
 }
 
@@ -109,7 +110,7 @@ pub enum Action {
     Send { to: NodeId, bytes: Bytes },
     /// Answers a public request, which may have several responses. `last` ends it.
     Respond { request: RequestId, bytes: Bytes, last: bool },
-    /// Makes a public request on a short connection. The machine keeps its own time limit.
+    /// Makes a public request on a new connection. The machine keeps its own time limit.
     Call { call: CallId, to: Address, bytes: Bytes },
     /// Abandons a call.
     HangUp(CallId),
@@ -119,6 +120,11 @@ pub enum Action {
     /// Makes that request, sealed so that only `server` can read it and the responses that follow.
     /// The call ends with nothing sent unless that server made the invitation.
     GoOn { call: CallId, server: NodeId, bytes: Bytes },
+    /// Keeps this request's call open after its last response, for as long as the port has room.
+    Keep(RequestId),
+    /// Makes a new first request on a call that its server has kept. It is sealed only if an
+    /// earlier one was.
+    Resume { call: CallId, bytes: Bytes },
 }
 
 /// A server with a pinned identity. One without an address, such as a desk, only dials in.
@@ -170,5 +176,13 @@ impl Io<'_> {
 
     pub fn go_on(&mut self, call: CallId, server: NodeId, bytes: Bytes) {
         self.actions.push(Action::GoOn { call, server, bytes });
+    }
+
+    pub fn keep(&mut self, request: RequestId) {
+        self.actions.push(Action::Keep(request));
+    }
+
+    pub fn resume(&mut self, call: CallId, bytes: Bytes) {
+        self.actions.push(Action::Resume { call, bytes });
     }
 }

@@ -9,6 +9,9 @@ pub struct Now {
     pub steady: Steady,
     pub awake: Awake,
     pub wall: Wall,
+    /// The part of its awake time in which a server could not be sure of hearing its peers, since
+    /// its own line was full or it was waiting for a core.
+    pub hindered: Duration,
 }
 
 macro_rules! clock {
@@ -35,7 +38,7 @@ macro_rules! clock {
 }
 
 clock! {
-    /// Monotonic time since the process started. It may drift, but never steps.
+    /// Monotonic time since the process started, with any that the device slept. It may drift, but never steps.
     Steady
 }
 

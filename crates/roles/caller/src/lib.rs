@@ -1,31 +1,31 @@
 //! Handing packets to cascades, as phones and witnesses both do. See `docs/spec/doors.md`.
 //!
 //! Each packet has one try, which is one call to one door. A door that fails earns another
-//! call for the same bytes, up to [`MOST_CALLS`], and nothing else does: trouble makes no load.
+//! call for the same bytes, up to [`MOST_CALLS`], and nothing else does: trouble makes no load. The
+//! first call is kept for the sender's next packet, if its door agrees.
 //!
 //! A door is believed in nothing. Where the packet goes follows from the directory and the
 //! witnesses' bulletins, and all that ends a try is signed. Nothing here reads a payload or opens
 //! an answer.
 
+mod calls;
 mod checks;
 mod tries;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use lanternwire_machine::{CallId, Duration, Io, Steady, Timers};
+use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Answered, Response, Status};
 use lanternwire_protocol::{Acceptance, BatchId, Group, Network, Roster, Round, Verdict};
 
+use crate::calls::Calls;
 pub use crate::checks::Checks;
 use crate::tries::Try;
 
 /// The most connections that one packet makes.
 pub const MOST_CALLS: usize = 3;
-
-/// The low bits of a call's id count the connections of its try.
-const CALL_BITS: u32 = 2;
 
 /// All of one machine's tries. The host names each with a `K`, and drains [`Caller::report`] after
 /// each call. Call ids are numbered from 0 up.
@@ -33,6 +33,7 @@ pub struct Caller<K> {
     next: u64,
     /// Never iterated.
     open: HashMap<TryId, (K, Try)>,
+    calls: Calls,
     timers: Timers<TryId>,
     pub checks: Checks,
     reports: VecDeque<(TryId, K, Report)>,
@@ -41,8 +42,18 @@ pub struct Caller<K> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TryId(u64);
 
+/// Whose calls a try may use again.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub number: u32,
+    /// Picks the door that it calls first. Without one, that is drawn for each try. It must not
+    /// follow the service that doors give, or hostile entries could drive phones to hostile doors.
+    pub home: Option<u16>,
+}
+
 /// What a try starts from.
 pub struct Plan {
+    pub sender: Sender,
     /// The newest directory that the sender knows to run the round.
     pub roster: Roster,
     pub round: Round,
@@ -51,7 +62,7 @@ pub struct Plan {
     pub group: Group,
     /// How long the sender's calls take to bring a first response.
     pub path: Duration,
-    /// Whether its last try ended in [`End::Crowded`]. Silence and "busy" then earn no other door.
+    /// Whether the network seems crowded. Silence and "busy" then earn no other door.
     pub is_wary: bool,
     /// Whether the sender may have slept through epochs. A door could then give it whichever of them
     /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
@@ -71,8 +82,8 @@ pub enum Report {
     Invited(BatchId, Roster, bool),
     Accepted(Accepted, Box<Acceptance>),
     /// It was accepted, and no door has given its answer or a verdict in time. Its calls stay open
-    /// until [`Caller::end`]. With whether any still is.
-    Overdue(Accepted, bool),
+    /// until [`Caller::end`]. With whether any still is, and the doors that were asked.
+    Overdue(Accepted, bool, Vec<NodeId>),
     Over(End),
 }
 
@@ -87,7 +98,9 @@ pub struct Accepted {
 pub enum End {
     /// No entry signed for the packet, so nothing was promised.
     Lost,
-    /// The same, and doors were full or said nothing at all.
+    /// The same, and the entry has signed that its doors are full.
+    Full,
+    /// The same, and doors said so on their own word, or said nothing at all.
     Crowded,
     /// The answer is the one that the entry signed for. It may not open.
     Answered(Accepted, Box<Answered>),
@@ -99,33 +112,42 @@ pub enum End {
 
 impl<K: Copy> Caller<K> {
     pub fn new(network: Network) -> Self {
-        let (open, timers, reports) = Default::default();
-        Self { next: 0, open, timers, checks: Checks::new(network), reports }
+        let (open, calls, timers, reports) = Default::default();
+        Self { next: 0, open, calls, timers, checks: Checks::new(network), reports }
     }
 
     /// Calls one of the lane's doors.
     pub fn begin(&mut self, key: K, plan: Plan, io: &mut Io) -> TryId {
         self.next += 1;
         let id = TryId(self.next);
-        self.open.insert(id, (key, Try::new(CallId(id.0 << CALL_BITS), plan)));
+        self.open.insert(id, (key, Try::new(plan)));
         self.act(id, io, |one, cx| one.move_on(cx));
         id
     }
 
     /// Whose try a call belongs to.
     pub fn owner(&self, call: CallId) -> Option<K> {
-        self.open.get(&TryId(call.0 >> CALL_BITS)).map(|(key, _)| *key)
+        self.open.get(&self.calls.user(call)?).map(|(key, _)| *key)
     }
 
     /// Has a call's try go by a newer directory, which its door has sent.
     pub fn update(&mut self, call: CallId, roster: Roster, io: &mut Io) {
-        self.act(TryId(call.0 >> CALL_BITS), io, |one, _| one.update(roster));
+        if let Some(id) = self.calls.user(call) {
+            self.act(id, io, |one, _| one.update(roster));
+        }
     }
 
     /// Takes one response, or `None` when the call has ended.
     pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
-        let line = (call.0 % (1 << CALL_BITS)) as usize;
-        self.act(TryId(call.0 >> CALL_BITS), io, |one, cx| one.hear(line, response, cx));
+        match self.calls.user(call) {
+            Some(id) => self.act(id, io, |one, cx| one.hear(call, response, cx)),
+            None => self.calls.hang_up(call, io),
+        }
+    }
+
+    /// Hangs up a sender's kept calls.
+    pub fn release(&mut self, sender: u32, io: &mut Io) {
+        self.calls.release(sender, io);
     }
 
     /// Takes the packet that was built for an invitation.
@@ -156,8 +178,9 @@ impl<K: Copy> Caller<K> {
         let Some((key, one)) = self.open.get_mut(&id) else { return };
         let (key, due) = (*key, one.due);
         let report = &mut |report| self.reports.push_back((id, key, report));
-        if let Some(end) = act(one, &mut Cx { checks: &mut self.checks, report, io }) {
-            one.hang_up(io);
+        let cx = &mut Cx { id, calls: &mut self.calls, checks: &mut self.checks, report, io };
+        if let Some(end) = act(one, cx) {
+            one.hang_up(cx);
             report(Report::Over(end));
             self.open.remove(&id);
         } else if let Some(at) = one.due.filter(|_| one.due != due) {
@@ -168,6 +191,8 @@ impl<K: Copy> Caller<K> {
 
 /// What a try may use during one step.
 struct Cx<'a, 'b> {
+    id: TryId,
+    calls: &'a mut Calls,
     checks: &'a mut Checks,
     report: &'a mut dyn FnMut(Report),
     io: &'a mut Io<'b>,

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, CallId, Duration, Io, NodeId, Steady};
+use lanternwire_machine::{Bytes, CallId, Duration, NodeId, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Decline, Request, Response, Shown};
 use lanternwire_protocol::{Acceptance, BatchId, Consensus, Roster, Says, Schedule, codec};
@@ -14,7 +14,6 @@ use crate::checks::Receipted;
 use crate::{Accepted, Cx, End, MOST_CALLS, Plan, Report};
 
 pub struct Try {
-    first_call: CallId,
     plan: Plan,
     lines: Vec<Line>,
     /// The calls that it may have made by the time that the entry has the packet.
@@ -39,8 +38,14 @@ enum Stage {
 
 /// One call.
 struct Line {
+    call: CallId,
     door: NodeId,
     dialled: Steady,
+    was_kept: bool,
+    /// Whether its door has been given the packet, or asked for its answer.
+    was_asked: bool,
+    /// Whether its door has had the last word, so that the call could serve again.
+    is_done: bool,
     state: State,
 }
 
@@ -56,9 +61,8 @@ enum State {
 }
 
 impl Try {
-    pub fn new(first_call: CallId, plan: Plan) -> Self {
+    pub fn new(plan: Plan) -> Self {
         Self {
-            first_call,
             plan,
             lines: Vec::new(),
             earned: MOST_CALLS - 1,
@@ -84,16 +88,20 @@ impl Try {
         None
     }
 
-    pub fn hear(&mut self, line: usize, response: Option<Response>, cx: &mut Cx) -> Option<End> {
-        let Line { state, dialled, .. } = *self.lines.get(line)?;
+    pub fn hear(&mut self, call: CallId, response: Option<Response>, cx: &mut Cx) -> Option<End> {
+        let line = self.lines.iter().position(|one| one.call == call)?;
+        let Line { state, dialled, was_kept, .. } = self.lines[line];
+        self.lines[line].is_done = response.as_ref().is_some_and(is_last);
         match (state, &response) {
-            (State::Spent, _) => return None,
             // A refused connection has cost the network nothing.
             (State::Dialling, None) => self.earned = MOST_CALLS,
             (State::Dialling, Some(_)) => {
                 self.lines[line].state = State::Held;
+                // A new call has a handshake too, so it takes up to twice as long as a kept one.
+                let took = cx.io.now.steady - dialled;
+                let path = if was_kept { self.plan.path.clamp(took, 2 * took) } else { took };
                 if !std::mem::replace(&mut self.has_heard, true) {
-                    (cx.report)(Report::Path(cx.io.now.steady - dialled));
+                    (cx.report)(Report::Path(path));
                 }
             }
             _ => {}
@@ -157,7 +165,7 @@ impl Try {
                 if self.is_current(news.as_ref()) =>
             {
                 self.lines[line].state = State::Invited;
-                self.drop_greetings(cx.io);
+                self.drop_greetings(cx);
                 if self.batch.is_none() {
                     let batch = BatchId { part: offer.part(self.plan.group.index), ..first };
                     (self.batch, self.due) = (Some(batch), None);
@@ -165,7 +173,7 @@ impl Try {
                 }
                 self.upload(cx)
             }
-            (Says::Full, State::Held, _) if self.batch.is_none() => Some(End::Crowded),
+            (Says::Full, State::Held, _) if self.batch.is_none() => Some(End::Full),
             (Says::Closed, ..) if is_final && placard.body.batch <= first => Some(End::Lost),
             _ => self.fail(line, cx),
         }
@@ -189,8 +197,8 @@ impl Try {
     fn upload(&mut self, cx: &mut Cx) -> Option<End> {
         let line = self.lines.iter().position(|one| one.state == State::Invited)?;
         let Stage::Handing(Some(request)) = &self.stage else { return None };
-        cx.io.go_on(self.call(line), self.lines[line].door, request.clone());
-        self.lines[line].state = State::Open;
+        cx.io.go_on(self.lines[line].call, self.lines[line].door, request.clone());
+        (self.lines[line].state, self.lines[line].was_asked) = (State::Open, true);
         self.allow_for_door(cx);
         None
     }
@@ -210,7 +218,7 @@ impl Try {
     /// The entry has the packet.
     fn wait(&mut self, cx: &mut Cx) -> Option<End> {
         if let Stage::Handing(_) = std::mem::replace(&mut self.stage, Stage::Waiting) {
-            self.drop_greetings(cx.io);
+            self.drop_greetings(cx);
             self.due = Some(self.at(Schedule::COLLECTED_FROM) + self.scatter(cx));
         }
         None
@@ -218,8 +226,7 @@ impl Try {
 
     /// A door has hung up, or said what no honest one would.
     fn fail(&mut self, line: usize, cx: &mut Cx) -> Option<End> {
-        cx.io.hang_up(self.call(line));
-        self.lines[line].state = State::Spent;
+        self.leave(line, cx);
         match self.stage {
             Stage::Handing(_) if self.has(|state| state == State::Invited) => None,
             Stage::Handing(_) => self.move_on(cx),
@@ -283,7 +290,9 @@ impl Try {
             }
             (Stage::Waiting, _) => match self.accepted() {
                 Some(accepted) => {
-                    (cx.report)(Report::Overdue(accepted, self.has(|state| state != State::Spent)));
+                    let asked = self.lines.iter().filter(|one| one.was_asked).map(|one| one.door);
+                    let has_call = self.has(|state| state != State::Spent);
+                    (cx.report)(Report::Overdue(accepted, has_call, asked.collect()));
                     None
                 }
                 None => Some(End::Lost),
@@ -293,39 +302,69 @@ impl Try {
 
     /// Calls a door of its lane that it has not called yet. Returns whether there was one.
     fn dial(&mut self, request: &Request, cx: &mut Cx) -> bool {
-        let doors = self.plan.roster.doors().of(self.plan.group.lane);
-        let fresh = doors.filter(|(id, _)| self.lines.iter().all(|one| one.door != *id));
-        let Some((door, address)) = fresh.choose(cx.io.rng) else { return false };
-        cx.io.call(self.call(self.lines.len()), address.clone(), codec::encode(request));
+        let Plan { sender, roster, group, .. } = &self.plan;
+        let (doors, is_first) = (roster.doors().of(group.lane), self.lines.is_empty());
+        let mut fresh = doors.filter(|(id, _)| self.lines.iter().all(|one| one.door != *id));
+        // With the term in it, a phone's place among its doors doesn't link one term to the next.
+        let term = u16::from_le_bytes([roster.term_seed.0[0], roster.term_seed.0[1]]);
+        let chosen = match sender.home.filter(|_| is_first) {
+            Some(home) => fresh.nth(usize::from(home ^ term) % fresh.clone().count().max(1)),
+            None => fresh.choose(cx.io.rng),
+        };
+        let Some(&(door, ref address)) = chosen else { return false };
+        let kept = is_first.then(|| cx.calls.take(cx.id, *sender, door, cx.io)).flatten();
+        let call = match kept {
+            Some(call) => {
+                cx.io.resume(call, codec::encode(request));
+                call
+            }
+            None => cx.calls.dial(cx.id, address, codec::encode(request), cx.io),
+        };
         let is_hello = matches!(request, Request::Hello { .. });
         let state = if is_hello { State::Dialling } else { State::Open };
-        self.lines.push(Line { door: *door, dialled: cx.io.now.steady, state });
+        let (dialled, was_kept) = (cx.io.now.steady, kept.is_some());
+        self.lines.push(Line {
+            call,
+            door,
+            dialled,
+            was_kept,
+            was_asked: !is_hello,
+            is_done: false,
+            state,
+        });
         true
     }
 
-    fn drop_greetings(&mut self, io: &mut Io) {
-        self.hang_up_on(|state| matches!(state, State::Dialling | State::Held), io);
+    fn drop_greetings(&mut self, cx: &mut Cx) {
+        self.leave_all(|state| matches!(state, State::Dialling | State::Held), cx);
     }
 
-    pub fn hang_up(&mut self, io: &mut Io) {
-        self.hang_up_on(|state| state != State::Spent, io);
+    pub fn hang_up(&mut self, cx: &mut Cx) {
+        self.leave_all(|state| state != State::Spent, cx);
     }
 
-    fn hang_up_on(&mut self, is_picked: impl Fn(State) -> bool, io: &mut Io) {
+    fn leave_all(&mut self, is_picked: impl Fn(State) -> bool, cx: &mut Cx) {
         for line in 0..self.lines.len() {
             if is_picked(self.lines[line].state) {
-                self.lines[line].state = State::Spent;
-                io.hang_up(self.call(line));
+                self.leave(line, cx);
             }
+        }
+    }
+
+    /// Only the first call is kept, and whatever its door has said.
+    fn leave(&mut self, line: usize, cx: &mut Cx) {
+        let Line { call, door, is_done, .. } = self.lines[line];
+        self.lines[line].state = State::Spent;
+        if line == 0 && is_done {
+            let until = cx.io.now.steady + self.plan.roster.params.kept_for();
+            cx.calls.keep(call, self.plan.sender, door, until);
+        } else {
+            cx.calls.hang_up(call, cx.io);
         }
     }
 
     fn has(&self, is_picked: impl Fn(State) -> bool) -> bool {
         self.lines.iter().any(|one| is_picked(one.state))
-    }
-
-    fn call(&self, line: usize) -> CallId {
-        CallId(self.first_call.0 + line as u64)
     }
 
     /// The moment `percent` of a round after the start of its own, once that is over.
@@ -336,5 +375,15 @@ impl Try {
     /// A short random wait, so that the phones of one door don't all call at once.
     fn scatter(&self, cx: &mut Cx) -> Duration {
         self.plan.roster.params.round().mul_f32(cx.io.rng.random_range(0.0..0.25))
+    }
+}
+
+/// Whether a door has nothing to add to this response.
+fn is_last(response: &Response) -> bool {
+    match response {
+        Response::Shown(shown) => !matches!(shown.placard.body.says, Says::Open(_)),
+        other => {
+            matches!(other, Response::Answered(_) | Response::Verdict(_) | Response::Declined(..))
+        }
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternwire_caller::{End, Sender};
 use lanternwire_machine::{Duration, Rng, Steady, Timers};
 use lanternwire_protocol::{Params, Round, Schedule};
 use rand::Rng as _;
@@ -22,6 +23,10 @@ const CATCH_UP: u64 = 2;
 const SLEPT_SLOTS: u64 = 4;
 const WAKING_SLOTS: u8 = 3;
 
+/// A full network has no room for new connections, so there a phone leaves its home only after this
+/// many slots in a row.
+const FULL_SLOTS: u8 = 8;
+
 pub struct Calendar {
     cohorts: Vec<Cohort>,
     habits: Vec<Habit>,
@@ -36,12 +41,17 @@ pub struct Calendar {
     slowest: Duration,
 }
 
-/// What one phone's calls have taught it.
+/// One phone's home, and what its calls have taught it.
 #[derive(Clone, Copy, Default)]
 struct Habit {
     /// How long a first response takes, in milliseconds. 0 until one has come.
     path_ms: u16,
     is_wary: bool,
+    /// Picks the door that it calls first, unless it strays for a slot.
+    home: u16,
+    strays: bool,
+    /// The slots in a row that an entry has signed were full, up to [`FULL_SLOTS`].
+    full: u8,
     /// The round of its last slot, less its high bits.
     last: Option<u32>,
     /// The slots left in which it is waking.
@@ -49,9 +59,10 @@ struct Habit {
 }
 
 impl Calendar {
-    pub fn new(cohorts: Vec<Cohort>) -> Self {
+    pub fn new(cohorts: Vec<Cohort>, rng: &mut Rng) -> Self {
         let (hurried, by_phase, calls, slowest) = Default::default();
-        let habits = vec![Habit::default(); cohorts.len()];
+        let habits =
+            cohorts.iter().map(|_| Habit { home: rng.random(), ..Habit::default() }).collect();
         Self {
             cohorts,
             habits,
@@ -77,9 +88,27 @@ impl Calendar {
         Duration::from_millis(self.habits[phone.0 as usize].path_ms.into())
     }
 
+    pub fn sender(&self, phone: PhoneId, rng: &mut Rng) -> Sender {
+        let Habit { home, strays, .. } = self.habits[phone.0 as usize];
+        Sender { number: phone.0, home: Some(if strays { rng.random() } else { home }) }
+    }
+
     /// Whether its last slot found the network crowded.
-    pub fn is_wary(&mut self, phone: PhoneId) -> &mut bool {
-        &mut self.habits[phone.0 as usize].is_wary
+    pub fn is_wary(&self, phone: PhoneId) -> bool {
+        self.habits[phone.0 as usize].is_wary
+    }
+
+    /// A home can leave its phone no second call: by making it wary, by feigning a slow path, or by
+    /// showing a full placard. So a slot that got no place is followed by one at any door.
+    pub fn note_end(&mut self, phone: PhoneId, end: &End) {
+        let habit = &mut self.habits[phone.0 as usize];
+        habit.full = if matches!(end, End::Full) { habit.full % FULL_SLOTS + 1 } else { 0 };
+        habit.is_wary = matches!(end, End::Full | End::Crowded);
+        habit.strays = match end {
+            End::Lost | End::Crowded => true,
+            End::Full => habit.full == FULL_SLOTS,
+            End::Answered(..) | End::Failed(..) | End::Left(_) => false,
+        };
     }
 
     /// Notes a slot that the phone takes, and says whether it is waking.

@@ -148,7 +148,8 @@ impl Survey {
     }
 }
 
-/// Notices that the device slept and its steady clock didn't count that, or that its date was set.
+/// Notices that the device's date was set, or that it was stopped with its steady clock, as a virtual
+/// machine can be.
 #[derive(Default)]
 pub struct SleepWatch(Option<Offset>);
 

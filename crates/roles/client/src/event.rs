@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::packet::{Damage, Sent};
-use lanternwire_protocol::{Acceptance, BatchId, Finding, MailboxId, Roster, Round, Verdict};
+use lanternwire_protocol::{
+    Acceptance, BatchId, Finding, MailboxId, NodeId, Roster, Round, Verdict,
+};
 
 /// An index into the phones of one [`Phones`](crate::Phones).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,6 +61,11 @@ pub enum Event {
         slot: Slot,
         sent: Arc<Sent>,
         acceptance: Box<Acceptance>,
+    },
+    /// None of the doors that were asked has given an accepted packet's answer, or its verdict.
+    Overdue {
+        sent: Arc<Sent>,
+        doors: Vec<NodeId>,
     },
     /// An accepted try is over, in round `at`.
     Ended {

@@ -100,10 +100,13 @@ impl Flights {
         self.timers.set(at, slot);
     }
 
-    /// Takes what witnesses have said. If the batch came back, its answer may still be on its way.
+    /// Takes what witnesses have said. If the batch came back, its answer may still be on its way,
+    /// unless that is long after doors have given up their calls.
     pub fn decided(&mut self, slot: Slot, verdict: Option<Arc<Verdict>>, view: &View, io: &mut Io) {
         let Some(flight) = self.open.get_mut(&slot) else { return };
-        let is_back = matches!(verdict.as_deref(), Some(Verdict::Returned(_)));
+        let last = Schedule::last_held(slot.round);
+        let is_back = matches!(verdict.as_deref(), Some(Verdict::Returned(_)))
+            && view.clock.is_none_or(|clock| clock.round(io.now.steady) <= last);
         let wait = view.params().rounds(if is_back { Schedule::LAST_CALL_ROUNDS } else { 0 });
         flight.verdict = verdict;
         self.timers.set(io.now.steady + wait, slot);

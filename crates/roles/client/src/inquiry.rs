@@ -258,7 +258,9 @@ fn showing(verdict: &Verdict) -> Option<Request> {
         Verdict::Stalled { stall, .. } => match &**stall {
             Stall::Notice(notice) => Evidence::Notice(notice.clone()),
             Stall::Refusal(refusal) => Evidence::Refusal(refusal.clone()),
-            Stall::Silence(_) | Stall::Unaccounted(_) | Stall::Slice(..) => return None,
+            Stall::Silence(_) | Stall::Unaccounted(_) | Stall::Inherited(..) | Stall::Slice(..) => {
+                return None;
+            }
         },
         Verdict::Delivered(_) | Verdict::Returned(_) => return None,
     };

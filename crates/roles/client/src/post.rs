@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Hop, MailboxId, Params, Roster, Round};
+use lanternwire_protocol::{Hop, Params, Roster, Round, Vouchers};
 use lanternwire_store::Error;
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
@@ -92,7 +92,7 @@ impl Post {
         &mut self,
         phone: PhoneId,
         (sent, roster): (Arc<Sent>, Roster),
-        answer: (&[u8], &[MailboxId]),
+        answer: Option<(&[u8], Vouchers)>,
         hop: Hop,
         rng: &mut Rng,
     ) {

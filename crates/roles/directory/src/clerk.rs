@@ -141,9 +141,10 @@ impl Clerk {
         restarted
     }
 
-    /// Sends a peer the items that its greeting shows it to lack.
+    /// Sends an authority the items that its greeting shows it to lack. A witness takes none.
     pub fn resend(&self, to: NodeId, hello: &Hello, io: &mut Io) {
-        if hello.echo == self.boot && hello.cursor < self.pushed {
+        let is_lacking = hello.echo == self.boot && hello.cursor < self.pushed;
+        if is_lacking && self.ledger.seat_of(to).is_some() {
             self.send_items(to, hello.cursor, io);
         }
     }

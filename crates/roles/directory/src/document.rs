@@ -225,6 +225,10 @@ impl Cut {
     /// otherwise let hostile relays steer their placement.
     pub const LAPSE: u64 = Ledger::WINDOW;
 
+    /// The most epochs for which any other cut stands. Floods can bring about hundreds of repairs in
+    /// a term, and with all their links cut, no honest relay could stand beside a hostile one.
+    pub const EPOCHS: u64 = 24;
+
     /// The draws for which it stands. Repairs make new links, and hostile relays must not gather
     /// more standing cuts by bringing repairs about.
     pub fn lapse(&self) -> u64 {

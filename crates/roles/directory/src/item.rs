@@ -171,7 +171,8 @@ impl Ledger {
             let ends = Cut::ends(cascade[a.index()].id, cascade[b?.index()].id);
             let cuts = &self.record().cuts;
             let listed = cuts.binary_search_by_key(&ends, |cut| cut.ends);
-            (!listed.is_ok_and(|at| cuts[at].epoch >= epoch))
+            let counts = self.is_recent(epoch) || !self.record().term.is_repair(epoch);
+            (counts && !listed.is_ok_and(|at| cuts[at].epoch >= epoch))
                 .then_some(Subject::Cut { ends, epoch })
         };
         match evidence {

@@ -3,7 +3,7 @@
 //! It is the only way in from the public: whatever it passes up has been checked and is on a subject
 //! of its own, so a flood at a witness never reaches an authority.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::item::Subject;
 use crate::pool::Unwanted;
 use crate::rest::Quarrel;
 use crate::talk::{Hello, Talk};
-use crate::{BadChange, Bits, Document, Item, Lapse, Ledger, Rest, Snub};
+use crate::{BadChange, Bits, Document, Item, Lapse, Ledger, Offence, Rest, Snub};
 
 /// A relay is live for this many rounds after its last offer.
 const LIVE_ROUNDS: u64 = 3;
@@ -29,6 +29,8 @@ pub struct Liaison {
     clerk: Clerk,
     /// When each member last offered to serve, and the round since which it has been live.
     offered: BTreeMap<NodeId, (Awake, Option<Round>)>,
+    /// Each relay's refusal for a full disk, and when it came, until that relay offers again.
+    full_disks: BTreeMap<NodeId, (Lapse, Awake)>,
     hearings: Hearings,
     next_tick: Steady,
     ticks: u64,
@@ -42,6 +44,7 @@ impl Liaison {
         Ok(Self {
             clerk,
             offered: BTreeMap::new(),
+            full_disks: BTreeMap::new(),
             hearings: Hearings::default(),
             next_tick: io.now.steady,
             ticks: 0,
@@ -124,7 +127,14 @@ impl Liaison {
                 }
             }
         }
-        let Some(round) = pool.round else { return };
+        let (round, gap) = (pool.round, ledger.roster().params.round() / 2);
+        if let Entry::Occupied(held) = self.full_disks.entry(relay)
+            && self.offered.get(&relay).is_some_and(|(at, _)| *at - held.get().1 >= gap)
+        {
+            let (lapse, _) = held.remove();
+            self.offer(Item::Lapse(lapse));
+        }
+        let Some(round) = round else { return };
         pleas.setback.into_iter().for_each(|setback| self.offer(Item::Setback(setback)));
         pleas.dispute.into_iter().for_each(|dispute| self.note_dispute(dispute));
         let is_steady = time.is_some() && since.is_some_and(|at| at + NEWCOMER_ROUNDS < round);
@@ -166,9 +176,20 @@ impl Liaison {
         }
     }
 
-    /// Passes on a drain or a refusal, if it is one that its signer answers for.
-    pub fn note_lapse(&mut self, lapse: Lapse) {
-        self.offer(Item::Lapse(lapse));
+    /// Passes on a drain or a checked refusal, if it is one that its signer answers for.
+    ///
+    /// One for a full disk waits for its relay's next offer. Reports may still list a relay that has
+    /// just left, which would be charged, placed again, and then charged as absent.
+    pub fn note_lapse(&mut self, lapse: Lapse, now: Now) {
+        match &lapse {
+            Lapse::Refusal(one) if lapse.offence() == Some(Offence::FullDisk) => {
+                let is_new = |(held, _): &(Lapse, _)| held.place().0.epoch < one.body.batch.epoch;
+                if self.full_disks.get(&one.signer).is_none_or(is_new) {
+                    self.full_disks.insert(one.signer, (lapse, now.awake));
+                }
+            }
+            _ => self.offer(Item::Lapse(lapse)),
+        }
     }
 
     fn offer(&mut self, item: Item) {

@@ -136,6 +136,10 @@ impl Pool {
         self.items.iter().filter(|(subject, _)| is_lasting(subject)).map(|(_, entry)| &entry.item)
     }
 
+    pub fn disputes(&self) -> usize {
+        self.items.keys().filter(|subject| matches!(subject, Subject::Dispute(_))).count()
+    }
+
     /// What goes into a report, given which relays are live.
     pub fn report(&self, is_live: impl Fn(NodeId) -> bool) -> Vec<Item> {
         let reported = self.items.iter().filter(|(subject, _)| match subject {

@@ -22,20 +22,22 @@ pub struct Rest {
     pub relay: NodeId,
     /// The other end, which has the higher id, unless `relay` rests alone.
     pub with: Option<NodeId>,
-    /// The dispute's round.
+    /// The dispute's round, or the one in which a lapse was charged.
     pub round: Round,
     /// It is over for a directory that starts in this round or later.
     pub until: Round,
 }
 
-/// The last dispute that a relay has answered for, by a rest or by a setback.
+/// The last trouble that a relay has answered for: by a rest, a setback or a lapse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Settled {
     pub relay: NodeId,
     /// No dispute of its in this epoch or an earlier one counts any more.
     pub epoch: Epoch,
-    /// Before this round, its setbacks are taken for the one that it has already answered for.
-    pub excused: Round,
+    /// Its setbacks of this epoch or an earlier one are spent, and answer for no further dispute.
+    pub answered: Epoch,
+    /// If it answers for another alone before this round, it takes a short rest.
+    pub watched: Round,
     /// The round from which its allowance of setbacks is whole again.
     pub restored: Round,
 }
@@ -75,6 +77,10 @@ impl Rest {
     /// A dispute counts for this many rounds, so that nobody can save one up for a relay that has
     /// since moved. A setback accounts for disputes until this long after it.
     pub const ROUNDS: u64 = Schedule::RECENT_ROUNDS;
+
+    /// A relay that lapses or pleads twice within this many rounds of one term sits out as many, or until
+    /// the draw. So its allowances can't be strung together to keep a cascade down.
+    pub const SHORT_ROUNDS: u64 = 128;
 
     pub fn ends(&self) -> impl Iterator<Item = NodeId> + use<> {
         [self.relay].into_iter().chain(self.with)

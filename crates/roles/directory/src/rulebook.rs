@@ -4,6 +4,7 @@
 //! Every other step is shared. To change a step, first make it a method here, and give its old
 //! body to each release. The audit of `vectors/archives` fails until that is done.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use lanternwire_protocol::{
@@ -72,6 +73,11 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         cut.lapse()
     }
 
+    /// The epochs for which a cut that isn't drawn stands, and a notice about a repair counts.
+    fn cut_epochs(&self) -> u64 {
+        Cut::EPOCHS
+    }
+
     /// The terms for which a record lists repairs: longer than a cut or any evidence lasts.
     fn listed_terms(&self) -> u64 {
         2 * Ledger::WINDOW
@@ -93,9 +99,15 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         ledger: &Ledger,
         record: &Record,
         from: &[Candidate],
+        starts: Round,
         seed: &Digest,
     ) -> Vec<Cascade> {
-        repair(&ledger.roster().cascades, record.term.drawn.len(), from, &record.cuts, seed)
+        let last = ledger.roster();
+        let restored = ledger.resets(starts).then(|| record.term.restored(from));
+        let running = restored.as_ref().unwrap_or(&last.cascades);
+        let mut arrivals: BTreeSet<_> = from.iter().map(|one| one.entry.id).collect();
+        last.relays().for_each(|(listed, _)| _ = arrivals.remove(&listed));
+        repair(running, record.term.drawn.len(), from, &arrivals, &record.cuts, seed)
     }
 }
 

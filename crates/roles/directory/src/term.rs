@@ -1,14 +1,20 @@
 //! A term: the time from one draw of the cascades to the next. Repairs split it into several
 //! epochs and never move its end. See "Repairs" in `docs/spec/documents.md`.
 //!
-//! Evidence, sanctions and cuts are counted in terms, so no number of repairs shortens one.
+//! Evidence, sanctions and cuts are counted in terms, so no number of repairs shortens one. Only
+//! the cut of a link that a repair made is counted in epochs as well.
+//!
+//! Whoever brings repairs about can stop when it likes what they made. So a term is split into
+//! stints, and nothing that repairs made outlasts one: the next begins with a reset to the draw.
+//! See `journal/fishing.md`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
+use lanternwire_protocol::{Cascade, Epoch, HOPS, NodeId, Round};
 
-use crate::Ledger;
+use crate::{Candidate, Ledger};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Term {
@@ -19,6 +25,27 @@ pub struct Term {
 }
 
 impl Term {
+    /// The rounds of a stint, in a term of this many. Shorter ones would leave an enemy less,
+    /// but a slow link takes up to 64 rounds in one cascade to dispute.
+    pub fn stint(rounds: u64) -> u64 {
+        rounds.div_ceil((rounds / 100).max(1))
+    }
+
+    /// Whether any of these cascades is not five relays that were drawn together.
+    pub fn is_patched(&self, running: &[Cascade]) -> bool {
+        let drawn: BTreeSet<_> = self.drawn.iter().map(|five| BTreeSet::from(*five)).collect();
+        running.iter().any(|one| !drawn.contains(&one.iter().map(|relay| relay.id).collect()))
+    }
+
+    /// The drawn cascades whose five can all be placed. A reset starts from these and not from a new
+    /// draw, or a few repairs would rid an enemy of any draw in which it had no luck.
+    pub fn restored(&self, candidates: &[Candidate]) -> Vec<Cascade> {
+        let entries: BTreeMap<_, _> =
+            candidates.iter().map(|one| (one.entry.id, &one.entry)).collect();
+        let whole = self.drawn.iter().filter(|five| five.iter().all(|id| entries.contains_key(id)));
+        whole.map(|five| five.map(|id| entries[&id].clone())).collect()
+    }
+
     pub fn is_repair(&self, epoch: Epoch) -> bool {
         self.repairs.binary_search(&epoch).is_ok()
     }
@@ -51,5 +78,17 @@ impl Ledger {
             return Round(1)..=Round(0);
         }
         self.rulebook.repair_rounds(self)
+    }
+
+    /// Whether the next document would list a cut of a link that a repair made in that epoch.
+    pub(crate) fn is_recent(&self, epoch: Epoch) -> bool {
+        self.next_epoch().0.saturating_sub(epoch.0) <= self.rulebook.cut_epochs()
+    }
+
+    /// Whether a repair that starts in this round would start from the draw's cascades.
+    pub(crate) fn resets(&self, starts: Round) -> bool {
+        let (last, rounds) = (self.roster(), self.network().params.epoch_rounds);
+        let stint = |round: Round| (round + rounds - last.due().0).0 / Term::stint(rounds);
+        stint(starts) > stint(last.starts) && self.record().term.is_patched(&last.cascades)
     }
 }

@@ -191,6 +191,11 @@ impl Follower {
         }
     }
 
+    /// Brings the next ping forward.
+    pub fn ping_by(&mut self, then: Steady) {
+        self.next_ping = self.next_ping.min(then);
+    }
+
     /// Sets who may connect besides the witnesses, replicas and recently placed relays.
     pub fn admit_also(&mut self, others: Vec<Peer>, io: &mut Io) {
         if self.others != others {

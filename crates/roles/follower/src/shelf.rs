@@ -1,6 +1,6 @@
 //! The directories that a server holds: the founding one, and a run of the newest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use lanternwire_machine::{Bytes, Disk, Peer};
 use lanternwire_protocol::wire::Response;
@@ -20,6 +20,9 @@ const VERSION: u16 = 1;
 pub struct Shelf {
     /// Each with its public response, encoded once.
     held: BTreeMap<Epoch, (Roster, Bytes)>,
+    /// These two follow from `held`, and are asked for with nearly every message.
+    newest: Roster,
+    gap: Option<Epoch>,
     /// Encoded deltas by their two epochs, since the last directory came.
     deltas: BTreeMap<(Epoch, Epoch), Bytes>,
     unsaved: Vec<Epoch>,
@@ -35,8 +38,9 @@ impl Shelf {
         let Params { list_rounds, epoch_rounds, .. } = network.params;
         let horizon = (list_rounds + ASKING_ROUNDS).min((HELD - 1) * epoch_rounds);
         let (held, deltas, unsaved, files) = Default::default();
-        let mut shelf = Self { held, deltas, unsaved, files, horizon };
-        shelf.insert(Roster::founding(network));
+        let newest = Roster::founding(network);
+        let mut shelf = Self { held, newest, gap: None, deltas, unsaved, files, horizon };
+        shelf.insert(shelf.newest.clone());
         for name in disk.list().unwrap_or_default().iter().filter(|name| name.starts_with(FILE)) {
             let stored = snapshot::load::<Certified>(disk, name, VERSION).ok().flatten();
             if let Some(roster) = stored.and_then(|one| one.verify(network).ok()) {
@@ -49,11 +53,12 @@ impl Shelf {
     }
 
     pub fn newest(&self) -> &Roster {
-        self.all().next_back().expect("the founding directory is always held")
+        &self.newest
     }
 
     pub fn running(&self, round: Round) -> &Roster {
-        self.all().rfind(|roster| roster.starts <= round).expect("epoch 0 starts in round 0")
+        let mut newest_first = std::iter::once(&self.newest).chain(self.all().rev());
+        newest_first.find(|roster| roster.starts <= round).expect("epoch 0 starts in round 0")
     }
 
     pub fn get(&self, epoch: Epoch) -> Option<&Roster> {
@@ -111,6 +116,10 @@ impl Shelf {
 
     /// The newest of the recent epochs whose directory is missing.
     pub fn gap(&self) -> Option<Epoch> {
+        self.gap
+    }
+
+    fn find_gap(&self) -> Option<Epoch> {
         let newest = self.newest();
         let follows_gap = self.recent().find(|roster| self.lacks(roster.epoch - 1))?;
         (follows_gap.starts + newest.params.list_rounds > newest.starts)
@@ -131,6 +140,9 @@ impl Shelf {
 
     fn insert(&mut self, roster: Roster) {
         let bytes = codec::encode(&Response::Directory(Box::new(roster.certified().clone())));
+        if roster.epoch >= self.newest.epoch {
+            self.newest = roster.clone();
+        }
         self.held.insert(roster.epoch, (roster, bytes));
         self.deltas.clear();
     }
@@ -140,6 +152,7 @@ impl Shelf {
         for epoch in epochs.filter(|epoch| !self.keeps(*epoch)).collect::<Vec<_>>() {
             self.held.remove(&epoch);
         }
+        self.gap = self.find_gap();
     }
 
     /// The files of forgotten directories are reused. What can't be written is tried again at the
@@ -161,10 +174,11 @@ impl Shelf {
     /// Every server that may connect, at its newest address.
     pub fn servers(&self) -> Vec<Peer> {
         let newest = self.newest();
-        let recent = self.recent().collect::<Vec<_>>().into_iter().rev();
-        let relays = recent.flat_map(|roster| roster.relays());
+        let mut seen = HashSet::new();
+        let relays = self.recent().flat_map(|roster| roster.relays());
         let replicas = newest.mailbox_ids().flat_map(|mailbox| newest.replicas(mailbox));
         let addresses: BTreeMap<_, _> = relays
+            .filter(|(id, _)| seen.insert(*id))
             .map(|(id, endpoint)| (id, endpoint.peers.clone()))
             .chain(replicas.map(|replica| (replica.id, replica.address)))
             .collect();

@@ -4,6 +4,8 @@
 //! to a later card. A backup still does: it alone holds a recovery key, to which the desk seals its
 //! spare keys with each new card. The desk keeps the public halves, and drops them only at a cut-off.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Identity, MixSecret, Rng, Secret};
 use lanternwire_follower::Confirmed;
@@ -173,10 +175,21 @@ impl DeskKeys {
         reading.last().and_then(ReadingKey::public).expect("it was just made or checked")
     }
 
-    /// Every reading key, sealed to each backup.
-    pub(crate) fn spares(&self, card: Digest, rng: &mut Rng) -> Vec<Vec<u8>> {
+    /// Every reading key, sealed to each backup. The copies that go with `another` desk's card come
+    /// first, as far as there is room.
+    pub(crate) fn spares(
+        &self,
+        card: Digest,
+        another: Option<(&Spares, Digest)>,
+        rng: &mut Rng,
+    ) -> Vec<Vec<u8>> {
         let plain = Zeroizing::new(codec::bare(&self.ring.reading));
-        self.ring.backups().map(|backup| spares::seal(card, backup, &plain, rng)).collect()
+        let own = self.ring.backups().map(|backup| spares::seal(card, backup, &plain, rng));
+        let kept = another
+            .into_iter()
+            .flat_map(|(left, card)| spares::of_another(left, card, self.ring.backups()));
+        let room = Spares::MAX_BACKUPS.saturating_sub(self.ring.backups().count());
+        kept.take(room).cloned().chain(own).collect()
     }
 
     /// Whether every backup would find the card's key among these.
@@ -189,12 +202,12 @@ impl DeskKeys {
     pub(crate) fn inherit(&mut self, spares: &Spares) -> bool {
         let ring = &mut self.ring;
         let own: Vec<HybridKey> = ring.recovery.iter().map(public).collect();
-        if !ring.backups().any(|one| own.contains(one))
-            || !spares::backups(spares).any(|one| own.contains(&one))
-        {
+        if !ring.backups().any(|one| own.contains(one)) {
             return false;
         }
-        let new = spares::backups(spares).filter(|one| !ring.backups().any(|held| held == one));
+        let mut seen: BTreeSet<Vec<u8>> = ring.backups().map(codec::bare).collect();
+        let new =
+            spares::fellows(spares, &own).into_iter().filter(|one| seen.insert(codec::bare(one)));
         let room = Spares::MAX_BACKUPS.saturating_sub(ring.backups().count());
         let new: Vec<HybridKey> = new.take(room).collect();
         ring.backups.extend_from_slice(&new);
@@ -204,9 +217,13 @@ impl DeskKeys {
     /// Takes the keys that were left for the backup which this desk came from, if it lacks any.
     pub(crate) fn recover(&mut self, spares: &Spares) -> bool {
         let open = |seed: &Secret| spares::open(spares, &HybridSecret::from_seed(seed.0));
-        let plain = self.ring.recovery.iter().rev().find_map(open);
-        let left = plain.and_then(|plain| borsh::from_slice(&plain).ok());
-        let Some(left): Option<Vec<ReadingKey>> = left else { return false };
+        let copies = self.ring.recovery.iter().rev().map(open).find(|copies| !copies.is_empty());
+        let mut left: Vec<ReadingKey> = Vec::new();
+        for plain in copies.unwrap_or_default() {
+            let keys: Vec<ReadingKey> = borsh::from_slice(&plain).unwrap_or_default();
+            left.retain(|key| !keys.iter().any(|one| one.is_same(key)));
+            left.extend(keys);
+        }
         let reading = &mut self.ring.reading;
         if left.iter().all(|one| reading.iter().any(|key| one.is_same(key))) {
             return false;

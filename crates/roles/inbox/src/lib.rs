@@ -69,7 +69,7 @@ pub struct Inbox {
     caught_up: bool,
     /// A fetch has ended, and the post that follows every fetch has not been made.
     post_due: bool,
-    /// Two replicas synced a post a moment ago, so marks have somewhere to go.
+    /// The round is known and two replicas synced a post a moment ago, so marks can leave at once.
     may_show: bool,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
@@ -246,7 +246,7 @@ impl Inbox {
     /// is oldest first.
     pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)]) {
         let now = self.era();
-        self.outbox.mend(thread, unseen, &self.lost, &self.register, now);
+        self.outbox.mend(thread, unseen, &mut self.lost, &self.register, now);
     }
 
     /// Tells the source that a journalist has opened a tip.

@@ -126,12 +126,13 @@ impl Outbox {
         }
     }
 
-    /// Makes good those of a thread's niches that have rivals, or are among the `lost`.
+    /// Makes good those of a thread's niches that have rivals, or are among the `lost`. It takes
+    /// those out, since an owner whose disk fails is offered the same event again and again.
     pub(crate) fn mend(
         &mut self,
         thread: &ThreadKey,
         unseen: &[(MessageId, &str)],
-        lost: &BTreeSet<MessageId>,
+        lost: &mut BTreeSet<MessageId>,
         register: &Register,
         now: Era,
     ) {
@@ -146,7 +147,7 @@ impl Outbox {
         let mut gaps: Vec<(Niche, MessageId)> =
             (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(used).collect();
         gaps.iter().for_each(|(niche, name)| self.repost(thread, *niche, *name));
-        gaps.retain(|(_, name)| lost.contains(name));
+        gaps.retain(|(_, name)| lost.remove(name));
         if gaps.is_empty() {
             return;
         }
@@ -299,5 +300,29 @@ impl Outbox {
             let silent = (0..).zip(&self.replicas).filter(|(place, _)| !put.synced.contains(place));
             silent.for_each(|(_, replica)| io.send(*replica, put.bytes.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_lost_reply_is_posted_once_more_however_often_the_loss_is_taken() {
+        let thread = ThreadKey(borsh::from_slice(&[7; 32]).unwrap());
+        let (era, reply) = (Era(0), MessageId::default());
+        let name = thread.niche_name(Niche { era, number: 0 });
+        let mut register = Register::open(&mut MemoryDisk::default()).unwrap();
+        register.add(Name::Filled(name, Content::Reply(reply)), era);
+        let (mut outbox, mut lost) =
+            (Outbox::new(Params::default(), vec![NodeId([1; 32]); 3]), [name].into());
+        let posted = [(); 3].map(|()| {
+            outbox.mend(&thread, &[(reply, "Thank you.")], &mut lost, &register, era);
+            let next = outbox.next_letter(thread.id(), era, &register, Steady::default());
+            next.map(|(_, niche, letter)| (niche.number, letter.reply.is_some()))
+        });
+        assert_eq!(posted, [Some((1, true)), Some((0, false)), None]);
     }
 }

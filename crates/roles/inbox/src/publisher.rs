@@ -110,15 +110,18 @@ impl Publisher {
             changed |= self.is_held(feeds) && config.keys.settle();
             return changed;
         }
-        // A first card's key is in every backup. In a take-over, the other desk would replace
-        // spares that came ahead of their card.
-        let waits = card.is_none() && self.papers.card.is_some() && !self.is_displaced(config);
+        // A first card's key is in every backup.
+        let waits = card.is_none() && self.papers.card.is_some();
         let card =
             card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now + 2 * keep, rng));
         // By the round, so that these outrank any that come back on an old disk.
         let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
         let serial = u32::try_from(now.0).unwrap_or(u32::MAX).max(after);
-        let sealed = config.keys.spares(card.digest(), rng);
+        // Until a take-over is done, the other desk's backups need their copies, and it would put
+        // them back in place of these.
+        let another = self.papers.card.as_ref().filter(|_| self.is_displaced(config));
+        let another = self.spares().zip(another.map(Signed::digest));
+        let sealed = config.keys.spares(card.digest(), another, rng);
         let spares =
             Spares { network: config.network.id(), mailbox: config.mailbox, serial, sealed };
         let spares = Signed::new(spares, &config.keys.root());

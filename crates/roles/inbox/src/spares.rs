@@ -28,17 +28,40 @@ pub(crate) fn serve<'a>(
     backups.all(|backup| held.contains(&heading(card, backup)[..]))
 }
 
-/// The backups that have a copy.
-pub(crate) fn backups(spares: &Spares) -> impl Iterator<Item = HybridKey> {
-    copies(spares).filter_map(|(heading, _)| borsh::from_slice(&heading[CARD_LEN..]).ok())
+/// The backups that have a copy for the same card as one of `own` has. Any others are another desk's.
+pub(crate) fn fellows(spares: &Spares, own: &[HybridKey]) -> Vec<HybridKey> {
+    let named = copies(spares).filter_map(|(heading, _)| borsh::from_slice(heading).ok());
+    let named: Vec<(Digest, HybridKey)> = named.collect();
+    let cards: BTreeSet<Digest> =
+        named.iter().filter(|(_, backup)| own.contains(backup)).map(|(card, _)| *card).collect();
+    named.into_iter().filter(|(card, _)| cards.contains(card)).map(|(_, backup)| backup).collect()
 }
 
-/// The keys that were left for one backup. Copies of format 2 have no heading.
-pub(crate) fn open(spares: &Spares, recovery: &HybridSecret) -> Option<Zeroizing<Vec<u8>>> {
+/// What a desk that takes over must leave in place while another's `card` is still the public one:
+/// every copy but those that it left for its own backups on an earlier try.
+pub(crate) fn of_another<'a>(
+    spares: &Spares,
+    card: Digest,
+    own: impl Iterator<Item = &'a HybridKey>,
+) -> impl Iterator<Item = &Vec<u8>> {
+    let own: BTreeSet<Vec<u8>> = own.map(codec::bare).collect();
+    spares.sealed.iter().filter(move |copy| {
+        let backup = copy.get(CARD_LEN..CARD_LEN + BACKUP_LEN);
+        copy.starts_with(&card.0) || !backup.is_some_and(|backup| own.contains(backup))
+    })
+}
+
+/// The keys that were left for one backup: by two desks, in a take-over. Copies of format 2 have no
+/// heading.
+pub(crate) fn open(spares: &Spares, recovery: &HybridSecret) -> Vec<Zeroizing<Vec<u8>>> {
     let backup = codec::bare(&recovery.public());
     let own = copies(spares).filter(|(heading, _)| heading.ends_with(&backup));
-    let mut tries = own.map(|(_, sealed)| sealed).chain(spares.sealed.iter().map(Vec::as_slice));
-    tries.find_map(|sealed| hpke::open_hybrid(recovery, INFO, sealed)).map(Zeroizing::new)
+    let open = |sealed: &[u8]| hpke::open_hybrid(recovery, INFO, sealed).map(Zeroizing::new);
+    let mut opened: Vec<_> = own.filter_map(|(_, sealed)| open(sealed)).collect();
+    if opened.is_empty() {
+        opened.extend(spares.sealed.iter().find_map(|sealed| open(sealed)));
+    }
+    opened
 }
 
 fn heading(card: Digest, backup: &HybridKey) -> Vec<u8> {

@@ -123,6 +123,8 @@ impl Inbox {
     pub(crate) fn step(&mut self, io: &mut Io) -> Duration {
         let params = self.config.network.params;
         self.tell_time(io.now.steady);
+        // Each step earns it anew. One that has no round can't date a post, so no marks could leave.
+        self.may_show = false;
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
             let time = (round, self.confirmed);
             if self.publisher.renew(&mut self.config, &mut self.feeds, time, io.rng) {
@@ -141,7 +143,8 @@ impl Inbox {
         let showing = self.may_show
             && !self.unshown.0.is_empty()
             && !std::mem::replace(&mut self.offered, true);
-        let soonest = if self.post_due || showing { Duration::ZERO } else { params.round() / 4 };
+        let posting = self.post_due && self.status.round.is_some();
+        let soonest = if posting || showing { Duration::ZERO } else { params.round() / 4 };
         self.feeds.iter_mut().map(|feed| feed.poll(&params, io)).fold(soonest, Duration::min)
     }
 

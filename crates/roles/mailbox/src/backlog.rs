@@ -45,6 +45,8 @@ pub struct Waiting {
     pub from: NodeId,
     pub slice: Box<Slice>,
     since: Awake,
+    /// When its sender last sent it.
+    asked: Awake,
     /// Whether its epoch's directory was held when it came.
     known: bool,
 }
@@ -64,17 +66,21 @@ impl Backlog {
         let batch = &slice.receipt.body.batch;
         let entitled = roster.is_none_or(|roster| may_bring(from, batch, roster, follower));
         let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
-        let new = Waiting { from, slice, since: now.awake, known: roster.is_some() };
+        let new =
+            Waiting { from, slice, since: now.awake, asked: now.awake, known: roster.is_some() };
         let admitted = timely && entitled && short && self.admit(new);
         self.refused += u64::from(!admitted);
     }
 
-    /// A repeat of a slice that is waiting adds nothing.
+    /// A repeat of a slice that is waiting only shows that its sender still wants it.
     fn admit(&mut self, new: Waiting) -> bool {
-        let theirs = self.waiting.iter().filter(|one| one.from == new.from);
-        if theirs.clone().any(|old| old.slice.receipt == new.slice.receipt) {
+        let is_same =
+            |old: &&mut Waiting| old.from == new.from && old.slice.receipt == new.slice.receipt;
+        if let Some(old) = self.waiting.iter_mut().find(is_same) {
+            old.asked = new.asked;
             return true;
         }
+        let theirs = self.waiting.iter().filter(|one| one.from == new.from);
         let alike = self.waiting.iter().filter(|one| one.known == new.known);
         let bytes: usize = alike.map(|one| one.slice.packets.len()).sum();
         let room = theirs.count() < MAX_EACH && bytes < MAX_BYTES;
@@ -99,7 +105,7 @@ impl Backlog {
             self.last_late = Some(now);
         }
         let before = self.waiting.len();
-        self.waiting.retain(|one| now - one.since < one.life(&self.params));
+        self.waiting.retain(|one| now - one.asked < one.life(&self.params));
         self.lapsed += (before - self.waiting.len()) as u64;
     }
 
@@ -184,7 +190,13 @@ mod tests {
         };
         let (receipt, path) = (Signed::new(receipt, &exit), tree.path(0..0));
         let slice = Slice { receipt, mailbox: MailboxId(0), path, packets: Default::default() };
-        Waiting { from: exit.id(), slice: Box::new(slice), since: at(ms), known: true }
+        Waiting {
+            from: exit.id(),
+            slice: Box::new(slice),
+            since: at(ms),
+            asked: at(ms),
+            known: true,
+        }
     }
 
     /// The cascades whose slices are opened, in order.
@@ -211,6 +223,13 @@ mod tests {
     fn a_slice_that_is_sent_again_is_opened_once() {
         let mut backlog = holding([slice(1, 0, 0), slice(1, 0, 3000), slice(1, 0, 3500)]);
         assert_eq!(drain(&mut backlog, 3900), [1]);
+    }
+
+    /// An exit that is hindered waits for longer than a round.
+    #[test]
+    fn a_slice_is_kept_for_a_round_after_its_exit_last_sent_it() {
+        let backlog = || holding([slice(1, 0, 0), slice(1, 0, 3000)]);
+        assert_eq!([6900, 7100].map(|ms| drain(&mut backlog(), ms).len()), [1, 0]);
     }
 
     #[test]

@@ -4,7 +4,8 @@ use lanternwire_evidence::{BadTrail, List};
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, BatchId, Delivery, Evidence, MailboxId, Progress, Reason, Return, Signed, codec,
+    Answers, BatchId, Delivery, Evidence, HOPS, MailboxId, Progress, Reason, Receipt, Return,
+    Schedule, Signed, codec,
 };
 use lanternwire_signer::{AnswerSet, Sealed};
 
@@ -23,13 +24,56 @@ pub struct Gathered {
 impl Placement {
     /// Passes receipts upstream as they come, so that every hop knows where a batch stands.
     pub fn take_progress(&mut self, progress: Progress, cx: &mut Cx) {
+        let receipts = Vec::from_iter(progress.receipts.iter().take(HOPS).map(|one| one.0.clone()));
+        self.extend_chain(progress, cx);
+        receipts.iter().for_each(|receipt| self.note_crossing(receipt, cx));
+    }
+
+    /// Links carry batches one after another, so a receipt starts the wait of those behind it again.
+    /// A hostile hop that releases several at once must not make an honest hop blame the next for
+    /// the time that they spend in line.
+    ///
+    /// Every hop upstream must do the same, or it would file before the nearest one. So this also
+    /// takes, and passes on, a receipt that a restart has left it no chain for.
+    pub fn note_crossing(&mut self, receipt: &Signed<Receipt>, cx: &mut Cx) {
+        let (&Receipt { batch, hop, .. }, own) = (&receipt.body, self.place.hop);
+        if hop <= own
+            || cx.round > Schedule::last_held(batch.round)
+            || self.crossed.contains(&(batch, hop))
+        {
+            return;
+        }
+        let held = self.batches.get(&batch);
+        if held.is_none_or(|held| held.chain.receipt(hop).is_none()) {
+            let page = cx.page(&batch);
+            if page.receipt.is_none() || page.returned.is_some() {
+                return;
+            } else if self.place.roster.check(receipt).is_err() {
+                cx.node.totals.bad_messages += 1;
+                return;
+            }
+            let news = Message::Evidence(Evidence::Receipt(Box::new(receipt.clone())));
+            own.previous().into_iter().for_each(|to| self.tell_neighbour(to, batch, &news, cx));
+        }
+        let sent = held.map(|held| held.sent);
+        self.crossed.insert((batch, hop));
+        for behind in self.batches.values_mut() {
+            if Some(behind.sent) > sent
+                && behind.chain.receipts().len() == hop.index()
+                && let Some(wait) = behind.wait()
+            {
+                wait.watch = Watch::default();
+            }
+        }
+    }
+
+    fn extend_chain(&mut self, progress: Progress, cx: &mut Cx) {
         let Some(batch) = progress.receipts.first().map(|one| one.0.body.batch) else { return };
         let upstream = self.place.hop.previous().map(|to| self.way(to, batch));
         let Some(held) = self.batches.get_mut(&batch) else { return };
         let before = held.chain.receipts().len();
         let taken = held.chain.take_progress(progress).map(drop);
         if let Some(first) = held.chain.receipts().get(before).map(|new| new.body.hop) {
-            let sent = held.sent;
             let (params, known) = (&self.place.roster.params, &mut cx.node.room);
             for _ in before..held.chain.receipts().len() {
                 self.pace.crossed(&batch, params, known, cx.io.now.awake);
@@ -49,16 +93,6 @@ impl Placement {
                 held.save_soon(cx);
                 self.examine_loops(batch, &[], cx);
             }
-            // Links carry batches one after another. A hostile hop that releases several at once
-            // must not make an honest hop blame the next for the time that they spend in line.
-            for behind in self.batches.values_mut() {
-                if behind.sent > sent
-                    && behind.chain.receipts().len() == before
-                    && let Some(wait) = behind.wait()
-                {
-                    wait.watch = Watch::default();
-                }
-            }
             self.weigh_stalls(batch, cx);
         }
         self.report(taken, cx);
@@ -72,7 +106,7 @@ impl Placement {
             return;
         }
         if held.pending.is_none() {
-            let mut returns = answers.back.returns.iter().take(lanternwire_protocol::HOPS);
+            let mut returns = answers.back.returns.iter().take(HOPS);
             let compared = returns.try_for_each(|one| held.chain.compare_return(one));
             return self.report(compared, cx);
         }

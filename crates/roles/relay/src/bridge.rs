@@ -3,7 +3,9 @@
 //! Reminders also go direct, and are answered the way that they came. So a third server that drops
 //! what it should pass on delays a batch, and can't get a working link blamed.
 
-use lanternwire_machine::{Allowance, Bytes, NodeId};
+use std::collections::VecDeque;
+
+use lanternwire_machine::{Allowance, Awake, Bytes, Duration, NodeId};
 use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Forwarded, HOPS, Hop, Notice, Round, bulk};
@@ -15,6 +17,9 @@ use crate::placement::Placement;
 const SPARE_BYTES: usize = 4 << 20;
 /// The digest lists that travel with one packet and its answer.
 const LIST_BYTES: usize = 3 * HOPS * 32;
+
+/// The most bridged batches whose receipts a mate looks out for.
+const CROSSING: usize = 32;
 
 /// A server, and how it is reached. For a message that came through another, `peer` is only
 /// that server's claim.
@@ -36,8 +41,18 @@ pub struct Through {
 pub struct Bridges {
     /// For the link after each hop, the rounds that it has been named for, and the last of them.
     cuts: [(usize, Option<Round>); HOPS],
-    /// The last round in which this relay's line may have been behind with a batch that it bridged.
-    laden: Option<Round>,
+    /// The newest first.
+    crossing: VecDeque<Crossing>,
+}
+
+/// A batch that this relay has passed on for a mate, and seen no receipt for.
+#[derive(Clone)]
+struct Crossing {
+    batch: BatchId,
+    from: Hop,
+    since: Awake,
+    /// The place in line of this relay's own next batch.
+    ahead_of: u64,
 }
 
 /// What this relay has forwarded for its mates in this round.
@@ -76,12 +91,22 @@ impl Bridges {
         self.cuts.iter().any(|(count, _)| *count > 0)
     }
 
-    /// Whether this relay's own batches may be in line behind one that it bridged. That lasts into
-    /// the next round, and for as long as one of its own `is_late`.
-    pub fn is_laden(&mut self, is_late: bool, now: Round) -> bool {
-        let is_laden = self.laden.is_some_and(|last| now <= last + 1);
-        self.laden = (is_laden && is_late).then_some(now).or(self.laden);
-        is_laden
+    /// Whether this relay's own batch, which it `sent` in that place, may be in line behind one that
+    /// it bridged in the last two rounds.
+    pub fn is_ahead_of(&self, sent: u64, cx: &Cx) -> bool {
+        self.is_any_cut() && self.lately(cx.params().rounds(2), cx).any(|one| one.ahead_of <= sent)
+    }
+
+    /// Whether a batch would queue behind the same mate's copy of it, or of another round's.
+    fn is_taken(&self, from: Hop, batch: BatchId, cx: &Cx) -> bool {
+        let mut theirs =
+            self.lately(cx.params().round() * 3 / 4, cx).filter(|one| one.from == from);
+        theirs.any(|one| one.batch == batch || one.batch.round != batch.round)
+    }
+
+    fn lately(&self, time: Duration, cx: &Cx) -> impl Iterator<Item = &Crossing> {
+        let now = cx.io.now.awake;
+        self.crossing.iter().take_while(move |one| now - one.since < time)
     }
 
     /// The hop that bridges the link between two neighbours, if that is cut.
@@ -115,16 +140,24 @@ impl Tolls {
 impl Placement {
     /// Passes on a mate's message for its neighbour, unread. A relay that is late with a batch of its
     /// own bridges none: its line would only fall further behind, and hold up its receipts too.
+    /// For the same reason it bridges one round's batches at a time.
     pub fn bridge(&mut self, (from, to): (Hop, Hop), bytes: Bytes, cx: &mut Cx) {
-        let is_batch = bulk::batch_of(&bytes).is_some();
+        let batch = bulk::batch_of(&bytes);
         let is_behind = self.batches.values().any(|held| held.is_late(self.place.hop, cx));
-        if !(is_batch && is_behind) && self.tolls.take(from, bytes.len()) {
-            if is_batch && self.bridges.is_any_cut() {
-                self.bridges.laden = Some(cx.round);
-            }
-            cx.node.totals.forwarded += 1;
-            self.place.carry(self.place.relay(to), bytes, cx);
+        if batch.is_some_and(|batch| is_behind || self.bridges.is_taken(from, batch, cx))
+            || !self.tolls.take(from, bytes.len())
+        {
+            return;
         }
+        if let Some(batch) = batch {
+            let (since, ahead_of) = (cx.io.now.awake, *cx.node.totals.at(self.place.hop).batches);
+            self.bridges.crossing.truncate(CROSSING - 1);
+            self.bridges.crossing.push_front(Crossing { batch, from, since, ahead_of });
+        } else if let Some(arrived) = bulk::progress_of(&bytes) {
+            self.bridges.crossing.retain(|one| one.batch != arrived);
+        }
+        cx.node.totals.forwarded += 1;
+        self.place.carry(self.place.relay(to), bytes, cx);
     }
 }
 

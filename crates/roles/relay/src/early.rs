@@ -54,8 +54,7 @@ impl Early {
             let whole = rest.chunks_exact(size);
             let first = std::mem::replace(&mut work.carry, whole.remainder().to_vec()).into();
             for packet in std::iter::once(first).chain(whole.map(|one| piece.slice_ref(one))) {
-                work.pile.add(packet);
-                if work.pile.unpeeled() == RUN {
+                if work.pile.add(packet) == RUN {
                     work.pile.peel();
                 }
                 cx.node.totals.peeled_early += 1;

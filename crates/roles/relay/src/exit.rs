@@ -21,7 +21,7 @@ use crate::back::Gathered;
 use crate::node::{Cx, Place};
 use crate::placement::{Placement, Position};
 use crate::stowage::Goods;
-use crate::timers::Due;
+use crate::timers::{Due, grace};
 
 /// What an exit has learnt about the mailboxes.
 #[derive(Default)]
@@ -197,7 +197,7 @@ impl Placement {
             Some(_) => params.schedule().patience(0) + work,
         };
         let Some(wait) = held.wait() else { return Duration::MAX };
-        match wait.watch.read(cx.io.now.awake, gap, patience) {
+        match wait.watch.read(cx.io.now, gap, patience, grace(&params)) {
             Due::Wait(wait) => return wait,
             Due::Nudge => {
                 for parcel in held.parcels.iter_mut().filter(|one| one.delivered.is_none()) {

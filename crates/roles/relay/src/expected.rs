@@ -11,7 +11,7 @@ use lanternwire_protocol::{BatchId, Hop, Owed, Params, Placard, Receipt, Says, S
 use crate::forward::is_current;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
-use crate::timers::{Due, Watch};
+use crate::timers::{Due, Watch, grace};
 
 #[derive(Default)]
 pub struct Expected(BTreeMap<BatchId, Awaited>);
@@ -71,7 +71,7 @@ impl Placement {
         let (gap, patience) = (params.round() / 2, params.schedule().patience(1));
         let due = expected.0.iter_mut().filter(|(batch, _)| batch.round < now);
         let due: Vec<_> = due
-            .map(|(batch, one)| (*batch, one.watch.read(cx.io.now.awake, gap, patience)))
+            .map(|(batch, one)| (*batch, one.watch.read(cx.io.now, gap, patience, grace(&params))))
             .collect();
         let mut soonest = Duration::MAX;
         for (batch, due) in due {

@@ -19,6 +19,7 @@ use crate::lookup;
 use crate::loops::Loops;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
+use crate::room::{most_room, most_taken};
 use crate::stowage::Goods;
 
 /// An entry that hears late of the next directory may go on for this many rounds.
@@ -90,7 +91,9 @@ impl Placement {
         }
         let of_round = self.batches.iter().filter(|(other, _)| other.round == round);
         let packets = entered(of_round.map(|(_, held)| &held.chain).chain([&chain]));
-        let too_large = (packets > roster.params.max_packets(0)).then_some(Reason::TooLarge);
+        // More would let an entry overfill sound links further on, and set their ends against each other.
+        let most = most_taken(most_room(&roster.params), &roster.params);
+        let too_large = (packets > most).then_some(Reason::TooLarge);
         let reason = page.receipt.is_none().then(|| self.objection(id, cx).or(too_large)).flatten();
         let (None, Some(input)) = (reason, input.take()) else {
             return self.refuse(id, reason.unwrap_or(Reason::NoMixKey), cx);
@@ -126,8 +129,10 @@ impl Placement {
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }
 
+    /// Empty batches don't count, so that an honest entry can always send one.
     pub fn rounds_in_flight(&self) -> usize {
-        let waiting = self.batches.iter().filter(|(_, held)| held.is_waiting());
+        let is_laden = |held: &HeldBatch| held.is_waiting() && entered([&held.chain]) > 0;
+        let waiting = self.batches.iter().filter(|(_, held)| is_laden(held));
         waiting.map(|(batch, _)| batch.round).collect::<BTreeSet<_>>().len()
     }
 

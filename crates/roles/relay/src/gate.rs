@@ -1,10 +1,16 @@
 //! Whether a cascade is carrying, by the newest news of its batches. Every hop keeps this view,
 //! and the entry's is the one that counts: its placards follow it, and witnesses' bulletins follow those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Hop, Round};
+use lanternwire_protocol::{BatchId, Epoch, Evidence, HOPS, Hop, Reason, Round};
+use lanternwire_store::snapshot;
+
+use crate::node::{Cx, Place};
+
+/// The file that says in which round a proof first closed each epoch's cascade, and its version.
+const PROVED: (&str, u16) = ("proved", 1);
 
 #[derive(Default)]
 pub struct Gate {
@@ -51,6 +57,24 @@ impl Gate {
         news
     }
 
+    /// Takes a proof. A relay that has restarted is told it again, and counts on from the first
+    /// time, or it would pass on more batches than the next hop takes.
+    pub fn convict(&mut self, proof: Message, place: &Place, cx: &mut Cx) {
+        if self.lie.is_some() {
+            return;
+        }
+        let kept = snapshot::load(cx.io.disk, PROVED.0, PROVED.1);
+        let mut all: BTreeMap<Epoch, Round> = kept.ok().flatten().unwrap_or_default();
+        all.retain(|epoch, _| cx.node.follower.roster(*epoch).is_some());
+        let now = cx.round.max(place.roster.starts);
+        let heard = now.min(*all.entry(place.roster.epoch).or_insert(now));
+        let saved = snapshot::save(cx.io.disk, PROVED.0, PROVED.1, &all);
+        cx.node.stored(saved);
+        let since = (heard.0 + 1..=now.0).map(Round);
+        let taken = since.filter(|round| cx.page(&place.batch(*round)).receipt.is_some());
+        (self.lie, self.indulged) = (Some((heard, proof)), taken.take(2 * HOPS).collect());
+    }
+
     /// Whether the hop before `hop` must know of the proof, and has sent this round's batch anyway.
     ///
     /// The entry gets a round to hear of it, unless it is the liar. A later hop counts rounds that
@@ -72,6 +96,20 @@ impl Gate {
     /// Notes that a batch of this round was taken.
     pub fn took(&mut self, round: Round) {
         self.indulged.extend(self.lie.iter().filter(|(heard, _)| round > *heard).map(|_| round));
+    }
+
+    /// The hop at the other end, if the newest failure is from `since` on and was lateness on a link
+    /// of `hop`'s.
+    pub fn late_with(&self, hop: Hop, since: Round) -> Option<Hop> {
+        let (_, ground) = self.failed.as_ref().filter(|(batch, _)| batch.round >= since)?;
+        let (by, against) = match ground {
+            Message::Evidence(Evidence::Notice(one)) => (one.body.hop, one.body.against()?),
+            Message::Evidence(Evidence::Refusal(one)) if one.body.reason == Reason::TooLate => {
+                (one.body.hop, one.body.hop.previous()?)
+            }
+            _ => return None,
+        };
+        if hop == by { Some(against) } else { (hop == against).then_some(by) }
     }
 
     /// The statement that has it closed, if one has. A later round's return opens it.

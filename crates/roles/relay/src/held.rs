@@ -53,6 +53,8 @@ pub struct Wait {
     pub watch: Watch,
     /// How long the batch may take to cross a link, behind those that were sent before it.
     pub transit: Duration,
+    /// Whether the next hop has had a part of it, or of one ahead of it, and not yet the rest.
+    pub is_crossing: bool,
     /// The wait once the batch's time is up, which no news starts again.
     pub overtime: Watch,
     /// Whether its receipts so far are being saved because it has waited into its last round.

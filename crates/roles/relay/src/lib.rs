@@ -39,7 +39,7 @@ mod timers;
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::{accused, batch_of};
-use lanternwire_machine::{Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now};
+use lanternwire_machine::{Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
     BatchId, Endpoint, Epoch, Evidence, Forwarded, Hop, Identity, Network, Params, Round, Schedule,
@@ -95,6 +95,8 @@ pub struct Relay<M = Honest> {
     offered: Option<(Epoch, bool)>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
+    /// When all but the door next has work. Most wakings are the door's alone.
+    rest_at: Steady,
     now: Now,
 }
 
@@ -114,6 +116,7 @@ impl<M: Mixer + 'static> Relay<M> {
             placements: BTreeMap::new(),
             offered: None,
             tidied: None,
+            rest_at: Steady::default(),
             now: io.now,
         })
     }
@@ -174,9 +177,17 @@ impl<M: Mixer + 'static> Relay<M> {
             self.node.totals.ignored_messages += 1;
             return;
         }
+        let rest_at = std::mem::take(&mut self.rest_at);
         let (message, bad) = (bulk::decode(&bytes), self.node.totals.bad_messages);
         match message {
             Ok(Message::Forwarded(forwarded)) => self.take_forwarded(from, *forwarded, bytes, io),
+            Ok(Message::Private(signal)) => match codec::decode(&signal) {
+                Ok(signal) => {
+                    self.rest_at = rest_at;
+                    self.take_signal(from, signal, io);
+                }
+                Err(_) => self.node.totals.bad_messages += 1,
+            },
             Ok(message) => {
                 // So that a batch's memory is freed as soon as it has been peeled.
                 drop(bytes);
@@ -231,10 +242,6 @@ impl<M: Mixer + 'static> Relay<M> {
             }
             Message::WantTrail(batch) => self.queries.ask(placements, from, batch, true, cx),
             Message::WantStatements(batch) => self.queries.ask(placements, from, batch, false, cx),
-            Message::Private(bytes) => match codec::decode(&bytes) {
-                Ok(signal) => self.take_signal(from, signal, io),
-                Err(_) => cx.node.totals.bad_messages += 1,
-            },
             Message::Trail(trail) => drop(self.queries.lookup.take_copy(from, *trail, cx)),
             Message::Evidence(Evidence::Receipt(own))
                 if own.signer == cx.node.signer.id() && cx.is_witness(from) =>
@@ -266,6 +273,7 @@ impl<M: Mixer + 'static> Relay<M> {
         let cx = &mut Cx::new(&mut self.node, io);
         cx.node.unreached_rounds = 0;
         if let Some(other) = self.door.take(caller, request, cx) {
+            self.rest_at = Steady::default();
             self.queries.request(&self.placements, caller, other, cx);
         }
     }
@@ -273,13 +281,30 @@ impl<M: Mixer + 'static> Relay<M> {
     fn take_signal(&mut self, from: NodeId, signal: Signal, io: &mut Io) {
         let (cx, batch) = (&mut Cx::new(&mut self.node, io), signal.batch);
         match (&signal.body, self.placements.get_mut(&batch.epoch)) {
-            (Body::Terms(..) | Body::Responses(_), _) => self.door.hear(from, signal, cx),
+            (Body::Terms(..) | Body::Responses(_), _) => return self.door.hear(from, signal, cx),
             (_, Some(placement)) if placement.place.carries(&batch) => {
                 placement.take_signal(from, signal, cx)
             }
             (_, Some(_)) => {}
             (_, None) => cx.node.follower.ask(from, batch.epoch, cx.io),
         }
+        self.rest_at = Steady::default();
+    }
+
+    /// Runs all but the door, and returns how soon that is due again.
+    fn poll_rest(&mut self, io: &mut Io) -> Duration {
+        if self.node.follower.clock().is_settled(io.now) {
+            self.follow(io);
+            self.tidy(io);
+            self.offer(io);
+            dispute::poll(&self.placements, &mut Cx::new(&mut self.node, io));
+        }
+        let mut wait = self.node.follower.poll(io);
+        let cx = &mut Cx::new(&mut self.node, io);
+        for placement in self.placements.values_mut() {
+            wait = wait.min(placement.poll(cx));
+        }
+        wait.min(self.queries.serve(&self.placements, cx)).min(cx.params().schedule().knock_gap())
     }
 
     /// Takes up a placement in each new directory that has one for this relay.
@@ -313,9 +338,11 @@ impl<M: Mixer + 'static> Relay<M> {
         let node = &mut self.node;
         let newest = node.follower.newest();
         // By then no repair can come, and the authorities have yet to report for the draw.
-        let is_free = newest.place_of(node.signer.id()).is_none()
-            || node.follower.round(io.now) + (newest.params.lead_rounds + 1) >= newest.due();
-        let leaves = node.draining || node.disk_failed || node.retiring && is_free;
+        let is_free = || {
+            newest.place_of(node.signer.id()).is_none()
+                || node.follower.round(io.now) + (newest.params.lead_rounds + 1) >= newest.due()
+        };
+        let leaves = node.draining || node.disk_failed || node.retiring && is_free();
         let epoch = newest.epoch + 1;
         let may_repair = node.follower.round(io.now) + 1 < newest.last_repair();
         let wanted = (!leaves).then_some((epoch, may_repair));
@@ -393,6 +420,9 @@ pub fn subject(message: &Message) -> Option<BatchId> {
 
 impl<M: Mixer + 'static> Machine for Relay<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        if !matches!(input, Input::Peer { .. } | Input::Request { .. }) {
+            self.rest_at = Steady::default();
+        }
         match input {
             Input::Peer { from, bytes } => self.take_bytes(from, bytes, io),
             Input::Request { request, origin, crowded, sealed, bytes } => {
@@ -405,10 +435,10 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
                     Err(_) => Cx::new(&mut self.node, io).decline(request, Decline::Invalid),
                 }
             }
-            Input::Underway { peer, leaving, head } => {
+            Input::Underway { peer, leaving, is_whole, head } => {
                 let Some(batch) = bulk::batch_of(&head) else { return };
                 if let Some(placement) = self.placements.get_mut(&batch.epoch) {
-                    placement.take_underway(peer, leaving, batch, io.now.awake);
+                    placement.take_underway(peer, (leaving, is_whole), batch, io.now.awake);
                 }
             }
             Input::Piece { from, at, len, bytes } => {
@@ -426,22 +456,13 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.now = io.now;
-        let settled = self.node.follower.clock().is_settled(io.now);
-        if settled {
-            self.follow(io);
-            self.tidy(io);
-            self.offer(io);
-            dispute::poll(&self.placements, &mut Cx::new(&mut self.node, io));
+        if io.now.steady >= self.rest_at {
+            self.rest_at = io.now.steady + self.poll_rest(io);
         }
-        let mut wait = self.node.follower.poll(io);
-        let cx = &mut Cx::new(&mut self.node, io);
-        for placement in self.placements.values_mut() {
-            wait = wait.min(placement.poll(cx));
+        let mut wait = self.rest_at - io.now.steady;
+        if self.node.follower.clock().is_settled(io.now) {
+            wait = wait.min(self.door.poll(&mut Cx::new(&mut self.node, io)));
         }
-        if settled {
-            wait = wait.min(self.door.poll(cx));
-        }
-        wait = wait.min(self.queries.serve(&self.placements, cx));
         while let Some(signal) = self.node.own_signals.pop_front() {
             self.take_signal(self.node.signer.id(), signal, io);
             wait = Duration::ZERO;

@@ -82,6 +82,13 @@ impl Pace {
         self.out.remove(batch);
     }
 
+    /// The room to offer. A queue on the first link shows in no batch's own time, and would make every
+    /// round late at the second hop, so the entry lets it drain.
+    pub fn offered(&self, room: usize, params: &Params, now: Awake) -> usize {
+        let is_late = |out: &Out| out.crossed == 0 && now - out.sent > params.round() * 3 / 2;
+        if self.out.values().any(is_late) { (room * 5).div_ceil(8) } else { room }
+    }
+
     /// How long the oldest batch has been out.
     pub fn oldest(&self, now: Awake) -> Duration {
         self.out.values().next().map_or(Duration::ZERO, |out| now - out.sent)
@@ -120,6 +127,16 @@ mod tests {
         let most = crate::room::most_room(&Params::default());
         assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 8500);
         assert_eq!(room_after(2500, &[[100; 4]; 2]), most);
+    }
+
+    #[test]
+    fn an_entry_offers_less_only_while_a_batch_is_late_on_its_own_link() {
+        let (params, mut pace, mut room) = (Params::default(), Pace::default(), Room::default());
+        let at = |quarters| Awake(params.round() * quarters / 4);
+        pace.sent(BatchId::default(), 800, &mut room, at(0));
+        assert_eq!([3, 7].map(|now| pace.offered(800, &params, at(now))), [800, 500]);
+        pace.crossed(&BatchId::default(), &params, &mut room, at(8));
+        assert_eq!(pace.offered(800, &params, at(11)), 800);
     }
 
     #[test]

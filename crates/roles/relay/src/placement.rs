@@ -35,6 +35,8 @@ pub struct Placement {
     pub tolls: Tolls,
     pub pace: Pace,
     pub early: Early,
+    /// The later hops' receipts that have been news, so that each puts off a wait only once.
+    pub crossed: BTreeSet<(BatchId, Hop)>,
     pub drain: Option<Signed<Drain>>,
     /// The relays against which evidence has been passed on, so that each is passed on once.
     pub accused: BTreeSet<(NodeId, Accusation)>,
@@ -71,6 +73,7 @@ impl Placement {
             tolls: Tolls::new(&place, cx.node.room.load()),
             pace: Pace::default(),
             early: Early::default(),
+            crossed: BTreeSet::new(),
             drain: None,
             accused: BTreeSet::new(),
             renewed: cx.round,
@@ -79,7 +82,11 @@ impl Placement {
             place,
         };
         let epoch = placement.place.roster.epoch;
-        if cx.node.follower.running(first).epoch != epoch {
+        // After a start, the witnesses' time comes before the directories that it has missed.
+        let (follower, newest) = (&cx.node.follower, cx.node.follower.newest());
+        let ahead = follower.pongs(cx.io.now).filter(|(_, pong)| pong.epoch > newest.epoch).count();
+        let may_be_over = ahead > follower.network().liars() && !placement.has_key;
+        if follower.running(first).epoch != epoch || may_be_over {
             return placement;
         }
         if !placement.has_key {
@@ -174,11 +181,11 @@ impl Placement {
     }
 
     /// Learns when the next epoch starts. An entry that hears late still closes the batch that it
-    /// has begun.
+    /// has begun, so a later hop that does counts the end from the newest batch that it holds.
     pub fn end_at(&mut self, starts: Round, cx: &mut Cx) {
         let ends = match &self.position {
             Position::Entry(entry) => starts.max(entry.begun().min(cx.round + 1)),
-            _ => starts,
+            _ => self.batches.keys().map(|batch| batch.round + 1).fold(starts, Round::max),
         };
         self.ends = Some(self.ends.map_or(ends, |known| known.min(ends)));
     }
@@ -205,7 +212,8 @@ impl Placement {
         // The last round's batches have passed, or it is too late for them, or there never were any.
         let (last, roster) = (stops - 1, &self.place.roster);
         let has_passed = self.board.parts(last).is_some_and(|parts| {
-            (0..parts).all(|part| self.batches.contains_key(&self.place.part(last, part)))
+            // A closed round may have a probe.
+            (0..parts.max(1)).all(|part| self.batches.contains_key(&self.place.part(last, part)))
         });
         // In a cascade that has lately failed, an older batch or a probe may still be on its way.
         let has_passed =
@@ -225,6 +233,7 @@ impl Placement {
         self.mind_drain(cx);
         if std::mem::replace(&mut self.renewed, cx.round) != cx.round {
             self.board.tidy(cx.round);
+            self.crossed.retain(|(batch, _)| cx.round <= Schedule::last_held(batch.round));
             self.tolls = Tolls::new(&self.place, cx.node.room.load());
             if let Position::Entry(entry) = &mut self.position {
                 entry.renew(cx.round);

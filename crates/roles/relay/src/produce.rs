@@ -41,6 +41,9 @@ pub fn serve(
     if !witness && owed_to != Some(from.peer) {
         return;
     }
+    if !witness && from.peer == cx.node.disputes.neglect.entry {
+        cx.node.disputes.neglect.note_question(cx.round);
+    }
     // Anything older is a matter for `WantStatements`, which waits its turn for the disk.
     if cx.round > batch.round + Schedule::RECENT_ROUNDS
         && !cx.node.signer.ledger().is_at_hand(batch)

@@ -42,14 +42,9 @@ impl Room {
         left.min(self.carried.unwrap_or(most)).clamp(most.div_ceil(FLOOR), most)
     }
 
-    /// Whether its door is turning phones away.
-    pub fn is_pressed(&self) -> bool {
-        self.refused > 0
-    }
-
-    /// Whether the phones that it turns away leave its own line less than the least room.
+    /// Whether the phones that it turns away leave its own line less than half of the most room.
     pub fn is_swamped(&self, params: &Params) -> bool {
-        self.left_by_refusals(params) < least_room(params)
+        2 * self.left_by_refusals(params) < most_room(params)
     }
 
     fn left_by_refusals(&self, params: &Params) -> usize {
@@ -98,6 +93,11 @@ fn cost(params: &Params) -> usize {
 pub fn most_room(params: &Params) -> usize {
     let fits = (line(params) * PACKETS_PERCENT / 100) as usize / cost(params);
     fits.clamp(1, params.max_packets(0))
+}
+
+/// What an entry takes at most in a round of this `room`, since its doors can't keep exactly to their shares.
+pub fn most_taken(room: usize, params: &Params) -> usize {
+    params.max_packets(0).min(room * 5 / 4 + 100)
 }
 
 /// An honest entry offers less than this only if a link is slow, or its own door is swamped.

@@ -60,19 +60,33 @@ pub struct Responses {
 }
 
 impl Responses {
-    /// Each whole. It stops at one that is malformed, or longer than `most`.
+    /// Each of at most `most` bytes, whole.
     pub fn each(&self, most: usize) -> impl Iterator<Item = (Ticket, Bytes)> {
-        let (mut tails, mut before) = (&self.tails[..], self.head.clone());
-        self.tickets.iter().map_while(move |&(ticket, own, shared)| {
-            let own = tails.split_off(..usize::from(own))?;
-            let shared = &before[before.len().checked_sub(shared.into())?..];
-            before = match own.len() + shared.len() {
-                len if self.head.len() + len > most => return None,
-                0 => self.head.clone(),
-                _ => [&self.head, own, shared].concat().into(),
-            };
-            Some((ticket, before.clone()))
-        })
+        self.picked(move |ticket, len| (len <= most).then_some(ticket))
+    }
+
+    /// Those that `pick` wants, given each one's ticket and length, made whole. The others cost only
+    /// their own bytes. It stops at one that is malformed.
+    pub fn picked<T>(
+        &self,
+        mut pick: impl FnMut(Ticket, usize) -> Option<T>,
+    ) -> impl Iterator<Item = (T, Bytes)> {
+        // The last tail, backwards, so that what the next one shares stays where it is.
+        let (mut tails, mut tail) = (&self.tails[..], Vec::<u8>::new());
+        let next = move |&(ticket, own, shared): &(Ticket, u16, u16)| {
+            let own =
+                tails.split_off(..usize::from(own)).filter(|_| tail.len() >= shared.into())?;
+            tail.truncate(shared.into());
+            tail.extend(own.iter().rev());
+            let len = self.head.len() + tail.len();
+            Some(pick(ticket, len).map(|picked| {
+                let mut whole = Vec::with_capacity(len);
+                whole.extend_from_slice(&self.head);
+                whole.extend(tail.iter().rev());
+                (picked, whole.into())
+            }))
+        };
+        self.tickets.iter().map_while(next).flatten()
     }
 }
 
@@ -84,5 +98,23 @@ impl Signal {
 
     pub fn encode(&self) -> Bytes {
         bulk::encode(&Message::Private(Bytes::new()), &[codec::encode(self)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_that_is_not_wanted_is_not_built_and_still_lends_its_tail() {
+        let tickets = vec![(1, 4, 0), (2, 1, 3), (3, 2, 4), (4, 0, 7), (5, 0, 0)];
+        let all = Responses { head: "<".into(), last: false, tickets, tails: "abcdefg".into() };
+        let mut lengths = Vec::new();
+        let odd = all.picked(|ticket, len| {
+            lengths.push(len);
+            (ticket % 2 == 1).then_some(ticket)
+        });
+        assert_eq!(Vec::from_iter(odd), [(1, "<abcd".into()), (3, "<fgebcd".into())]);
+        assert_eq!(lengths, [5, 5, 7]);
     }
 }

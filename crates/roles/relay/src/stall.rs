@@ -16,7 +16,7 @@ use crate::held::BatchState;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::status::why_closed;
-use crate::timers::Due;
+use crate::timers::{Due, grace};
 
 /// What a relay has been shown to have done.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,8 +26,15 @@ pub enum Accusation {
 }
 
 impl Placement {
-    /// A wait for a batch to cross a link doesn't run while that batch, or one ahead of it, moves.
-    pub fn take_underway(&mut self, peer: NodeId, leaving: bool, batch: BatchId, now: Awake) {
+    /// A wait for a batch to cross a link doesn't run while that batch, or one ahead of it, is part
+    /// of the way over. One segment that is lost three times holds up a connection for a round.
+    pub fn take_underway(
+        &mut self,
+        peer: NodeId,
+        (leaving, is_whole): (bool, bool),
+        batch: BatchId,
+        now: Awake,
+    ) {
         let hop = self.place.hop;
         let is_way = |to: Hop| [self.place.relay(to), self.way(to, batch).hand()].contains(&peer);
         if !leaving {
@@ -44,6 +51,7 @@ impl Placement {
                     && let Some(wait) = held.wait()
                 {
                     wait.watch.defer(now, wait.transit);
+                    wait.is_crossing = !is_whole;
                 }
             }
         }
@@ -51,9 +59,6 @@ impl Placement {
 
     pub fn mind_batch(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
-        // Lines that phones have filled lose packets, and a few losses in a row take a round to mend.
-        let is_laden = self.bridges.is_laden(held.is_late(self.place.hop, cx), cx.round)
-            || cx.node.room.is_pressed();
         held.mind_overdue(cx);
         let wait = held.mind_trail(cx);
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };
@@ -66,15 +71,18 @@ impl Placement {
             0 => (Owed::Receipt, params.schedule().nudge()),
             _ => (Owed::Return, params.schedule().nudge() * 3 + waiting.transit),
         };
-        let patience = match distance {
-            // As long as it can, while its notice still comes before the previous hop's.
-            0 if is_laden => params.schedule().patience(1) - params.schedule().nudge() / 2,
-            _ => params.schedule().patience(distance),
-        } + params.schedule().unseen(waiting.transit, distance);
-        let mut due = waiting.watch.read(cx.io.now.awake, gap, patience);
+        if distance == 0 && waiting.is_crossing {
+            waiting.watch.defer(cx.io.now.awake, waiting.transit);
+        }
+        if distance == 0 && self.bridges.is_ahead_of(held.sent, cx) {
+            waiting.watch.excuse(cx.io.now.awake);
+        }
+        let patience = params.schedule().patience(distance)
+            + params.schedule().unseen(waiting.transit, distance);
+        let mut due = waiting.watch.read(cx.io.now, gap, patience, grace(&params));
         if cx.round > Schedule::last_wait(batch.round) {
             let most = params.schedule().patience(Hop::EXIT.index() - self.place.hop.index());
-            due = due.min(waiting.overtime.read(cx.io.now.awake, most, most));
+            due = due.min(waiting.overtime.read(cx.io.now, most, most, Duration::ZERO));
         }
         match due {
             Due::Wait(due) => return due.min(wait),
@@ -144,6 +152,9 @@ impl Placement {
         let (batch, witness) = (*batch_of(&evidence), cx.is_witness(from));
         if !witness && !self.place.has(from) {
             return;
+        }
+        if let (Evidence::Receipt(receipt), true) = (&evidence, self.place.next() == Some(from)) {
+            self.note_crossing(receipt, cx);
         }
         let fails = match &evidence {
             Evidence::Notice(one) if one.body.against().is_some() => self.is_out(&batch, cx),
@@ -299,7 +310,7 @@ impl Placement {
     fn close(&mut self, batch: BatchId, ground: Message, cx: &mut Cx) {
         let was_open = self.gate.ground().is_none();
         if let Message::Evidence(Evidence::Proof(_)) = ground {
-            self.gate.lie.get_or_insert((cx.round.max(self.place.roster.starts), ground));
+            self.gate.convict(ground, &self.place, cx);
         } else {
             self.gate.fail(batch, ground);
         }

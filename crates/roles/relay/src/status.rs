@@ -12,6 +12,8 @@ use crate::{Mixer, Relay};
 
 /// A placed relay that has had no caller for this many rounds says so.
 const UNREACHED_ROUNDS: u64 = 10;
+/// Each end of a link that was late says so for this many rounds.
+const LATE_ROUNDS: u64 = 15;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "role", rename = "relay")]
@@ -159,6 +161,10 @@ impl<M: Mixer + 'static> Relay<M> {
     fn advice(&self, standing: Standing, round: Round) -> String {
         let node = &self.node;
         let placement = self.placements.values().find(|placement| placement.runs(round));
+        let late_with = self.placements.values().rev().find_map(|one| {
+            let other = one.gate.late_with(one.place.hop, round - LATE_ROUNDS)?;
+            Some(one.place.relay(other))
+        });
         match standing {
             Standing::Expelled { epoch } => format!(
                 "Expelled in epoch {epoch} for a signed lie; any witness's status page has the \
@@ -195,6 +201,12 @@ impl<M: Mixer + 'static> Relay<M> {
                  Its cascade goes on through the other relays. Open or forward that TCP port in the \
                  firewall and the router.",
                 node.endpoint.public()
+            ),
+            _ if let Some(other) = late_with => format!(
+                "Its link with relay {} was late, and nobody can tell at which end. Both rest if \
+                 that goes on, so look for a speed limit or other traffic on this relay's line, \
+                 and run `lanternwire doctor`.",
+                other.short()
             ),
             _ if placement.is_none() => "Waiting for a place in a cascade. Nothing to do.".into(),
             _ => "Nothing to do.".into(),
@@ -281,7 +293,7 @@ pub fn resting(with: Option<NodeId>, until: Round) -> String {
             "Its link with relay {} kept failing, and nobody can tell at which end, so both rest",
             other.short()
         ),
-        None => "A link of its kept failing, so it rests".into(),
+        None => "It stopped, or its line or machine failed, too often, so it rests".into(),
     };
     format!(
         "{why} until round {until}. That is no finding of fault. Leave it running: it still \

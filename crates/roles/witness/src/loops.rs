@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lanternwire_caller::{Accepted, Caller, End, Plan, Report, TryId};
+use lanternwire_caller::{Accepted, Caller, End, Plan, Report, Sender, TryId};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{CallId, Duration, Io, NodeId};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 
 use crate::freight::transit_rounds;
 use crate::listings::Listings;
-use crate::service::Service;
+use crate::service::{Service, Stage};
 
 /// The network is crowded once this percentage of cascades have turned loops away. A third of the
 /// relays can make about 41 seem so.
@@ -38,8 +38,7 @@ const SHUN_ROUNDS: u64 = 100;
 pub struct Loops {
     /// Each try is named by the entry that it is meant for.
     caller: Caller<NodeId>,
-    receipts: Service,
-    answers: Service,
+    pub service: Service,
     round: Round,
     /// This round's cascades that are still to be sent to, the latest first.
     plan: Vec<Planned>,
@@ -69,8 +68,6 @@ struct Loop {
     receipt: Signed<Receipt>,
     /// The round in which it is reported missing, until it has been.
     due: Option<Round>,
-    /// Whether the entry has signed its batch's return.
-    is_back: bool,
 }
 
 /// What a loop shows.
@@ -87,11 +84,9 @@ impl Loops {
     pub fn new(network: Network) -> Self {
         let (round, plan, invited, flying, full, largest, shunned) = Default::default();
         let (caller, is_crowded, [sent, intact, damaged]) = (Caller::new(network), false, [0; 3]);
-        let [receipts, answers] = Service::both();
         Self {
             caller,
-            receipts,
-            answers,
+            service: Service::default(),
             round,
             plan,
             invited,
@@ -130,13 +125,18 @@ impl Loops {
             let is_open = !listings.is_closed(roster.epoch, cascade, round);
             let Some([entry, ..]) = roster.cascades.get(usize::from(cascade)) else { continue };
             let ends = io.now.steady + follower.clock().until(round + 1, io.now);
-            for _ in 0..if is_open { self.wanted(roster).min(most) } else { 0 } {
+            for _ in 0..self.wanted(roster).min(most) {
                 let Some(&lane) = lanes.choose(io.rng) else { break };
+                self.service.count(round, entry.id, Stage::Due);
+                if !is_open {
+                    continue;
+                }
                 let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
                 let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
-                let plan = Plan { roster, round, ends, group, path, is_wary, is_waking: false };
+                let sender = Sender { number: lane.into(), home: None };
+                let plan =
+                    Plan { sender, roster, round, ends, group, path, is_wary, is_waking: false };
                 self.caller.begin(entry.id, plan, io);
-                self.receipts.owed(round, entry.id);
                 self.sent += 1;
             }
         }
@@ -155,10 +155,7 @@ impl Loops {
         let full = self.full[0].union(&self.full[1]).count();
         self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * roster.cascades.len();
         self.full = [BTreeSet::new(), std::mem::take(&mut self.full[0])];
-        let cascades =
-            Vec::from_iter(roster.cascades.iter().map(|one| one.each_ref().map(|relay| relay.id)));
-        self.receipts.begin_round(round, &cascades, self.is_crowded);
-        self.answers.begin_round(round, &cascades, self.is_crowded);
+        self.service.begin_round(round, self.is_crowded);
 
         let (start, slots) = (roster.params.rounds(round.0), roster.params.schedule().slots());
         let planned = |cascade| Planned {
@@ -240,24 +237,23 @@ impl Loops {
                     let packets = receipt.body.input.count;
                     let slack = u64::from(transit_rounds(params, packets));
                     let due = Some(sent.batch.round + OVERDUE_ROUNDS + slack);
-                    self.receipts.met(sent.batch.round, entry);
-                    self.answers.owed(sent.batch.round, entry);
+                    self.service.count(sent.batch.round, entry, Stage::Accepted);
                     self.largest[0] = self.largest[0].max(packets);
-                    self.flying.insert(id, Loop { sent, receipt, due, is_back: false });
+                    self.flying.insert(id, Loop { sent, receipt, due });
                 }
-                Report::Over(End::Crowded) => _ = self.full[0].insert(entry),
+                Report::Over(End::Full | End::Crowded) => _ = self.full[0].insert(entry),
                 Report::Over(end) => {
                     let Some(Loop { sent, receipt, .. }) = self.flying.remove(&id) else {
                         continue;
                     };
                     if matches!(end, End::Answered(..) | End::Failed(..)) {
-                        self.answers.met(sent.batch.round, entry);
+                        self.service.count(sent.batch.round, entry, Stage::Answered);
                     }
                     let sent = Box::new(Sent::clone(&sent));
                     signs.extend(match end {
                         End::Answered(_, answered) => Some(self.open(sent, receipt, answered)),
                         End::Failed(..) => Some(Sign::Missing(sent, Box::new(receipt))),
-                        End::Lost | End::Crowded | End::Left(_) => None,
+                        End::Lost | End::Full | End::Crowded | End::Left(_) => None,
                     });
                 }
                 Report::Path(_) | Report::Status(..) | Report::Signed(_) | Report::Overdue(..) => {}
@@ -281,20 +277,6 @@ impl Loops {
             sent.digest(0),
             failed.then_some(sent),
         )
-    }
-
-    /// An entry that has signed a batch's return in good time has the answers, whoever is after it.
-    pub fn returned(&mut self, batch: &BatchId) {
-        let is_timely = self.round <= batch.round + Schedule::JOURNEY_ROUNDS;
-        for one in self.flying.values_mut().filter(|one| is_timely && one.sent.batch == *batch) {
-            if !std::mem::replace(&mut one.is_back, true) {
-                self.answers.able(batch.round, one.receipt.signer);
-            }
-        }
-    }
-
-    pub fn is_neglectful(&self, entry: NodeId) -> bool {
-        self.receipts.is_neglectful(entry) || self.answers.is_neglectful(entry)
     }
 
     pub fn shun(&mut self, mailbox: MailboxId) {

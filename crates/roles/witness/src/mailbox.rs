@@ -99,7 +99,7 @@ impl Mailbox {
     ) {
         let Some(keys) = &self.keys else { return };
         let answer = |payload: Payload, _: &mut Io| -> Answer {
-            self.docket.answer(payload, |name, complaint| {
+            self.docket.answer(payload, |name, (complaint, vouchers)| {
                 self.complaints += 1;
                 if complaint.is_question() {
                     return Some(charges.answer(&complaint, station));
@@ -107,8 +107,8 @@ impl Mailbox {
                 let batch = complaint.batch;
                 let finding = screen(&complaint, station.follower.roster_of(&batch), station.round);
                 if finding.is_none() {
-                    events
-                        .push_back(Event::Wanted(batch, Job::Complaint(name, Box::new(complaint))));
+                    let job = Job::Complaint(name, Box::new((complaint, vouchers)));
+                    events.push_back(Event::Wanted(batch, job));
                 }
                 finding
             })

@@ -75,7 +75,7 @@ impl Witness {
             Message::Unaccounted(report) => events.extend(cases.hear_unaccounted(from, report)),
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
                 charges.closures.hear_drain(&drain, station, io.now);
-                station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain));
+                station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain), io.now);
             }
             Message::Dispute(dispute) if accounts.allow(from, Spending::Statements, station) => {
                 station.liaison.note_dispute(*dispute);
@@ -161,10 +161,7 @@ impl Witness {
                 Event::Conflict(evidence) => events.extend(charges.weigh(evidence, station, io)),
                 Event::Guilty(conviction) => charges.convict(conviction, station, io),
                 Event::Shown(evidence) => drop(cases.file(&evidence, station, io.now)),
-                Event::Returned(batch) => {
-                    charges.closures.returned(&batch);
-                    self.loops.returned(&batch);
-                }
+                Event::Returned(batch) => charges.closures.returned(&batch),
                 Event::Wanted(batch, job) => events.extend(examiner.want(batch, job)),
                 Event::LoopBack(batch, digest) => examiner.withdraw(&batch, digest),
                 Event::Junk(mailbox) => self.loops.shun(mailbox),

@@ -45,6 +45,8 @@ pub struct Station {
     /// The round in which each server sent the last ping that has been read. Short messages keep
     /// their order, so every statement that it sent before then has been read too.
     pinged: BTreeMap<NodeId, Round>,
+    /// How many pings relays have sent.
+    pings: u64,
     /// Those whose pings were read over half a round late in this round.
     late: BTreeSet<NodeId>,
     /// Whether most of the running cascades' relays were among them in the last.
@@ -67,6 +69,7 @@ pub struct Outlook<'a> {
     /// Whether its own work has had to wait.
     pub behind: bool,
     pub is_crowded: bool,
+    pub pings: u64,
     pinged: &'a BTreeMap<NodeId, Round>,
     answered: &'a Answers,
 }
@@ -85,6 +88,7 @@ impl Station {
             settled: false,
             reached_quorum: false,
             pinged: BTreeMap::new(),
+            pings: 0,
             late: BTreeSet::new(),
             hears_late: false,
             answered: BTreeMap::new(),
@@ -136,7 +140,7 @@ impl Station {
         let entry = roster.cascades.iter().find(|one| one[1].id == from).map(|one| one[0].id);
         let pong = Pong {
             closed: (roster.epoch, closed),
-            neglectful: entry.filter(|entry| loops.is_neglectful(*entry)),
+            served: entry.map(|entry| (entry, loops.service.of(entry))),
             bulletin,
             standing: self.standing(from),
             ..self.follower.pong(from, ping, io.now)
@@ -154,6 +158,7 @@ impl Station {
         };
         let sent = time.map_or(read, told).min(read);
         self.pinged.insert(from, Round(sent.as_millis() as u64 / network.params.round_ms));
+        self.pings += u64::from(self.standing(from) != Standing::Unknown);
         self.late.extend((read - sent > network.params.round() / 2).then_some(from));
     }
 
@@ -222,6 +227,7 @@ impl Station {
             in_touch,
             behind: false,
             is_crowded: false,
+            pings: self.pings,
             pinged,
             answered,
         }

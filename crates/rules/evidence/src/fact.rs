@@ -2,7 +2,7 @@
 
 use lanternwire_protocol::{
     BatchId, Evidence, Foreign, Hop, MailboxId, NodeId, Notice, Owed, Receipt, Refusal, Roster,
-    Signed, Silence, Statement,
+    Signed, Silence,
 };
 
 use crate::judge::check_fork;
@@ -125,17 +125,11 @@ pub(crate) fn check_refusal(roster: &Roster, signed: &Signed<Refusal>) -> Result
 /// Gives the silent relay.
 pub(crate) fn check_silence(roster: &Roster, signed: &Signed<Silence>) -> Result<NodeId, BadClaim> {
     let relay = roster.relay(&signed.body.batch, signed.body.hop)?.id;
-    check_witnessed(roster, signed)?;
-    Ok(relay)
-}
-
-/// Checks that one of the directory's witnesses signed this.
-pub fn check_witnessed<T: Statement>(roster: &Roster, signed: &Signed<T>) -> Result<(), BadClaim> {
     if !roster.is_witness(signed.signer) {
         return Err(Foreign::Role(signed.signer).into());
     }
     signed.check()?;
-    Ok(())
+    Ok(relay)
 }
 
 fn link_into(roster: &Roster, batch: &BatchId, hop: Hop) -> Result<Blame, BadClaim> {

@@ -12,7 +12,7 @@ mod way_back;
 
 pub use chain::{BadTrail, Chain};
 pub use examine::{Examined, Trees, examine, examine_with, trace, trace_with};
-pub use fact::{Blame, Fact, batch_of, check_evidence, check_witnessed, voids};
+pub use fact::{Blame, Fact, batch_of, check_evidence, voids};
 pub use judge::{BadClaim, Conviction, Lie, MAX_PROOF_BYTES, accused, judge};
 pub use list::{List, slices};
 pub use silence::{Conduct, Debt, Position, Watch};

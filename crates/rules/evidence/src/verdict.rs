@@ -7,12 +7,12 @@ use lanternwire_protocol::packet::{
     Layer, answer_digest, mailbox_of, packet_digest, peel_revealed,
 };
 use lanternwire_protocol::{
-    Acceptance, BatchId, Delivered, Digest, HOPS, Hop, MailboxId, Network, NodeId, Receipt, Return,
-    Roster, Signed, Silence, Stall, Statement, Verdict,
+    Acceptance, BatchId, Delivered, Digest, Foreign, HOPS, Hop, MailboxId, Network, NodeId,
+    Receipt, Return, Roster, Seat, Signed, Silence, Stall, Statement, Unaccounted, Verdict,
 };
 
 use crate::chain::matches_directory;
-use crate::fact::{check_doubled, check_notice, check_refusal, check_witnessed};
+use crate::fact::{check_doubled, check_notice, check_refusal};
 use crate::judge::{placed, require};
 use crate::{BadClaim, Blame, Chain, Conviction, judge};
 
@@ -124,6 +124,9 @@ fn check_stall(
     roster: &Roster,
     stall: &Stall,
 ) -> Result<(BatchId, Hop, Blame), BadClaim> {
+    let of_entry = |&Unaccounted { batch }| {
+        Ok((batch, Hop::ENTRY, Blame::Relay(roster.relay(&batch, Hop::ENTRY)?.id)))
+    };
     match stall {
         Stall::Notice(one) => {
             let first = one.body.against().unwrap_or(Hop::EXIT).min(one.body.hop);
@@ -134,12 +137,12 @@ fn check_stall(
             Ok((one.body.batch, first, check_refusal(roster, one)?))
         }
         Stall::Silence(reports) => {
-            let Silence { batch, hop, .. } = *check_reports(network, roster, reports)?;
+            let Silence { batch, hop, .. } = *check_reports(network, roster, reports, &[])?;
             Ok((batch, hop, Blame::Relay(roster.relay(&batch, hop)?.id)))
         }
-        Stall::Unaccounted(reports) => {
-            let batch = check_reports(network, roster, reports)?.batch;
-            Ok((batch, Hop::ENTRY, Blame::Relay(roster.relay(&batch, Hop::ENTRY)?.id)))
+        Stall::Unaccounted(reports) => of_entry(check_reports(network, roster, reports, &[])?),
+        Stall::Inherited(reports, heirs) => {
+            of_entry(check_reports(network, roster, reports, heirs)?)
         }
         Stall::Slice(returned, mailbox) => {
             let Return { batch, hop, failed, .. } = roster.check(returned)?;
@@ -150,18 +153,31 @@ fn check_stall(
     }
 }
 
-/// Gives what enough witnesses to include an honest one have all signed.
+/// Gives what enough witnesses to include an honest one have all signed. Each of the `heirs` takes
+/// the place of its root's earlier seat, so that a seat still has one voice.
 fn check_reports<'a, T: Statement + PartialEq>(
     network: &Network,
     roster: &Roster,
     reports: &'a [Signed<T>],
+    heirs: &[Signed<Seat>],
 ) -> Result<&'a T, BadClaim> {
     let witnesses: BTreeSet<NodeId> = reports.iter().map(|one| one.signer).collect();
     let enough = witnesses.len() == reports.len() && reports.len() >= network.some_honest();
     require(enough, BadClaim::NotShown("an honest witness found the relay silent"))?;
+    let mut seats = Vec::from_iter(&roster.seats);
+    require(heirs.len() <= seats.len(), BadClaim::Unrelated)?;
+    for heir in heirs {
+        let precedes = |seat: &&mut &Signed<Seat>| {
+            seat.signer == heir.signer && seat.body.serial < heir.body.serial
+        };
+        *seats.iter_mut().find(precedes).ok_or(BadClaim::Unrelated)? = heir;
+        heir.check()?;
+    }
     for report in reports {
         require(report.body == reports[0].body, BadClaim::Unrelated)?;
-        check_witnessed(roster, report)?;
+        let is_seated = seats.iter().any(|seat| seat.body.witness == report.signer);
+        require(is_seated, Foreign::Role(report.signer).into())?;
+        report.check()?;
     }
     Ok(&reports[0].body)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Complaint, Finding, Params, codec};
+use lanternwire_protocol::{Complaint, Finding, Params, Vouchers, codec};
 
 use crate::pieces::Assemblies;
 use crate::{Answer, Assembly, Fragment, MessageId, Payload, Piece};
@@ -35,8 +35,8 @@ pub enum Progress {
 }
 
 impl Filing {
-    pub fn new(complaint: &Complaint) -> Self {
-        Self { bytes: codec::bare(complaint), stored: 0, finding: Assembly::default() }
+    pub fn new(complaint: &Complaint, vouchers: Option<&Vouchers>) -> Self {
+        Self { bytes: codec::bare(&(complaint, vouchers)), stored: 0, finding: Assembly::default() }
     }
 
     /// What to send next. It stays the same until [`Filing::take`] has its answer.
@@ -113,7 +113,7 @@ impl Docket {
     pub fn answer(
         &mut self,
         payload: Payload,
-        examine: impl FnOnce(MessageId, Complaint) -> Option<Finding>,
+        examine: impl FnOnce(MessageId, (Complaint, Option<Vouchers>)) -> Option<Finding>,
     ) -> Answer {
         match payload {
             Payload::WantFinding { complaint, piece } => self.finding(complaint, piece),

@@ -167,7 +167,7 @@ fn a_complaint_is_examined_once_and_its_finding_comes_back_though_answers_are_lo
         secrets: vec![],
     };
     let (mut filing, mut docket, mut examined) =
-        (Filing::new(&complaint), Docket::new(&params), Vec::new());
+        (Filing::new(&complaint, None), Docket::new(&params), Vec::new());
     let mut ask = |docket: &mut Docket, filing: &Filing| {
         docket.answer(filing.payload(&params), |name, whole| {
             examined.push((name, whole));
@@ -184,19 +184,20 @@ fn a_complaint_is_examined_once_and_its_finding_comes_back_though_answers_are_lo
         filing.clone().take(&params, ask(&mut Docket::new(&params), &filing)),
         Progress::Lost
     );
-    docket.settle(MessageId::of(&codec::bare(&complaint)), &Finding::Convicted);
+    let filed = (complaint, None);
+    docket.settle(MessageId::of(&codec::bare(&filed)), &Finding::Convicted);
     assert_eq!(
         filing.take(&params, ask(&mut docket, &filing)),
         Progress::Found(Finding::Convicted)
     );
-    assert_eq!(examined, [(MessageId::of(&codec::bare(&complaint)), complaint)]);
+    assert_eq!(examined, [(MessageId::of(&codec::bare(&filed)), filed)]);
 }
 
 #[test]
 fn a_complaint_that_is_sent_again_is_examined_again_only_if_no_record_was_found() {
     let (params, batch, hop) = (Params::default(), BatchId::default(), Hop::ENTRY);
     let (packet, answer, secrets) = (vec![7; 100], vec![], vec![]);
-    let filing = Filing::new(&Complaint { batch, hop, packet, answer, secrets });
+    let filing = Filing::new(&Complaint { batch, hop, packet, answer, secrets }, None);
     let mut docket = Docket::new(&params);
     let heard = [Finding::NoRecord, Finding::Convicted, Finding::NoFault].map(|found| {
         filing.clone().take(&params, docket.answer(filing.payload(&params), |_, _| Some(found)))

@@ -12,6 +12,7 @@ use crate::{Answers, Batch, BatchId, Digest, Forwarded, HOPS, Hop, Receipt, Sign
 const DIRECTORY: u8 = 3;
 const KEYS: u8 = 5;
 const BATCH: u8 = 6;
+const PROGRESS: u8 = 7;
 const ANSWERS: u8 = 8;
 const SLICE: u8 = 9;
 const DELIVERY: u8 = 10;
@@ -80,6 +81,12 @@ pub fn batch_of(head: &[u8]) -> Option<BatchId> {
     else {
         return None;
     };
+    Some(Signed::<Receipt>::deserialize(&mut &*receipt).ok()?.body.batch)
+}
+
+/// The same for encoded receipts on their way upstream.
+pub fn progress_of(head: &[u8]) -> Option<BatchId> {
+    let [VERSION, PROGRESS, _, _, _, _, receipt @ ..] = unwrapped(head) else { return None };
     Some(Signed::<Receipt>::deserialize(&mut &*receipt).ok()?.body.batch)
 }
 

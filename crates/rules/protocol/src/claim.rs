@@ -6,7 +6,7 @@ use lanternwire_crypto::merkle::{Absence, Path};
 
 use crate::packet::LayerSecret;
 use crate::{
-    BatchId, Certified, Delivery, Hop, MailboxId, Notice, Receipt, Refusal, Return, Signed,
+    BatchId, Certified, Delivery, Hop, MailboxId, Notice, Receipt, Refusal, Return, Seat, Signed,
     Silence, Unaccounted,
 };
 
@@ -55,7 +55,7 @@ pub struct Complaint {
     /// The packet and its answer on the link into `hop`. The answer is empty if none came.
     pub packet: Vec<u8>,
     pub answer: Vec<u8>,
-    /// The secrets of this hop's layer and, before the exit, the next hop's.
+    /// The secret of this hop's layer and, with an answer, of the next relay's.
     pub secrets: Vec<LayerSecret>,
 }
 
@@ -69,6 +69,15 @@ impl Complaint {
     pub fn is_question(&self) -> bool {
         self.packet.is_empty()
     }
+}
+
+/// The receipt and the return under which a phone was given an answer. They go with a complaint about
+/// the entry, in case it signed them for that phone alone. They never go with one about a later hop:
+/// an entry can mark its signature for each phone, and so learn whose packet that was.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vouchers {
+    pub receipt: Signed<Receipt>,
+    pub returned: Signed<Return>,
 }
 
 /// A witness's reply to a complaint.
@@ -131,6 +140,8 @@ pub enum Stall {
     Slice(Signed<Return>, MailboxId),
     /// From enough witnesses to include an honest one.
     Unaccounted(Vec<Signed<Unaccounted>>),
+    /// The same, when some of them took their seats after the batch's directory. With those seats.
+    Inherited(Vec<Signed<Unaccounted>>, Vec<Signed<Seat>>),
 }
 
 /// What relays show witnesses, and witnesses show authorities.

@@ -27,6 +27,7 @@ pub struct Doors {
 ///
 /// The cascades stand on a ring. Lanes start at consecutive places and all take the same steps,
 /// so each step spreads them evenly, and the start moves on by one place with each slot.
+/// It also does with each round of a slot, so that no entry is long at the mercy of one lane's doors.
 #[derive(Clone, Debug)]
 pub struct Order {
     round: Round,
@@ -80,11 +81,12 @@ impl Order {
         let mut steps = shuffled("lanternwire/1/cascade-steps", round.0);
         // The places where the next slot starts and the last one started are the last resort.
         steps.sort_by_key(|step| (*step != 0, *step == 1 || *step == count - 1));
+        let slot_rounds = directory.params.slot_rounds;
         Some(Self {
             round,
             ring: shuffled("lanternwire/1/cascade-ring", 0),
             steps,
-            turn: (round.0 / directory.params.slot_rounds % u64::from(count)) as usize,
+            turn: ((round.0 / slot_rounds + round.0 % slot_rounds) % u64::from(count)) as usize,
         })
     }
 

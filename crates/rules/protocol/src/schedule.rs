@@ -49,6 +49,8 @@ impl Schedule {
     pub const ASKING_ROUNDS: u64 = 8;
     /// A witness takes a relay to answer at once about a batch of up to this many rounds ago.
     pub const PROMPT_ROUNDS: u64 = 24;
+    /// A witness tells a second hop how its entry has served the loops of this many rounds.
+    pub const SERVED_ROUNDS: u64 = Self::RECENT_ROUNDS;
     /// The questions about older batches that a witness puts to one relay in a round. A relay
     /// answers twice as many at once, from its ledger, whatever else it is asked.
     pub const OLD_QUESTIONS: u64 = 128;

@@ -84,8 +84,24 @@ pub struct Pong {
     pub standing: Standing,
     /// For relays to pass on to phones.
     pub bulletin: Option<Signed<Bulletin>>,
-    /// The sender's entry, if the sender is its second hop and it gives most loops no receipt, or no answer.
-    pub neglectful: Option<NodeId>,
+    /// If the sender is a second hop: its entry, and how that has served loops, the oldest round first.
+    pub served: Option<(NodeId, Vec<Served>)>,
+}
+
+/// How one witness's loops of one round have fared so far, at one entry and at all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Served {
+    pub round: Round,
+    pub own: Fared,
+    pub all: Fared,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fared {
+    /// Those that were sent, or would have been if the cascade had been open.
+    pub due: u16,
+    pub accepted: u16,
+    pub answered: u16,
 }
 
 /// Anyone to a relay or a witness.

@@ -29,6 +29,7 @@ fn table() -> String {
         ("port, door, entry", "Gathering work", rounds(schedule.step()).to_string(), "Does it together"),
         ("phone", "An invitation, or the entry's token", "half of what is left of `r`".into(), "Calls another door"),
         ("phone", "Any token", format!("`r` + {}", Schedule::GIVEN_UP_BY / 100), "Hangs up"),
+        ("door, phone", "The next slot on a kept call", rounds(params.kept_for()).to_string(), "Hangs up"),
         ("entry", "A batch that is still out", Schedule::JOURNEY_ROUNDS.to_string(), "Closes its next round"),
         ("phone", "Its answer", format!("`r` + {}", Schedule::COLLECTED_FROM / 100), "Asks another door, and half a round later a third"),
         ("phone", "Its answer from any door", format!("`r` + {}", f64::from(Schedule::OVERDUE_FROM) / 100.0), "A sample ask the witnesses"),

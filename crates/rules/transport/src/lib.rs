@@ -4,6 +4,7 @@
 pub mod channel;
 pub mod freight;
 mod gauge;
+mod glut;
 pub mod path;
 pub mod shaper;
 pub mod share;
@@ -30,6 +31,8 @@ pub struct Limits {
     pub strangers: usize,
     /// The bytes a second that its line is sure to carry.
     pub least_line: u64,
+    /// How long a kept call may be idle.
+    pub kept_for: Duration,
 }
 
 impl Limits {
@@ -44,13 +47,14 @@ impl Limits {
             public_bytes: (params.max_packets(0) * packet).max(128 << 20),
             strangers: 1024,
             least_line: params.least_line,
+            kept_for: params.kept_for(),
         }
     }
 
     /// What the public port holds, in a process that may have this many descriptors.
     pub fn public(&self, descriptors: usize) -> Load {
         let connections = self.connections.min(descriptors - kept_descriptors(descriptors));
-        Load { connections, bytes: self.public_bytes }
+        Load { connections, kept: 0, bytes: self.public_bytes }
     }
 }
 

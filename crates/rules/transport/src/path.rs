@@ -50,6 +50,8 @@ pub struct Path {
     sounded: Duration,
     least: Option<Least>,
     pub(crate) queue: Queue,
+    /// The wait that the last echo on the main connection met on its way back.
+    pub(crate) lag: Duration,
     /// Set while that is over [`QUEUE`]: the bytes in flight that would bring it down.
     window: Option<usize>,
 }
@@ -170,6 +172,7 @@ impl Path {
             return Some((flight, delay));
         }
         let queue = delay.saturating_sub(Duration::from_secs_f64(flight.bytes as f64 / rate));
+        self.lag = round_trip - least.round_trip - delay;
         self.queue = Queue { len: queue, stale_at: now + FRESH };
         self.window = (queue > QUEUE).then(|| {
             let part = (round_trip - queue + QUEUE).div_duration_f64(round_trip);

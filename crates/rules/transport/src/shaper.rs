@@ -22,6 +22,7 @@ use lanternwire_protocol::bulk::{PIECE, Urgency};
 use crate::Limits;
 use crate::freight::{Frame, LEAST_PIECE, Outgoing, Rank, SMALL};
 use crate::gauge::Gauge;
+use crate::glut::Glut;
 use crate::path::{Echo, Flight, Probe};
 
 /// A piece takes about this long on the line. Each costs both ends a waking.
@@ -42,6 +43,7 @@ const BUSY: Duration = Duration::from_millis(250);
 
 pub struct Shaper {
     gauge: Gauge,
+    glut: Glut,
     secret: u64,
     probes: u64,
     turns: u64,
@@ -75,9 +77,10 @@ pub struct Release {
 
 impl Shaper {
     pub fn new(secret: u64, limits: &Limits) -> Self {
-        let (gauge, (probes, turns, waiting)) = (Gauge::new(limits.least_line), Default::default());
+        let (gauge, (glut, probes, turns, waiting)) =
+            (Gauge::new(limits.least_line), Default::default());
         let [free_at, public_at, busy_until] = [Duration::ZERO; 3];
-        Self { gauge, secret, probes, turns, free_at, waiting, public_at, busy_until }
+        Self { gauge, glut, secret, probes, turns, free_at, waiting, public_at, busy_until }
     }
 
     /// All that may go now.
@@ -129,7 +132,15 @@ impl Shaper {
             outgoing.padding.left = 0;
         } else if let Some((flight, delay)) = landed {
             self.gauge.arrived(peer, flight, delay, outgoing.path.queue, now);
+            if !flight.on_side {
+                self.glut.echoed(peer, outgoing.path.lag, now);
+            }
         }
+    }
+
+    /// All the time for which the line's way in has been full.
+    pub fn full_for(&self, now: Duration) -> Duration {
+        self.glut.total(now)
     }
 
     /// Whether a response waits for its turn. An invitation to upload doesn't, unless it is long,

@@ -12,6 +12,8 @@ use lanternwire_machine::{Awake, Origin};
 #[derive(Clone, Copy, Default)]
 pub struct Load {
     pub connections: usize,
+    /// Those of them that are idle until their callers' next slots.
+    pub kept: usize,
     pub bytes: usize,
 }
 
@@ -21,7 +23,12 @@ impl Load {
 
     /// From here on, the machine is asked not to hold requests.
     pub fn is_crowded(&self, limit: &Self) -> bool {
-        self.share_of(limit) > Self::FULL * 3 / 4
+        !Self { connections: self.connections - self.kept, ..*self }.may_keep(limit)
+    }
+
+    /// Kept calls take only the room that others leave.
+    pub fn may_keep(&self, limit: &Self) -> bool {
+        self.share_of(limit) <= Self::FULL * 3 / 4
     }
 
     pub fn is_over(&self, limit: &Self) -> bool {
@@ -38,6 +45,7 @@ impl Load {
 impl AddAssign for Load {
     fn add_assign(&mut self, other: Self) {
         self.connections += other.connections;
+        self.kept += other.kept;
         self.bytes += other.bytes;
     }
 }
@@ -45,6 +53,7 @@ impl AddAssign for Load {
 impl SubAssign for Load {
     fn sub_assign(&mut self, other: Self) {
         self.connections -= other.connections;
+        self.kept -= other.kept;
         self.bytes -= other.bytes;
     }
 }
@@ -62,23 +71,27 @@ pub struct Holder<K> {
 /// The connections to close when a port holds `total`. That frees a sixteenth of the room at
 /// once, so that the ranking is seldom needed.
 ///
-/// Each is ranked by what its address holds up to and including it, counting those with an open
-/// request first, so an address's first connection outlasts every other address's second. Among
-/// equals, the one that has asked for nothing goes first, and then the older.
+/// Kept calls go first if it is short of connections, and otherwise stay, since they hold no bytes.
+/// Each other is ranked by what its address holds up to and including it, counting those with an
+/// open request first, so an address's first connection outlasts every other address's second.
+/// Among equals, the one that has asked for nothing goes first, and then the older.
 pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) -> Vec<K> {
-    holders.sort_by_key(|one| (!one.is_asking, std::cmp::Reverse(one.since)));
+    const EASED: u64 = Load::FULL * 15 / 16;
+    let lacks_connections = Load { bytes: 0, ..total }.share_of(limit) > EASED;
+    holders.retain(|one| one.load.kept == 0 || lacks_connections);
+    holders.sort_by_key(|one| (one.load.kept, !one.is_asking, std::cmp::Reverse(one.since)));
     let mut held = HashMap::<Origin, Load>::new();
     let mut ranked: Vec<_> = (0..)
         .zip(holders)
         .map(|(place, holder)| {
             let load = held.entry(holder.origin).or_default();
             *load += holder.load;
-            ((load.share_of(limit), place), holder)
+            ((holder.load.kept, load.share_of(limit), place), holder)
         })
         .collect();
     ranked.sort_unstable_by_key(|(rank, _)| *rank);
     let mut shed = Vec::new();
-    while total.share_of(limit) > Load::FULL * 15 / 16
+    while total.share_of(limit) > EASED
         && let Some((_, holder)) = ranked.pop()
     {
         total -= holder.load;

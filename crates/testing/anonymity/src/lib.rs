@@ -52,6 +52,7 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         scale::intersection::jobs,
         scale::placement::jobs,
         scale::repairs::jobs,
+        scale::fishing::jobs,
     ]
     .into_iter()
     .flat_map(|jobs| jobs(effort))

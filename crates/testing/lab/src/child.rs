@@ -19,7 +19,8 @@ use nix::sys::time::TimeValLike as _;
 use crate::setup::{Folder, Roundup, Setup};
 use crate::{now_ms, tape};
 
-/// How often a process looks at the roundup while it may hold news, in milliseconds.
+/// How often a process looks at the roundup while it may hold news, in milliseconds. With long
+/// rounds, phones that know when to begin look 16 times in each.
 const EAGER_MS: u64 = 50;
 
 /// The seconds between two statuses in a node's log.
@@ -115,6 +116,7 @@ fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
         peers: cast.endpoint(node).map(|endpoint| listen(endpoint.peers.port)),
         public: cast.public(node).map(|address| listen(address.port)),
         spread_sources: is_phone.then(|| setup.layout.sources(node, is_crowd)),
+        naps: is_crowd && node.role == Role::Phones,
         ..Options::new(cast.network())
     }
 }
@@ -164,7 +166,11 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
         if drains && handle.status()?[lanternwire_trial::DRAINED] == true {
             handle.stop();
         }
-        let period = if is_load || drains || stage.cue.zero().is_none() { EAGER_MS } else { 1000 };
+        let period = match () {
+            () if drains || stage.cue.zero().is_none() => EAGER_MS,
+            () if is_load => (stage.cast.plan.params.round_ms / 16).clamp(EAGER_MS, 250),
+            () => 1000,
+        };
         std::thread::sleep(Duration::from_millis(period - now_ms() % period));
     }
 }

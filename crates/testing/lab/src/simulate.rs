@@ -4,10 +4,12 @@ use std::fs::File;
 use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use lanternwire_crypto::GoodSignatures;
 use lanternwire_sim::{Simulation, draw, run_seeds, threads};
 use lanternwire_trial::Scenario;
 
@@ -17,6 +19,9 @@ use crate::setup::make_folder;
 
 /// A long run reports its progress, and logs each node's status, this often during its load.
 const MOST_REPORTS: u64 = 100;
+
+/// About what 300 relays sign in twenty rounds.
+const REMEMBERED_SIGNATURES: usize = 1 << 15;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -62,8 +67,13 @@ impl Args {
     }
 
     fn one(&self, scenario: Scenario) -> Result<bool> {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build()?;
-        pool.install(|| self.simulate(scenario))
+        let good = GoodSignatures::new(REMEMBERED_SIGNATURES);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads.into());
+        let pool = pool.start_handler(move |_| good.adopt()).build()?;
+        pool.install(|| {
+            let _awake = keep_threads_awake();
+            self.simulate(scenario)
+        })
     }
 
     fn simulate(&self, scenario: Scenario) -> Result<bool> {
@@ -95,6 +105,21 @@ impl Args {
         println!("{} of {count} seeds passed", count - failures.len() as u64);
         failures.is_empty()
     }
+}
+
+/// Has the pool's other threads look for work until the result is dropped. Work comes thousands of
+/// times a second, and a thread that has gone to sleep misses much of it.
+fn keep_threads_awake() -> Arc<()> {
+    let (awake, own) = (Arc::new(()), rayon::current_thread_index());
+    let held = Arc::downgrade(&awake);
+    rayon::spawn_broadcast(move |thread| {
+        while Some(thread.index()) != own && held.strong_count() > 0 {
+            if rayon::yield_now() == Some(rayon::Yield::Idle) {
+                std::thread::yield_now();
+            }
+        }
+    });
+    awake
 }
 
 fn into_folder(mut simulation: Simulation, out: &Path) -> Result<bool> {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Duration;
 use lanternwire_store::MemoryDisk;
-use lanternwire_trial::{FaultKind, Node, Plan, Step};
+use lanternwire_trial::{FaultKind, Node, Plan, Role, Step};
 use rand::Rng as _;
 
-use crate::Simulation;
+use crate::{START_MS, Simulation};
 
 /// A restart's power cut falls within this many disk changes and actions, or two rounds.
 const FUSE_STEPS: u64 = 40;
@@ -122,6 +122,9 @@ impl Simulation {
 
     fn start(&mut self, node: Node) {
         let (Down { since_ms, is_drained, .. }, now_ms) = (self.faults.down[&node], self.now_ms());
+        // What a desk's loss excuses depends on the very moment at which its power failed.
+        let stopped_ms = START_MS + self.world.stopped(self.nodes[&node]).as_millis() as u64;
+        let since_ms = if node.role == Role::Desk { stopped_ms } else { since_ms };
         let kind = if is_drained { FaultKind::Drain } else { FaultKind::Restart };
         if let Err(error) = self.world.start(self.nodes[&node]) {
             // A server may refuse to start on a full or failing disk. Its supervisor tries again.

@@ -247,6 +247,8 @@ fn world(plan: &Plan) -> World {
     }
     let mut world = World::new(seed, START_MS);
     let slowest = params.round() / plan.rng("delay").random_range(30..200);
-    world.set_delay(slowest / 4..=slowest);
+    let given = plan.scenario.delay_ms.map(|ends| ends.map(|ms| Duration::from_millis(ms.into())));
+    let [least, most] = given.unwrap_or([slowest / 4, slowest]);
+    world.set_delay(least..=most);
     world
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lanternwire_machine::{Duration, Input, Machine};
+use lanternwire_machine::{Bytes, Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Digest, Evidence, NodeId, Receipt, Signed, bulk, codec};
 use lanternwire_trial::{Cast, Node, Role};
@@ -26,6 +26,8 @@ pub struct Tap {
     names: BTreeMap<lanternwire_world::Node, Node>,
     relays: BTreeMap<Node, Relay>,
     findings: BTreeSet<String>,
+    /// One message often goes to many in a row, and is read once.
+    last: Option<(lanternwire_world::Node, Bytes)>,
 }
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ impl Tap {
     pub fn new(cast: Arc<Cast>) -> Self {
         let honest = cast.plan.nodes_of(Role::Relay).filter(|node| cast.plan.is_honest(*node));
         let relays = honest.map(|node| (node, Relay::default())).collect();
-        Self { cast, relays, names: BTreeMap::new(), findings: BTreeSet::new() }
+        Self { cast, relays, names: BTreeMap::new(), findings: BTreeSet::new(), last: None }
     }
 
     pub fn name(&mut self, place: lanternwire_world::Node, node: Node) {
@@ -68,8 +70,15 @@ impl Tap {
     }
 
     pub fn see(&mut self, passing: &Passing) {
+        let is_same = |(from, bytes): &(_, Bytes)| {
+            *from == passing.from && std::ptr::eq(&bytes[..], &passing.bytes[..])
+        };
+        if passing.via != Via::Link || self.last.as_ref().is_some_and(is_same) {
+            return;
+        }
+        self.last = Some((passing.from, passing.bytes.clone()));
         let sender = self.names.get(&passing.from).filter(|node| self.relays.contains_key(node));
-        let Some(&sender) = sender.filter(|_| passing.via == Via::Link) else { return };
+        let Some(&sender) = sender else { return };
         let id = self.cast.id(sender).expect("relays have ids");
         match bulk::decode(passing.bytes).expect("an honest relay's messages decode") {
             Message::Batch(batch) => self.see_receipts(sender, batch.receipts.iter().rev().take(2)),

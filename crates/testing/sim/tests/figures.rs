@@ -32,7 +32,8 @@ fn a_healthy_network_takes_one_upload_a_packet_and_batches_hold_a_lane_each() {
     assert!((40..=60).contains(&carriage.batch_packets.p50), "{carriage:?}");
     assert!(carriage.tip_slots.is_none());
     let calls = carriage.calls_per_slot;
-    assert!(1.0 <= calls.mean && calls.mean <= calls.worst && calls.worst < 1.5, "{calls:?}");
+    // Each phone opens one connection, and keeps it for its ten slots.
+    assert!((0.1..0.15).contains(&calls.mean) && (1.0..1.5).contains(&calls.worst), "{calls:?}");
 }
 
 #[test]
@@ -108,10 +109,10 @@ fn a_real_phones_tip_that_is_never_stored_counts_as_never() {
     assert_eq!(four_cascades(5, traffic, fault).finish().carriage.tip_slots.unwrap().p50, NEVER);
 }
 
-/// If the client comes to fetch differently, so must the crowd.
-#[test]
-fn a_phone_of_the_crowd_causes_the_fetches_that_a_real_one_makes() {
-    let mut simulation = four_cascades(500, "phones = 24, real_phones = 12, rate = 2", "");
+/// The requests and deltas of twelve real phones and of twelve in a crowd, by kind.
+fn fetches(awake_s: f64) -> BTreeMap<&'static str, [f64; 2]> {
+    let traffic = format!("phones = 24, real_phones = 12, rate = 2, awake_s = {awake_s:?}");
+    let mut simulation = four_cascades(500, &traffic, "");
     simulation.run_to(Duration::from_secs(30));
     let crowd: lanternwire_world::Node = simulation.node(Role::Phones.node(0)).into();
     let phones = simulation.cast().plan.nodes_of(Role::Phones);
@@ -135,10 +136,16 @@ fn a_phone_of_the_crowd_causes_the_fetches_that_a_real_one_makes() {
         Fate::Pass
     });
     simulation.run_to(Duration::from_secs(280));
-    let counts = counts.borrow();
-    assert_eq!(counts.len(), 3);
-    assert!(
-        counts.values().all(|[real, crowd]| (0.8..1.25).contains(&(crowd / real))),
-        "{counts:?}"
-    );
+    counts.take()
+}
+
+/// If the client comes to fetch differently, so must the crowd.
+#[test]
+fn a_phone_of_the_crowd_causes_the_fetches_that_a_real_one_makes() {
+    // Phones that never sleep and phones that always do, so that no count rests on a few wakings.
+    for (awake_s, kinds) in [(1e9, &["delta", "other"][..]), (0.1, &["delta", "other", "time"])] {
+        let counts = fetches(awake_s);
+        let are_alike = |[real, crowd]: &[f64; 2]| (0.8..1.25).contains(&(crowd / real));
+        assert!(counts.keys().eq(kinds) && counts.values().all(are_alike), "{counts:?}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Whole networks behind lines.
 
 use lanternwire_sim::Simulation;
+use lanternwire_trial::{Plan, Scenario};
 
 fn two_cascades(more: &str) -> Simulation {
     let scenario = format!(
@@ -49,5 +50,20 @@ fn threads_change_no_result_with_limits_or_without() {
         };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
         assert_eq!(report(false), pool.install(|| report(true)));
+    }
+}
+
+#[test]
+fn a_given_delay_is_paid_at_every_crossing_and_is_refused_beside_limits() {
+    let [near, far] = [10, 160].map(|ms| {
+        two_cascades(&format!("delay_ms = [{ms}, {ms}]")).finish().packets.wait_rounds.p50
+    });
+    assert!(far - near > 0.3, "{near} {far}");
+    let day = include_str!("../../../../scenarios/obstruction-day-fifth.toml");
+    let refusal =
+        |text: &str| Scenario::parse(text).and_then(Plan::new).err().map(|e| e.to_string());
+    assert_eq!(refusal(day), None);
+    for bad in [day.replace("[40, 40]", "[40, 39]"), format!("{day}\n[limits]\nrtt_ms = 80")] {
+        assert!(refusal(&bad).is_some_and(|why| why.contains("delay_ms")));
     }
 }

@@ -28,7 +28,9 @@ fn sent<const N: usize>(
         adversary = [{{ role = "{role}", behaviour = "{behaviour}", count = {count}, from_s = 2 }}]"#
     ));
     // Batches from before the cheating must land first, but phones that believe a lie soon go quiet.
-    simulation.run_to(Duration::from_secs(if behaviour == "lie_about_time" { 0 } else { 5 }));
+    // An obstructor drains only once.
+    let is_brief = ["lie_about_time", "obstruct"].contains(&behaviour);
+    simulation.run_to(Duration::from_secs(if is_brief { 0 } else { 5 }));
     let plan = simulation.cast().plan.clone();
     let hostile = Vec::from_iter(plan.hostile.keys().map(|node| simulation.node(*node).0));
     let receivers =

@@ -1,18 +1,55 @@
 //! Obstruction costs the obstructors their places, and honest trouble makes no pair rest.
 
-use lanternwire_machine::Duration;
+use lanternwire_machine::{Duration, Input, Machine};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Directory, Doors, Drain, Epoch, Hop, NodeId, Signed, codec};
 use lanternwire_sim::{Simulation, run_seeds, threads};
-use lanternwire_trial::{Behaviour, HostileRole, Report};
+use lanternwire_trial::{Behaviour, HostileRole, Report, Sanctions, Scenario};
+use lanternwire_world::{Fate, Node};
+
+fn scenario(name: &str, rounds: u32, more: &str) -> Scenario {
+    let text = format!("name = '{name}'\nseed = 12\nduration_s = {}\n{more}", 4 * rounds);
+    Scenario::parse(&text).unwrap()
+}
+
+fn run(name: &str, rounds: u32, more: &str) -> Report {
+    finish(scenario(name, rounds, more))
+}
 
 /// The checker fails any run in which two honest relays rest as a pair.
-fn run(name: &str, rounds: u32, more: &str) -> Report {
-    let text = format!("name = '{name}'\nseed = 12\nduration_s = {}\n{more}", 4 * rounds);
-    let mut simulation = Simulation::of(&text);
+fn finish(scenario: Scenario) -> Report {
+    let name = scenario.name.clone();
+    let mut simulation = Simulation::new(scenario).unwrap();
     // It would otherwise run on to the next draw.
     simulation.settle_within(Duration::from_secs(160));
     let report = simulation.finish();
     assert_eq!(report.broken, [""; 0], "{name}");
     report
+}
+
+/// The same, with the first seed whose draw has hostile relays where they are `wanted`.
+fn placed(usual: Scenario, wanted: fn(&Directory, &dyn Fn(NodeId) -> bool) -> bool) -> Scenario {
+    let is_wanted = |scenario: &Scenario| {
+        let mut simulation = Simulation::new(scenario.clone()).unwrap();
+        simulation.run_to(Duration::from_secs(1));
+        let cast = simulation.cast();
+        let is_hostile = |relay| !cast.plan.is_honest(cast.node(relay).unwrap());
+        simulation.read(|run| {
+            let first = run.record.documents.values().next().unwrap();
+            wanted(&first.certified.directory, &is_hostile)
+        })
+    };
+    (12..).map(|seed| Scenario { seed, ..usual.clone() }).find(is_wanted).unwrap()
+}
+
+fn as_entry(first: &Directory, is_hostile: &dyn Fn(NodeId) -> bool) -> bool {
+    first.cascades.iter().any(|one| is_hostile(one[0].id) && !is_hostile(one[1].id))
+}
+
+/// Twelve relays, of which one is a hostile entry.
+fn with_entry(behaviour: &str, rounds: u32, more: &str) -> Report {
+    let text = network(12) + more + &hostile(behaviour, 1);
+    finish(placed(scenario(behaviour, rounds, &text), as_entry))
 }
 
 /// The share of slots that were confirmed in the last third of a run.
@@ -50,9 +87,108 @@ fn each_obstructor_rests_with_one_honest_relay_at_most_and_the_others_carry_on()
 }
 
 #[test]
-fn a_relay_that_feigns_setbacks_soon_rests_alone() {
+fn an_entry_that_starves_its_cascade_rests_with_its_second_hop_within_rounds() {
+    let limits = [("keep_answers", 10), ("unposted", 8), ("idle", 8), ("hoard", 18), ("skim", 14)];
+    let is_missed = |(behaviour, rounds): &(&str, u32)| {
+        let report = with_entry(behaviour, 20, "traffic = { phones = 72, rate = 3 }\n");
+        let Sanctions { rested, resting_honest, .. } = &report.sanctions;
+        (rested.len(), *resting_honest) != (1, 1) || rested[0].at_s > f64::from(4 * rounds)
+    };
+    assert_eq!(Vec::from_iter(limits.into_iter().filter(is_missed)), []);
+}
+
+#[test]
+fn an_entry_that_keeps_answers_rests_though_there_is_no_other_to_compare_it_with() {
+    let text = network(7) + "traffic = { phones = 72, rate = 3 }\n" + &hostile("keep_answers", 1);
+    let sanctions = finish(placed(scenario("alone", 40, &text), as_entry)).sanctions;
+    assert_eq!((sanctions.rested.len(), sanctions.resting_honest), (1, 1));
+}
+
+#[test]
+fn a_lane_of_hostile_doors_cannot_get_an_honest_entry_disputed() {
+    let text = network(15) + "traffic = { phones = 144, rate = 3 }\n" + &hostile("smear", 5);
+    let scenario = placed(scenario("smear", 48, &text), |first, is_hostile| {
+        let doors = Doors::deal(first);
+        (0..3).any(|lane| doors.of(lane).filter(|(id, _)| is_hostile(*id)).count() >= 4)
+            && !first.cascades[0][..2].iter().any(|relay| is_hostile(relay.id))
+    });
+    assert_eq!(finish(scenario).sanctions.rested.len(), 0);
+}
+
+/// A full batch is out for over a round at the second hop, and for less at the fourth.
+#[test]
+fn an_entry_that_skips_rounds_on_thin_lines_rests_and_no_later_hop_does() {
+    let load = "traffic = { phones = 1920, rate = 80, tip_share = 0.01 }\n\
+                limits = { relay_mbit_s = 6, rtt_ms = 80 }\n\
+                params = { witness_loops = 2 }\n";
+    let Sanctions { rested, resting_honest, .. } = with_entry("stutter", 40, load).sanctions;
+    assert_eq!((rested.len(), resting_honest), (1, 1));
+}
+
+#[test]
+fn free_drains_and_setbacks_keep_a_cascade_down_for_few_rounds() {
+    for behaviour in ["drain_and_stay", "feign_setback", "obstruct"] {
+        let report = run(behaviour, 60, &(light(10) + &hostile(behaviour, 1)));
+        let (first, carriage) = (&report.sanctions.rested[0], &report.carriage);
+        assert!(first.at_s <= 72.0 && carriage.hostile_placed_share < 0.03, "{first:?}");
+    }
+}
+
+/// The drain is called off just too late for the next placard, so two closed rounds get empty batches.
+#[test]
+fn an_entry_is_not_taken_to_neglect_the_rounds_that_a_drain_closed() {
+    let text = network(15) + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3 }";
+    let mut simulation = Simulation::new(scenario("called off", 20, &text)).unwrap();
+    simulation.run_to(Duration::from_secs(22));
+    let cast = simulation.stage.cast.clone();
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let (roster, hop) = (first.verify(cast.network()).unwrap(), Hop::new(3).unwrap());
+    let [entry, leaver] = [0, 3].map(|at| cast.node(roster.cascades[0][at].id).unwrap());
+    let drain = Drain { batch: roster.batch(0, cast.round_at(simulation.now_ms()) + 1), hop };
+    let drain = Signed::new(drain, cast.identity(leaver).unwrap());
+    let (from, bytes) = (drain.signer, codec::encode(&Message::Drain(Box::new(drain))));
+    let link = [leaver, entry].map(|node| Node::from(simulation.node(node)));
+    let until = simulation.world.elapsed() + Duration::from_millis(9600);
+    simulation.watch(move |passing| match until.checked_sub(passing.at) {
+        Some(wait) if [passing.from, passing.to] == link => Fate::Delay(wait),
+        _ => Fate::Pass,
+    });
+    let input = Input::Peer { from, bytes };
+    simulation.world.with(simulation.node(entry), |relay, io| relay.handle(input, io));
+    simulation.settle_within(Duration::from_secs(40));
+    let rested = simulation.finish().sanctions.rested;
+    assert!(rested.is_empty(), "{rested:?}");
+}
+
+#[test]
+fn an_entry_that_is_cut_off_as_it_posts_a_placard_is_not_taken_to_neglect_phones() {
+    let text = network(15) + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3 }";
+    let mut simulation = Simulation::new(scenario("blink", 20, &text)).unwrap();
+    simulation.run_to(Duration::from_millis(20_500));
+    let cast = simulation.stage.cast.clone();
+    let five = simulation
+        .read(|run| run.record.epochs()[&Epoch(1)].certified.directory.cascades[0].clone());
+    simulation.world.partition([simulation.node(cast.node(five[0].id).unwrap()).into()]);
+    simulation.run_to(Duration::from_millis(23_500));
+    simulation.world.heal();
+    simulation.settle_within(Duration::from_secs(40));
+    let rested = simulation.finish().sanctions.rested;
+    assert!(rested.is_empty(), "{rested:?}");
+}
+
+/// Seed 34 gives each message a delay of 33 to 133 ms.
+#[test]
+fn paths_that_jitter_are_not_taken_for_full_lines() {
+    let text = light(15).replace("authorities = 4", "authorities = 9") + &hostile("deaf", 2);
+    let mut scenario = Scenario { seed: 34, ..scenario("jitter", 50, &text) };
+    scenario.adversaries[0].from_s = 120.0;
+    assert_eq!(finish(scenario).sanctions.rested.len(), 2);
+}
+
+#[test]
+fn a_relay_that_feigns_setbacks_soon_rests_alone_and_again_when_it_is_back() {
     let report = run("feigned", 170, &(light(10) + &hostile("feign_setback", 1)));
-    assert_eq!((report.sanctions.rested.len(), report.sanctions.resting_honest), (1, 0));
+    assert_eq!((report.sanctions.rested.len(), report.sanctions.resting_honest), (2, 0));
 }
 
 #[test]
@@ -72,11 +208,21 @@ fn pauses_restarts_and_partitions_that_cut_link_after_link_make_no_pair_rest() {
     }
 }
 
-/// Two relays of fifteen obstruct, under a load that gives two cascades 2,667 packets a round.
-/// `BEHAVIOURS` picks some, parted by spaces.
 #[test]
 #[ignore = "takes about six core-minutes for each behaviour"]
 fn no_obstructor_stops_full_size_batches_or_gains_a_place() {
+    at_full_size(|scenario| scenario);
+}
+
+#[test]
+#[ignore = "takes about six core-minutes for each behaviour"]
+fn nor_does_one_that_is_an_entry() {
+    at_full_size(|scenario| placed(scenario, as_entry));
+}
+
+/// Two relays of fifteen obstruct, under a load that gives two cascades 2,667 packets a round.
+/// `BEHAVIOURS` picks some, parted by spaces.
+fn at_full_size(seeded: fn(Scenario) -> Scenario) {
     let is_wanted = |name: &String| {
         std::env::var("BEHAVIOURS").map_or(true, |wanted| wanted.split(' ').any(|one| one == name))
     };
@@ -87,7 +233,7 @@ fn no_obstructor_stops_full_size_batches_or_gains_a_place() {
                 params = { max_batch = 32000, slot_rounds = 12 }\n";
     let check = |at| {
         let name = &names[at as usize];
-        let report = run(name, 90, &(network(15) + load + &hostile(name, 2)));
+        let report = finish(seeded(scenario(name, 90, &(network(15) + load + &hostile(name, 2)))));
         let (carriage, last) = (&report.carriage, confirmed_at_last(&report));
         let figures = format!(
             "{name}: {:.2} carrying, {:.3} confirmed and {last:.3} at last, {:.3} of places, {} rests",

@@ -1,9 +1,10 @@
 //! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs.
 
-use lanternwire_sim::Simulation;
+use lanternwire_sim::{Simulation, run_seeds, threads};
+use lanternwire_trial::{Behaviour, HostileRole};
 
 /// A third of the relays are shared out among `behaviours`.
-fn check(behaviours: &[&str]) {
+fn misses(behaviours: &[&str]) -> Vec<String> {
     let count = 5 / behaviours.len();
     let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", count = {count} }}"#);
     let report = Simulation::of(&format!(
@@ -17,17 +18,28 @@ fn check(behaviours: &[&str]) {
         Vec::from_iter(behaviours.iter().map(block)).join(", ")
     ))
     .finish();
-    assert_eq!(report.broken, [""; 0]);
     let (slots, shown) = (report.carriage.tip_slots.unwrap(), report.messages.messages_shown);
-    println!("{slots:?}, {shown} shown");
-    assert!(slots.p50 <= 3.0 && slots.p99 <= 12.0 && shown >= 48, "{slots:?}, {shown} shown");
+    let share = report.carriage.hostile_placed_share;
+    let figures = format!("{behaviours:?}: {slots:?}, {shown} shown, {share:.3} of places");
+    println!("{figures}");
+    let holds = slots.p50 <= 3.0 && slots.p99 <= 12.0 && shown >= 48 && share <= 0.334;
+    report.broken.into_iter().chain((!holds).then_some(figures)).collect()
+}
+
+#[test]
+#[ignore = "takes about twelve core-minutes"]
+fn tips_get_past_every_obstructor() {
+    let all = HostileRole::Relay.behaviours().iter().filter(|one| **one >= Behaviour::DrainAndStay);
+    let names = Vec::from_iter(all.map(Behaviour::to_string));
+    let failures = run_seeds(0..names.len() as u64, threads(), |at| misses(&[&names[at as usize]]));
+    assert!(failures.is_empty(), "{:#?}", Vec::from_iter(failures.iter().map(|one| &one.broken)));
 }
 
 macro_rules! tips_get_past {
     ($($name:ident: $behaviours:expr,)*) => {$(
         #[test]
         fn $name() {
-            check(&$behaviours);
+            assert_eq!(misses(&$behaviours), [""; 0]);
         }
     )*};
 }

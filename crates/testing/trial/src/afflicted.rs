@@ -82,10 +82,14 @@ impl Afflictions {
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } | Action::Invite { .. } => self.is_open_to_public(io.now),
-            Action::Call { .. } | Action::GoOn { .. } => self.reaches(None, io.now),
-            Action::Admit(_) | Action::Reserve(_) | Action::Expect { .. } | Action::HangUp(_) => {
-                true
+            Action::Call { .. } | Action::GoOn { .. } | Action::Resume { .. } => {
+                self.reaches(None, io.now)
             }
+            Action::Admit(_)
+            | Action::Reserve(_)
+            | Action::Expect { .. }
+            | Action::HangUp(_)
+            | Action::Keep(_) => true,
         });
         io.actions.append(&mut actions);
         result

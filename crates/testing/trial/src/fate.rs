@@ -52,7 +52,9 @@ pub fn gist(verdict: &Verdict) -> String {
         Stall::Notice(one) => format!("hop {} misses {:?}", one.body.hop, one.body.missing),
         Stall::Refusal(one) => format!("hop {} refuses: {:?}", one.body.hop, one.body.reason),
         Stall::Silence(reports) => format!("silence towards {} witnesses", reports.len()),
-        Stall::Unaccounted(reports) => format!("no account for {} witnesses", reports.len()),
+        Stall::Unaccounted(reports) | Stall::Inherited(reports, _) => {
+            format!("no account for {} witnesses", reports.len())
+        }
         Stall::Slice(_, mailbox) => format!("the exit gave up on mailbox {mailbox}"),
     }
 }

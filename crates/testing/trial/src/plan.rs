@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, Rng};
-use lanternwire_protocol::{HOPS, Params};
+use lanternwire_protocol::{HOPS, Params, Schedule};
 use rand::SeedableRng as _;
 use rand::seq::SliceRandom as _;
 
@@ -18,6 +18,8 @@ use crate::{
 /// thread, and sends in bursts.
 const PROCESS_PACKETS_A_ROUND: f64 = 4000.0;
 const PROCESS_PACKETS_A_SECOND: f64 = 1000.0;
+/// Each awake phone keeps one of those descriptors.
+const PROCESS_PHONES: f64 = 16_000.0;
 
 /// What one process of hostile clients sends, and the most processes for one block of them.
 const MOB_REQUESTS_A_SECOND: f64 = 8000.0;
@@ -44,7 +46,8 @@ impl Plan {
         let params = params(&scenario)?;
         let peak = scenario.peak_rate();
         let by_round = peak * params.round().as_secs_f64() / PROCESS_PACKETS_A_ROUND;
-        let needed = by_round.max(peak / PROCESS_PACKETS_A_SECOND).ceil() as u32;
+        let by_phones = peak * params.rounds(params.slot_rounds).as_secs_f64() / PROCESS_PHONES;
+        let needed = by_round.max(by_phones).max(peak / PROCESS_PACKETS_A_SECOND).ceil() as u32;
         let phone_nodes = needed.clamp(1, scenario.traffic.phones);
         let mut plan =
             Self { scenario, params, phone_nodes, hostile: BTreeMap::new(), faults: Vec::new() };
@@ -105,6 +108,12 @@ impl Plan {
     /// Whether a node is killed and never comes back.
     pub fn stays_dead(&self, node: Node) -> bool {
         self.faults_of(node).any(|fault| fault.kind == FaultKind::Kill && fault.end.is_none())
+    }
+
+    /// How many neighbouring lanes a machine's phones spread over. If slots come before a stalled
+    /// packet's verdict, one cascade could otherwise have each of them hold two connections.
+    pub fn spread(&self) -> u32 {
+        if self.params.slot_rounds < Schedule::DELIVERY_ROUNDS { 3 } else { 1 }
     }
 
     /// The time between two slots of a phone.

@@ -37,6 +37,8 @@ pub struct Record {
     pub messages: BTreeMap<MessageId, Message>,
     /// One entry for each time that a message was shown as new.
     pub shown: BTreeMap<Showing, (MessageId, Digest)>,
+    /// The desk that showed each tip.
+    pub desks: BTreeMap<MessageId, Node>,
     pub documents: BTreeMap<Digest, Document>,
     /// Every document that each seat served for each epoch.
     pub served: BTreeSet<(Epoch, u32, Digest)>,
@@ -157,9 +159,10 @@ pub struct Slots {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Named {
     pub tries: u64,
-    /// The rounds in which the first and the last of them had its verdict.
+    /// The round in which the first of them had its verdict.
     pub first: Round,
-    pub last: Round,
+    /// The same for the last, by the doors that left it overdue. That list is empty if none did.
+    pub last: BTreeMap<Vec<NodeId>, Round>,
     /// Each try's verdict was checked. This one of them is kept, for the checker and the reader.
     pub verdict: Verdict,
 }
@@ -215,6 +218,7 @@ impl Record {
         self.real_tips += other.real_tips;
         self.tip_slots.merge(&other.tip_slots);
         self.shown.extend(other.shown);
+        self.desks.extend(other.desks);
         self.documents.extend(other.documents);
         self.served.extend(other.served);
         self.agreement_ms.extend(other.agreement_ms);
@@ -270,9 +274,10 @@ impl Message {
 }
 
 impl Named {
-    pub fn add(&mut self, tries: u64, first: Round, last: Round) {
+    pub fn add(&mut self, tries: u64, first: Round, last: BTreeMap<Vec<NodeId>, Round>) {
         self.tries += tries;
-        (self.first, self.last) = (self.first.min(first), self.last.max(last));
+        self.first = self.first.min(first);
+        merge(&mut self.last, last, |held, new| *held = new.max(*held));
     }
 }
 

@@ -25,6 +25,9 @@ pub struct Scenario {
     /// The fewest packets in a part, so that a small crowd can fill several.
     #[serde(default)]
     pub part_packets: Option<usize>,
+    /// The least and the most that a message takes in the simulator, in place of what the seed draws.
+    #[serde(default)]
+    pub delay_ms: Option<[u32; 2]>,
     pub network: Sizes,
     #[serde(default)]
     pub limits: Option<Limits>,
@@ -275,6 +278,8 @@ words! {
         Hoard,
         Skim,
         Stutter,
+        Idle,
+        Smear,
         Obstruct,
         Silent,
         Censor,
@@ -349,6 +354,13 @@ impl Scenario {
         within("the first of traffic.tip_bytes", shortest, 0.0, MAX_TIP_BYTES)?;
         within("the second of traffic.tip_bytes", longest, shortest.into(), MAX_TIP_BYTES)?;
         self.limits.as_ref().map_or(Ok(()), Limits::check)?;
+        if let Some([least, most]) = self.delay_ms {
+            within("the second of delay_ms", most, least.into(), 10_000.0)?;
+            if self.limits.is_some() {
+                let why = "delay_ms can't go with [limits], whose rtt_ms sets the delay";
+                return Err(BadScenario::Conflict(why.to_owned()));
+            }
+        }
         for (number, spike) in (1..).zip(&self.spikes) {
             within(&format!("at_s of spike {number}"), spike.at_s, 0.0, MAX_SECONDS)?;
             within(&format!("for_s of spike {number}"), spike.for_s, 0.0, MAX_SECONDS)?;

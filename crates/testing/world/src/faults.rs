@@ -13,16 +13,19 @@ impl World {
         if server.process.is_some() {
             return Ok(());
         }
-        (server.started, server.paused) = (server.tick(self.now), Duration::ZERO);
+        let clocks = &mut server.clocks;
+        (clocks.started, clocks.paused) = (clocks.tick(self.now), Duration::ZERO);
+        clocks.hindered = Duration::ZERO;
         // A poll in which the power failed has left a waking that is now in the past.
         (server.life, server.wakes) = (server.life + 1, Duration::MAX);
-        let now = server.read_clocks(self.now, self.began);
+        let now = server.clocks.read(self.now, self.began);
         let mut open = std::mem::replace(&mut server.open, Box::new(|_| Err(String::new())));
         let (opened, actions) = server.lend(now, &mut open);
         server.open = open;
         server.process = Some(Process {
             machine: opened?,
             inputs: Vec::new(),
+            done: Default::default(),
             paused_until: Duration::ZERO,
             busy_until: Duration::ZERO,
             admitted: Default::default(),
@@ -37,6 +40,9 @@ impl World {
     pub fn kill(&mut self, node: impl Into<Node>) {
         let node = node.into();
         let server = &mut self.servers[node.0];
+        if server.process.is_some() {
+            server.stopped = self.now;
+        }
         (server.process, server.fuse, server.wakes) = (None, None, Duration::MAX);
         server.life += 1;
         self.wires.iter_mut().for_each(|wires| wires.unplug(node));
@@ -55,6 +61,11 @@ impl World {
         let node = node.into();
         self.servers[node.0].id = Some(id);
         self.traffic.rename(node, id);
+    }
+
+    /// When a node's last process ended, as [`World::elapsed`] counts.
+    pub fn stopped(&self, node: impl Into<Node>) -> Duration {
+        self.server(node).stopped
     }
 
     /// The disk changes and actions that a node has made.
@@ -76,7 +87,7 @@ impl World {
         let Some(process) = server.process.as_mut().filter(|up| up.paused_until < until) else {
             return;
         };
-        server.paused += until - process.paused_until.max(self.now);
+        server.clocks.paused += until - process.paused_until.max(self.now);
         (process.paused_until, server.wakes) = (until, Duration::MAX);
         self.wake(node, until);
     }
@@ -99,13 +110,19 @@ impl World {
 
     /// Steps a node's wall clock.
     pub fn skew(&mut self, node: impl Into<Node>, ms: i64) {
-        self.servers[node.into().0].skew_ms += ms;
+        self.servers[node.into().0].clocks.skew_ms += ms;
+    }
+
+    /// Tells a node that its line or its host has taken this much more of its time. In a world with
+    /// limits, only the wires do that.
+    pub fn hinder(&mut self, node: impl Into<Node>, time: Duration) {
+        self.servers[node.into().0].clocks.hindered += time;
     }
 
     /// Makes all of a node's clocks run fast or slow, by less than half.
     pub fn drift(&mut self, node: impl Into<Node>, ppm: i64) {
-        let server = &mut self.servers[node.into().0];
-        server.tick(self.now);
-        server.ppm = ppm.clamp(-500_000, 500_000);
+        let clocks = &mut self.servers[node.into().0].clocks;
+        clocks.tick(self.now);
+        clocks.ppm = ppm.clamp(-500_000, 500_000);
     }
 }

@@ -103,6 +103,13 @@ impl Cache {
         let mut held = self.files.remove(name).unwrap_or_default();
         for Held { change, .. } in held.iter().filter(|one| one.dirty) {
             match (change, self.rng.random_range(0..4)) {
+                // A journal writes all that is unsynced again after each failure, and a disk in
+                // memory keeps every unsynced write.
+                (Change::Write(at, bytes), _)
+                    if disk.read(name, *at, bytes.len()).is_ok_and(|there| there == *bytes) =>
+                {
+                    Ok(())
+                }
                 (_, 0) => change.apply(name, disk),
                 (Change::Write(at, bytes), 1) => disk.write(name, *at, self.part_of(bytes)),
                 _ => Ok(()),

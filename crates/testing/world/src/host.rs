@@ -1,15 +1,16 @@
 //! One simulated server: its clocks, its disk, and the process that runs on it.
 
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::VecDeque;
 use std::io::Error;
 
-use lanternwire_machine::{
-    Action, Awake, Duration, Input, Io, Machine, NodeId, Now, Rng, Steady, Wall, WatchedDisk,
-};
+use lanternwire_machine::{Action, Duration, Input, Io, Machine, NodeId, Now, Rng, WatchedDisk};
 use lanternwire_store::MemoryDisk;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::work::{Portable, Used};
+use crate::ahead::{Burst, Portable};
+use crate::clocks::Clocks;
+use crate::work::Used;
 
 pub trait Hosted: Machine + Any {}
 impl<M: Machine + Any> Hosted for M {}
@@ -22,6 +23,8 @@ pub struct Server {
     pub process: Option<Process>,
     /// Counts starts and stops, so that what was sent to one process never reaches the next.
     pub life: u64,
+    /// When its last process ended.
+    pub stopped: Duration,
     pub wakes: Duration,
     pub disk: MemoryDisk,
     pub rng: Rng,
@@ -30,13 +33,7 @@ pub struct Server {
     pub fuse: Option<u64>,
     /// The side of a partition that it is on.
     pub side: u32,
-    pub ppm: i64,
-    pub skew_ms: i64,
-    /// Its monotonic clock, and the true time at which that was read.
-    ticked: (Duration, Duration),
-    /// Its monotonic clock when the process started, and the time since spent paused.
-    pub started: Duration,
-    pub paused: Duration,
+    pub clocks: Clocks,
     pub is_crowd: bool,
     pub portable: Option<Portable>,
     pub used: Used,
@@ -45,12 +42,14 @@ pub struct Server {
 pub struct Process {
     pub machine: Box<dyn Hosted>,
     pub inputs: Vec<Input>,
+    /// What it has done on another thread, oldest first.
+    pub done: VecDeque<Burst>,
     pub paused_until: Duration,
     pub busy_until: Duration,
     /// Who may connect, and whether there is an address to dial.
-    pub admitted: BTreeMap<NodeId, bool>,
+    pub admitted: FxHashMap<NodeId, bool>,
     /// Who has dialled in, and in which life.
-    pub dialled: BTreeSet<(NodeId, u64)>,
+    pub dialled: FxHashSet<(NodeId, u64)>,
 }
 
 impl Server {
@@ -61,43 +60,17 @@ impl Server {
             rng,
             process: None,
             life: 0,
+            stopped: Duration::ZERO,
             wakes: Duration::MAX,
             disk: MemoryDisk::new(),
             steps: 0,
             fuse: None,
             side: 0,
-            ppm: 0,
-            skew_ms: 0,
-            ticked: Default::default(),
-            started: Duration::ZERO,
-            paused: Duration::ZERO,
+            clocks: Clocks::default(),
             is_crowd: false,
             portable: None,
             used: Used::default(),
         }
-    }
-
-    /// Brings its monotonic clock up to the true time `now`.
-    pub fn tick(&mut self, now: Duration) -> Duration {
-        let (clock, read) = self.ticked;
-        self.ticked = (clock + scale(now - read, MILLION + self.ppm, MILLION), now);
-        self.ticked.0
-    }
-
-    pub fn read_clocks(&mut self, now: Duration, began: Duration) -> Now {
-        let clock = self.tick(now);
-        let (steady, skew) =
-            (clock - self.started, Duration::from_millis(self.skew_ms.unsigned_abs()));
-        let wall = began + clock;
-        Now {
-            steady: Steady(steady),
-            awake: Awake(steady.saturating_sub(self.paused)),
-            wall: Wall(if self.skew_ms < 0 { wall.saturating_sub(skew) } else { wall + skew }),
-        }
-    }
-
-    pub fn in_true_time(&self, own: Duration) -> Duration {
-        scale(own, MILLION, MILLION + self.ppm)
     }
 
     pub fn lend<T>(&mut self, now: Now, work: impl FnOnce(&mut Io) -> T) -> (T, Vec<Action>) {
@@ -114,35 +87,7 @@ impl Server {
         (done, actions)
     }
 
-    /// The waiting inputs and then a poll, as a job for any thread. The node is up and portable.
-    pub fn burst(
-        &mut self,
-        now: Duration,
-        began: Duration,
-    ) -> impl FnOnce() -> (Duration, Vec<Action>) + Send {
-        let now = self.read_clocks(now, began);
-        self.wakes = Duration::MAX;
-        let Self { disk, rng, process: Some(process), portable: Some(portable), .. } = self else {
-            unreachable!("the caller has checked");
-        };
-        let (inputs, machine) =
-            (std::mem::take(&mut process.inputs), portable(&mut *process.machine));
-        move || {
-            let mut actions = Vec::new();
-            let mut io = Io { now, disk, rng, actions: &mut actions };
-            inputs.into_iter().for_each(|input| machine.handle(input, &mut io));
-            (machine.poll(&mut io), actions)
-        }
-    }
-
     pub fn has_blown(&self) -> bool {
         self.fuse.is_some_and(|fuse| self.steps >= fuse)
     }
-}
-
-const MILLION: i64 = 1_000_000;
-
-fn scale(time: Duration, by: i64, over: i64) -> Duration {
-    let nanos = time.as_nanos() * u128::from(by.unsigned_abs()) / u128::from(over.unsigned_abs());
-    Duration::from_nanos(u64::try_from(nanos).expect("a world lasts under 49 days"))
 }

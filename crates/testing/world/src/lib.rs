@@ -3,6 +3,8 @@
 //! The world keeps the promises of [`lanternwire_machine`] and no more. Given one seed and one
 //! sequence of calls, every run is the same.
 
+mod ahead;
+mod clocks;
 mod faults;
 mod flaky;
 mod host;
@@ -12,7 +14,7 @@ mod wires;
 mod work;
 
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
 use lanternwire_machine::{Address, Duration, Io, Machine, NodeId, Origin, Rng};
@@ -50,7 +52,7 @@ pub struct World {
 }
 
 /// Any node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node(pub usize);
 
 /// A node whose machine has a known type.
@@ -174,18 +176,24 @@ impl World {
 
     pub fn run_for(&mut self, time: Duration) {
         let end = self.now + time;
+        let mut foreseen = self.now;
         while let Some(at) = self.next_tick().filter(|at| *at <= end) {
             self.now = at;
+            if at > foreseen {
+                foreseen = self.work_ahead(end);
+            }
             let mut events = self.due.remove(&at).unwrap_or_default();
             events.extend(self.take_deliveries());
-            let mut woken = BTreeSet::new();
+            let mut woken = Vec::new();
             for (node, arrival) in events {
                 let arrived = arrival.is_some_and(|arrival| self.arrive(node, arrival));
                 if arrived || self.servers[node.0].wakes <= at {
-                    woken.insert(node);
+                    woken.push(node);
                 }
             }
-            self.work(woken.into_iter().collect());
+            woken.sort_unstable();
+            woken.dedup();
+            self.work(woken);
         }
         self.now = end;
     }
@@ -236,7 +244,7 @@ impl World {
     }
 
     fn poll_within(&mut self, node: Node, wait: Duration) {
-        let wait = self.server(node).in_true_time(wait.min(Duration::from_secs(86_400)));
+        let wait = self.server(node).clocks.in_true_time(wait);
         self.wake(node, self.now + wait);
     }
 
@@ -246,7 +254,7 @@ impl World {
         work: impl FnOnce(&mut dyn Hosted, &mut Io) -> T,
     ) -> Option<T> {
         let server = &mut self.servers[node.0];
-        let now = server.read_clocks(self.now, self.began);
+        let now = server.clocks.read(self.now, self.began);
         let mut process = server.process.take()?;
         let (done, actions) = server.lend(now, |io| work(&mut *process.machine, io));
         server.process = Some(process);
@@ -262,11 +270,15 @@ impl World {
         }
     }
 
-    /// The first tick that is not before `at`, and is after the present.
     fn tick_after(&self, at: Duration) -> Duration {
-        let ticks = at.max(self.now + TICK).as_nanos().div_ceil(self.tick.as_nanos());
-        self.tick * u32::try_from(ticks).expect("a world lasts under 49 days")
+        tick_after(at, self.now, self.tick)
     }
+}
+
+/// The first tick that is not before `at`, and is after `now`.
+fn tick_after(at: Duration, now: Duration, tick: Duration) -> Duration {
+    let ticks = at.max(now + TICK).as_nanos().div_ceil(tick.as_nanos());
+    tick * u32::try_from(ticks).expect("a world lasts under 49 days")
 }
 
 impl Node {

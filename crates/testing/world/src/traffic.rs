@@ -7,6 +7,7 @@ use lanternwire_machine::{
     Action, Address, Bytes, CallId, Duration, Input, NodeId, Origin, RequestId,
 };
 use rand::Rng as _;
+use rustc_hash::FxHashMap;
 
 use crate::wires::{Delivery, FRAME_HEADER, Order, Request, Then};
 use crate::{Node, Place, World};
@@ -41,14 +42,14 @@ pub enum Fate {
 type Watcher = Box<dyn FnMut(&Passing) -> Fate>;
 
 pub struct Traffic {
-    by_id: BTreeMap<NodeId, Node>,
+    by_id: FxHashMap<NodeId, Node>,
     by_address: BTreeMap<Address, Node>,
     delay: RangeInclusive<Duration>,
     watcher: Option<Watcher>,
-    last_arrival: BTreeMap<(Node, Node), Duration>,
+    last_arrival: FxHashMap<(Node, Node), Duration>,
     /// The open calls, from the server's side and from the caller's.
     requests: BTreeMap<RequestId, Call>,
-    calls: BTreeMap<(Node, CallId), RequestId>,
+    pub calls: BTreeMap<(Node, CallId), RequestId>,
     next_request: u64,
 }
 
@@ -57,8 +58,10 @@ struct Call {
     caller: Node,
     call: CallId,
     server: Option<Node>,
-    /// Whether the caller may make another request.
+    /// Whether the caller may make a sealed request.
     is_invited: bool,
+    /// Whether it outlasts its request.
+    is_kept: bool,
 }
 
 /// An input on its way.
@@ -68,17 +71,34 @@ pub struct Arrival {
     lives: (u64, u64),
     /// For a reply or an ending, the call that it belongs to.
     request: Option<RequestId>,
-    input: Input,
+    pub input: Input,
+}
+
+impl Arrival {
+    /// Whether a process takes it, given whom that admits and which request each open call is.
+    pub fn is_wanted(
+        &self,
+        admitted: &FxHashMap<NodeId, bool>,
+        request_of: impl FnOnce(CallId) -> Option<RequestId>,
+    ) -> bool {
+        match self.input {
+            Input::Peer { from, .. }
+            | Input::Piece { from, .. }
+            | Input::Underway { peer: from, .. } => admitted.contains_key(&from),
+            Input::Request { .. } => true,
+            Input::Reply { call, .. } | Input::Ended { call } => request_of(call) == self.request,
+        }
+    }
 }
 
 impl Traffic {
     pub fn new() -> Self {
         Self {
-            by_id: BTreeMap::new(),
+            by_id: FxHashMap::default(),
             by_address: BTreeMap::new(),
             delay: Duration::from_millis(1)..=Duration::from_millis(5),
             watcher: None,
-            last_arrival: BTreeMap::new(),
+            last_arrival: FxHashMap::default(),
             requests: BTreeMap::new(),
             calls: BTreeMap::new(),
             next_request: 0,
@@ -95,6 +115,10 @@ impl Traffic {
         self.by_id.insert(id, node);
     }
 
+    pub fn least_delay(&self) -> Duration {
+        *self.delay.start()
+    }
+
     pub fn node_of(&self, id: NodeId) -> Option<Node> {
         self.by_id.get(&id).copied()
     }
@@ -109,6 +133,12 @@ impl World {
     /// Shows every message to `watcher` as it leaves its sender, in place of any earlier watcher.
     pub fn watch(&mut self, watcher: impl FnMut(&Passing) -> Fate + 'static) {
         self.traffic.watcher = Some(Box::new(watcher));
+    }
+
+    /// The calls that a node has made and that have not ended, kept ones included.
+    pub fn open_calls(&self, node: impl Into<Node>) -> usize {
+        let node = node.into();
+        self.traffic.calls.keys().filter(|(caller, _)| *caller == node).count()
     }
 
     pub(crate) fn perform_all(&mut self, node: Node, actions: Vec<Action>) {
@@ -149,6 +179,13 @@ impl World {
             }
             Action::Invite { request, bytes } => self.respond(node, request, bytes, Then::Listen),
             Action::GoOn { call, server, bytes } => self.go_on(node, call, server, bytes),
+            Action::Keep(request) => {
+                let open = self.traffic.requests.get_mut(&request);
+                open.filter(|one| one.server == Some(node))
+                    .into_iter()
+                    .for_each(|one| one.is_kept = true);
+            }
+            Action::Resume { call, bytes } => self.resume(node, call, bytes),
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
                     self.traffic.requests.remove(&request);
@@ -164,8 +201,8 @@ impl World {
         else {
             return;
         };
-        let dialled_in = up.dialled.contains(&(to, self.server(peer).life));
-        if up.admitted.get(&to).is_some_and(|has_address| *has_address || dialled_in)
+        let dialled_in = || up.dialled.contains(&(to, self.server(peer).life));
+        if up.admitted.get(&to).is_some_and(|has_address| *has_address || dialled_in())
             && let Some(extra) = self.ask_watcher(node, peer, Via::Link, &bytes)
         {
             match self.wires {
@@ -185,7 +222,9 @@ impl World {
         self.traffic.next_request += 1;
         let server = self.traffic.by_address.get(to).copied();
         self.traffic.calls.insert((caller, call), request);
-        self.traffic.requests.insert(request, Call { caller, call, server, is_invited: false });
+        self.traffic
+            .requests
+            .insert(request, Call { caller, call, server, is_invited: false, is_kept: false });
         let Some(server) = server.filter(|server| self.is_up(*server)) else {
             return self.end_call(request);
         };
@@ -220,6 +259,15 @@ impl World {
         }
     }
 
+    /// A call that its server did not keep has an ending on its way.
+    fn resume(&mut self, caller: Node, call: CallId, bytes: Bytes) {
+        let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
+        if let Some(&Call { server: Some(server), .. }) = self.traffic.requests.get(&id) {
+            let (origin, sealed) = (caller.origin(), false);
+            self.request(Request { id, call, caller, origin, server, sealed, bytes }, Order::GoOn);
+        }
+    }
+
     fn request(&mut self, mut request: Request, order: fn(Request) -> Order) {
         let Request { id, caller, server, .. } = request;
         let Some(extra) = self.ask_watcher(caller, server, Via::Request(id), &request.bytes) else {
@@ -243,7 +291,7 @@ impl World {
 
     fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
         let open = self.traffic.requests.get_mut(&request).filter(|c| c.server == Some(server));
-        let Some(&mut Call { caller, call, ref mut is_invited, .. }) = open else {
+        let Some(&mut Call { caller, call, is_kept, ref mut is_invited, .. }) = open else {
             // Its caller has gone, and this frees its place at the port.
             return self.order(
                 server,
@@ -252,6 +300,7 @@ impl World {
             );
         };
         *is_invited |= then == Then::Listen;
+        let then = if is_kept && then == Then::Close { Then::Keep } else { then };
         let Some(extra) = self.ask_watcher(server, caller, Via::Response(request), &bytes) else {
             return;
         };
@@ -334,34 +383,28 @@ impl World {
         self.due.entry(*last).or_default().push((to, Some(arrival)));
     }
 
+    /// Whether an arrival gets through to the process that it was sent to.
+    pub(crate) fn reaches(&self, node: Node, arrival: &Arrival) -> bool {
+        let server = self.server(node);
+        self.server(arrival.from).side == server.side && server.life == arrival.lives.1
+    }
+
     /// Queues an input for its node, if that still takes it.
     pub(crate) fn arrive(&mut self, node: Node, arrival: Arrival) -> bool {
-        let Arrival { from, lives, request, input } = arrival;
-        let reachable = self.server(from).side == self.server(node).side;
-        let server = &mut self.servers[node.0];
-        let same = reachable && server.life == lives.1;
-        let Some(process) = server.process.as_mut().filter(|_| same) else { return false };
-        match input {
-            Input::Peer { from, .. }
-            | Input::Piece { from, .. }
-            | Input::Underway { peer: from, .. }
-                if !process.admitted.contains_key(&from) =>
-            {
-                return false;
+        let (reaches, calls) = (self.reaches(node, &arrival), &mut self.traffic.calls);
+        let process = self.servers[node.0].process.as_mut().filter(|up| {
+            reaches && arrival.is_wanted(&up.admitted, |call| calls.get(&(node, call)).copied())
+        });
+        let Some(process) = process else { return false };
+        match arrival.input {
+            Input::Peer { from, .. } => _ = process.dialled.insert((from, arrival.lives.0)),
+            Input::Ended { call } => {
+                calls.remove(&(node, call));
+                arrival.request.inspect(|request| _ = self.traffic.requests.remove(request));
             }
-            Input::Peer { from, .. } => _ = process.dialled.insert((from, lives.0)),
-            Input::Request { .. } | Input::Underway { .. } | Input::Piece { .. } => {}
-            Input::Reply { call, .. } | Input::Ended { call } => {
-                if self.traffic.calls.get(&(node, call)).copied() != request {
-                    return false;
-                }
-                if matches!(input, Input::Ended { .. }) {
-                    self.traffic.calls.remove(&(node, call));
-                    request.inspect(|request| _ = self.traffic.requests.remove(request));
-                }
-            }
+            _ => {}
         }
-        process.inputs.push(input);
+        process.inputs.push(arrival.input);
         true
     }
 }

@@ -3,14 +3,11 @@
 //!
 //! The time is reckoned from the inputs and never measured, so that a run replays exactly.
 
-use std::any::Any;
-use std::collections::VecDeque;
-
-use lanternwire_machine::{Action, Duration, Input, Machine};
+use lanternwire_machine::{Duration, Input};
 use lanternwire_protocol::bulk;
-use rayon::prelude::*;
 
-use crate::{Handle, Node, World};
+use crate::ahead::Burst;
+use crate::{Node, World};
 
 /// Checking a signature, serving a connection, and opening, hashing and storing a byte. For how near
 /// they come to real processes, see `journal/lines.md`.
@@ -27,9 +24,6 @@ pub struct Used {
     pub bytes_sent: u64,
 }
 
-/// Lends a machine to another thread.
-pub type Portable = fn(&mut dyn Any) -> &mut (dyn Machine + Send);
-
 fn cost(input: &Input) -> Duration {
     let (fixed, bytes) = match input {
         // Half the work on a long message is done as its pieces come.
@@ -43,14 +37,6 @@ fn cost(input: &Input) -> Duration {
 }
 
 impl World {
-    /// Lets a node work on another thread, at the same time as others. That changes no result,
-    /// provided that its machine shares nothing with theirs that depends on order. Its disk changes
-    /// then count as [`World::steps`] only while a crash is pending.
-    pub fn run_apart<M: Machine + Send + 'static>(&mut self, Handle(node, _): Handle<M>) {
-        self.servers[node.0].portable =
-            Some(|machine| machine.downcast_mut::<M>().expect("the handle has the machine's type"));
-    }
-
     /// What a node has used since this was last asked.
     pub fn take_used(&mut self, node: impl Into<Node>) -> Used {
         let node = node.into();
@@ -62,25 +48,19 @@ impl World {
     /// Gives a burst to each of these nodes that is free for one.
     pub(crate) fn work(&mut self, mut nodes: Vec<Node>) {
         nodes.retain(|node| self.charge(*node));
-        // The power can fail between two steps only if they are taken one at a time.
-        let is_apart = |node: &Node| {
-            self.server(*node).portable.is_some() && self.server(*node).fuse.is_none()
-        };
-        let apart: Vec<Node> = nodes.iter().copied().filter(is_apart).collect();
-        let (now, began, mut servers) = (self.now, self.began, self.servers.iter_mut().enumerate());
-        let burst =
-            |node: &Node| Some((*node, servers.find(|one| one.0 == node.0)?.1.burst(now, began)));
-        let bursts: Vec<_> = apart.iter().filter_map(burst).collect();
-        let mut done: VecDeque<(Node, (Duration, Vec<Action>))> =
-            bursts.into_par_iter().with_max_len(1).map(|(node, burst)| (node, burst())).collect();
+        self.work_now(&nodes);
         for node in nodes {
-            match done.pop_front_if(|one| one.0 == node) {
-                Some((_, (wait, actions))) => {
-                    self.perform_all(node, actions);
-                    self.poll_within(node, wait);
-                }
-                None => self.step(node),
-            }
+            let server = &mut self.servers[node.0];
+            let Some(process) = server.process.as_mut() else { continue };
+            let Some(Burst { at, inputs, actions, wait }) = process.done.pop_front() else {
+                self.step(node);
+                continue;
+            };
+            assert_eq!((at, inputs), (self.now, process.inputs.len()), "{node:?} foresaw wrongly");
+            process.inputs.clear();
+            server.wakes = Duration::MAX;
+            self.perform_all(node, actions);
+            self.poll_within(node, wait);
         }
     }
 
@@ -96,7 +76,8 @@ impl World {
             self.wake(node, until);
             return false;
         }
-        if self.wires.is_some() && !server.is_crowd {
+        if let Some(wires) = self.wires.as_mut().filter(|_| !server.is_crowd) {
+            server.clocks.hindered = wires.full_for(node);
             let takes: Duration = process.inputs.iter().map(cost).sum();
             server.used.computing += takes;
             process.busy_until = self.now + takes;

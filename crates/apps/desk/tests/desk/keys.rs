@@ -154,13 +154,12 @@ fn every_backup_opens_later_tips_whichever_was_restored_before_it() {
     }
 }
 
-#[test]
-fn a_backup_opens_later_tips_though_the_only_replica_that_stored_a_rotation_loses_its_disk() {
-    let mut office = office();
-    let (saved, replicas) = (backup(&mut office), office.rig.replicas.clone());
+/// Makes a change that one replica alone can store, and then loses the desk and that replica's disk.
+fn lose_with_one_replica(office: &mut Office, change: fn(&mut Office)) {
+    let replicas = office.rig.replicas.clone();
     office.rig.run(4);
     replicas[1..].iter().for_each(|one| office.rig.world.disk(*one).set_full(true));
-    rotate(&mut office);
+    change(office);
     office.rig.world.kill(office.desk);
     replicas.iter().for_each(|one| office.rig.world.kill(*one));
     office.rig.wipe(replicas[0]);
@@ -169,9 +168,84 @@ fn a_backup_opens_later_tips_though_the_only_replica_that_stored_a_rotation_lose
         office.rig.world.start(*one).unwrap();
     }
     office.rig.run(6);
+}
+
+#[test]
+fn a_backup_opens_later_tips_though_the_only_replica_that_stored_a_rotation_loses_its_disk() {
+    let mut office = office();
+    let saved = backup(&mut office);
+    lose_with_one_replica(&mut office, rotate);
     office.tip("later");
     office.restore(&saved);
     assert_eq!((office.list(Folder::All, "later").total, alarm(&mut office)), (1, (false, 0)));
+}
+
+fn take_over(office: &mut Office) {
+    office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
+    office.rig.run(6);
+}
+
+/// A backup, and the login of its desk.
+type Saved = (Vec<u8>, Login);
+
+/// A second desk that has had the newsroom and lost it again, so that its backup's own key is of no
+/// use. Returns that backup, and one of the first desk.
+fn displaced(office: &mut Office) -> [Saved; 2] {
+    let (disk, mut login) = new_desk(&mut office.rig);
+    let first = (backup(office), office.ada.clone());
+    let mut other = disk;
+    let mut change_desks = |office: &mut Office| {
+        other = office.swap(other.clone());
+        std::mem::swap(&mut office.ada, &mut login);
+    };
+    change_desks(office);
+    take_over(office);
+    let second = (backup(office), office.ada.clone());
+    change_desks(office);
+    take_over(office);
+    change_desks(office);
+    [second, first]
+}
+
+/// How many of the backups open a tip that is written now.
+fn openers(office: &mut Office, backups: &[Saved]) -> usize {
+    office.tip("later");
+    let opens = |(saved, login): &&Saved| {
+        office.restore(saved);
+        office.ada = login.clone();
+        office.list(Folder::All, "later").total == 1
+    };
+    backups.iter().filter(opens).count()
+}
+
+#[test]
+fn some_backup_opens_later_tips_though_the_only_replica_that_stored_a_take_over_loses_its_disk() {
+    let mut office = office();
+    let backups = displaced(&mut office);
+    lose_with_one_replica(&mut office, take_over);
+    assert_eq!(openers(&mut office, &backups), 1);
+}
+
+#[test]
+fn some_backup_opens_later_tips_though_a_take_over_stops_between_its_spares_and_its_card() {
+    let mut office = office();
+    let (backups, replicas) = (displaced(&mut office), office.rig.replicas.clone());
+    replicas[1..].iter().for_each(|one| office.rig.world.disk(*one).set_full(true));
+    take_over(&mut office);
+    office.rig.world.kill(office.desk);
+    replicas.iter().for_each(|one| office.rig.world.disk(*one).set_full(false));
+    office.rig.run(6);
+    assert_eq!(openers(&mut office, &backups), 1);
+}
+
+#[test]
+fn a_desk_restored_after_its_take_over_leaves_no_key_for_the_other_desks_backups() {
+    let mut office = office();
+    let [own, others] = displaced(&mut office);
+    take_over(&mut office);
+    office.restore(&own.0);
+    rotate(&mut office);
+    assert_eq!(openers(&mut office, &[others]), 0);
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Links {
     pub(super) fn ship(&mut self, net: &mut Net) {
         let waits = |id: &NodeId| self.peers.get(id).is_some_and(|one| !one.outgoing.is_empty());
         self.shipping.retain(waits);
-        let mut slots = BTreeMap::new();
+        let (mut slots, mut queues) = (BTreeMap::new(), Vec::new());
         for id in self.shipping.clone() {
             let peer = self.peer(id);
             let Some(&main) = peer.links.first() else {
@@ -78,16 +78,21 @@ impl Links {
             }
             let is_open = |slot: &usize| matches!(self.links[*slot].state, State::Open { .. });
             let sides: Vec<usize> = self.peers[&id].sides.iter().copied().filter(is_open).collect();
+            let peer = self.peer(id);
+            let open = Some(sides.len()).filter(|open| *open > 0 || peer.sides.is_empty());
+            // Lent out, since borrowing several at once would mean a walk through all the peers.
+            queues.push((id, open, std::mem::take(&mut peer.outgoing)));
             slots.insert(id, (main, sides));
         }
-        let senders = self.peers.iter_mut().filter_map(|(id, peer)| {
-            let sides =
-                Some(slots.get(id)?.1.len()).filter(|open| *open > 0 || peer.sides.is_empty());
-            let is_mate = self.reserved.contains(id);
-            Some(Sender { peer: *id, outgoing: &mut peer.outgoing, sides, is_mate })
+        let senders = queues.iter_mut().map(|(id, sides, outgoing)| Sender {
+            peer: *id,
+            outgoing,
+            sides: *sides,
+            is_mate: self.reserved.contains(id),
         });
-        let (mut senders, now) = (Vec::from_iter(senders.take(slots.len())), net.line_time());
-        for Release { peer, side, frame, probe } in net.shaper.release(&mut senders, now) {
+        let released = net.shaper.release(&mut Vec::from_iter(senders), net.line_time());
+        queues.into_iter().for_each(|(id, _, outgoing)| self.peer(id).outgoing = outgoing);
+        for Release { peer, side, frame, probe } in released {
             let (main, sides) = &slots[&peer];
             let slot = side.map_or(*main, |side| sides[side]);
             let link = &mut self.links[slot];
@@ -123,7 +128,12 @@ impl Links {
                     net.inputs.push(Input::Peer { from, bytes });
                 }
                 Frame::Got(mark) => {
-                    let underway = |head| Input::Underway { peer: from, leaving: true, head };
+                    let underway = |(head, is_whole)| Input::Underway {
+                        peer: from,
+                        leaving: true,
+                        is_whole,
+                        head,
+                    };
                     net.inputs
                         .extend(peer.outgoing.got(mark, now, round).into_iter().map(underway));
                 }

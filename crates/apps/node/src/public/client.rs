@@ -13,9 +13,6 @@ use crate::net::Net;
 /// The longest that a client may take over one request, or leave its responses unread.
 const SLOW: Duration = Duration::from_secs(20);
 
-/// How often a connection is looked at for a request before the poller is asked to watch it.
-const LOOKS: u8 = 16;
-
 pub struct Client {
     pub stream: TcpStream,
     pub origin: Origin,
@@ -23,8 +20,9 @@ pub struct Client {
     pub stage: Stage,
     /// When it last sent a whole request or took some of a response.
     pub active: Awake,
-    pub looks_left: u8,
-    /// Whether the poller knows it. Most connections never need that.
+    /// Whether the machine has asked to keep it.
+    pub is_wanted: bool,
+    /// Whether the port's poller knows it. One that is answered at once never needs that.
     pub watched: bool,
     pub readable: bool,
     pub hung_up: bool,
@@ -35,6 +33,8 @@ pub struct Client {
 pub enum Stage {
     /// It owes a request.
     Listening,
+    /// It has had its last response, and may make another request.
+    Kept,
     /// Its request is to be unsealed at the end of this turn.
     Opening,
     /// The machine has had its request since then.
@@ -54,7 +54,7 @@ impl Client {
             channel: Callee::new(net.options.network),
             stage: Stage::Listening,
             active: net.now.awake,
-            looks_left: LOOKS,
+            is_wanted: false,
             watched: false,
             readable: true,
             hung_up: false,
@@ -63,22 +63,33 @@ impl Client {
     }
 
     pub fn load(&self) -> Load {
-        Load { connections: 1, bytes: self.channel.held() }
+        Load {
+            connections: 1,
+            kept: usize::from(self.stage == Stage::Kept && !self.has_unsent()),
+            bytes: self.channel.held(),
+        }
     }
 
     pub fn has_unsent(&self) -> bool {
         !self.channel.writer.is_empty()
     }
 
+    pub fn is_listening(&self) -> bool {
+        matches!(self.stage, Stage::Listening | Stage::Kept)
+    }
+
     /// Whether a request is due, and some of it may have come.
     pub fn has_more(&self) -> bool {
-        self.readable && self.stage == Stage::Listening && !self.has_unsent()
+        self.readable && self.is_listening() && !self.has_unsent()
     }
 
     pub fn read(&mut self, net: &mut Net) -> Result<Option<Arrival>, Over> {
         let len = net.read(&self.stream).map_err(|_| Over)?;
         self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
         net.traffic.public_bytes_received += len as u64;
+        if len > 0 && self.stage == Stage::Kept {
+            (self.stage, self.active) = (Stage::Listening, net.now.awake);
+        }
         let mut input = &net.scratch[..len];
         match self.channel.next(&mut input, net.options.limits.request) {
             Ok(arrival) if input.is_empty() => Ok(arrival),
@@ -107,6 +118,7 @@ impl Client {
         let (now, life) = (net.now.awake, request_life(net.options.round));
         let owes_us = self.has_unsent() || self.stage == Stage::Listening;
         matches!(self.stage, Stage::Asking(_, since) if now - since > life)
+            || self.stage == Stage::Kept && now - self.active > net.options.limits.kept_for
             || owes_us && now - self.active > SLOW
     }
 }

@@ -1,9 +1,8 @@
 //! The public port: a [channel] from anyone.
 //!
-//! The port works in steps, a few hundredths of a second apart. At each it accepts what has
-//! gathered, and looks at the connections that owe a request. So the poller never hears of most
-//! connections, one waking serves many, and their key exchanges are done together. Every turn's
-//! work is bounded, so links are never kept waiting.
+//! The port works in steps, a few hundredths of a second apart, with a poller of its own. At each it
+//! accepts and reads what has gathered. So one waking serves many connections, and their key
+//! exchanges are done together. Every turn's work is bounded, so links are never kept waiting.
 //!
 //! A turn finishes more connections than it accepts, and a request that is answered at once is
 //! closed in the next turn. So a rush waits in the kernel's queue, and takes no descriptors.
@@ -22,9 +21,8 @@ use lanternwire_transport::channel::{self, Arrival, BadFrame, Envelope, open_all
 use lanternwire_transport::kept_descriptors;
 use lanternwire_transport::shaper::{Held, Shaper};
 use lanternwire_transport::share::{Holder, Load, to_shed};
-use mio::Interest;
-use mio::event::Event;
 use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
 use self::client::{Client, Over, Stage, refuse};
@@ -54,16 +52,16 @@ pub enum Then {
 
 pub struct Public {
     listener: TcpListener,
-    /// When to accept next. While this is set the poller is not watching the listener.
-    accept_at: Option<Steady>,
+    /// Knows the connections, by their slots. It is asked only at steps, so they wake nobody.
+    poller: Poll,
+    events: Events,
+    /// When to take the next step. Only while this is unset does the node's poller watch the listener.
+    step_at: Option<Steady>,
     clients: Slab<Client>,
     /// Connections with work to do.
     ready: VecDeque<usize>,
     /// Connections whose responses wait for the shaper.
     held: Held<usize>,
-    /// Unwatched connections that owe a request, and when to look at them.
-    expected: Vec<usize>,
-    look_at: Option<Steady>,
     /// The sealed requests that this turn has read, and their connections.
     sealed: (Vec<Envelope>, Vec<usize>),
     key: CurrentKey,
@@ -88,12 +86,12 @@ impl Public {
             listener,
             closer: Closer::new(limit.connections.min(kept_descriptors(descriptors)) / 4),
             behind: false,
-            accept_at: Some(Steady::default()),
+            poller: Poll::new()?,
+            events: Events::with_capacity(TURN_CLIENTS),
+            step_at: Some(Steady::default()),
             clients: Slab::new(),
             ready: VecDeque::new(),
             held: Held::default(),
-            expected: Vec::new(),
-            look_at: None,
             sealed: Default::default(),
             key: CurrentKey::default(),
             load: Load::default(),
@@ -121,7 +119,7 @@ impl Public {
             .held
             .wakes_at(&net.shaper)
             .map(|at| net.now.steady + at.saturating_sub(net.line_time()));
-        match self.accept_at.into_iter().chain(self.look_at).chain(held).min() {
+        match self.step_at.into_iter().chain(held).min() {
             _ if !net.may_send() => Duration::MAX,
             _ if !self.ready.is_empty() => Duration::ZERO,
             Some(at) => at - net.now.steady,
@@ -130,17 +128,24 @@ impl Public {
     }
 
     pub fn knock(&mut self, net: &Net) {
-        if self.accept_at.is_none() && net.registry.deregister(&mut self.listener).is_ok() {
-            self.accept_at = Some(net.now.steady + Duration::from_millis(1));
+        if self.step_at.is_none() && net.registry.deregister(&mut self.listener).is_ok() {
+            self.step_at = Some(net.now.steady + Duration::from_millis(1));
         }
     }
 
-    pub fn event(&mut self, slot: usize, event: &Event) {
-        if let Some(client) = self.clients.get_mut(slot) {
-            client.hung_up |= event.is_read_closed() || event.is_error();
-            client.readable |= event.is_readable() || client.hung_up;
-            self.list(slot);
+    /// Notes what has gathered on the open connections. Returns whether there may be more.
+    fn look(&mut self) -> bool {
+        self.poller.poll(&mut self.events, Some(Duration::ZERO)).ok();
+        for event in &self.events {
+            if let Some(client) = self.clients.get_mut(event.token().0) {
+                client.hung_up |= event.is_read_closed() || event.is_error();
+                client.readable |= event.is_readable() || client.hung_up;
+                if !std::mem::replace(&mut client.listed, true) {
+                    self.ready.push_back(event.token().0);
+                }
+            }
         }
+        self.events.iter().count() == TURN_CLIENTS
     }
 
     fn list(&mut self, slot: usize) {
@@ -149,12 +154,27 @@ impl Public {
         }
     }
 
-    pub fn respond(&mut self, request: RequestId, bytes: Bytes, then: Then, net: &mut Net) {
+    /// The connection that is still waiting for this request's responses.
+    fn slot_of(&self, request: RequestId) -> Option<usize> {
         let slot = (request.0 % (1 << SLOT_BITS)) as usize;
-        let is_its = |one: &&mut Client| matches!(one.stage, Stage::Asking(id, _) if id == request);
-        let Some(client) = self.clients.get_mut(slot).filter(is_its) else { return };
+        matches!(self.clients.get(slot)?.stage, Stage::Asking(id, _) if id == request)
+            .then_some(slot)
+    }
+
+    pub fn keep(&mut self, request: RequestId) {
+        if let Some(slot) = self.slot_of(request) {
+            self.clients[slot].is_wanted = true;
+        }
+    }
+
+    pub fn respond(&mut self, request: RequestId, bytes: Bytes, then: Then, net: &mut Net) {
+        let Some(slot) = self.slot_of(request) else { return };
+        let client = &mut self.clients[slot];
         let (then, stage) = match then {
             Then::Hold => (channel::Then::Hold, client.stage),
+            Then::Close if client.is_wanted && self.load.may_keep(&self.limit) => {
+                (channel::Then::Keep, Stage::Kept)
+            }
             Then::Close => (channel::Then::Close, Stage::Closing),
             Then::Listen => match self.key.get(net) {
                 Some(key) => (channel::Then::Listen(key), Stage::Listening),
@@ -183,15 +203,22 @@ impl Public {
     /// Over the bandwidth cap nothing is accepted or read, so nothing more comes to be owed.
     pub fn turn(&mut self, net: &mut Net) {
         self.earlier = self.serial;
-        if self.look_at.take_if(|at| *at <= net.now.steady).is_some() {
-            self.look();
-        }
+        let is_step = net.may_send() && self.step_at.is_some_and(|at| at <= net.now.steady);
+        let has_more = is_step && self.look();
         self.release(net);
         self.serve_ready(net);
         self.closer.flush();
         self.unseal(net);
-        if net.may_send() && self.accept_at.is_some_and(|at| at <= net.now.steady) {
-            self.accept(net);
+        if is_step {
+            let count = self.accept(net);
+            self.behind = count == TURN_ARRIVALS;
+            let token = Source::PublicPort.into();
+            let mut sleep = || net.registry.register(&mut self.listener, token, Interest::READABLE);
+            self.step_at = match self.behind || has_more {
+                true => Some(net.now.steady),
+                false if count == 0 && self.clients.is_empty() && sleep().is_ok() => None,
+                false => Some(next_step(net)),
+            };
         }
         if self.load.is_over(&self.limit) {
             self.shed(net);
@@ -206,15 +233,6 @@ impl Public {
             now,
         ) {
             self.list(slot);
-        }
-    }
-
-    fn look(&mut self) {
-        for slot in std::mem::take(&mut self.expected) {
-            if let Some(client) = self.clients.get_mut(slot) {
-                client.readable = true;
-                self.list(slot);
-            }
         }
     }
 
@@ -263,32 +281,24 @@ impl Public {
         net.inputs.push(Input::Request { request, origin: client.origin, crowded, sealed, bytes });
     }
 
-    fn accept(&mut self, net: &mut Net) {
-        self.behind = true;
+    /// Returns how many it took.
+    fn accept(&mut self, net: &mut Net) -> usize {
         for count in 0..TURN_ARRIVALS {
-            let error = match self.listener.accept() {
+            match self.listener.accept() {
                 Ok((stream, caller)) => {
                     let client = Client::new(stream, net.origin(caller), net);
                     self.load += client.load();
                     let slot = self.clients.insert(client);
                     self.serve(slot, net);
-                    continue;
                 }
-                Err(error) => error,
-            };
-            self.behind = false;
-            self.accept_at = Some(next_step(net));
-            let token = Source::PublicPort.into();
-            if !would_block(&error) {
-                tracing::warn!("can't accept a public connection: {error}");
-            } else if count == 0
-                && self.look_at.is_none()
-                && net.registry.register(&mut self.listener, token, Interest::READABLE).is_ok()
-            {
-                self.accept_at = None;
+                Err(error) if would_block(&error) => return count,
+                Err(error) => {
+                    tracing::warn!("can't accept a public connection: {error}");
+                    return count.max(1);
+                }
             }
-            return;
         }
+        TURN_ARRIVALS
     }
 
     fn serve(&mut self, slot: usize, net: &mut Net) {
@@ -299,7 +309,7 @@ impl Public {
             served.and_then(|()| if client.has_more() { client.read(net) } else { Ok(None) });
         self.load += client.load();
         match served {
-            Ok(Some(Arrival::Plain(bytes))) => self.ask(slot, bytes, false, net),
+            Ok(Some(Arrival::Plain(bytes, sealed))) => self.ask(slot, bytes, sealed, net),
             Ok(Some(Arrival::Sealed(envelope))) => {
                 client.stage = Stage::Opening;
                 self.sealed.0.push(envelope);
@@ -313,16 +323,12 @@ impl Public {
     /// Sees to it that a connection is served again when it can get further.
     fn come_back_to(&mut self, slot: usize, net: &Net) {
         let client = &mut self.clients[slot];
-        let is_stuck = client.has_unsent();
+        let (is_stuck, both) = (client.has_unsent(), Interest::READABLE | Interest::WRITABLE);
         if client.has_more() || is_stuck && !net.may_send() {
             self.list(slot);
-        } else if client.watched || !is_stuck && client.stage != Stage::Listening {
+        } else if client.watched || !is_stuck && !client.is_listening() {
             // The poller or the machine has the next word.
-        } else if !is_stuck && client.looks_left > 0 {
-            client.looks_left -= 1;
-            self.expected.push(slot);
-            self.look_at.get_or_insert_with(|| next_step(net));
-        } else if net.watch(&mut client.stream, Source::Client(slot)).is_ok() {
+        } else if self.poller.registry().register(&mut client.stream, Token(slot), both).is_ok() {
             client.watched = true;
         } else {
             self.close(slot);
@@ -357,7 +363,7 @@ impl Public {
         self.clients.retain(|_, client| {
             let expired = client.has_expired(net);
             if expired {
-                net.traffic.connections_shed += 1;
+                net.traffic.connections_shed += u64::from(client.stage != Stage::Kept);
             } else {
                 self.load += client.load();
             }
@@ -366,7 +372,7 @@ impl Public {
     }
 }
 
-/// Steps fall at fixed times, so that accepting and looking share a waking.
+/// Steps fall at fixed times.
 fn next_step(net: &Net) -> Steady {
     let gap = net.options.gather();
     net.now.steady + (gap - Duration::from_nanos_u128(net.now.steady.0.as_nanos() % gap.as_nanos()))

@@ -2,6 +2,7 @@
 
 mod calls;
 mod files;
+mod kept;
 mod links;
 mod long;
 mod names;

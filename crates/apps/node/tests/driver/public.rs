@@ -11,11 +11,11 @@ use socket2::{Domain, Socket, Type};
 
 use crate::{PATIENCE, Probe, address, any_port, options};
 
-fn door() -> Identity {
+pub fn door() -> Identity {
     Identity::from_seed([1; 32])
 }
 
-fn entry() -> Options {
+pub fn entry() -> Options {
     Options { public: any_port(), identity: Some(door()), ..options() }
 }
 
@@ -30,14 +30,14 @@ fn flight(request: &[u8]) -> (Vec<u8>, Caller) {
     (bytes, caller)
 }
 
-fn send(mut stream: TcpStream, request: &[u8]) -> (TcpStream, Caller) {
+pub fn send(mut stream: TcpStream, request: &[u8]) -> (TcpStream, Caller) {
     let (bytes, caller) = flight(request);
     stream.write_all(&bytes).ok();
     (stream, caller)
 }
 
 /// Connects from 127.0.0.`host`.
-fn connect(server: &Probe, host: u8) -> TcpStream {
+pub fn connect(server: &Probe, host: u8) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
     socket.connect(&server.node.listening.public.unwrap().into()).unwrap();
@@ -63,11 +63,11 @@ fn assert_echoed((stream, mut caller): (TcpStream, Caller), request: &[u8]) -> u
 }
 
 #[track_caller]
-fn assert_served(stream: TcpStream) -> u64 {
+pub fn assert_served(stream: TcpStream) -> u64 {
     assert_echoed(send(stream, b"ping"), b"ping")
 }
 
-fn next_request(server: &Probe) -> (RequestId, bool) {
+pub fn next_request(server: &Probe) -> (RequestId, bool) {
     let Input::Request { request, sealed, .. } = server.next() else { panic!("one was sent") };
     (request, sealed)
 }
@@ -133,7 +133,7 @@ fn a_call_ends_when_its_server_stops_and_says_nothing_after_a_hang_up() {
 }
 
 /// Makes a call, and has the server invite another request on it.
-fn invite(call: CallId, caller: &Probe, server: &Probe) {
+pub fn invite(call: CallId, caller: &Probe, server: &Probe) {
     let to = address(server.node.listening.public);
     caller.act(Action::Call { call, to, bytes: "hold".into() });
     let (request, false) = next_request(server) else { panic!("a first request has no seal") };

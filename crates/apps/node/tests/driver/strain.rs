@@ -62,7 +62,10 @@ fn blames_its_line(slow: [bool; 2], within: Duration) -> bool {
             end.send(1, vec![0; 300]);
             hub.send(seed, "more");
         }
-        if hub.node.traffic().unwrap().strain.slow_line().is_some() {
+        let traffic = hub.node.traffic().unwrap();
+        if traffic.strain.slow_line().is_some() {
+            // On a busy machine, stalls may be named first.
+            assert!(traffic.trouble().is_some(), "its operator is told");
             return true;
         }
         thread::sleep(Duration::from_millis(200));

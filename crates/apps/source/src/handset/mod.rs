@@ -213,6 +213,7 @@ impl Handset {
             self.save(io).ok();
             return Err(SourceError::NotWiped(cause));
         }
+        self.phones.hang_up(ME, io);
         *self = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
         Ok(())
     }
@@ -429,5 +430,7 @@ impl Machine for Handset {
     }
 }
 
+#[cfg(test)]
+mod calls;
 #[cfg(test)]
 mod tests;

@@ -16,7 +16,7 @@ use lanternwire_message::{Answer, Filing, Fragment, Progress};
 use lanternwire_protocol::packet::{Sent, answer_digest, answer_len, packet_digest};
 use lanternwire_protocol::{
     ByRelay, Complaint, Digest, Finding, HOPS, Hop, MailboxId, NodeId, Params, Roster, Round,
-    Signed,
+    Signed, Vouchers,
 };
 use rand::Rng as _;
 use rand::seq::SliceRandom;
@@ -73,6 +73,9 @@ struct Case {
     /// Stored apart: see [`stored`].
     #[borsh(skip)]
     tally: Tally,
+    /// What came with the answer, for when the complaint is about the entry. Also stored apart.
+    #[borsh(skip)]
+    vouchers: Option<Vouchers>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -126,11 +129,11 @@ impl Complaints {
         self.queue.len() + self.resting.len() >= MAX_HELD
     }
 
-    /// The answer and its list of failed mailboxes are as they reached the phone, or empty.
+    /// The answer is as it reached the phone, if one did.
     pub fn file(
         &mut self,
         sent: &Sent,
-        (answer, failed): (&[u8], &[MailboxId]),
+        answered: Option<(&[u8], Vouchers)>,
         hop: Hop,
         roster: Roster,
         rng: &mut Rng,
@@ -147,12 +150,17 @@ impl Complaints {
             let (params, witnesses) = (roster.params, roster.seats.len() as u16);
             let setting =
                 Setting { params, relays: cascade.each_ref().map(|one| one.id), witnesses };
+            let (answer, vouchers) = answered.unzip();
+            let failed = vouchers.as_ref().map_or(&[][..], |one| &one.returned.body.failed);
             // What is too long to be an answer counts as none, or an entry could lengthen the file.
-            let answer = if answer.len() > answer_len(&params, 0) { &[] } else { answer };
-            let earlier =
-                Hop::all().take(hop.index()).map(|hop| sent.complaint(hop, answer, failed));
+            let answer =
+                answer.filter(|one| one.len() <= answer_len(&params, 0)).unwrap_or_default();
+            let earlier = Hop::all()
+                .take(hop.index())
+                .map(|hop| sent.complaint(hop, answer, failed))
+                .collect();
             let complaint = sent.complaint(hop, answer, failed);
-            self.queue.push_back(Case::new(complaint, earlier.collect(), setting, rng));
+            self.queue.push_back(Case::new(complaint, (earlier, vouchers), setting, rng));
         }
     }
 
@@ -251,12 +259,13 @@ impl Complaints {
         case.heard(&finding);
         case.report(Some(finding), cx);
         if let Some(complaint) = earlier {
-            self.queue.push_front(Case::new(complaint, case.earlier, case.setting, cx.rng));
+            let rest = (case.earlier, case.vouchers);
+            self.queue.push_front(Case::new(complaint, rest, case.setting, cx.rng));
         } else if case.closings < cx.view.network.some_honest() {
             // Only once: a second liar could make it wait until the relays' lists are gone.
             if convicted && case.closings == 1 {
                 let question = case.complaint.question(cx.rng.random());
-                let mut question = Case::new(question, Vec::new(), case.setting, cx.rng);
+                let mut question = Case::new(question, Default::default(), case.setting, cx.rng);
                 question.witnesses.retain(|other| Some(*other) != witness);
                 self.queue.push_front(question);
                 self.resting.push((cx.round + (2 * cx.view.params().lead_rounds), case));
@@ -283,12 +292,27 @@ impl Complaints {
 }
 
 impl Case {
-    fn new(complaint: Complaint, earlier: Vec<Complaint>, setting: Setting, rng: &mut Rng) -> Self {
+    fn new(
+        complaint: Complaint,
+        (earlier, vouchers): (Vec<Complaint>, Option<Vouchers>),
+        setting: Setting,
+        rng: &mut Rng,
+    ) -> Self {
         let mut witnesses: Vec<_> = (0..setting.witnesses).map(MailboxId).collect();
         witnesses.shuffle(rng);
-        let filing = Filing::new(&complaint);
+        let filing = filing(&complaint, &vouchers);
         let (patience, tally) = Default::default();
-        Self { setting, complaint, earlier, filing, witnesses, patience, closings: 0, tally }
+        Self {
+            setting,
+            complaint,
+            earlier,
+            filing,
+            witnesses,
+            patience,
+            closings: 0,
+            tally,
+            vouchers,
+        }
     }
 
     /// Whether an entry can bring it about at no risk, by keeping an answer.
@@ -334,7 +358,7 @@ impl Case {
     }
 
     fn begin_turn(&mut self) {
-        self.filing = Filing::new(&self.complaint);
+        self.filing = filing(&self.complaint, &self.vouchers);
         let pause = WAITS[usize::from(self.used().turns)];
         self.patience = Patience { pause, ..Patience::default() };
     }
@@ -381,6 +405,10 @@ impl Case {
         statement.body.place() == (&self.complaint.batch, self.complaint.hop)
             && statement.check_from(self.setting.relays[self.complaint.hop.index()]).is_ok()
     }
+}
+
+fn filing(complaint: &Complaint, vouchers: &Option<Vouchers>) -> Filing {
+    Filing::new(complaint, vouchers.as_ref().filter(|_| complaint.hop == Hop::ENTRY))
 }
 
 #[cfg(test)]

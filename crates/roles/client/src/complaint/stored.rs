@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Disk;
 use lanternwire_protocol::packet::{answer_len, packet_len};
-use lanternwire_protocol::{HOPS, Params, Round, codec};
+use lanternwire_protocol::{HOPS, MAX_MAILBOXES, Params, Round, Vouchers, codec};
 use lanternwire_store::{Error, snapshot};
 
 use super::{Case, Complaints, MAX_FINDING, MAX_HELD, Tally};
@@ -33,21 +33,24 @@ struct Tail {
     borrowed: u8,
     /// One for each case, the resting ones last.
     tallies: Vec<Tally>,
+    vouchers: Vec<Option<Vouchers>>,
 }
 
-/// Room for the most cases, each with a complaint about every hop, a copy of one to send, and
-/// most of a finding.
+/// Room for the most cases, each with a complaint about every hop and its vouchers, a copy of one
+/// to send, and most of a finding.
 fn room(params: &Params) -> usize {
     let complaint = packet_len(params, 0) + answer_len(params, 0) + 256;
-    MAX_HELD * ((HOPS + 1) * complaint + MAX_FINDING + 1024)
+    let vouchers = 1024 + 2 * MAX_MAILBOXES;
+    MAX_HELD * ((HOPS + 1) * complaint + 2 * vouchers + MAX_FINDING + 1024)
 }
 
 impl Complaints {
     pub fn save(&self, params: &Params, disk: &mut dyn Disk) -> Result<(), Error> {
         let (queue, resting) = (self.queue.clone(), self.resting.clone());
         let cases = queue.iter().chain(resting.iter().map(|(_, case)| case));
-        let tallies = cases.map(|case| case.tally.clone()).collect();
-        let padding = codec::bare(&Tail { borrowed: self.borrowed, tallies });
+        let (tallies, vouchers) =
+            cases.map(|case| (case.tally.clone(), case.vouchers.clone())).unzip();
+        let padding = codec::bare(&Tail { borrowed: self.borrowed, tallies, vouchers });
         let mut stored = Stored { queue, out: self.out, resting, padding };
         let zeros = room(params).saturating_sub(codec::bare(&stored).len());
         stored.padding.resize(stored.padding.len() + zeros, 0);
@@ -57,9 +60,12 @@ impl Complaints {
     pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
         let Stored { mut queue, out, mut resting, padding } =
             snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
-        let Tail { borrowed, tallies } = Tail::deserialize(&mut &padding[..]).unwrap_or_default();
+        let Tail { borrowed, tallies, vouchers } =
+            Tail::deserialize(&mut &padding[..]).unwrap_or_default();
         let cases = queue.iter_mut().chain(resting.iter_mut().map(|(_, case)| case));
-        cases.zip(tallies).for_each(|(case, tally)| case.tally = tally);
+        for (case, kept) in cases.zip(tallies.into_iter().zip(vouchers)) {
+            (case.tally, case.vouchers) = kept;
+        }
         // A piece that was on its way counts as lost. The same one again at once would show a restart.
         let unsure = |case: &&mut Case| out && !case.filing.is_filed(&case.setting.params);
         if let Some(case) = queue.front_mut().filter(unsure) {

@@ -6,7 +6,9 @@ use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_message::Piece;
 use lanternwire_protocol::packet::{Route, build};
-use lanternwire_protocol::{Certified, Directory, Endpoint, Epoch, Params, Receipt, RelayEntry};
+use lanternwire_protocol::{
+    Certified, Directory, Endpoint, Epoch, MAX_MAILBOXES, Params, Receipt, RelayEntry, Return,
+};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
@@ -50,7 +52,7 @@ impl Harmed {
         let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
         let sent = build(&params, &route, SECRET, &mut rng);
         let mut complaints = Complaints::default();
-        complaints.file(&sent, (&[], &[]), Hop::new(HOP).unwrap(), roster.clone(), &mut rng);
+        complaints.file(&sent, None, Hop::new(HOP).unwrap(), roster.clone(), &mut rng);
         let (disk, actions) = (&mut MemoryDisk::new(), &mut Vec::new());
         let mut io = Io { now: Now::default(), disk, rng: &mut rng, actions };
         let view = View::open(coalition.network.clone(), 1, 0, &mut io).unwrap();
@@ -74,7 +76,7 @@ impl Harmed {
     }
 
     fn file(&mut self) {
-        self.complaints.file(&self.sent, (&[], &[]), Hop::EXIT, self.roster.clone(), &mut self.rng);
+        self.complaints.file(&self.sent, None, Hop::EXIT, self.roster.clone(), &mut self.rng);
     }
 
     /// Returns what the disk held.
@@ -86,19 +88,38 @@ impl Harmed {
         disk.read("complaints", 0, len as usize).unwrap()
     }
 
-    /// "The packet is not in this input", under a receipt for hop [`HOP`] by the relay at `signer`.
-    fn never_arrived(&self, signer: usize, input: Vec<Digest>) -> Finding {
-        let (roster, complaint) = (&self.roster, &self.case().complaint);
+    fn receipt(&self, hop: Hop, signer: usize, input: Vec<Digest>) -> Signed<Receipt> {
         let receipt = Receipt {
-            batch: complaint.batch,
-            hop: complaint.hop,
+            batch: self.sent.batch,
+            hop,
             boot: Default::default(),
-            mix_key: roster.cascades[0][HOP].mix_key,
+            mix_key: self.roster.cascades[0][HOP].mix_key,
             mailboxes: 10,
             input: Tree::new(input).commitment(),
             output: Tree::new(Vec::new()).commitment(),
         };
-        let receipt = Box::new(Signed::new(receipt, &self.coalition.relays[signer]));
+        Signed::new(receipt, &self.coalition.relays[signer])
+    }
+
+    fn longest_vouchers(&self) -> Vouchers {
+        let receipt = self.receipt(Hop::ENTRY, 0, Vec::new());
+        let Receipt { batch, hop, boot, input, .. } = receipt.body;
+        let returned = Return {
+            batch,
+            hop,
+            boot,
+            receipt: receipt.digest(),
+            onward: Digest::default(),
+            failed: vec![MailboxId(0); MAX_MAILBOXES],
+            answers_in: input,
+            answers_out: input,
+        };
+        Vouchers { receipt, returned: Signed::new(returned, &self.coalition.relays[0]) }
+    }
+
+    /// "The packet is not in this input", under a receipt for the hop in hand by the relay at `signer`.
+    fn never_arrived(&self, signer: usize, input: Vec<Digest>) -> Finding {
+        let receipt = Box::new(self.receipt(self.case().complaint.hop, signer, input));
         let absence = Tree::new(vec![Digest::default()]).absence(&self.case().digest()).unwrap();
         Finding::NeverArrived { receipt, absence }
     }
@@ -112,6 +133,26 @@ fn only_the_hops_own_signature_walks_a_complaint_back() {
     assert_eq!((phone.case().complaint.hop.index(), phone.case().witnesses.len()), (HOP, 7));
     phone.hear(phone.never_arrived(HOP, vec![Digest::default()]));
     assert_eq!((phone.case().complaint.hop.index(), phone.case().witnesses.len()), (HOP - 1, 9));
+}
+
+#[test]
+fn the_entrys_signatures_outlive_a_restart_and_go_only_with_the_complaint_about_it() {
+    let mut phone = Harmed::new();
+    let (vouchers, roster) = (phone.longest_vouchers(), phone.roster.clone());
+    phone.complaints = Complaints::default();
+    phone.complaints.file(
+        &phone.sent,
+        Some((&[0], vouchers.clone())),
+        Hop::EXIT,
+        roster,
+        &mut phone.rng,
+    );
+    for hop in (1..HOPS).rev() {
+        assert_eq!(phone.case().filing, Filing::new(&phone.case().complaint, None));
+        phone.restart();
+        phone.hear(phone.never_arrived(hop, vec![Digest::default()]));
+    }
+    assert_eq!(phone.case().filing, Filing::new(&phone.case().complaint, Some(&vouchers)));
 }
 
 #[test]
@@ -243,7 +284,7 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
     for (hop, answer) in [(Hop::ENTRY, 1 << 20), (Hop::EXIT, 0)].repeat(2) {
         phone.complaints.file(
             &phone.sent,
-            (&vec![0; answer], &[]),
+            Some((&vec![0; answer], phone.longest_vouchers())),
             hop,
             phone.roster.clone(),
             &mut phone.rng,
@@ -252,8 +293,9 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
     }
     for case in &mut phone.complaints.queue {
         let answer = vec![0; answer_len(&params, 0)];
-        let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[], &[]) };
-        *case = Case::new(longest.clone(), vec![longest; HOPS - 1], case.setting, &mut phone.rng);
+        let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[0], &[]) };
+        let rest = (vec![longest.clone(); HOPS - 1], case.vouchers.clone());
+        *case = Case::new(longest, rest, case.setting, &mut phone.rng);
         case.tally.used.extend(case.witnesses.iter().map(|one| (*one, Used::default())));
         let room = Fragment::room_out(&params);
         for index in 0..(MAX_FINDING / room) as u16 {
@@ -263,7 +305,7 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
     }
     lengths.push(phone.restart().len());
     assert_eq!(phone.complaints.active(), MAX_HELD);
-    assert!(lengths.iter().all(|len| *len == lengths[0] && *len < 100_000), "{lengths:?}");
+    assert!(lengths.iter().all(|len| *len == lengths[0] && *len < 120_000), "{lengths:?}");
 }
 
 #[test]

@@ -132,7 +132,7 @@ impl Phones {
             flights: Flights::new(config.network.clone()),
             config,
             view,
-            calendar: Calendar::new(cohorts),
+            calendar: Calendar::new(cohorts, io.rng),
             inquiries: Inquiries::new(INQUIRY_CALLS),
             searches: Searches::new(SEARCH_CALLS),
             exits: ExitChecks::new(EXIT_CALLS),
@@ -149,6 +149,11 @@ impl Phones {
     /// That is for the end of a test: a real phone that woke because it was busy would stand out.
     pub fn set_awake(&mut self, awake: impl FnMut(Slot, bool) -> bool + Send + 'static) {
         self.awake = Box::new(awake);
+    }
+
+    /// Hangs up the call that a phone keeps between its slots, as going to sleep does.
+    pub fn hang_up(&mut self, phone: PhoneId, io: &mut Io) {
+        self.flights.caller.release(phone.0, io);
     }
 
     pub fn events(&mut self) -> std::vec::Drain<'_, Event> {
@@ -295,7 +300,7 @@ impl Phones {
             };
             self.unsaved = true;
             if let Some(Omitted { phone, packet, hop }) = omitted {
-                self.post.complain(phone, packet, (&[], &[]), hop, io.rng);
+                self.post.complain(phone, packet, None, hop, io.rng);
             }
         } else if call.0 >= INQUIRY_CALLS {
             let checks = &mut self.flights.caller.checks;

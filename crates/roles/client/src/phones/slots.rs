@@ -3,7 +3,7 @@
 use lanternwire_caller::{Accepted, End, Plan, Report};
 use lanternwire_machine::{CallId, Io};
 use lanternwire_protocol::wire::{Answered, Response};
-use lanternwire_protocol::{HOPS, Hop, Verdict};
+use lanternwire_protocol::{HOPS, Hop, Verdict, Vouchers};
 
 use super::Phones;
 use crate::cargo::Purpose;
@@ -35,9 +35,10 @@ impl Phones {
                 self.events.push(Event::Carries(slot, MessageId { phone, thread, number }));
             }
             let group = self.calendar.cohort(phone).group(&roster.params);
-            let (path, is_wary) = (self.calendar.path(phone), *self.calendar.is_wary(phone));
+            let (path, is_wary) = (self.calendar.path(phone), self.calendar.is_wary(phone));
             let (ends, is_waking) = (clock.at(round + 1, 0), self.calendar.take(slot));
-            let plan = Plan { roster, round, ends, group, path, is_wary, is_waking };
+            let sender = self.calendar.sender(phone, io.rng);
+            let plan = Plan { sender, roster, round, ends, group, path, is_wary, is_waking };
             self.flights.begin(slot, due, cargo, plan, io);
         }
     }
@@ -49,7 +50,9 @@ impl Phones {
         let Some(update) = response.take_if(is_update) else {
             return caller.reply(call, response, io);
         };
-        let Some(Slot { round, phone }) = caller.owner(call) else { return };
+        let Some(Slot { round, phone }) = caller.owner(call) else {
+            return caller.reply(call, None, io);
+        };
         let is_sound = self.view.take_directory(update, Some(phone), io);
         match self.view.directories.running_for(phone, round).filter(|_| is_sound) {
             Some(roster) => caller.update(call, roster.clone(), io),
@@ -85,7 +88,8 @@ impl Phones {
                         mail.accepted(cargo.purpose, context!(self, slot.phone, io.rng));
                     }
                 }
-                Report::Overdue(accepted, has_call) => {
+                Report::Overdue(accepted, has_call, doors) => {
+                    self.events.push(Event::Overdue { sent: accepted.sent.clone(), doors });
                     // Its verdict may take longer than the next slot can wait.
                     if let Some(Flight { cargo, .. }) = self.flights.get(slot) {
                         self.post.settle(cargo, None, context!(self, slot.phone, io.rng));
@@ -100,10 +104,10 @@ impl Phones {
     fn close(&mut self, slot: Slot, end: End, io: &mut Io) {
         let Some(mut flight) = self.flights.remove(slot) else { return };
         (self.totals.tries, self.unsaved) = (self.totals.tries + 1, true);
-        *self.calendar.is_wary(slot.phone) = matches!(end, End::Crowded);
+        self.calendar.note_end(slot.phone, &end);
         self.inquiries.withdraw(slot, io);
         let ended = match end {
-            End::Lost | End::Crowded => None,
+            End::Lost | End::Full | End::Crowded => None,
             End::Answered(one, answered) => {
                 Some((one.sent.clone(), self.open_answer(slot, &mut flight, one, *answered, io)))
             }
@@ -137,7 +141,7 @@ impl Phones {
     ) -> Ending {
         match verdict.as_deref() {
             Some(Verdict::Returned(_)) => {
-                self.post.complain(phone, (sent, roster), (&[], &[]), Hop::ENTRY, io.rng)
+                self.post.complain(phone, (sent, roster), None, Hop::ENTRY, io.rng)
             }
             Some(Verdict::Stalled { receipts, .. }) => {
                 let sizes = (receipt.signed.body.input.count, receipts.len());
@@ -156,7 +160,7 @@ impl Phones {
         Answered { returned, answer, .. }: Answered,
         io: &mut Io,
     ) -> Ending {
-        let (phone, failed) = (slot.phone, returned.body.failed);
+        let (phone, failed) = (slot.phone, &returned.body.failed);
         if failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some()) {
             self.exits.begin(
                 (phone, sent.batch),
@@ -166,7 +170,7 @@ impl Phones {
                 io,
             );
         }
-        let opened = sent.open(&answer, &failed);
+        let opened = sent.open(&answer, failed);
         // The list is the cohort's only if every hop's seal bears it out. On its own word, an entry
         // could choose for each phone where its next packet goes.
         if !opened.as_ref().is_err_and(|damage| damage.layer < HOPS) {
@@ -189,7 +193,8 @@ impl Phones {
             }
             Err(damage) => {
                 let hop = Hop::new(damage.layer.saturating_sub(1)).unwrap_or(Hop::EXIT);
-                self.post.complain(phone, (sent, roster), (&answer, &failed), hop, io.rng);
+                let vouchers = Vouchers { receipt: receipt.signed.clone(), returned };
+                self.post.complain(phone, (sent, roster), Some((&answer, vouchers)), hop, io.rng);
                 Ending::Damaged(damage)
             }
         }

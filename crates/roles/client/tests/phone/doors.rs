@@ -222,6 +222,21 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint() {
     assert!(answered == 1 && calls.verdict_at.is_some());
 }
 
+#[test]
+fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
+    let (mut rig, mut verdicts) = (cascade().0, 0..10);
+    let (phone, calls) = one_slot(&mut rig, 1, move |_, seen| match seen {
+        Seen::Response(Response::Answered(_)) => Fate::Lose,
+        Seen::Response(Response::Verdict(_)) if verdicts.next().is_some() => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    let waits = rig.phone(phone).all(|event| match event {
+        Event::Ended { slot, at, .. } => Some(at.0 - slot.round.0),
+        _ => None,
+    });
+    assert_eq!(waits[0], 7 + calls.inquiries as u64, "it asks once a round from the eighth");
+}
+
 /// The hellos of one phone in each of three slots, none of which is answered.
 fn hellos_in_vain(rig: &mut Rig, fate: Fate) -> Vec<usize> {
     let (phone, calls) = slots(rig, 1, 3, move |_, seen| match seen {

@@ -6,6 +6,8 @@ mod cost;
 mod crowds;
 mod directories;
 mod doors;
+mod forks;
+mod homes;
 mod messages;
 mod rig;
 mod shares;

@@ -11,7 +11,7 @@ use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{MailboxId, NodeId, Params, Roster};
+use lanternwire_protocol::{MailboxId, NodeId, Params, Roster, codec};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
     Desk, Lies, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
@@ -42,7 +42,11 @@ pub struct Phone {
     pub busy: Duration,
     /// The call on which it last had a response.
     pub heard_on: Option<CallId>,
+    /// Changes each response to this phone alone, given what has happened so far.
+    pub forger: Option<Forger>,
 }
+
+type Forger = Box<dyn FnMut(&mut Response, &[Event])>;
 
 /// Short rounds, and no loops but the phones', so that any packet harmed is a phone's.
 pub fn params() -> Params {
@@ -124,6 +128,7 @@ impl Rig {
                 events: Vec::new(),
                 busy: Duration::ZERO,
                 heard_on: None,
+                forger: None,
             })
         })
     }
@@ -211,9 +216,15 @@ impl Phone {
 }
 
 impl Machine for Phone {
-    fn handle(&mut self, input: Input, io: &mut Io) {
+    fn handle(&mut self, mut input: Input, io: &mut Io) {
         if let Input::Reply { call, .. } = input {
             self.heard_on = Some(call);
+        }
+        if let (Input::Reply { bytes, .. }, Some(forge)) = (&mut input, &mut self.forger)
+            && let Ok(mut response) = codec::decode(bytes)
+        {
+            forge(&mut response, &self.events);
+            *bytes = codec::encode(&response);
         }
         self.timed(|phones| phones.handle(input, io));
     }

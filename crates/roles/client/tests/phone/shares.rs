@@ -15,8 +15,8 @@ fn carried(rig: &Rig, phone: Handle<Phone>) -> usize {
 fn complaints_leave_a_tip_half_of_the_slots() {
     let mut rig = Rig::new(Params { slot_rounds: 3, ..params() }, 5);
     // A coin gives each slot to one or the other, so the half shows only over several phones.
-    let mut rounds = 0;
-    for _ in 0..12 {
+    let (mut rounds, mut contested, mut won) = (0, 0, 0);
+    for _ in 0..20 {
         let phone = rig.phones(1);
         rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
             (Via::Response(_), Ok(Response::Answered(_))) => Fate::Lose,
@@ -25,16 +25,22 @@ fn complaints_leave_a_tip_half_of_the_slots() {
         rig.until(60, "four complaints", |rig| rig.phone(phone).phones.complaints() == 4);
         rig.world.watch(|_| Fate::Pass);
         rig.send(phone, &"tip ".repeat(2000));
+        let is_stored = |rig: &Rig| rig.phone(phone).states().contains(&State::Stored);
+        let is_alone = |rig: &Rig| rig.phone(phone).phones.complaints() == 0;
+        let offered = |rig: &Rig| rig.phone(phone).count(|one| matches!(one, Event::Offered(_)));
         let sent = rig.world.elapsed();
-        rig.until(3 * 60, "the tip is stored", |rig| {
-            rig.phone(phone).states().contains(&State::Stored)
-        });
+        // Complaints may borrow the first slots.
+        rig.until(3 * 30, "a first fragment", |rig| carried(rig, phone) == 1);
+        let first = offered(&rig);
+        rig.until(3 * 50, "either is through", |rig| carried(rig, phone) == 10 || is_alone(rig));
+        (contested, won) = (contested + offered(&rig) - first, won + carried(&rig, phone) - 1);
+        rig.until(3 * 30, "the tip is stored", is_stored);
         rounds += (rig.world.elapsed() - sent).div_duration_f64(rig.params.round()) as u64;
-        assert!(carried(&rig, phone) >= 10 && rig.phone(phone).phones.complaints() > 0);
-        rig.until(600, "the complaints end", |rig| rig.phone(phone).phones.complaints() == 0);
+        rig.until(600, "the complaints end", is_alone);
         rig.world.kill(phone);
     }
-    assert!(rounds <= 12 * 3 * 30, "{rounds}");
+    assert!(rounds <= 20 * 3 * 30, "{rounds}");
+    assert!(contested >= 20 * 14 && 100 * won >= 42 * contested, "{won} of {contested}");
 }
 
 #[test]

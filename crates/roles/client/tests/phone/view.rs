@@ -54,11 +54,13 @@ fn a_missing_under_signed_or_old_directory_sends_the_phone_elsewhere() {
             Response::Directory(Box::new(old)),
         ][kind]
             .clone();
-        let (honest, told) = (rig.witnesses[3], Rc::new(Cell::new(0)));
+        // The one honest server is the witness that is asked last.
+        let (mut unasked, told) = (rig.witnesses.clone(), Rc::new(Cell::new(0)));
         let count = told.clone();
         rig.world.kill(early);
         rig.lie(move |node, request| {
-            let lies = node != honest && matches!(request, Request::DirectoryAfter(_));
+            let lies = unasked != [node] && matches!(request, Request::DirectoryAfter(_));
+            unasked.retain(|one| !lies || *one != node);
             count.set(count.get() + u32::from(lies));
             lies.then(|| bad.clone())
         });
@@ -66,7 +68,8 @@ fn a_missing_under_signed_or_old_directory_sends_the_phone_elsewhere() {
         rig.send(late, "through");
         rig.until(60, "the tip arrives", |rig| rig.texts() == ["through"]);
         rig.until(90, "epoch 5", |rig| rig.roster(late).epoch >= Epoch(5));
-        assert!(told.get() > 0 && rig.roster(late).epoch < Epoch(20), "kind {kind}");
+        // A new phone takes an old directory, and its door then sends the next.
+        assert!(told.get() >= [3, 3, 1][kind] && rig.roster(late).epoch < Epoch(20), "kind {kind}");
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! It reports only while it is in touch with a quorum, so that evidence has been shared first, and
 //! only while its witness sees enough relays for a cascade. Authorities that are cut off from the
-//! relays therefore leave the old epoch running, and don't replace it with an empty one.
+//! relays therefore leave the old epoch running, and don't replace it with an empty one. Changes
+//! need documents too, so see [`Reporting::sees_enough`] for what one that waits stands in for.
 //!
 //! It reports before the next draw is due only for a repair. That takes a quorum of reports like
 //! any epoch, so the liars can neither bring one about nor hold one back.
@@ -12,7 +13,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lanternwire_machine::{Now, Steady};
-use lanternwire_protocol::{Epoch, HOPS, NodeId, Round};
+use lanternwire_protocol::{Change, Epoch, HOPS, NodeId, Round};
 
 use crate::build::{Damage, due, notice_rounds};
 use crate::clerk::{Clerk, tick};
@@ -37,7 +38,7 @@ const FOUNDERS_LIMIT: Duration = Duration::from_secs(60);
 pub struct Reporting {
     /// Live, by its witness's last word.
     live: BTreeSet<NodeId>,
-    operators: usize,
+    operators: BTreeSet<String>,
     /// The most that have been live at once, and when that was first so.
     peak: (usize, Steady),
     quorum_since: Option<Steady>,
@@ -52,7 +53,8 @@ pub struct Reporting {
 #[derive(Default)]
 struct Look {
     round: Round,
-    /// How many times running it has found some.
+    disputes: usize,
+    /// In how many rounds running it has found some.
     found: u8,
     /// The placed relays that were not live.
     missing: usize,
@@ -98,15 +100,18 @@ impl Reporting {
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
         self.live = live.iter().map(|(_, member)| member.id).collect();
         let operators = live.iter().map(|(_, one)| clerk.ledger.rulebook.name(&one.operator));
-        self.operators = operators.collect::<BTreeSet<_>>().len();
+        let before = std::mem::replace(&mut self.operators, operators.collect()).len();
+        // Its witness may have been cut off, so the rest get their time, even if a change has waited.
+        self.enough_since.take_if(|_| before < HOPS && self.operators.len() >= HOPS);
         if live.len() > self.peak.0 {
             self.peak = (live.len(), now.steady);
         }
     }
 
-    /// Once a round. A repair is tried only from the round before one is allowed.
+    /// Once a round, and for each new dispute. A repair is tried only from the round before one is allowed.
     pub fn look_for_damage(&mut self, clerk: &Clerk, round: Round, now: Now) {
-        if self.look.round == round {
+        let (is_again, disputes) = (self.look.round == round, clerk.pool.disputes());
+        if is_again && (disputes <= self.look.disputes || self.look.wants_repair) {
             return;
         }
         let allowed = repair_report_rounds(&clerk.ledger);
@@ -114,7 +119,7 @@ impl Reporting {
             && self.has_heard_all(clerk, now);
         let damage = is_allowed.then(|| Damage::of(&clerk.ledger, &self.report(clerk), round));
         let damage = damage.flatten();
-        let found = damage.map_or(0, |_| self.look.found.saturating_add(1));
+        let found = damage.map_or(0, |_| self.look.found.saturating_add(u8::from(!is_again)));
         let placed = clerk.ledger.roster().cascades.iter().flatten();
         let missing = placed.filter(|relay| !self.live.contains(&relay.id)).count();
         let wants_repair = match damage {
@@ -124,7 +129,7 @@ impl Reporting {
             // report should leave them all out.
             Some(Damage::Break) => missing <= self.look.missing || found > 1,
         };
-        self.look = Look { round, found, missing, wants_repair };
+        self.look = Look { round, disputes, found, missing, wants_repair };
     }
 
     fn report(&self, clerk: &Clerk) -> Vec<Item> {
@@ -145,9 +150,7 @@ impl Reporting {
         joined: bool,
         now: Now,
     ) -> Option<Vec<Item>> {
-        let is_time = round >= report_round(&clerk.ledger)
-            || round >= earliest_report_round(&clerk.ledger) && (joined || self.look.wants_repair);
-        self.holdup = self.check(clerk, seat, is_time, now).err();
+        self.holdup = self.check(clerk, seat, round, joined, now).err();
         let stale = |(made, lasting): (Round, usize)| {
             round >= made + REFRESH_ROUNDS
                 || round < made
@@ -160,13 +163,21 @@ impl Reporting {
         self.made = Some((round, clerk.pool.lasting().count()));
     }
 
-    fn check(&mut self, clerk: &Clerk, seat: u8, is_time: bool, now: Now) -> Result<(), Holdup> {
+    fn check(
+        &mut self,
+        clerk: &Clerk,
+        seat: u8,
+        round: Round,
+        joined: bool,
+        now: Now,
+    ) -> Result<(), Holdup> {
         let ledger = &clerk.ledger;
+        let is_draw = round >= report_round(ledger);
+        let is_time =
+            is_draw || round >= earliest_report_round(ledger) && (joined || self.look.wants_repair);
         let witness = ledger.roster().seats[usize::from(seat)].body.witness;
         let watched = clerk.contact(witness, now).is_some();
-        // New relays join through documents, so a change goes through even with none live.
-        let enough = self.operators >= HOPS
-            || clerk.pool.lasting().any(|item| matches!(item, Item::Change(_)));
+        let enough = self.sees_enough(clerk, is_draw);
         let quorum = clerk.in_touch(now).count() >= ledger.network().quorum();
         let hold = |since: &mut Option<Steady>, holds: bool| {
             *since = holds.then(|| since.unwrap_or(now.steady));
@@ -181,6 +192,22 @@ impl Reporting {
         }
         let is_ready = self.has_heard_all(clerk, now) && shared >= 2 * tick(clerk.params());
         is_ready.then_some(()).ok_or(Holdup::Settling)
+    }
+
+    /// A draw charges nobody for being away, so any change goes through in one, even with no relay
+    /// live. A repair does, so there a waiting relay stands in for its own operator and no more.
+    fn sees_enough(&self, clerk: &Clerk, is_draw: bool) -> bool {
+        let mut joining = BTreeSet::new();
+        for item in clerk.pool.lasting() {
+            match item {
+                Item::Change(_) if is_draw => return true,
+                Item::Change(Change::Relay { invitations, .. }) => {
+                    joining.insert(clerk.ledger.rulebook.name(&invitations[0].body.operator));
+                }
+                _ => {}
+            }
+        }
+        self.operators.len() + joining.difference(&self.operators).count() >= HOPS
     }
 
     /// Whether every relay that is up has had time to offer itself for the next epoch.

@@ -13,12 +13,17 @@ use crate::{Item, Ledger, Offence, Record, Rests};
 pub(crate) enum Damage {
     /// Only a cut link, which a bridge carries meanwhile. That has cost nobody anything.
     Cut,
-    /// It would gain a cascade, settle a dispute, or let in a relay that a cascade is waiting for.
+    /// It would gain a cascade, settle a dispute, let in a relay that a cascade is waiting for, or
+    /// be a reset.
     Break,
 }
 
 impl Damage {
     pub fn of(ledger: &Ledger, items: &[Item], round: Round) -> Option<Self> {
+        let starts = round + notice_rounds(&ledger.roster().params);
+        if ledger.resets(starts) {
+            return Some(Self::Break);
+        }
         let offers = items.iter().filter_map(|item| match item {
             Item::Descriptor(offer) => Some((offer.signer, &offer.body)),
             _ => None,
@@ -28,7 +33,7 @@ impl Damage {
         let mut record = Record::following(ledger.record());
         record.term.add_repair(ledger);
         sanctions::apply(ledger, &grounds, &mut record);
-        rests::apply(ledger, &grounds, round + notice_rounds(&last.params), &mut record);
+        rests::apply(ledger, &grounds, starts, &mut record);
 
         let candidates = candidates(ledger, &record, &grounds.live);
         let serves = |id: NodeId| candidates.binary_search_by_key(&id, |one| one.entry.id).is_ok();
@@ -36,7 +41,7 @@ impl Damage {
             cascade.iter().all(|relay| serves(relay.id) && !must_answer(ledger, &record, relay.id))
         };
         let working: Vec<_> = last.cascades.iter().filter(works).cloned().collect();
-        let after = ledger.rulebook.repair(ledger, &record, &candidates, &last.seed);
+        let after = ledger.rulebook.repair(ledger, &record, &candidates, starts, &last.seed);
         let joins = changes::has_room(&record)
             && grounds.items.iter().any(|(subject, _)| matches!(subject, Subject::Ticket(_)));
         if after.len() > working.len()

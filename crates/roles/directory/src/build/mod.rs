@@ -57,8 +57,9 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     rests::apply(ledger, &grounds, directory.starts, &mut record);
 
     let candidates = candidates(ledger, &record, &grounds.live);
-    if repair.is_some() {
-        directory.cascades = ledger.rulebook.repair(ledger, &record, &candidates, &directory.seed);
+    if let Some(starts) = repair {
+        directory.cascades =
+            ledger.rulebook.repair(ledger, &record, &candidates, starts, &directory.seed);
     } else {
         directory.cascades = ledger.rulebook.draw(candidates, &record.cuts, &directory.seed);
         record.term.drawn = directory.cascades.iter().map(ids).collect();

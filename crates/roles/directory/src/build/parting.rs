@@ -28,8 +28,16 @@ static ORDERS: LazyLock<Vec<Order>> = LazyLock::new(|| {
 /// The ends of the standing cuts.
 pub(super) struct Parting(BTreeSet<[NodeId; 2]>);
 
-/// A draw. Cuts have a say in who shares a cascade only if no order could part them all.
+/// A network keeps this many cascades even if their cuts can't be parted. Bridges then carry those.
+const FEWEST: usize = 2;
+
+/// A term's first cascades.
 pub fn draw(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
+    Parting::new(cuts).sift(deal(candidates, cuts, seed))
+}
+
+/// Cuts have a say in who shares a cascade only if no order could part them all.
+pub(super) fn deal(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
     let parting = Parting::new(cuts);
     let mut cascades = place(candidates.clone(), &[], seed);
     if !cascades.iter().all(|cascade| parting.can_part(ids(cascade))) {
@@ -56,6 +64,14 @@ impl Parting {
     pub fn part(&self, cascade: Cascade) -> Cascade {
         let order = self.order(ids(&cascade));
         order.map(|order| order.map(|at| cascade[at].clone())).unwrap_or(cascade)
+    }
+
+    /// Leaves out the cascades that still have a cut link, but for the first that make up [`FEWEST`].
+    pub fn sift(&self, mut cascades: Vec<Cascade>) -> Vec<Cascade> {
+        let is_sound = |one: &Cascade| self.cuts_in(ids(one)) == 0;
+        let mut lacking = cascades.iter().filter(|one| is_sound(one)).count()..FEWEST;
+        cascades.retain(|one| is_sound(one) || lacking.next().is_some());
+        cascades
     }
 
     fn order(&self, relays: [NodeId; HOPS]) -> Option<&'static Order> {

@@ -2,17 +2,19 @@
 //!
 //! An enemy chooses which cascades break, so those left over may be nearly all its own. They are
 //! therefore never kept together, but spread as thinly as can be over the working cascades, and
-//! the new ones are made of those whose places they take. See `journal/repairs.md`.
+//! the new ones are made of those whose places they take. One free relay must stay in each new
+//! cascade. That is an arrival if there is one, since the relays that a flood lets go are honest.
+//! See `journal/repairs.md` and `journal/fishing.md`.
 //!
 //! Invariant: every relay of a working cascade keeps a place, and its position unless a cut must
 //! be [parted](super::parting).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_protocol::{Cascade, Digest, HOPS, NodeId};
 
-use super::parting::Parting;
-use super::{Candidate, draw, ids};
+use super::parting::{Parting, deal};
+use super::{Candidate, ids};
 use crate::Cut;
 
 struct Row<'a> {
@@ -21,11 +23,13 @@ struct Row<'a> {
     newcomers: usize,
 }
 
-/// The cascades that follow `running`, up to `most` in all.
+/// The cascades that follow `running`, up to `most` in all. The `arrivals` are the candidates that
+/// were away when `running` was made.
 pub fn repair(
     running: &[Cascade],
     most: usize,
     candidates: &[Candidate],
+    arrivals: &BTreeSet<NodeId>,
     cuts: &[Cut],
     seed: &Digest,
 ) -> Vec<Cascade> {
@@ -39,9 +43,11 @@ pub fn repair(
     let mut working: Vec<_> = sound.filter_map(|one| row(one, 0)).collect();
     let mut free = all.clone();
     working.iter().flat_map(|one| one.relays).for_each(|one| _ = free.remove(&one.entry.id));
-    let dealt = draw(free.into_values().cloned().collect(), cuts, seed);
+    let dealt = deal(free.into_values().cloned().collect(), cuts, seed);
     let dealt = dealt.iter().take(most.saturating_sub(working.len()));
     let mut new: Vec<_> = dealt.filter_map(|one| row(one, HOPS)).collect();
+    share_out(&mut new, arrivals, &parting);
+    let anchors: Vec<_> = new.iter().map(|row| row.positions_of(arrivals).last()).collect();
 
     let mut hosts: Vec<_> = working.iter_mut().collect();
     hosts.sort_by_cached_key(|one| {
@@ -49,7 +55,7 @@ pub fn repair(
     });
     for at in 0..HOPS {
         let mut untouched: Vec<_> = hosts.iter_mut().collect();
-        for row in &mut new {
+        for (row, _) in new.iter_mut().zip(&anchors).filter(|(_, anchor)| **anchor != Some(at)) {
             let fits =
                 |count, host: &Row| host.newcomers == count && row.can_trade(at, host, &parting);
             let first = |count| untouched.iter().position(|host| fits(count, host));
@@ -59,15 +65,38 @@ pub fn repair(
         }
     }
     let all = working.iter().chain(&new).map(|row| row.relays.map(|one| one.entry.clone()));
-    all.map(|cascade| parting.part(cascade)).collect()
+    parting.sift(all.map(|cascade| parting.part(cascade)).collect())
+}
+
+/// Gives each new cascade that has no arrival one from the first that has several.
+fn share_out(new: &mut [Row], arrivals: &BTreeSet<NodeId>, parting: &Parting) {
+    for taker in 0..new.len() {
+        if new[taker].positions_of(arrivals).next().is_some() {
+            continue;
+        }
+        let offer = |(giver, row): (usize, &Row)| {
+            let mut spare = row.positions_of(arrivals).skip(1);
+            Some((giver, spare.find(|at| row.can_swap(*at, &new[taker], parting))?))
+        };
+        if let Some((giver, at)) = new.iter().enumerate().find_map(offer) {
+            let given = new[giver].relays[at];
+            new[giver].relays[at] = std::mem::replace(&mut new[taker].relays[at], given);
+        }
+    }
 }
 
 impl Row<'_> {
+    fn positions_of(&self, relays: &BTreeSet<NodeId>) -> impl Iterator<Item = usize> {
+        (0..HOPS).filter(|at| relays.contains(&self.relays[*at].entry.id))
+    }
+
     /// Whether that would spread the newcomers more evenly, and leave both cascades sound.
     fn can_trade(&self, at: usize, host: &Self, parting: &Parting) -> bool {
-        self.newcomers > host.newcomers + 1
-            && self.takes(at, host, parting)
-            && host.takes(at, self, parting)
+        self.newcomers > host.newcomers + 1 && self.can_swap(at, host, parting)
+    }
+
+    fn can_swap(&self, at: usize, other: &Self, parting: &Parting) -> bool {
+        self.takes(at, other, parting) && other.takes(at, self, parting)
     }
 
     /// Whether it would still have five operators, and no cut that it could have parted before.

@@ -1,7 +1,7 @@
 //! Who rests in the next document.
 //!
-//! Invariant: a relay rests without its other end only on its own word that it failed, or once it
-//! is suspended. So no dispute that a hostile relay signs costs the honest more than the hostile.
+//! Invariant: a relay rests without its other end only once it is suspended, or for a lapse or a
+//! setback of its own that it has not answered for before. Any other dispute costs both ends alike.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,30 +13,33 @@ use crate::{Conduct, Item, Ledger, Membership, Record, Rest, Settled};
 
 /// Follows the sanctions, for a directory that `starts` in that round.
 pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &mut Record) {
-    let judge = Judge { ledger, now: grounds.round, setbacks: setbacks(grounds) };
+    let judge = Judge { ledger, now: grounds.round, starts, setbacks: setbacks(ledger, grounds) };
     for rest in std::mem::take(&mut record.rests.resting) {
         if starts < rest.until {
             judge.review(rest, record);
         }
     }
+    judge.note_lapses(record);
     let until = ledger.roster().due() + Rest::TERMS * ledger.network().params.epoch_rounds;
     for quarrel in &grounds.quarrels {
         let ([relay, other], round) = (quarrel.ends, quarrel.round);
         let rest = Rest { relay, with: Some(other), round, until };
         if record.is_open(quarrel) && !judge.excuse(rest, Round(u64::MAX), record) {
-            rest.ends().for_each(|end| judge.settle(end, record).excused = Round(0));
+            rest.ends().for_each(|end| _ = judge.settle(end, record));
             record.rests.resting.push(rest);
         }
     }
     cap(ledger, grounds, record);
     let has_ended = |epoch: Epoch| ledger.roster_of(epoch).is_none();
-    record.rests.settled.retain(|one| !has_ended(one.epoch) || one.restored > grounds.round);
+    let matters = |one: &Settled| one.restored.max(one.watched) > grounds.round;
+    record.rests.settled.retain(|one| !has_ended(one.epoch) || matters(one));
 }
 
 struct Judge<'a> {
     ledger: &'a Ledger,
     now: Round,
-    /// The rounds of each relay's setbacks. Reports may hold different ones.
+    starts: Round,
+    /// The rounds of each relay's setbacks that are not spent. Reports may hold different ones.
     setbacks: BTreeMap<NodeId, BTreeSet<Round>>,
 }
 
@@ -55,8 +58,8 @@ impl Judge<'_> {
     }
 
     /// Whether an end has had a setback, up to the round `latest`, that accounts for the dispute.
-    /// Each that has draws on its allowance, and rests alone if none is left. It is never
-    /// suspended, since anyone who can flood its line can bring a setback about.
+    /// Each that has draws on its allowance once for a spell, and rests alone if none is left. It is
+    /// never suspended, since anyone who can flood its line can bring a setback about.
     fn excuse(&self, rest: Rest, latest: Round, record: &mut Record) -> bool {
         let pleads = |end: &NodeId| {
             let rounds = self.setbacks.get(end);
@@ -64,23 +67,51 @@ impl Judge<'_> {
         };
         let pleaders: Vec<_> = rest.ends().filter(pleads).collect();
         for relay in &pleaders {
-            if record.rests.settled(*relay).is_some_and(|one| rest.round < one.excused) {
-                continue;
-            }
             let settled = self.settle(*relay, record);
-            settled.excused = rest.round + Rest::ROUNDS;
-            if !Conduct::spend(&mut settled.restored, self.now, &self.ledger.network().params) {
-                record.rests.resting.push(rest.alone(*relay));
+            settled.answered = self.ledger.epoch();
+            let params = &self.ledger.network().params;
+            match self.is_watched(*relay) || Conduct::spend(&mut settled.restored, self.now, params)
+            {
+                true => self.watch(*relay, record),
+                false => record.rests.resting.push(rest.alone(*relay)),
             }
         }
         !pleaders.is_empty()
+    }
+
+    /// Watches each relay that this document lets off a lapse.
+    fn note_lapses(&self, record: &mut Record) {
+        let judged = |id| self.ledger.record().member(id).map(|one| one.judged);
+        let has_lapsed = |one: &&Membership| {
+            one.standing == Standing::Good && judged(one.id) != Some(one.judged)
+        };
+        let lapsed: Vec<_> = record.members.iter().filter(has_lapsed).map(|one| one.id).collect();
+        if self.ledger.rulebook.rules().has_third_layout() {
+            lapsed.into_iter().for_each(|relay| self.watch(relay, record));
+        }
+    }
+
+    fn is_watched(&self, relay: NodeId) -> bool {
+        self.ledger.record().rests.settled(relay).is_some_and(|one| self.now < one.watched)
+    }
+
+    /// A relay has answered for a trouble alone. If it had only just done so, it takes a short rest.
+    fn watch(&self, relay: NodeId, record: &mut Record) {
+        let (round, until) =
+            (self.now, self.ledger.roster().due().min(self.starts + Rest::SHORT_ROUNDS));
+        let settled = self.settle(relay, record);
+        (settled.answered, settled.watched) = (self.ledger.epoch(), until);
+        if self.is_watched(relay) && self.starts < until && record.rests.of(relay).is_none() {
+            record.rests.resting.push(Rest { relay, with: None, round, until });
+        }
     }
 
     /// Notes that a relay has answered for every dispute so far.
     fn settle<'a>(&self, relay: NodeId, record: &'a mut Record) -> &'a mut Settled {
         let (all, epoch) = (&mut record.rests.settled, self.ledger.epoch());
         let at = all.binary_search_by_key(&relay, |one| one.relay).unwrap_or_else(|at| {
-            all.insert(at, Settled { relay, epoch, excused: Round(0), restored: Round(0) });
+            let (answered, watched, restored) = Default::default();
+            all.insert(at, Settled { relay, epoch, answered, watched, restored });
             at
         });
         all[at].epoch = epoch;
@@ -94,10 +125,16 @@ impl Rest {
     }
 }
 
-fn setbacks(grounds: &Grounds) -> BTreeMap<NodeId, BTreeSet<Round>> {
+fn setbacks(ledger: &Ledger, grounds: &Grounds) -> BTreeMap<NodeId, BTreeSet<Round>> {
     let mut all: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     for (subject, item) in &grounds.items {
-        if let (Subject::Setback(relay), Item::Setback(setback)) = (subject, item) {
+        if let (Subject::Setback(relay), Item::Setback(setback)) = (subject, item)
+            && ledger
+                .record()
+                .rests
+                .settled(*relay)
+                .is_none_or(|one| one.answered < setback.body.batch.epoch)
+        {
             all.entry(*relay).or_default().insert(setback.body.batch.round);
         }
     }

@@ -27,6 +27,7 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
     cap(&mut record.members, live);
     record.cuts = cuts(&record.cuts, items, &record.term);
     record.cuts.retain(|cut| record.term.draws(cut.epoch, epoch) <= ledger.rulebook.cut_draws(cut));
+    record.cuts.retain(|cut| cut.drawn || ledger.is_recent(cut.epoch));
 }
 
 fn expel(ledger: &Ledger, items: &[(Subject, &Item)], record: &mut Record) {

@@ -68,6 +68,10 @@ impl Rulebook for First {
         if cut.drawn { 24 } else { 2 }
     }
 
+    fn cut_epochs(&self) -> u64 {
+        u64::MAX
+    }
+
     fn listed_terms(&self) -> u64 {
         LISTED_TERMS
     }
@@ -85,6 +89,7 @@ impl Rulebook for First {
         ledger: &Ledger,
         record: &Record,
         from: &[Candidate],
+        _: Round,
         seed: &Digest,
     ) -> Vec<Cascade> {
         let first = record.term.first(ledger.next_epoch());

@@ -1,6 +1,6 @@
 //! Rules 2, under which escorts found relays late, and repairs were rationed and ignored cuts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -63,6 +63,10 @@ impl Rulebook for Second {
         });
     }
 
+    fn cut_epochs(&self) -> u64 {
+        u64::MAX
+    }
+
     fn listed_terms(&self) -> u64 {
         LISTED_TERMS
     }
@@ -81,9 +85,11 @@ impl Rulebook for Second {
         ledger: &Ledger,
         record: &Record,
         from: &[Candidate],
+        _: Round,
         seed: &Digest,
     ) -> Vec<Cascade> {
-        repair(&ledger.roster().cascades, record.term.drawn.len(), from, &[], seed)
+        let (running, most) = (&ledger.roster().cascades, record.term.drawn.len());
+        repair(running, most, from, &BTreeSet::new(), &[], seed)
     }
 }
 

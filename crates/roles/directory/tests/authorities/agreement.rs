@@ -369,3 +369,20 @@ fn a_thousand_relays_cost_a_document_one_descriptor_each() {
         assert!(whole.len() < 400 * relays);
     }
 }
+
+#[test]
+fn an_item_that_waits_for_a_document_is_not_sent_again_to_anyone() {
+    let mut rig = Rig::honest(14);
+    rig.next();
+    // The first restart of one that keeps its place brings no repair.
+    rig.lapse(rig.place(1), Some(lanternwire_protocol::Reason::Restarted));
+    rig.run(ROUND);
+    let epoch = rig.latest().epoch();
+    rig.world.watch(|one| {
+        let talk = Talk::from_message(one.bytes);
+        assert!(!matches!(talk, Some(Talk::Items { items, .. }) if !items.is_empty()));
+        Fate::Pass
+    });
+    rig.run(2 * ROUND);
+    assert_eq!(rig.latest().epoch(), epoch);
+}

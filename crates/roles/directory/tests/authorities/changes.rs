@@ -1,10 +1,11 @@
 //! Relays, newsrooms and new keys join a running network, and only with the right signatures.
 
-use lanternwire_directory::BadChange;
+use lanternwire_directory::{BadChange, Conduct};
 use lanternwire_founding::{AuthorityKeys, Petition, Ticket};
 use lanternwire_protocol::*;
 
-use crate::rig::{Rig, spec};
+use crate::repairs::{next, placed};
+use crate::rig::{ROUND, Rig, spec};
 
 fn ticket(rig: &mut Rig, operator: &str, expires: u64, sponsors: &[usize]) -> Box<Ticket> {
     let ticket =
@@ -21,6 +22,17 @@ pub fn admission(rig: &Rig, name: &str, root: NodeId, port: u16) -> Change {
     let admission = Admission { network: rig.coalition.network.id(), newsroom };
     let sign = |keys: &AuthorityKeys| Signed::new(admission.clone(), &keys.authority);
     Change::Newsroom(rig.coalition.authorities[..2].iter().map(sign).collect())
+}
+
+fn new_keys(rig: &mut Rig) -> Change {
+    let [authority, witness] = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
+    let seat =
+        Seat { serial: 1, authority, witness, ..rig.coalition.network.seats[3].body.clone() };
+    Change::Seat(Signed::new(seat, &rig.coalition.authorities[3].root))
+}
+
+fn joining(rig: &mut Rig, operator: &str) -> Change {
+    ticket(rig, operator, 9999, &[0, 1]).redeem(new_relay(rig))
 }
 
 fn new_relay(rig: &mut Rig) -> NodeId {
@@ -167,4 +179,61 @@ fn a_replacement_for_a_relay_of_the_only_cascade_is_placed_within_rounds() {
     rig.run_to(joined + 12);
     let latest = rig.latest();
     assert!(latest.directory().place_of(new).is_some() && latest.directory().starts <= joined + 12);
+}
+
+/// The lapses of the placed relays, when no witness hears any while a reset is due and a change waits.
+fn lapses_while_cut_off(change: fn(&mut Rig) -> Change) -> u64 {
+    let mut spec = spec(4, 11);
+    spec.params.epoch_rounds = 200;
+    let mut rig = Rig::new(1, spec, &[]);
+    let reset = rig.next().directory().starts + 100;
+    let lost = rig.place(2).2.id();
+    rig.relays.borrow_mut().down.insert(lost);
+    let relays = placed(&next(&mut rig));
+    rig.run_to(reset - 15);
+    let change = change(&mut rig);
+    let all = rig.relays.borrow().keys.keys().copied().collect();
+    rig.relays.borrow_mut().down = all;
+    rig.run(ROUND * 5);
+    rig.hand_in(0, change.clone()).unwrap();
+    rig.run_to(reset + 5);
+    rig.relays.borrow_mut().down = [lost].into();
+    rig.run(ROUND * 10);
+    assert_eq!(rig.hand_in(0, change), Err(BadChange::Applied));
+    relays.iter().map(|relay| Conduct::ALLOWANCE - rig.lapses_left(*relay)).sum()
+}
+
+#[test]
+fn seats_that_hear_no_relay_charge_none_whatever_change_waits() {
+    let newsroom = |rig: &mut Rig| {
+        let root = Identity::generate(rig.world.rng()).id();
+        admission(rig, "Gazette", root, 9)
+    };
+    let changes = [new_keys, newsroom, |rig: &mut Rig| joining(rig, "newcomer")];
+    assert_eq!(changes.map(lapses_while_cut_off), [0; 3]);
+}
+
+#[test]
+fn a_seat_changes_its_keys_at_the_draw_though_no_relay_is_live() {
+    let mut rig = Rig::new(1, spec(4, 5), &[]);
+    let relays = placed(&rig.next());
+    rig.relays.borrow_mut().down.extend(&relays);
+    let change = new_keys(&mut rig);
+    rig.hand_in(0, change).unwrap();
+    assert_eq!(rig.next().directory().seats[3].body.serial, 1);
+    assert!(relays.iter().all(|relay| rig.lapses_left(*relay) == Conduct::ALLOWANCE));
+}
+
+#[test]
+fn replacements_for_a_whole_cascade_are_placed_within_rounds_of_the_last() {
+    let mut rig = crate::repairs::started_in_earnest(5);
+    rig.relays.borrow_mut().down.extend(placed(&rig.latest()));
+    for operator in ["a", "b", "c", "d", "e"] {
+        rig.run_to(rig.round() + 4);
+        let change = joining(&mut rig, operator);
+        rig.hand_in(0, change).unwrap();
+    }
+    rig.run_to(rig.round() + 12);
+    let (relays, down) = (placed(&rig.latest()), rig.relays.borrow().down.clone());
+    assert!(relays.len() == HOPS && relays.iter().all(|relay| !down.contains(relay)));
 }

@@ -4,7 +4,8 @@ use lanternwire_adversary::authority::Behaviour::{Censor, Silent};
 use lanternwire_directory::{Conduct, Offence};
 use lanternwire_protocol::*;
 
-use crate::repairs::{next, started};
+use crate::changes::admission;
+use crate::repairs::{next, placed, started};
 use crate::rig::{ROUND, Rig, spec};
 use crate::sanctions::{report_at, report_now};
 
@@ -56,6 +57,45 @@ fn one_restart_is_one_lapse_however_much_is_signed_about_it() {
     }
     rig.next();
     assert_eq!(rig.lapses_left(relay), Conduct::ALLOWANCE - 1);
+}
+
+#[test]
+fn a_full_disk_is_one_lapse_even_if_its_refusal_is_heard_before_its_relay_is_missed() {
+    let mut rig = started(4, 51, &[]);
+    let (batch, hop, key) = rig.place(2);
+    rig.run_to(batch.round + 10);
+    let batch = BatchId { round: rig.round() - 2, ..batch };
+    rig.lapse((batch, hop, key.clone()), Some(Reason::DiskFull));
+    rig.relays.borrow_mut().down.insert(key.id());
+    rig.run(ROUND * 30);
+    assert!(!placed(&rig.latest()).contains(&key.id()));
+    assert_eq!(rig.lapses_left(key.id()), Conduct::ALLOWANCE - 1);
+}
+
+#[test]
+fn a_relay_that_pleads_a_full_disk_and_goes_on_offering_is_charged_within_rounds() {
+    let mut rig = started(4, 51, &[]);
+    let (batch, hop, key) = rig.place(2);
+    rig.run_to(batch.round + 10);
+    let batch = BatchId { round: rig.round() - 1, ..batch };
+    rig.lapse((batch, hop, key.clone()), Some(Reason::DiskFull));
+    rig.run(ROUND * 4);
+    assert_eq!(rig.lapses_left(key.id()), Conduct::ALLOWANCE - 1);
+}
+
+#[test]
+fn relays_that_are_heard_again_get_their_time_to_offer_even_while_a_change_waits() {
+    let mut rig = started(4, 20, &[]);
+    let relays = placed(&rig.latest());
+    rig.relays.borrow_mut().down.extend(&relays);
+    let root = Identity::generate(rig.world.rng()).id();
+    rig.hand_in(0, admission(&rig, "Gazette", root, 9)).unwrap();
+    rig.run(ROUND * 12);
+    rig.relays.borrow_mut().down = relays.iter().skip(6).copied().collect();
+    rig.run(ROUND * 3 / 2);
+    rig.relays.borrow_mut().down.clear();
+    rig.run(ROUND * 10);
+    assert!(relays.iter().all(|relay| rig.lapses_left(*relay) == Conduct::ALLOWANCE));
 }
 
 #[test]

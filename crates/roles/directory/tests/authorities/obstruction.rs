@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use lanternwire_crypto::MixKey;
-use lanternwire_directory::{Basis, Item, Lapse, Ledger, Report, build};
+use lanternwire_directory::{Basis, Cut, Item, Lapse, Ledger, Report, Term, build};
 use lanternwire_founding::{Coalition, SeedSignature, Spec};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::*;
@@ -73,6 +73,14 @@ impl Chain {
         may_repair
     }
 
+    /// The round in which the authorities would next report for a reset.
+    fn next_reset(&self) -> Option<Round> {
+        let (last, stint) = (self.ledger.roster(), Term::stint(Params::default().epoch_rounds));
+        let stints_left = (last.due().0 - last.starts.0 - 1) / stint;
+        let is_patched = self.ledger.record().term.is_patched(&last.cascades);
+        is_patched.then(|| last.due() - (stints_left * stint + 2))
+    }
+
     /// For each cascade that has any, a hostile hop and an honest one beside it.
     fn fronts(&mut self, round: Round) -> Vec<(BatchId, [(Hop, Identity); 2])> {
         let roster = self.ledger.roster();
@@ -101,9 +109,12 @@ fn carrying(hostile: usize, patience: u64) -> f64 {
     while chain.ledger.roster().starts < first + rounds {
         let last = chain.ledger.roster().clone();
         let fronts = chain.fronts(last.starts + patience);
-        let round = if fronts.is_empty() { last.due() } else { last.starts + patience + 2 };
+        let disputed = if fronts.is_empty() { last.due() } else { last.starts + patience + 2 };
+        // A reset comes without them, and their count of rounds starts again.
+        let round = chain.next_reset().map_or(disputed, |reset| reset.min(disputed));
         if chain.repairs_or_draws(round) {
-            let disputes = fronts.iter().map(|(batch, [bad, good])| dispute(*batch, good, bad.0));
+            let due = fronts.iter().filter(|_| round == disputed);
+            let disputes = due.map(|(batch, [bad, good])| dispute(*batch, good, bad.0));
             chain.agree(round, disputes.collect(), &BTreeSet::new());
         }
         let is_sound = |one: &&Cascade| one.iter().all(|relay| !chain.hostile.contains(&relay.id));
@@ -121,6 +132,52 @@ fn of_300_relays_60_obstructors_leave_34_cascades_and_100_leave_18() {
         println!("{hostile} obstructors: {means:.1?} cascades carry");
         assert!(means.iter().all(|mean| *mean >= least), "{hostile}: {means:?}");
     }
+}
+
+#[test]
+fn each_relay_that_a_flood_lets_go_anchors_a_new_cascade_of_its_own() {
+    let (mut chain, mut stopped) = (Chain::new(0), BTreeSet::new());
+    // One that was stopped a second time would take a short rest.
+    let mut spent = BTreeSet::new();
+    for turn in 0..20 {
+        let last = chain.ledger.roster().clone();
+        let back = stopped;
+        let fresh = |one: &Cascade| {
+            let from_turn = one.iter().cycle().skip(turn).take(HOPS);
+            Some((from_turn.map(|relay| relay.id).find(|id| !spent.contains(id))?, one.clone()))
+        };
+        let broken: Vec<_>;
+        (stopped, broken) = last.cascades.iter().filter_map(fresh).take(10).unzip();
+        spent.extend(stopped.iter().copied());
+        chain.agree(last.starts + 1, Vec::new(), &stopped);
+        let now = &chain.ledger.roster().cascades;
+        assert_eq!(now.len(), 58);
+        let working = last.cascades.len() - broken.len();
+        for new in now[working..].iter().filter(|_| turn > 0) {
+            assert_eq!(new.iter().filter(|relay| back.contains(&relay.id)).count(), 1);
+            assert!(new.iter().all(|relay| !broken.as_flattened().contains(relay)));
+        }
+    }
+}
+
+#[test]
+fn however_many_repairs_a_term_holds_only_the_cuts_of_its_draw_and_its_latest_epochs_stand() {
+    let (mut chain, mut drawn) = (Chain::new(RELAYS / 3), None);
+    for turn in 0..2 * Cut::EPOCHS as usize {
+        let last = chain.ledger.roster().clone();
+        let notice = |(batch, [(hop, key), (other, _)]): (BatchId, [(Hop, Identity); 2])| {
+            let notice = Signed::new(Notice { batch, hop, missing: Owed::Receipt }, &key);
+            (hop < other).then_some(Item::Evidence(Evidence::Notice(notice)))
+        };
+        let notices: Vec<_> = chain.fronts(last.starts).into_iter().filter_map(notice).collect();
+        drawn.get_or_insert(notices.len());
+        let stopped = last.cascades.iter().take(10).map(|one| one[turn % HOPS].id).collect();
+        chain.agree(last.starts + 1, notices, &stopped);
+    }
+    let (cuts, epoch) = (&chain.ledger.record().cuts, chain.ledger.epoch());
+    let oldest = cuts.iter().filter(|cut| !cut.drawn).map(|cut| cut.epoch).min();
+    assert_eq!(oldest, Some(epoch - Cut::EPOCHS));
+    assert_eq!(Some(cuts.iter().filter(|cut| cut.epoch == Epoch(1)).count()), drawn);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::{MixKey, Rng};
-use lanternwire_directory::{Candidate, Cut, place};
+use lanternwire_directory::{Candidate, Cut, draw, place, repair};
 use lanternwire_protocol::{Address, Cascade, Digest, Endpoint, Epoch, NodeId, RelayEntry};
 use rand::{Rng as _, SeedableRng};
 
@@ -69,6 +69,20 @@ fn cuts_are_mended_and_move_nobody_to_another_position() {
         assert_eq!(positions(&cascades), positions(&place(candidates(0..300), &[], &seed)));
         for pair in cascades.iter().flat_map(|cascade| cascade.windows(2)) {
             assert!(!cut_ends.contains(&[pair[0].id.min(pair[1].id), pair[0].id.max(pair[1].id)]));
+        }
+    }
+}
+
+#[test]
+fn a_cascade_whose_cuts_cannot_be_parted_is_left_out_unless_that_leaves_under_two() {
+    for (relays, kept, with_cut) in [(5, 1, 1), (10, 2, 1), (15, 2, 0), (30, 5, 0)] {
+        // No relay can be the first one's neighbour, and there is no spare.
+        let (all, cuts) = (candidates(0..relays), Vec::from_iter((1..relays).map(|to| cut(0, to))));
+        let (seed, running) = (Digest::default(), draw(all.clone(), &[], &Digest([1; 32])));
+        let repaired = repair(&running, running.len(), &all, &BTreeSet::new(), &cuts, &seed);
+        for cascades in [draw(all, &cuts, &seed), repaired] {
+            let cut = usize::from(positions(&cascades).contains_key(&id(0)));
+            assert_eq!((cascades.len(), cut), (kept, with_cut), "of {relays} relays");
         }
     }
 }

@@ -134,15 +134,15 @@ fn a_lone_cascade_is_rebuilt_with_a_spare_and_its_relays_are_kept_apart() {
 }
 
 #[test]
-fn a_relay_that_drains_and_stays_is_replaced_within_four_repairs() {
+fn a_relay_that_drains_and_stays_is_replaced_within_two_repairs() {
     let mut rig = started(4, 51, &[]);
     let relay = rig.place(2).2.id();
-    for _ in 0..4 {
+    for _ in 0..2 {
         rig.lapse(rig.place_of(relay), None);
         let repaired = next(&mut rig);
         assert!(is_repair(&repaired) && repaired.directory().cascades.len() == 10);
     }
-    assert!(rig.latest().record.suspended().eq([relay]));
+    assert!(rig.latest().record.rests.relays().eq([relay]));
 }
 
 #[test]
@@ -268,7 +268,9 @@ fn relays_that_come_and_go_are_followed_by_repairs_and_never_put_off_the_draw() 
     rig.next();
     let mut documents = vec![rig.latest()];
     while documents.len() == 1 || is_repair(&rig.latest()) {
-        if std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
+        // A reset may come before they are missed.
+        let are_missed = placed(&rig.latest()).is_disjoint(&rig.relays.borrow().down);
+        if are_missed && std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
             stop(&mut rig, 15);
         }
         documents.push(next(&mut rig));
@@ -276,6 +278,54 @@ fn relays_that_come_and_go_are_followed_by_repairs_and_never_put_off_the_draw() 
     assert!(documents.len() > 30, "{}", documents.len());
     assert_eq!(rig.latest().directory().starts, documents[0].directory().due());
     assert!(documents.is_sorted_by(|a, b| a.directory().starts + 2 <= b.directory().starts));
+}
+
+/// The documents of a term of three stints, at whose start a relay stops, for good or for a while.
+fn term_with_a_stop(comes_back: bool) -> Vec<Arc<Document>> {
+    let mut spec = spec(4, 104);
+    spec.params.epoch_rounds = 300;
+    let mut rig = Rig::new(1, spec, &[(2, Behaviour::Censor)]);
+    let mut documents = vec![rig.next()];
+    stop(&mut rig, 1);
+    documents.push(rig.next());
+    if comes_back {
+        rig.relays.borrow_mut().down.clear();
+    }
+    while is_repair(&rig.latest()) {
+        documents.push(rig.next_within(21));
+    }
+    let network = &rig.coalition.network;
+    let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+    for document in &documents {
+        audit(&ledger, &beacon, document).unwrap();
+        ledger.append(document.clone()).unwrap();
+    }
+    documents
+}
+
+#[test]
+fn what_repairs_made_is_undone_as_each_stint_begins_whatever_a_liar_does() {
+    let documents = term_with_a_stop(false);
+    let [drawn, _, second, third, redrawn] = &documents[..] else { panic!("{}", documents.len()) };
+    let into_term = |one: &Document| one.directory().starts.0 - drawn.directory().starts.0;
+    assert!((100..104).contains(&into_term(second)) && (200..204).contains(&into_term(third)));
+    assert_eq!(into_term(redrawn), 300);
+    let made = |one: &Document| &fives(one) - &fives(drawn);
+    for pair in documents[1..4].windows(2) {
+        assert_eq!((made(&pair[1]).len(), fives(&pair[1]).len()), (HOPS, 20));
+        assert!(made(&pair[0]).is_disjoint(&made(&pair[1])));
+    }
+}
+
+#[test]
+fn a_relay_that_has_come_back_gets_its_own_place_back_and_then_no_reset_is_needed() {
+    let documents = term_with_a_stop(true);
+    let [drawn, repaired, reset, _] = &documents[..] else { panic!("{}", documents.len()) };
+    assert!(fives(repaired) != fives(drawn) && fives(reset) == fives(drawn));
+}
+
+fn fives(document: &Document) -> BTreeSet<[NodeId; HOPS]> {
+    document.directory().cascades.iter().map(|one| one.each_ref().map(|relay| relay.id)).collect()
 }
 
 #[test]
@@ -306,11 +356,10 @@ fn a_late_report_of_silence_counts_for_four_terms_however_many_repairs_they_hold
         crate::sanctions::report_at(rig, batch, hop, 3);
         next(rig).record.conduct_of(relay.id()).is_some()
     };
-    let others: BTreeSet<_> =
-        rig.latest().directory().cascades[1..].iter().map(|one| one[0].id).collect();
-    for _ in 0..5 {
+    let others = rig.latest().directory().cascades[1..].to_vec();
+    for hop in 0..5 {
         if std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
-            rig.relays.borrow_mut().down = others.clone();
+            rig.relays.borrow_mut().down = others.iter().map(|one| one[hop].id).collect();
         }
         assert!(is_repair(&next(&mut rig)));
     }

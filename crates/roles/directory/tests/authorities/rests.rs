@@ -189,27 +189,65 @@ fn a_setback_costs_nothing_without_a_dispute() {
     assert!(!is_repair(&document) && document.record.rests == Default::default());
 }
 
+/// After a wait, has a relay plead a setback and its neighbour dispute it. Gives its standing then.
+fn swamp(rig: &mut Rig, relay: NodeId, wait: u64) -> Standing {
+    rig.run_to(rig.round() + wait);
+    while rig.round() < rig.latest().directory().starts
+        || rig.round() + 16 > rig.latest().directory().due()
+    {
+        rig.run(ROUND);
+    }
+    let (cascade, hop) = rig.latest().directory().place_of(relay).unwrap();
+    setback(place_now(rig, relay), rig);
+    dispute(rig, cascade.into(), hop.index().checked_sub(1).unwrap_or(1), hop.index());
+    rig.run(ROUND * 5);
+    rig.latest().standing(relay)
+}
+
+#[test]
+fn a_second_setback_soon_after_the_first_brings_a_short_rest_alone() {
+    let mut rig = running(20);
+    let relay = rig.place(2).2.id();
+    assert_eq!(swamp(&mut rig, relay, 0), Standing::Good);
+    rig.relays.borrow_mut().pleas.clear();
+    let standing = swamp(&mut rig, relay, 0);
+    let until = rig.latest().directory().due();
+    assert_eq!(standing, Standing::Resting { with: None, until });
+    rig.run_to(until + 4);
+    assert_eq!(rig.latest().standing(relay), Standing::Good);
+    assert_no_pair_ever(&rig);
+}
+
+#[test]
+fn whoever_disputes_a_relay_again_for_a_setback_that_is_answered_for_rests_with_it() {
+    let mut rig = running(20);
+    let relay = rig.place(2).2.id();
+    assert_eq!(swamp(&mut rig, relay, 0), Standing::Good);
+    let restored = |rig: &Rig| {
+        rig.latest().record.rests.settled.iter().find(|one| one.relay == relay).unwrap().restored
+    };
+    let before = restored(&rig);
+    rig.run_to(rig.round().max(rig.latest().directory().starts));
+    let (cascade, hop) = rig.latest().directory().place_of(relay).unwrap();
+    let ends = dispute(&rig, cascade.into(), hop.index() - 1, hop.index());
+    for _ in 0..2 {
+        assert_eq!(pairs(&next(&mut rig)), [pair(ends)]);
+    }
+    assert_eq!(restored(&rig), before);
+}
+
 #[test]
 fn a_relay_that_is_swamped_again_and_again_rests_alone_and_is_never_suspended() {
     let mut rig = running(20);
     let relay = rig.place(2).2.id();
-    let mut swamp = |wait: u64| {
-        rig.run_to(rig.round() + wait);
-        while rig.round() < rig.latest().directory().starts
-            || rig.round() + 16 > rig.latest().directory().due()
-        {
-            rig.run(ROUND);
-        }
-        let (cascade, hop) = rig.latest().directory().place_of(relay).unwrap();
-        setback(place_now(&rig, relay), &rig);
-        dispute(&rig, cascade.into(), hop.index().checked_sub(1).unwrap_or(1), hop.index());
-        rig.run(ROUND * 5);
-        rig.latest().standing(relay)
+    // However often it is disputed meanwhile, one spell draws on its allowance once.
+    assert_eq!(swamp(&mut rig, relay, 0), Standing::Good);
+    swamp(&mut rig, relay, 0);
+    assert!((1..Conduct::ALLOWANCE).all(|_| swamp(&mut rig, relay, TERM.into()) == Standing::Good));
+    let Standing::Resting { with: None, until } = swamp(&mut rig, relay, TERM.into()) else {
+        panic!("it has no allowance left");
     };
-    // However often it is disputed meanwhile, one spell counts once.
-    assert_eq!([0; 3].map(&mut swamp), [Standing::Good; 3]);
-    assert!((1..Conduct::ALLOWANCE).all(|_| swamp(Rest::ROUNDS) == Standing::Good));
-    assert!(matches!(swamp(Rest::ROUNDS), Standing::Resting { with: None, .. }));
+    assert_eq!(until, rig.latest().directory().due() + Rest::TERMS * u64::from(TERM));
     assert!(rig.latest().record.conduct.is_empty());
     assert_no_pair_ever(&rig);
 }

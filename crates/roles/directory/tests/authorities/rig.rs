@@ -226,7 +226,9 @@ impl Rig {
             None => Lapse::Drain(Signed::new(Drain { batch, hop }, &key)),
             Some(reason) => Lapse::Refusal(Signed::new(Refusal { batch, hop, reason }, &key)),
         };
-        self.world.with(self.witnesses[0], |one, _| one.liaison.note_lapse(lapse)).unwrap();
+        self.world
+            .with(self.witnesses[0], |one, io| one.liaison.note_lapse(lapse, io.now))
+            .unwrap();
     }
 
     /// A relay's place in the newest document.

@@ -1,4 +1,4 @@
-use lanternwire_machine::Duration;
+use lanternwire_machine::{Duration, Machine};
 use lanternwire_mailbox::talk::Talk;
 use lanternwire_message::{MAX_TEXT, Payload};
 use lanternwire_protocol::wire::Message;
@@ -294,7 +294,7 @@ fn a_reply_that_was_lost_with_its_only_replica_hides_no_later_one() {
     rig.world.watch(|_| Fate::Pass);
     desk.reply(&mut rig, 2, "confirmed");
     rig.run(12);
-    assert_eq!(desk.replies_stored(), 1);
+    assert_eq!(desk.replies_stored(), 2, "it shared its niche, and so went once more");
     assert_eq!(rig.replies(0, &mut conversation), ["confirmed"]);
 }
 
@@ -317,6 +317,40 @@ fn tips_shown_as_two_mailbox_disks_fill_are_not_shown_again_when_the_other_disks
     (1..3).for_each(|replica| rig.world.disk(rig.replicas[replica]).set_full(false));
     rig.run(6);
     assert_eq!((desk.shown(), desk.tips().len()), (vec!["tip".to_owned()], 2));
+}
+
+#[test]
+fn a_tip_that_is_fetched_as_the_replicas_lose_the_time_is_not_shown_again_after_a_restore() {
+    let (mut rig, desk) = newsroom();
+    let (to, first) = (desk.node.0, rig.replicas[0].0);
+    // The fetch from the first replica stays out, while the others are asked for their listings.
+    let hold = move |listings: bool| {
+        move |passing: &Passing| match talk(passing).filter(|_| passing.to == to) {
+            Some(Talk::Fetched { records, .. }) if !records.is_empty() => Fate::Lose,
+            Some(Talk::Listing(_)) if listings && passing.from != first => Fate::Lose,
+            _ => Fate::Pass,
+        }
+    };
+    rig.world.watch(hold(true));
+    rig.tip(0, "tip");
+    rig.run(2);
+    let clocks = [rig.witness, rig.relays[0], rig.relays[1], rig.relays[2]];
+    clocks.iter().for_each(|node| rig.world.kill(*node));
+    for replica in [rig.replicas[1], rig.replicas[2]] {
+        rig.world.kill(replica);
+        rig.world.start(replica).unwrap();
+    }
+    rig.world.watch(hold(false));
+    rig.world.run_for(rig.params.round() / 2);
+    rig.world.watch(|_| Fate::Pass);
+    rig.world.run_for(rig.params.round() * 5 / 4);
+    assert!(rig.world.status(desk.node)["round"].is_null());
+    let wait = rig.world.with(desk.node, |reader, io| reader.poll(io));
+    rig.wipe(desk.node);
+    clocks.iter().for_each(|node| rig.world.start(*node).unwrap());
+    rig.run(8);
+    assert_eq!(desk.shown(), ["tip"]);
+    assert!(!wait.unwrap().is_zero(), "a desk that waits for the time must not spin");
 }
 
 #[test]

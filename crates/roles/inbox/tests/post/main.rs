@@ -4,7 +4,6 @@ mod inbox;
 mod mailbox;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_inbox::{Config, Event, Inbox, Shown};
@@ -91,9 +90,8 @@ impl Desk {
         });
     }
 
-    /// A reply that goes again, in another niche, counts once.
+    /// A reply that goes again, in another niche, counts again.
     fn replies_stored(&self) -> usize {
-        let id = |event: &Event| if let Event::ReplyStored(id) = event { Some(*id) } else { None };
-        self.events.borrow().iter().filter_map(id).collect::<BTreeSet<_>>().len()
+        self.events.borrow().iter().filter(|event| matches!(event, Event::ReplyStored(_))).count()
     }
 }

@@ -9,6 +9,9 @@ use lanternwire_machine::{Awake, Duration};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round};
 
+use crate::held::HeldBatch;
+use crate::node::Place;
+
 /// What a link may take whatever its load: a round trip across the world, and a sync.
 const DELAY: Duration = Duration::from_millis(500);
 /// What the news of it may take more, for each hop that passes that on.
@@ -32,6 +35,18 @@ pub struct Sighting {
     pub packets: usize,
     /// How many hops have signed for it. `None` once it is back.
     pub signed: Option<usize>,
+}
+
+impl Sighting {
+    /// `None` for one that has failed, or is of an earlier epoch.
+    pub fn of(held: &HeldBatch, place: &Place) -> Option<Self> {
+        let batch = *held.chain.batch();
+        (held.stall().is_none() && batch.epoch == place.roster.epoch).then(|| Self {
+            batch,
+            packets: held.chain.packets(place.hop.index()).map_or(0, <[_]>::len),
+            signed: held.is_waiting().then(|| held.chain.receipts().len()),
+        })
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -6,21 +6,24 @@
 //! a pair.
 
 mod crossings;
+mod neglect;
 mod rounds;
 mod tally;
 mod vitals;
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::NodeId;
-use lanternwire_protocol::wire::{Message, Pong};
+use lanternwire_machine::{NodeId, Steady};
+use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, Dispute, Drain, Epoch, HOPS, Hop, Mishap, Pleas, Reason, Refusal, Round, Schedule,
     Setback, Signed,
 };
 use lanternwire_signer::Record;
 
+use self::crossings::Sighting;
 pub use self::crossings::allowance;
+use self::neglect::Neglect;
 use self::rounds::Rounds;
 pub use self::tally::{Tally, Trouble};
 use self::vitals::Vitals;
@@ -42,6 +45,7 @@ pub struct Disputes {
     term: Round,
     failed: BTreeMap<NodeId, Round>,
     company: Company,
+    pub neglect: Neglect,
     /// The round of the last chores.
     round: Round,
     pleas: Pleas,
@@ -53,6 +57,8 @@ struct Company {
     relays: [NodeId; HOPS],
     rounds: Rounds,
     tallies: [Tally; 2],
+    /// The neighbour that a full tally will have it dispute, and when.
+    turn: Option<(Hop, Steady)>,
     /// The round of the newest batch that it has taken.
     newest: Option<Round>,
     drain: Option<Signed<Drain>>,
@@ -60,6 +66,12 @@ struct Company {
     missed: Option<Round>,
     /// The newest round for which a mate has shown a dispute.
     shown: Option<Round>,
+}
+
+impl Company {
+    fn start_afresh(&mut self) {
+        (self.tallies, self.turn) = Default::default();
+    }
 }
 
 /// The hops on one side of this one.
@@ -73,7 +85,9 @@ impl Disputes {
     /// What it held against its neighbours may have been its own doing.
     fn befall(&mut self, round: Round, mishap: Mishap) {
         self.mishap = Some((round, mishap));
-        (self.company.missed, self.company.tallies) = (Some(round), Default::default());
+        self.neglect.forget(Round(0)..=round);
+        self.company.missed = Some(round);
+        self.company.start_afresh();
     }
 
     fn is_own_doing(&self, round: Round) -> bool {
@@ -133,6 +147,7 @@ pub fn poll(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
     }
     if let Some(running) = running {
         mind_company(running, placements, is_new, cx);
+        take_turn(&running.place, cx);
     }
     let (disputes, follower) = (&mut cx.node.disputes, &cx.node.follower);
     if is_new {
@@ -152,16 +167,23 @@ fn mind_company(
     cx: &mut Cx,
 ) {
     let (place, round) = (&running.place, cx.round);
+    let relays = place.ids();
+    let same = placements.values().filter(|one| one.place.ids() == relays);
+    let batches = same.flat_map(|one| one.batches.values());
+    let sightings = batches.clone().filter_map(|held| Sighting::of(held, place));
+    mind_entry(running, sightings.clone(), cx);
     let started = cx.node.follower.clock().round_at_start();
     let disputes = &mut cx.node.disputes;
-    if disputes.company.relays != place.ids() {
-        disputes.company = Company { relays: place.ids(), ..Company::default() };
+    if disputes.company.relays != relays {
+        disputes.company = Company { relays, ..Company::default() };
     }
-    let same = placements.values().filter(|one| one.place.ids() == place.ids());
-    let batches = same.flat_map(|one| one.batches.values());
     let company = &mut disputes.company;
     company.newest = company.newest.max(batches.clone().map(|one| one.chain.batch().round).max());
-    let slow = company.rounds.follow(running, batches, (round, cx.io.now.awake));
+    company.rounds.note(batches.map(|one| one.chain.batch().round));
+    if company.drain.is_some() {
+        company.rounds.note_drain(round);
+    }
+    let slow = company.rounds.follow(running, sightings, (round, cx.io.now.awake));
 
     // Until a batch comes, a relay that has restarted may have forgotten why there is none.
     let is_lost = started >= place.roster.starts && company.newest.is_none();
@@ -194,29 +216,19 @@ fn mind_company(
     if let Some((lost, side)) = company.rounds.judge(running, round, is_closed) {
         disputes.count(lost, side, Trouble::Lost);
     }
-    let params = &place.roster.params;
-    let offer = running.board.offer(round).filter(|_| place.hop.previous() == Some(Hop::ENTRY));
-    let room = offer.map(|offer| offer.room as usize);
-    if room.is_some_and(|room| disputes.company.rounds.is_starved(room, params, round)) {
-        disputes.count(round, Side::Before, Trouble::Slow);
-    }
-    let is_told = |(_, pong): &(_, &Pong)| pong.neglectful == Some(place.relay(Hop::ENTRY));
-    let told = cx.node.follower.pongs(cx.io.now).filter(is_told).count();
-    let Company { rounds, missed, .. } = &disputes.company;
-    // Hostile doors can make an entry seem so to one honest witness, but hardly to most.
-    if told > 2 * cx.node.follower.network().liars() && rounds.is_left_empty(params, *missed, round)
-    {
-        disputes.count(round, Side::Before, Trouble::Lost);
-    }
-    if cx.node.room.is_swamped(params) {
+    if cx.node.room.is_swamped(&place.roster.params) {
         disputes.vitals.swamp(round);
     }
     let [before, after] = &mut disputes.company.tallies;
     let at = place.hop.index();
-    let before = place.hop.previous().filter(|_| before.is_due(at - 1, round));
-    let after = place.hop.next().filter(|_| after.is_due(HOPS - 2 - at, round));
-    if let Some(against) = after.or(before) {
-        dispute(place, against, round, cx);
+    let before = place.hop.previous().map(|hop| (hop, at - 1, before));
+    let after = place.hop.next().map(|hop| (hop, HOPS - 2 - at, after));
+    for (against, beyond, tally) in before.into_iter().chain(after) {
+        // Hops that shared a mishap are free to dispute in the same round, and the nearest must be first.
+        let then = cx.io.now.steady + place.roster.params.round() / 4 * beyond as u32;
+        if tally.is_due(beyond, round) {
+            disputes.company.turn = Some((against, then));
+        }
     }
     let own = cx.node.disputes.pleas.dispute.clone().filter(|own| place.carries(&own.body.batch));
     own.inspect(|own| show(place, own, None, cx));
@@ -227,14 +239,53 @@ fn mind_company(
     }
 }
 
+fn take_turn(place: &Place, cx: &mut Cx) {
+    match cx.node.disputes.company.turn {
+        Some((_, then)) if then > cx.io.now.steady => cx.node.follower.ping_by(then),
+        Some((against, _)) => {
+            cx.node.disputes.company.turn = None;
+            dispute(place, against, cx.round, cx);
+        }
+        None => {}
+    }
+}
+
+/// The second hop's watch on what its entry does with phones.
+fn mind_entry(running: &Placement, batches: impl Iterator<Item = Sighting>, cx: &mut Cx) {
+    let (place, round, now) = (&running.place, cx.round, cx.io.now);
+    let Node { disputes, follower, room, .. } = &mut *cx.node;
+    let Disputes { neglect, company, vitals, .. } = disputes;
+    let (entry, params) = (place.relay(Hop::ENTRY), &place.roster.params);
+    if place.hop.previous() != Some(Hop::ENTRY) {
+        return;
+    }
+    if neglect.entry != entry {
+        *neglect = Neglect::of(entry);
+    }
+    // What the entry offers is its own word. This hop would offer about as much as an honest one.
+    let has_room = |round, packets| {
+        2 * packets < room.packets(params) && company.rounds.was_clear(running, round)
+    };
+    neglect.follow(batches, has_room, (params, round, now.steady));
+    if vitals.was_swamped(round) {
+        neglect.forget(round - AFTERMATH_ROUNDS..=round + 1);
+    }
+    let is_found = neglect.is_found(follower, now);
+    neglect.next_look(now.steady).into_iter().for_each(|then| follower.ping_by(then));
+    if is_found {
+        neglect.forget(Round(0)..=round);
+        dispute(place, Hop::ENTRY, round, cx);
+    }
+}
+
 fn dispute(place: &Place, against: Hop, round: Round, cx: &mut Cx) {
-    let batch = place.batch(round.max(place.roster.starts));
     let Pleas { dispute: held, setback } = &cx.node.disputes.pleas;
-    // Its own setback would answer for the dispute, and let the other end go.
-    if held.as_ref().is_some_and(|held| held.body.batch.round >= batch.round)
-        || setback
-            .as_ref()
-            .is_some_and(|own| own.body.batch.round + Schedule::RECENT_ROUNDS >= round)
+    // Its own setback would answer for the dispute, and let the other end go. It signs for the
+    // first round after that a round early, before a mate whom the setback no longer answers.
+    let free = setback.as_ref().map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);
+    let batch = place.batch(round.max(place.roster.starts).max(free.unwrap_or_default()));
+    if free > Some(cx.round + 1)
+        || held.as_ref().is_some_and(|held| held.body.batch.round >= batch.round)
     {
         return;
     }
@@ -242,7 +293,7 @@ fn dispute(place: &Place, against: Hop, round: Round, cx: &mut Cx) {
         tracing::warn!(with = %place.relay(against).short(), "a link keeps failing, so its ends will rest");
     }
     let signed = cx.node.signer.sign(Dispute { batch, hop: place.hop, against });
-    cx.node.disputes.company.tallies = Default::default();
+    cx.node.disputes.company.start_afresh();
     show(place, &signed, None, cx);
     cx.node.disputes.pleas.dispute = Some(signed);
 }
@@ -316,6 +367,10 @@ impl Placement {
         {
             disputes.count(batch.round, side, Trouble::Lost);
         }
+        if side != Some(Side::After) {
+            // The entry may have had none of the answers since.
+            disputes.neglect.forget(batch.round - 1..=cx.round);
+        }
         let failed = ends.filter(|_| is_failure);
         if let Some(against) =
             failed.and_then(|ends| disputes.fail(place, ends, (batch.round, cx.round)))
@@ -352,7 +407,13 @@ impl Placement {
             cx.node.totals.bad_messages += 1;
             return;
         }
-        (company.shown, company.tallies) = (Some(round), Default::default());
+        company.shown = Some(round);
+        company.start_afresh();
+        // A full line loses an entry's packets and answers without failing any link.
+        let is_named = self.place.hop == Hop::ENTRY && shown.body.against == Hop::ENTRY;
+        if is_named && cx.node.disputes.vitals.was_strained(round - Schedule::SERVED_ROUNDS) {
+            cx.node.disputes.befall(cx.round, Mishap::Swamped);
+        }
         show(&self.place, &shown, Some(from), cx);
         cx.node.follower.tell_witnesses(&Message::Dispute(Box::new(shown)), cx.io);
     }

@@ -11,9 +11,11 @@ use lanternwire_protocol::{Mishap, Round};
 
 use super::tally::Tally;
 
-/// A pong that takes this much longer than its witness's best has waited in a full line. A pause
+/// A pong that takes this much longer than its witness's usual has waited in a full line. A pause
 /// that is this long may make a link look slow.
 const FALTER: Duration = Duration::from_millis(100);
+/// What a witness's usual round trip rises by for each slow pong, so that a flood is long taken for one.
+const CREEP: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Vitals {
@@ -25,6 +27,9 @@ pub struct Vitals {
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
+    /// [`Now::hindered`] as this round began, and the last round of which that took a quarter.
+    hindered: (Round, Duration),
+    strained: Option<Round>,
     /// When it last woke. Pongs to earlier pings say nothing of its line.
     woke: Steady,
 }
@@ -33,8 +38,22 @@ pub struct Vitals {
 struct Echo {
     sent: Steady,
     came: Awake,
-    best: Duration,
+    /// The time that a third of its round trips are under, and how many that has been learnt from.
+    /// The best would not do: on a path that jitters, most are far over it.
+    usual: Duration,
+    trips: u32,
     is_slow: bool,
+}
+
+impl Echo {
+    fn learn(&mut self, trip: Duration) {
+        (self.trips, self.is_slow) = (self.trips.saturating_add(1), trip > self.usual + FALTER);
+        let step = if self.is_slow { CREEP } else { CREEP.max(FALTER / 4 / self.trips) };
+        self.usual = match trip > self.usual {
+            true => (self.usual + step).min(trip),
+            false => self.usual.saturating_sub(2 * step).clamp(trip, trip + FALTER),
+        };
+    }
 }
 
 impl Vitals {
@@ -51,18 +70,26 @@ impl Vitals {
         let lately: Duration = self.naps.range(round - 1..).map(|(_, nap)| *nap).sum();
         let is_paused = !nap.is_zero() && lately > length * 3 / 5;
 
+        if self.hindered.0 != round {
+            self.hindered = (round, now.hindered);
+        } else if now.hindered - self.hindered.1 > length / 4 {
+            self.strained = Some(round);
+        }
+
         let most = follower.newest().seats.len() / 2 + 1;
         let is_recent = |then: Awake| now.awake - then <= length * 5 / 4;
         let is_cut_off = !is_recent(*self.began.get_or_insert(now.awake))
             && self.echoes.values().filter(|echo| is_recent(echo.came)).count() < most;
         for (witness, pong) in follower.pongs(now) {
             let sent = Steady(Duration::from_micros(pong.sent));
-            let last = self.echoes.get(&witness);
-            if last.is_none_or(|last| last.sent != sent) {
-                let trip = now.steady - sent;
-                let best = last.map_or(trip, |last| last.best.min(trip));
-                let is_slow = sent >= self.woke && trip > best + FALTER;
-                self.echoes.insert(witness, Echo { sent, came: now.awake, best, is_slow });
+            let (came, trip) = (now.awake, now.steady - sent);
+            let first = Echo { sent, came, usual: trip, trips: 1, is_slow: false };
+            let echo = self.echoes.entry(witness).or_insert(first);
+            if echo.sent != sent {
+                (echo.sent, echo.came, echo.is_slow) = (sent, came, false);
+                if sent >= self.woke {
+                    echo.learn(trip);
+                }
             }
         }
         if self.echoes.values().filter(|echo| echo.is_slow).count() >= most {
@@ -87,6 +114,11 @@ impl Vitals {
 
     pub fn was_swamped(&self, since: Round) -> bool {
         self.swamped.last() >= Some(&since)
+    }
+
+    /// Whether its line was too full for phones, whose traffic waits behind the cascade's.
+    pub fn was_strained(&self, since: Round) -> bool {
+        self.was_swamped(since) || self.strained >= Some(since)
     }
 
     /// The recent rounds in which it may have made a link look slow, and the likelier cause.

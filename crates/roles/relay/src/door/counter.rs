@@ -10,6 +10,7 @@ use rand::Rng as _;
 
 use super::Caller;
 use crate::node::Cx;
+use crate::room::most_taken;
 use crate::signal::{Requests, Responses, SIGNAL_BYTES, Ticket};
 
 /// What the entry may send through a door for one request, besides the answer itself. One head
@@ -46,10 +47,6 @@ struct Open {
 /// So it refuses no address while it has room, and a flood from a few can't take all of it.
 pub fn first_timers_room(share: u32) -> u32 {
     (2 + share / 8).min(16) + share / 16
-}
-
-fn most_told(cx: &Cx) -> usize {
-    RESPONSE_BYTES + usize::from(cx.params().room_out)
 }
 
 impl Counter {
@@ -150,8 +147,12 @@ impl Counter {
         packet: Digest,
         cx: &mut Cx,
     ) -> Result<(), Decline> {
-        let collects = self.tickets.len() as u32 - self.taken;
-        if collects >= self.share.saturating_add(first_timers_room(self.share)) {
+        // Any of the round's phones may ask here. The entry holds their answers to the door's share.
+        let room = match self.open.as_ref().map(|open| open.body.says) {
+            Some(Says::Open(offer)) => offer.room as usize,
+            _ => 0,
+        };
+        if self.tickets.len() - self.taken as usize >= most_taken(room, &cx.params()) {
             return Err(Decline::Busy);
         }
         let ticket = self.hold(request, batch.part, cx);
@@ -166,7 +167,11 @@ impl Counter {
             cx.respond(request, shown, true);
             return None;
         }
-        self.tickets.push(Some(Open { request, part, bytes_left: most_told(cx) }));
+        self.tickets.push(Some(Open {
+            request,
+            part,
+            bytes_left: RESPONSE_BYTES + usize::from(cx.params().room_out),
+        }));
         Some(self.first_ticket.wrapping_add(self.tickets.len() as u32 - 1))
     }
 
@@ -189,17 +194,17 @@ impl Counter {
     }
 
     pub fn hand_over(&mut self, responses: Responses, cx: &mut Cx) {
-        let last = responses.last;
-        for (ticket, bytes) in responses.each(most_told(cx)) {
-            let at = ticket.wrapping_sub(self.first_ticket) as usize;
-            let Some(Some(open)) = self.tickets.get_mut(at) else { continue };
-            let Some(left) = open.bytes_left.checked_sub(bytes.len() + 64) else { continue };
-            open.bytes_left = left;
-            cx.respond(open.request, bytes, last);
-            if last {
-                self.tickets[at] = None;
-            }
-        }
+        let charge = |ticket: Ticket, len: usize| {
+            let place = self.tickets.get_mut(ticket.wrapping_sub(self.first_ticket) as usize)?;
+            let open = place.as_mut()?;
+            open.bytes_left = open.bytes_left.checked_sub(len + 64)?;
+            let request = open.request;
+            place.take_if(|_| responses.last);
+            Some(request)
+        };
+        responses
+            .picked(charge)
+            .for_each(|(request, bytes)| cx.respond(request, bytes, responses.last));
     }
 
     pub fn give_up(self, cx: &mut Cx) {

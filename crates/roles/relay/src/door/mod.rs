@@ -71,6 +71,7 @@ impl Door {
                 if is_near && !self.duty(round, cx).lanes.contains(&group.lane) {
                     return Some(request);
                 }
+                cx.io.keep(caller.request);
                 self.greet(caller, hello, cx).and_then(|is_done| match is_done {
                     true => Ok(()),
                     false => self.hold(caller, hello, cx),

@@ -2,7 +2,7 @@
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
-use lanternwire_protocol::wire::{Answered, Response};
+use lanternwire_protocol::wire::{Answered, Decline, Response};
 use lanternwire_protocol::{Acceptance, Digest, Receipt, Return, Round, Schedule, Signed, Verdict};
 
 use super::responses::{Waiter, tell};
@@ -13,6 +13,8 @@ pub struct Audience {
     inputs: Tree,
     /// Open requests, each with its packet's place in the batch.
     waiting: Vec<(Waiter, usize)>,
+    /// Those past their doors' shares, which get a verdict but no answer.
+    standing: Vec<Waiter>,
     ending: Option<Ending>,
 }
 
@@ -23,7 +25,7 @@ pub enum Ending {
 
 impl Audience {
     pub fn new(receipt: Signed<Receipt>, inputs: Tree) -> Self {
-        Self { receipt, inputs, waiting: Vec::new(), ending: None }
+        Self { receipt, inputs, waiting: Vec::new(), standing: Vec::new(), ending: None }
     }
 
     pub fn place_of(&self, packet: &Digest) -> Option<usize> {
@@ -37,13 +39,14 @@ impl Audience {
         now <= if self.ending.is_some() { collected } else { Schedule::last_held(round) }
     }
 
-    pub fn join(&mut self, mut waiters: Vec<(Waiter, usize)>, cx: &mut Cx) {
+    pub fn join(&mut self, mut waiters: Vec<(Waiter, usize)>, standing: Vec<Waiter>, cx: &mut Cx) {
         waiters.sort_by_key(|(_, at)| *at);
         let paths = waiters.iter().map(|&(waiter, at)| (waiter, self.inputs.path(at..at + 1)));
         let accepted =
             |path| Response::Accepted(Box::new(Acceptance { receipt: self.receipt.clone(), path }));
         tell(self.receipt.body.batch, paths, (accepted, false), cx);
         self.waiting.extend(waiters);
+        self.standing.extend(standing);
         self.serve(cx);
     }
 
@@ -55,9 +58,10 @@ impl Audience {
     fn serve(&mut self, cx: &mut Cx) {
         let Some(ending) = &self.ending else { return };
         let (batch, waiting) = (self.receipt.body.batch, std::mem::take(&mut self.waiting));
+        let standing = std::mem::take(&mut self.standing).into_iter().map(|waiter| (waiter, ()));
         match ending {
             Ending::Verdict(verdict) => {
-                let waiters = waiting.into_iter().map(|(waiter, _)| (waiter, ()));
+                let waiters = waiting.into_iter().map(|(waiter, _)| (waiter, ())).chain(standing);
                 tell(batch, waiters, (|()| Response::Verdict(verdict.clone()), true), cx);
             }
             Ending::Answers(returned, tree, answers) => {
@@ -70,6 +74,7 @@ impl Audience {
                 };
                 let waiters = waiting.into_iter().map(|(waiter, at)| (waiter, own(at)));
                 tell(batch, waiters, (answered, true), cx);
+                tell(batch, standing, (|()| Response::Declined(Decline::Busy, status), true), cx);
             }
         }
     }

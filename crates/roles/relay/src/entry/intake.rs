@@ -112,3 +112,36 @@ impl Kept {
         news.taken.extend(self.token.map(|token| (waiter, token)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::{Identity, Rng};
+    use lanternwire_machine::{Io, Now};
+    use lanternwire_protocol::packet::Layer;
+    use lanternwire_protocol::{BatchId, Endpoint, Hop, Params};
+    use lanternwire_signer::{Honest, Signer};
+    use lanternwire_store::MemoryDisk;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// Hop 2 refuses a round whose parts together are too large.
+    #[test]
+    fn a_part_that_has_closed_still_counts_against_its_round() {
+        let (rng, actions) = (&mut Rng::seed_from_u64(1), &mut Vec::new());
+        let io = &mut Io { now: Now::default(), disk: &mut MemoryDisk::new(), rng, actions };
+        let identity = Identity::from_seed([1; 32]);
+        let waiter = Waiter { door: identity.id(), ticket: 0 };
+        let mut signer = Signer::open(identity, Params::default(), Honest, &[], io).unwrap();
+        let endpoint = Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 };
+        let offered = signer.offer(Default::default(), endpoint, |_, _| false, io);
+        let mix_key = offered.unwrap().body.mix_key;
+        let layer = Layer { batch: BatchId::default(), hop: Hop::ENTRY, mix_key, mailboxes: 1 };
+        let mut intake = Intake::new(3, (0..2).map(|_| signer.pile(layer).unwrap()).collect());
+        (0..2).for_each(|n| intake.take(waiter, 0, vec![n; 100].into(), &mut News::default()));
+        intake.close_part(&mut News::default());
+        let mut news = News::default();
+        (2..4).for_each(|n| intake.take(waiter, 1, vec![n; 100].into(), &mut news));
+        assert!(matches!(news.declined[..], [(_, Decline::Busy)]));
+    }
+}

@@ -24,8 +24,9 @@ pub use self::audience::Ending;
 use self::intake::{Intake, Kept, News};
 pub use self::opening::Opening;
 use self::responses::{Waiter, tell};
-use self::shares::{Division, Shares, WHOLE};
+use self::shares::{Allowed, Division, Shares, WHOLE};
 use crate::node::{Cx, Place};
+use crate::room::most_taken;
 use crate::routes::{batches_of, lanes_of};
 use crate::signal::{Body, Requests};
 
@@ -83,8 +84,8 @@ impl Entry {
 
     /// Begins to gather a round whose placard is `open`, with a pile for each part.
     fn open(&mut self, open: Signed<Placard>, room: u32, piles: Vec<Pile>, cx: &mut Cx) {
-        let (batch, most) = (open.body.batch, cx.params().max_packets(0));
-        let intake = Some(Intake::new(most.min(room as usize * 5 / 4 + 100), piles));
+        let batch = open.body.batch;
+        let intake = Some(Intake::new(most_taken(room as usize, &cx.params()), piles));
         let mut offered =
             Offered { open, full: None, is_full: false, shares: Shares::new(room), intake };
         if self.offered.get(&(batch.round - 1)).is_some_and(|last| last.is_full) {
@@ -152,12 +153,18 @@ impl Entry {
                 Some(intake) => intake.take(waiter, part, packet, &mut news),
             }
         }
-        let mut joining = BTreeMap::<BatchId, Vec<_>>::new();
-        for (ticket, part, packet) in collects.into_iter().take_while(|_| shares.take_collect(door))
-        {
+        let mut joining = BTreeMap::<BatchId, (Vec<_>, Vec<_>)>::new();
+        for (ticket, part, packet) in collects {
+            let Some(allowed) = shares.take_collect(door, &cx.params()) else { break };
             let (waiter, batch) = (Waiter { door, ticket }, BatchId { part, ..first });
             if let Some(at) = self.audiences.get(&batch).and_then(|one| one.place_of(&packet)) {
-                joining.entry(batch).or_default().push((waiter, at));
+                let (seated, standing) = joining.entry(batch).or_default();
+                match allowed {
+                    Allowed::All => seated.push((waiter, at)),
+                    Allowed::Verdict => standing.push(waiter),
+                }
+            } else if allowed == Allowed::Verdict {
+                news.declined.push((waiter, Decline::Busy));
             } else if !intake
                 .as_mut()
                 .is_some_and(|one| one.collect(waiter, part, &packet, &mut news))
@@ -167,8 +174,8 @@ impl Entry {
         }
         self.has_work = true;
         tell_news(first, news, cx);
-        for (batch, waiters) in joining {
-            self.audiences.entry(batch).and_modify(|audience| audience.join(waiters, cx));
+        for (batch, (seated, standing)) in joining {
+            self.audiences.entry(batch).and_modify(|one| one.join(seated, standing, cx));
         }
     }
 
@@ -190,7 +197,11 @@ impl Entry {
         cx: &mut Cx,
     ) {
         let audience = self.audiences.entry(receipt.body.batch);
-        audience.insert_entry(Audience::new(receipt, inputs)).into_mut().join(waiting, cx);
+        audience.insert_entry(Audience::new(receipt, inputs)).into_mut().join(
+            waiting,
+            Vec::new(),
+            cx,
+        );
     }
 
     /// Tells them how it has ended.

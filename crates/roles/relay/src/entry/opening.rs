@@ -18,6 +18,8 @@ pub struct Opening {
     ready: [Option<Round>; HOPS],
     /// Each hop's last drain, and the round from which it has since been ready.
     drains: [Option<(Signed<Drain>, Option<Round>)>; HOPS],
+    /// The same for the drain before it, whose last round may have yet to close.
+    earlier: [Option<(Signed<Drain>, Option<Round>)>; HOPS],
     next_probe: Round,
     probes: usize,
     /// It may have forgotten why a hop is not ready, such as a drain or a proof.
@@ -26,8 +28,9 @@ pub struct Opening {
 
 impl Opening {
     pub fn new(first: Round, restarted: bool) -> Self {
-        let (ready, drains) = Default::default();
-        Self { ready, drains, next_probe: first + (GRACE_ROUNDS - 1), probes: 0, restarted }
+        let (ready, drains, earlier) = Default::default();
+        let next_probe = first + (GRACE_ROUNDS - 1);
+        Self { ready, drains, earlier, next_probe, probes: 0, restarted }
     }
 
     pub fn ready(&mut self, hop: Hop, round: Round) {
@@ -59,7 +62,8 @@ impl Opening {
         // A drain that follows another with no word between leaves no round open.
         let is_running = self.drains[at].as_ref().is_some_and(|(_, resumed)| resumed.is_none());
         if !is_running {
-            self.drains[at] = Some((drain, self.ready[at].filter(|ready| *ready > round)));
+            let resumed = self.ready[at].filter(|ready| *ready > round);
+            self.earlier[at] = self.drains[at].replace((drain, resumed));
         }
     }
 
@@ -68,7 +72,7 @@ impl Opening {
         let covers = |(drain, resumed): &&(Signed<Drain>, Option<Round>)| {
             drain.body.batch.round <= round && resumed.is_none_or(|resumed| round < resumed)
         };
-        self.drains.iter().flatten().find(covers).map(|(drain, _)| drain)
+        self.drains.iter().chain(&self.earlier).flatten().find(covers).map(|(drain, _)| drain)
     }
 
     /// Whether this round has a probe. The grace is over once a batch has `failed`.
@@ -90,6 +94,8 @@ impl Opening {
 
 #[cfg(test)]
 mod tests {
+    use lanternwire_protocol::{BatchId, Identity};
+
     use super::*;
 
     #[test]
@@ -100,6 +106,21 @@ mod tests {
         assert_eq!(probed, [0, 1, 2, 3, 5, 9, 17, 25]);
         opening.ready(Hop::EXIT, Round(28));
         assert!(opening.probe(Round(28), true));
+    }
+
+    /// The hop restarts in round 34, and begins to drain again before that round is closed.
+    #[test]
+    fn a_new_drain_does_not_open_the_last_round_of_the_one_before() {
+        let drain = |round| {
+            let batch = BatchId { round: Round(round), ..BatchId::default() };
+            Signed::new(Drain { batch, hop: Hop::EXIT }, &Identity::from_seed([1; 32]))
+        };
+        let mut opening = Opening::new(Round(30), false);
+        opening.drain(drain(34));
+        opening.ready(Hop::EXIT, Round(35));
+        opening.drain(drain(36));
+        let is_drained = [33, 34, 35, 36].map(|round| opening.drained(Round(round)).is_some());
+        assert_eq!(is_drained, [false, true, false, true]);
     }
 
     #[test]

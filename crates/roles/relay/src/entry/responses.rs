@@ -42,15 +42,16 @@ pub fn tell<T: BorshSerialize + Clone>(
         let responses = Responses { head: head.clone(), last, tickets, tails: Bytes::from(tails) };
         cx.signal(door, batch.first(), Body::Responses(responses));
     };
-    let mut doors = BTreeMap::<NodeId, Gathered>::new();
+    let (mut doors, mut tail) = (BTreeMap::<NodeId, Gathered>::new(), Vec::new());
     for (Waiter { door, ticket }, own) in waiters {
         let gathered = doors.entry(door).or_default();
-        let tail = borsh::to_vec(&own).expect("a vector takes any write");
+        tail.clear();
+        own.serialize(&mut tail).expect("a vector takes any write");
         let pairs = tail.iter().rev().zip(gathered.last.iter().rev());
         let shared = pairs.take_while(|(new, old)| new == old).count();
         gathered.tails.extend_from_slice(&tail[..tail.len() - shared]);
         gathered.tickets.push((ticket, (tail.len() - shared) as u16, shared as u16));
-        gathered.last = tail;
+        std::mem::swap(&mut gathered.last, &mut tail);
         if gathered.tails.len() + 8 * gathered.tickets.len() >= SIGNAL_BYTES {
             send(door, std::mem::take(gathered));
         }

@@ -88,7 +88,8 @@ impl Placement {
         if !wait.is_zero() {
             return wait;
         }
-        let (batch, room) = (self.place.batch(round), cx.node.room.packets(&params) as u32);
+        let room = self.pace.offered(cx.node.room.packets(&params), &params, cx.io.now.awake);
+        let (batch, room) = (self.place.batch(round), room as u32);
         let parts = cx.node.room.parts(cx.node.part_packets, &params);
         let pile = |part| cx.node.signer.pile(self.place.layer(self.place.part(round, part)));
         let piles = (0..parts).map(pile).collect::<Option<_>>();
@@ -134,9 +135,8 @@ impl Placement {
     /// Closes one batch, so that it is on its way while the next is being synced.
     fn close_part(&mut self, round: Round, cx: &mut Cx) {
         let outlook = self.outlook(round, cx);
-        let may_probe = outlook != Outlook::Shut
-            && !self.batches.contains_key(&self.place.batch(round))
-            && self.rounds_in_flight() < self.place.roster.params.max_in_flight.into();
+        let may_probe =
+            outlook != Outlook::Shut && !self.batches.contains_key(&self.place.batch(round));
         let Position::Entry(entry) = &mut self.position else { return };
         if let Some((kept, input)) = entry.close_part(round, cx) {
             return self.accept(kept, input, cx);

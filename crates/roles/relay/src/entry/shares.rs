@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use lanternwire_machine::NodeId;
-use lanternwire_protocol::Doors;
+use lanternwire_protocol::{Doors, Params};
 
 use crate::door::first_timers_room;
+use crate::room::most_taken;
 
 /// [`Shares::divide`] takes the part of the round that has been let in out of this.
 pub const WHOLE: u32 = 1 << 10;
@@ -26,6 +27,14 @@ struct Share {
     /// What it has sent, valid or not.
     submits: u32,
     collects: u32,
+}
+
+/// What a door may collect for a phone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Allowed {
+    All,
+    /// Each answer takes some of the entry's line, but one verdict serves a whole door.
+    Verdict,
 }
 
 /// A new division.
@@ -68,11 +77,15 @@ impl Shares {
         u64::from(share.submits) <= paced + u64::from(first_timers_room(share.packets))
     }
 
-    /// The same for a request for a packet's answer.
-    pub fn take_collect(&mut self, door: NodeId) -> bool {
-        let Some(share) = self.doors.get_mut(&door) else { return false };
+    /// Counts a request for a packet's answer. `None` once its door has sent more than a round holds.
+    pub fn take_collect(&mut self, door: NodeId, params: &Params) -> Option<Allowed> {
+        let share = self.doors.get_mut(&door)?;
         share.collects = share.collects.saturating_add(1);
-        share.collects <= share.packets + first_timers_room(share.packets)
+        if share.collects <= share.packets + first_timers_room(share.packets) {
+            return Some(Allowed::All);
+        }
+        let most = most_taken(self.room as usize, params);
+        (share.collects as usize <= most).then_some(Allowed::Verdict)
     }
 
     /// Divides the room anew, if a door is running short or too much has been given out.

@@ -1,6 +1,6 @@
 //! A cut link costs its cascade a few rounds, and then goes through a mate.
 
-use lanternwire_adversary::relay::Behaviour::FalseNotice;
+use lanternwire_adversary::relay::Behaviour::{DropNoAck, FalseNotice};
 use lanternwire_adversary::relay::Plan;
 use lanternwire_protocol::{HOPS, Params, bulk};
 use lanternwire_world::{Fate, Node, Via};
@@ -88,6 +88,23 @@ fn a_mate_that_forwards_nothing_gets_no_working_link_named() {
     );
     assert_carries(&mut rig);
     assert_eq!(rig.tap().notices.len(), notices);
+}
+
+#[test]
+fn a_mate_that_is_bridging_still_files_its_own_notice_within_a_round() {
+    let mut rig = lone();
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    sever(&mut rig, [0, 1]);
+    rig.run(5);
+    assert_carries(&mut rig);
+    assert!(rig.status(2)["forwarded"].as_u64() > Some(10));
+    rig.corrupt_one(3, DropNoAck);
+    rig.run(4);
+    let tap = rig.tap();
+    let ((batch, ..), filed) =
+        tap.notices.iter().find(|((_, hop, _), _)| hop.index() == 2).unwrap();
+    let waited = *filed - tap.forwarded[&(*batch, 2)];
+    assert!(waited <= ROUND * 21 / 20, "{waited:?}");
 }
 
 #[test]

@@ -3,8 +3,12 @@
 
 use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{HOPS, Mishap, Params};
+use lanternwire_evidence::List;
+use lanternwire_machine::{Bytes, Input, Machine};
+use lanternwire_protocol::wire::{Message, Response};
+use lanternwire_protocol::{
+    Batch, BootId, Digest, HOPS, Hop, Mishap, Params, Reason, Receipt, Signed, codec,
+};
 use lanternwire_world::{Fate, Node};
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -47,6 +51,41 @@ fn a_link_that_works_through_its_bridge_is_not_disputed() {
     rig.block(move |passing| ends.contains(&passing.from) && ends.contains(&passing.to));
     rig.run(30);
     assert_eq!((rig.tap().cuts(), disputes(&rig)), ([2].into(), vec![]));
+}
+
+/// Witnesses get no answer for three rounds, though the second hop has sent them all.
+#[test]
+fn an_entry_whose_link_loses_the_answers_is_not_taken_to_keep_them() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 400, witness_loops: 8, ..params() }, 10, 4);
+    rig.run(4);
+    rig.run_into_round(ROUND * 7 / 8);
+    let [entry, second] = [0, 1].map(|hop| Node::from(rig.at(hop)));
+    let until = rig.world.elapsed() + ROUND * 3;
+    rig.meddle(move |passing, message| match message {
+        Message::Answers(_)
+            if (passing.from, passing.to) == (second, entry) && passing.at < until =>
+        {
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    rig.run(16);
+    assert_eq!(disputes(&rig), []);
+}
+
+#[test]
+fn an_entry_whose_answers_reach_no_phone_answers_alone_if_it_was_hindered() {
+    for (hindered, plea) in [(ROUND / 16, None), (ROUND / 2, Some(Mishap::Swamped))] {
+        let mut rig =
+            Rig::with(1, Params { epoch_rounds: 400, witness_loops: 8, ..params() }, 5, 4);
+        rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+        rig.run(4);
+        rig.block(|passing| matches!(codec::decode(passing.bytes), Ok(Response::Answered(_))));
+        rig.run_into_round(ROUND / 2);
+        rig.world.hinder(rig.at(0), hindered);
+        rig.run(16);
+        assert_eq!((disputes(&rig), setback(&rig, 0)), (vec![(1, 0)], plea));
+    }
 }
 
 #[test]
@@ -97,6 +136,35 @@ fn an_entry_that_promises_no_batch_and_sends_none_is_disputed_by_the_second_hop(
 }
 
 #[test]
+fn the_second_hop_refuses_a_round_that_the_least_line_has_no_room_for() {
+    let refusals = |packets: u32| {
+        let mut rig = Rig::with(1, Params { least_line: 125_000, ..params() }, 5, 1);
+        rig.world.kill(rig.at(0));
+        rig.run(1);
+        let (batch, from) = (rig.roster.batch(0, rig.round() - 1), rig.id(0));
+        let mut list =
+            Vec::from_iter((0..packets).map(|at| Digest::of("junk", &[&at.to_le_bytes()])));
+        list.sort();
+        let body = Receipt {
+            batch,
+            hop: Hop::ENTRY,
+            boot: BootId([1; 16]),
+            mix_key: rig.roster.cascades[0][0].mix_key,
+            mailboxes: rig.roster.mailbox_ids().count() as u16,
+            input: List::new(list.clone()).commitment(),
+            output: List::new(Vec::new()).commitment(),
+        };
+        let receipts = vec![Signed::new(body, &rig.identities[&from])];
+        let message = Message::Batch(Batch { receipts, lists: vec![list], packets: Bytes::new() });
+        let bytes = codec::encode(&message);
+        rig.world.with(rig.at(1), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+        rig.run(1);
+        Vec::from_iter(rig.tap().refusals.values().copied())
+    };
+    assert_eq!([100, 250].map(refusals), [vec![], vec![Reason::TooLarge]]);
+}
+
+#[test]
 fn a_long_drain_is_not_disputed_though_only_the_entry_was_told() {
     let mut rig = lone();
     let (leaver, entry) = (Node::from(rig.at(3)), Node::from(rig.at(0)));
@@ -131,6 +199,21 @@ fn a_relay_that_was_paused_cut_off_or_restarted_pleads_that_and_disputes_nobody(
             assert!(disputes(&rig).iter().all(|(_, named)| *named == hop), "{:?}", disputes(&rig));
         });
     }
+}
+
+/// Their setbacks keep all five from disputing until the same round, and every tally fills meanwhile.
+#[test]
+fn hops_that_were_all_cut_off_from_the_witnesses_still_dispute_the_nearest_first() {
+    at_each([3, 4], |hop| {
+        let mut rig = lone();
+        rig.world.partition(rig.witnesses.iter().map(|one| Node::from(*one)).collect::<Vec<_>>());
+        rig.run(3);
+        rig.world.heal();
+        rig.corrupt_one(hop, Deaf);
+        rig.run(110);
+        assert_eq!(rig.tap().setbacks.len(), HOPS);
+        assert_only_disputed(&rig, &[hop]);
+    });
 }
 
 #[test]

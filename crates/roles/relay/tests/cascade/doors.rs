@@ -284,6 +284,43 @@ fn a_packet_sent_through_two_doors_is_taken_once_and_answered_at_any() {
     assert_eq!([stranger, late].map(|call| counter.why(call)), [Some(Decline::Unknown); 2]);
 }
 
+/// The last words that one door has for 80 of a room of 100, which is four times its share.
+/// Half ask while the batch is out, and half once it has ended.
+fn collected(answers: Fate) -> Vec<Response> {
+    let mut counter = Counter::new(100);
+    let (round, mut calls) = (counter.rig.round(), Vec::new());
+    let sent = counter.packet(round);
+    counter.rig.meddle(move |_, message| match message {
+        Message::Answers(_) => answers,
+        _ => Fate::Pass,
+    });
+    let first = counter.submit(0, 1, round, sent.packet(0).into());
+    let collect = Request::Collect { batch: sent.batch, packet: sent.digest(0) };
+    for told in [2, 3] {
+        while counter.told(first).len() < told {
+            assert!(counter.rig.round() < round + 10);
+            counter.rig.run_for(ROUND / 100);
+        }
+        calls.extend((0..40).map(|n| counter.send(n % 16, 2, &collect)));
+    }
+    counter.rig.run(1);
+    calls.into_iter().map(|call| counter.told(call).pop().unwrap()).collect()
+}
+
+#[test]
+fn a_door_gives_a_verdict_to_more_phones_than_its_share() {
+    let told = collected(Fate::Lose);
+    assert_eq!(told.iter().filter(|one| matches!(one, Response::Verdict(_))).count(), 80);
+}
+
+#[test]
+fn a_door_collects_no_more_answers_than_its_share() {
+    let told = collected(Fate::Pass);
+    let answers = told.iter().filter(|one| matches!(one, Response::Answered(_))).count();
+    let busy = told.iter().filter(|one| matches!(one, Response::Declined(Decline::Busy, _)));
+    assert_eq!((answers, busy.count()), (25, 55));
+}
+
 #[test]
 fn a_busy_round_is_divided_into_batches_that_each_hold_the_least_or_more() {
     for (least, parts) in [(400, 1), (130, 2), (80, 3), (30, 6)] {

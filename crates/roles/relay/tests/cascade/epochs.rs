@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_machine::Disk;
-use lanternwire_protocol::Params;
-use lanternwire_protocol::Round;
+use lanternwire_machine::{Disk, Input, Machine};
 use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{HOPS, Params, Round, codec};
 use lanternwire_world::{Fate, Node};
 
 use crate::rig::{ROUND, Rig, params};
@@ -47,6 +46,53 @@ fn the_second_hop_stops_an_entry_that_goes_on_long_after_its_epoch() {
     };
     assert!(last(0) > Some(ends + 3));
     assert_eq!(last(1), Some(ends + 3));
+}
+
+#[test]
+fn a_cascade_that_hears_long_afterwards_that_its_epoch_has_ended_carries_its_last_batch() {
+    for rounds_late in [6, 20] {
+        let mut rig = Rig::with(1, Params { epoch_rounds: 30, ..params() }, 5, 8);
+        let (authorities, last) = (
+            Vec::from_iter(rig.authorities.iter().map(|one| one.0)),
+            rig.roster.due() + rounds_late,
+        );
+        // They agree on the next directory in time, and it reaches nobody else until this round's end.
+        let hears = ROUND * last.0 as u32 + ROUND * 4 / 5;
+        rig.block(move |passing| {
+            passing.at < hears
+                && authorities.contains(&passing.from)
+                && !authorities.contains(&passing.to)
+        });
+        rig.run_for(hears - rig.world.elapsed());
+        let epoch = rig.roster.epoch + 1;
+        let next = rig.world.with(rig.authorities[0], |one, io| one.document(epoch, io));
+        let next = next.flatten().unwrap().certified.clone();
+        assert!(next.directory.starts <= rig.roster.due() + 1);
+        let (from, bytes) = (rig.id(0), codec::encode(&Message::Directory(Box::new(next))));
+        for hop in 0..HOPS {
+            let input = Input::Peer { from, bytes: bytes.clone() };
+            rig.world.with(rig.at(hop), |relay, io| relay.handle(input, io));
+        }
+        rig.run(6);
+        let (tap, batch) = (rig.tap(), rig.roster.batch(0, last));
+        assert_eq!(tap.cuts(), [].into());
+        assert!(tap.loaded.contains(&batch) && tap.returns.contains_key(&(rig.id(1), batch)));
+    }
+}
+
+#[test]
+fn a_relay_that_starts_after_its_epoch_has_ended_refuses_no_batch_of_it() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 30, ..params() }, 10, 8);
+    let relay = rig.at(2);
+    rig.world.kill(relay);
+    rig.world.disk(relay).remove("mix-keys").unwrap();
+    rig.run_until(40, |rig| rig.document().epoch() > rig.roster.epoch);
+    let ends = rig.document().directory().starts;
+    rig.run_until(10, |rig| rig.round() > ends + 1);
+    rig.world.start(relay).unwrap();
+    rig.run(3);
+    let tap = rig.tap();
+    assert!(tap.refusals.keys().all(|(batch, _)| batch.round < ends), "{:?}", tap.refusals);
 }
 
 #[test]

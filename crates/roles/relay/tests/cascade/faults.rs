@@ -186,13 +186,34 @@ fn a_cascade_that_a_long_pause_closed_opens_again_by_itself() {
 }
 
 #[test]
+fn both_ends_of_a_late_link_and_no_other_relay_are_told_to_check_their_lines_for_a_while() {
+    let mut rig = alone(1);
+    // Or a repair would move them.
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    let (from, to) = (rig.at(1), rig.at(2));
+    rig.meddle(move |passing, _| match passing.from == from.into() && passing.to == to.into() {
+        true => Fate::Delay(ROUND * 3),
+        false => Fate::Pass,
+    });
+    let told = |rig: &Rig| {
+        let is_told = |hop: &usize| rig.status(*hop)["advice"].to_string().contains("was late");
+        Vec::from_iter((0..HOPS).filter(is_told))
+    };
+    rig.run(6);
+    assert_eq!(told(&rig), [1, 2]);
+    rig.meddle(|_, _| Fate::Pass);
+    rig.run(30);
+    assert_eq!(told(&rig), [0; 0]);
+}
+
+#[test]
 fn traffic_is_back_within_ten_rounds_of_a_partition_healing() {
     for seed in 0..3 {
         let mut rig = Rig::with(seed, Params { epoch_rounds: 200, ..params() }, 20, 12);
         let relays = rig.relays.values().step_by(2).map(|relay| (*relay).into());
         let seats = rig.witnesses.iter().take(2).map(|one| (*one).into());
         let half: Vec<_> =
-            relays.chain(seats).chain(rig.authorities[..2].iter().copied()).collect();
+            relays.chain(seats).chain(rig.authorities[..2].iter().map(|one| one.0)).collect();
         rig.run_into_round(Duration::from_millis(10));
         rig.world.partition(half);
         rig.run(15);
@@ -234,6 +255,23 @@ fn a_relay_that_retires_serves_until_the_draw_and_has_no_lapse() {
     assert_eq!(next.directory().starts, drawn.directory().due());
     assert!(next.directory().place_of(id).is_none() && next.record.conduct.is_empty());
     rig.assert_spotless();
+}
+
+#[test]
+fn a_drain_waits_for_a_probe_that_is_held_up_even_if_it_never_heard_why() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 200, ..params() }, 5, 4);
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    let exit = rig.at(HOPS - 1);
+    rig.world.pause(rig.at(2), ROUND * 30);
+    rig.meddle(move |passing, message| match message {
+        Message::Evidence(_) if passing.to == exit.into() => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.run_until(5, |rig| !rig.tap().notices.is_empty());
+    rig.world.with(exit, |relay, _| relay.drain());
+    rig.run_until(20, |rig| rig.status(HOPS - 1)["drained"] == true);
+    let (probe, _) = *rig.tap().forwarded.keys().next_back().unwrap();
+    assert!(rig.round() > lanternwire_protocol::Schedule::last_round(probe.round, HOPS - 1));
 }
 
 #[test]

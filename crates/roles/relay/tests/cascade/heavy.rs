@@ -46,10 +46,10 @@ fn crawl_from(rig: &mut Rig, hops: &[usize], batches: u64, time: Duration, round
             let (peer, now, moving) = (rig.id(hop + 1), rig.world.elapsed(), moving.borrow());
             let found =
                 moving.iter().find(|((from, _), (arrives, _))| from == hop && *arrives >= now);
-            let head = found.map(|(_, (_, head))| head.clone());
+            let head = found.map(|(_, (arrives, head))| (head.clone(), *arrives < now + ROUND / 8));
             drop(moving);
-            if let Some(head) = head {
-                let input = Input::Underway { peer, leaving: true, head };
+            if let Some((head, is_whole)) = head {
+                let input = Input::Underway { peer, leaving: true, is_whole, head };
                 rig.world.with(rig.at(*hop), |relay, io| relay.handle(input, io));
             }
         }
@@ -67,6 +67,17 @@ fn waited(rig: &Rig, round: Round) -> Duration {
 fn a_batch_that_is_still_crossing_cuts_no_link() {
     let mut rig = heavy();
     let round = crawl(&mut rig, 1, ROUND * 5 / 4, 4);
+    assert!(rig.tap().returns.contains_key(&(rig.id(1), rig.roster.batch(0, round))));
+    rig.assert_spotless();
+}
+
+#[test]
+fn a_batch_whose_bytes_stand_still_part_of_the_way_over_for_a_round_cuts_no_link() {
+    let mut rig = heavy();
+    rig.run_into_round(ROUND / 8);
+    // The sender hears of its bytes only in the first eighth of a round after they begin to leave.
+    let round = crawl(&mut rig, 1, ROUND * 5 / 4, 1);
+    rig.run(4);
     assert!(rig.tap().returns.contains_key(&(rig.id(1), rig.roster.batch(0, round))));
     rig.assert_spotless();
 }

@@ -240,6 +240,22 @@ fn colluders_that_ignore_a_proof_are_stopped_by_the_first_honest_hop_and_by_no_l
 }
 
 #[test]
+fn the_first_honest_hop_goes_on_stopping_colluders_after_it_restarts() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 2000, ..params() }, 5, 4);
+    rig.corrupt((0..2).map(|hop| (hop, Plan::new(Accomplice))));
+    let (from, bytes) = (rig.network.seats[0].body.witness, codec::encode(&fork(&rig)));
+    rig.world.with(rig.at(HOPS - 1), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+    for _ in 0..3 {
+        let refused = rig.tap().refusals.len();
+        rig.run_until(40, |rig| rig.tap().refusals.len() > refused + 1);
+        rig.world.crash(rig.at(2));
+        rig.world.start(rig.at(2)).unwrap();
+    }
+    rig.run(20);
+    assert_eq!(rig.tap().cuts(), [2].into());
+}
+
+#[test]
 fn a_false_notice_doesnt_hide_a_dropped_loop() {
     at_each(0..HOPS, |hop| {
         let mut rig = Rig::with(hop as u64, short_epochs(), 10, 12);

@@ -31,7 +31,7 @@ pub struct Rig {
     pub relays: BTreeMap<NodeId, Handle<HostileRelay>>,
     pub identities: BTreeMap<NodeId, Identity>,
     pub witnesses: Vec<Handle<Witness>>,
-    pub authorities: Vec<Node>,
+    pub authorities: Vec<Handle<Authority>>,
     pub mailboxes: Vec<Node>,
     pub phones: Handle<Phones>,
     pub tally: Tally,
@@ -119,7 +119,7 @@ impl Rig {
         }
         for (seat, keys) in coalition.authorities.iter().enumerate() {
             self.witnesses.push(add_witness(world, coalition, seat, Witness::open));
-            self.authorities.push(add_authority(world, network, keys, Authority::open).0);
+            self.authorities.push(add_authority(world, network, keys, Authority::open));
         }
         let newsroom = &coalition.newsrooms[0];
         for identity in &newsroom.replicas {

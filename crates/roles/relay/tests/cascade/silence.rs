@@ -1,6 +1,7 @@
 //! Silence and lateness cost links, and only the links of the relay that caused them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::Behaviour::*;
@@ -30,6 +31,18 @@ fn ignoring_a_batch_costs_the_link_after_one_round() {
         rig.assert_loses_at_most(2);
         rig.assert_blame_stops_at(&[hop]);
     });
+}
+
+#[test]
+fn an_entry_that_is_turning_phones_away_waits_no_longer() {
+    let mut rig = Rig::with(1, Params { max_batch: 40, ..params() }, 5, 400);
+    assert!(rig.status(0)["turned_away"].as_u64() > Some(0));
+    rig.corrupt_one(1, DropNoAck);
+    rig.run(4);
+    let tap = rig.tap();
+    let ((batch, ..), filed) = tap.notices.first_key_value().unwrap();
+    let waited = *filed - tap.forwarded[&(*batch, 0)];
+    assert!((ROUND..ROUND + ROUND / 100).contains(&waited), "{waited:?}");
 }
 
 #[test]
@@ -277,27 +290,59 @@ fn the_exit_turns_to_another_replica_and_stops_waiting_for_a_dead_newsroom() {
 
 #[test]
 fn a_burst_of_held_batches_doesnt_set_honest_hops_on_a_slow_link_against_each_other() {
+    for seed in 1..=8 {
+        let mut rig = Rig::with(seed, params(), 5, 4);
+        let (entry, slow) = (rig.at(0).into(), rig.at(2).into());
+        let (release, mut free) = (rig.world.elapsed() + ROUND * 4, Duration::ZERO);
+        // The entry isn't paused, so it goes on closing batches; none leaves until the release.
+        rig.meddle(move |passing, message| match message {
+            Message::Batch(_) if passing.from == entry => {
+                Fate::Delay(release.saturating_sub(passing.at))
+            }
+            Message::Progress(_) | Message::Evidence(_) if passing.to == entry => Fate::Lose,
+            Message::Evidence(_) | Message::Produce(..) if passing.from == entry => Fate::Lose,
+            // One uplink carries its own batches and those that it bridges.
+            Message::Batch(_) if passing.from == slow => {
+                free = free.max(passing.at) + ROUND * 3 / 5;
+                Fate::Delay(free - passing.at)
+            }
+            _ => Fate::Pass,
+        });
+        rig.run(14);
+        assert!(rig.status(2)["forwarded"].as_u64() > Some(0));
+        assert!(rig.status(3)["middle_batches"].as_u64() > Some(4));
+        assert_eq!(rig.tap().cuts(), [1].into(), "seed {seed}");
+    }
+}
+
+/// The fourth hop keeps its batches and files nothing, and then lets an old one through.
+#[test]
+fn a_hop_that_lost_a_batch_in_a_restart_waits_behind_it_as_the_next_hop_does() {
     let mut rig = Rig::with(1, params(), 5, 4);
-    let (entry, slow) = (rig.at(0).into(), rig.at(2).into());
-    let (release, mut free) = (rig.world.elapsed() + ROUND * 4, Duration::ZERO);
-    // The entry isn't paused, so it goes on closing batches; none leaves until the release.
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    let (keeper, kept) = (rig.at(3).into(), Rc::new(RefCell::new(Vec::new())));
+    let seen = kept.clone();
     rig.meddle(move |passing, message| match message {
-        Message::Batch(_) if passing.from == entry => {
-            Fate::Delay(release.saturating_sub(passing.at))
+        Message::Batch(_) if passing.from == keeper => {
+            seen.borrow_mut().push(codec::encode(message));
+            Fate::Lose
         }
-        Message::Progress(_) | Message::Evidence(_) if passing.to == entry => Fate::Lose,
-        Message::Evidence(_) | Message::Produce(..) if passing.from == entry => Fate::Lose,
-        // One uplink carries its own batches and those that it bridges.
-        Message::Batch(_) if passing.from == slow => {
-            free = free.max(passing.at) + ROUND * 3 / 5;
-            Fate::Delay(free - passing.at)
-        }
+        Message::Evidence(Evidence::Notice(one)) if one.body.hop.index() == 3 => Fate::Lose,
+        Message::Trail(_) if passing.from == keeper => Fate::Lose,
         _ => Fate::Pass,
     });
-    rig.run(14);
-    assert!(rig.status(2)["forwarded"].as_u64() > Some(0));
-    assert!(rig.status(3)["middle_batches"].as_u64() > Some(4));
-    assert_eq!(rig.tap().cuts(), [1].into());
+    rig.run_until(2, |_| !kept.borrow().is_empty());
+    rig.world.crash(rig.at(1));
+    rig.world.start(rig.at(1)).unwrap();
+    let reached = |rig: &Rig| rig.tap().forwarded.keys().filter(|(_, hop)| *hop == 3).count();
+    let before = reached(&rig);
+    rig.run_until(4, |rig| reached(rig) > before);
+    rig.run_for(ROUND * 5 / 4);
+    let (from, bytes) = (rig.id(3), kept.borrow()[0].clone());
+    rig.world.with(rig.at(4), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+    rig.run(5);
+    let filers = BTreeSet::from_iter(rig.tap().notices.keys().map(|(_, hop, _)| hop.index()));
+    assert_eq!(filers, [2, 3].into());
 }
 
 #[test]

@@ -7,11 +7,11 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use lanternwire_evidence::{
-    BadClaim, Debt, Position, batch_of, check_evidence, check_verdict, check_witnessed, voids,
+    BadClaim, Debt, Position, batch_of, check_evidence, check_verdict, voids,
 };
 use lanternwire_protocol::{
     BatchId, Evidence, HOPS, Hop, MailboxId, Network, NodeId, Notice, Owed, Proof, Receipt,
-    Refusal, Return, Roster, Signed, Silence, Stall, Trail, Unaccounted, Verdict,
+    Refusal, Return, Roster, Seat, Signed, Silence, Stall, Trail, Unaccounted, Verdict,
 };
 
 pub struct Dossier {
@@ -22,7 +22,8 @@ pub struct Dossier {
     /// Without those for slices, which the exit's return repeats.
     notices: BTreeMap<Debt, Signed<Notice>>,
     silences: BTreeMap<Debt, BTreeMap<NodeId, Signed<Silence>>>,
-    unaccounted: BTreeMap<NodeId, Signed<Unaccounted>>,
+    /// By root, each with the seat whose witness signed it.
+    unaccounted: BTreeMap<NodeId, (Signed<Unaccounted>, Signed<Seat>)>,
     /// A fork, or a doubled receipt.
     conflict: Option<(Evidence, Verdict)>,
 }
@@ -64,15 +65,15 @@ impl Dossier {
         Ok(true)
     }
 
-    /// Adds a report about this batch. A repeat costs no signature check.
+    /// Adds the report of `seat`'s witness about this batch. A repeat costs no signature check.
     pub fn add_unaccounted(
         &mut self,
-        roster: &Roster,
+        seat: &Signed<Seat>,
         report: Signed<Unaccounted>,
     ) -> Result<(), BadClaim> {
-        if let Entry::Vacant(place) = self.unaccounted.entry(report.signer) {
-            check_witnessed(roster, &report)?;
-            place.insert(report);
+        if let Entry::Vacant(place) = self.unaccounted.entry(seat.signer) {
+            report.check_from(seat.body.witness)?;
+            place.insert((report, seat.clone()));
         }
         Ok(())
     }
@@ -84,11 +85,16 @@ impl Dossier {
 
     /// The verdict for a batch that has no other. The witnesses may be the ones who are cut off,
     /// so it is never stored, and any other takes its place.
-    pub fn last_resort(&self, network: &Network) -> Option<Verdict> {
-        let receipts = vec![self.open_receipt()?.clone()];
-        let reports: Vec<_> = self.unaccounted.values().cloned().collect();
-        (reports.len() >= network.some_honest())
-            .then(|| Verdict::Stalled { receipts, stall: Box::new(Stall::Unaccounted(reports)) })
+    pub fn last_resort(&self, network: &Network, roster: &Roster) -> Option<Verdict> {
+        let is_enough = self.unaccounted.len() >= network.some_honest();
+        let receipts = vec![self.open_receipt().filter(|_| is_enough)?.clone()];
+        let (reports, mut heirs): (_, Vec<_>) = self.unaccounted.values().cloned().unzip();
+        heirs.retain(|seat| !roster.seats.contains(seat));
+        let stall = match heirs.is_empty() {
+            true => Stall::Unaccounted(reports),
+            false => Stall::Inherited(reports, heirs),
+        };
+        Some(Verdict::Stalled { receipts, stall: Box::new(stall) })
     }
 
     fn lacks(&self, roster: &Roster, evidence: &Evidence) -> bool {

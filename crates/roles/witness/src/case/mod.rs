@@ -16,7 +16,7 @@ use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, Epoch, Evidence, HOPS, Hop, MailboxId, Network, NodeId, Owed, Roster, Round, Schedule,
-    Signed, Silence, Verdict, codec,
+    Seat, Signed, Silence, Unaccounted, Verdict, codec,
 };
 
 use crate::freight::Freight;
@@ -40,6 +40,8 @@ const LINGER: u32 = 8 * TICKS_A_ROUND;
 pub struct Case {
     pub dossier: Dossier,
     pub roster: Roster,
+    /// The seats that have taken new keys since the batch's directory, as of the last tick.
+    heirs: Vec<Signed<Seat>>,
     pub verdict: Option<Verdict>,
     /// This witness's loops that got no answer, to be traced again if the batch turns out to be back.
     pub lost_loops: Vec<Sent>,
@@ -64,6 +66,12 @@ pub struct Case {
     pub came_back: bool,
     /// Somebody has asked for its verdict since its time was up.
     pub is_missed: bool,
+    /// Somebody has asked for it since the last tick, which shows that this witness's line works.
+    pub was_asked: bool,
+    /// The station's count of relays' pings at that tick. More show the same.
+    pings: u64,
+    /// How often the entry has been asked after its account was due, on a line that had just worked.
+    last_calls: u8,
 }
 
 /// What a case wants the rest of the witness to do.
@@ -79,6 +87,7 @@ impl Case {
         Self {
             dossier: Dossier::new(batch),
             roster,
+            heirs: Vec::new(),
             verdict: None,
             lost_loops: Vec::new(),
             changed: false,
@@ -95,6 +104,9 @@ impl Case {
             moved: Default::default(),
             came_back: false,
             is_missed: false,
+            was_asked: false,
+            pings: 0,
+            last_calls: 0,
         }
     }
 
@@ -115,6 +127,13 @@ impl Case {
             self.start_again();
         }
         Ok(new)
+    }
+
+    /// Adds a report of a witness that sat then, or sits now. One that isn't known yet repeats it.
+    pub fn add_unaccounted(&mut self, report: Signed<Unaccounted>) -> Result<(), BadClaim> {
+        let mut seats = self.roster.seats.iter().chain(&self.heirs);
+        let seat = seats.find(|seat| seat.body.witness == report.signer);
+        seat.map_or(Ok(()), |seat| self.dossier.add_unaccounted(seat, report))
     }
 
     fn start_again(&mut self) {
@@ -162,6 +181,9 @@ impl Case {
     /// Does half a round's work.
     pub fn tick(&mut self, outlook: &Outlook, freight: &mut Freight, io: &mut Io) -> Vec<News> {
         let mut news = Vec::new();
+        let seats = outlook.follower.newest().seats.iter().zip(&self.roster.seats);
+        let heirs = seats.filter(|(now, then)| now.body.serial > then.body.serial);
+        self.heirs = heirs.map(|(now, _)| now.clone()).collect();
         if self.was_cut_short() && outlook.in_touch {
             self.start_again();
         }
@@ -192,6 +214,7 @@ impl Case {
         if let Some(report) = self.report_unaccounted(outlook) {
             outlook.follower.tell_witnesses(&Message::Unaccounted(report), io);
         }
+        self.make_last_call(outlook, io);
         let many = outlook.network().suspenders() - 1;
         for debt in self.dossier.reported(outlook.me(), many) {
             if !self.cleared.contains(&debt)

@@ -1,8 +1,10 @@
 //! What a case has seen of each relay, for the rule that says [who is silent](Watch::silent).
 
 use lanternwire_evidence::{Conduct, Watch};
+use lanternwire_machine::Io;
+use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Epoch, Hop, Owed, Round, Schedule, Signed, Silence, Unaccounted,
+    BatchId, Epoch, Hop, Owed, Round, Schedule, Signed, Silence, Unaccounted, codec,
 };
 
 use super::errands::Errand;
@@ -13,6 +15,9 @@ use crate::station::Outlook;
 /// room for those that pass while it is asked.
 const ANSWERABLE_TERMS: u64 = 8;
 
+/// A line can fail between a sign of life and the question, and an answer can take over a tick.
+const LAST_CALLS: u8 = 3;
+
 /// Whether the batch's directory is well within those that relays hold, in `round` with `newest`.
 fn is_remembered(batch: BatchId, (round, newest): (Round, Epoch), term_rounds: u64) -> bool {
     let is_young = round <= batch.round + (ANSWERABLE_TERMS - 1) * term_rounds;
@@ -20,8 +25,10 @@ fn is_remembered(batch: BatchId, (round, newest): (Round, Epoch), term_rounds: u
 }
 
 impl Case {
-    /// Signs at most one report a tick.
+    /// Signs at most one report a tick. Only the batch's own witnesses' count, so the others would
+    /// take a later one's for a forgery.
     pub(super) fn report(&mut self, outlook: &Outlook) -> Option<Signed<Silence>> {
+        self.roster.seat_of_witness(outlook.me())?;
         let mut silent = self.watch(outlook).silent().into_iter();
         let (hop, owed) = silent.find(|debt| !self.dossier.has_silence(*debt, outlook.me()))?;
         self.reported = true;
@@ -52,19 +59,38 @@ impl Case {
         }
     }
 
-    /// Gives a phone a verdict when silence can't be reported. It needs no sign that this witness is
-    /// in touch, since it costs the entry nothing. It is repeated for as long as the case lasts.
+    /// Gives a phone a verdict when silence can't be reported. This witness needn't be in touch with
+    /// most servers, since it costs the entry nothing. It is repeated for as long as the case lasts.
     pub(super) fn report_unaccounted(&mut self, outlook: &Outlook) -> Option<Signed<Unaccounted>> {
         let batch = self.dossier.batch;
-        let is_due = self.is_missed
-            && self.verdict.is_none()
-            && !self.came_back
-            && self.dossier.open_receipt().is_some()
-            && outlook.round > Schedule::last_held(batch.round)
+        let is_due = self.lacks_account()
+            && self.last_calls >= LAST_CALLS
             && self.age >= PATIENCE + self.stayed
             && self.has_had_its_say(Hop::ENTRY, outlook);
         let report = is_due.then(|| Signed::new(Unaccounted { batch }, outlook.identity))?;
-        self.dossier.add_unaccounted(&self.roster, report.clone()).ok().map(|()| report)
+        self.add_unaccounted(report.clone()).ok().map(|()| report)
+    }
+
+    fn lacks_account(&self) -> bool {
+        self.is_missed
+            && self.verdict.is_none()
+            && !self.came_back
+            && self.dossier.open_receipt().is_some()
+    }
+
+    /// Asks the entry again once its last timer has run out. A witness that was cut off has missed
+    /// its notice, so the question counts only if a relay or a phone has just been heard.
+    pub(super) fn make_last_call(&mut self, outlook: &Outlook, io: &mut Io) {
+        let (batch, was_asked) = (self.dossier.batch, std::mem::take(&mut self.was_asked));
+        let was_pinged = std::mem::replace(&mut self.pings, outlook.pings) != outlook.pings;
+        if (was_asked || was_pinged)
+            && self.last_calls < LAST_CALLS
+            && self.lacks_account()
+            && outlook.round >= Schedule::last_held(batch.round)
+        {
+            io.send(self.relay(Hop::ENTRY), codec::encode(&Message::WantStatements(batch)));
+            self.last_calls += 1;
+        }
     }
 
     /// A holder can't plead a queue of questions unless it is seen to be working through one.

@@ -51,7 +51,7 @@ impl Cases {
 
     pub fn hear_unaccounted(&mut self, from: NodeId, report: Signed<Unaccounted>) -> Option<Event> {
         let case = self.open.get_mut(&report.body.batch).filter(|_| from == report.signer)?;
-        case.dossier.add_unaccounted(&case.roster, report).is_err().then_some(Event::Forged(from))
+        case.add_unaccounted(report).is_err().then_some(Event::Forged(from))
     }
 
     pub fn read_sign(&mut self, sign: Sign, station: &Station, events: &mut Events, io: &mut Io) {

@@ -35,8 +35,12 @@ impl Cases {
         let case = self.admit(batch, grounds, follower, io.now).ok_or(Decline::Busy)?;
         let none = if case.is_baseless() { Decline::Unknown } else { Decline::Pending };
         case.is_missed |= *round >= batch.round + Schedule::DELIVERY_ROUNDS;
+        case.was_asked = true;
         // A full disk leaves a verdict only here.
-        case.verdict.clone().or_else(|| case.dossier.last_resort(follower.network())).ok_or(none)
+        case.verdict
+            .clone()
+            .or_else(|| case.dossier.last_resort(follower.network(), &case.roster))
+            .ok_or(none)
     }
 
     /// The verdict for a phone that shows the entry's receipt.

@@ -179,7 +179,7 @@ impl Charges {
             (Fact::Cut(blame), Evidence::Refusal(one)) => {
                 let lapse = Lapse::Refusal(one.clone());
                 let cause = lapse.offence().map_or(Cause::Refusal, |_| Cause::Lapse);
-                station.liaison.note_lapse(lapse);
+                station.liaison.note_lapse(lapse, io.now);
                 ((one.signer, blame), (cause, one.body.hop))
             }
             (_, Evidence::Return(one)) if one.body.hop == Hop::ENTRY => {

@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use lanternwire_evidence::{BadTrail, Chain, Trees};
 use lanternwire_machine::{Awake, Bytes, Duration, Io};
 use lanternwire_protocol::wire::{Message, Response};
-use lanternwire_protocol::{BatchId, Digest, Evidence, HOPS, Hop, NodeId, Roster, Trail, codec};
+use lanternwire_protocol::{
+    BatchId, Digest, Evidence, HOPS, Hop, NodeId, Roster, Trail, Vouchers, codec,
+};
 
 use super::Job;
 use crate::freight::Freight;
@@ -141,6 +143,18 @@ impl Fetch {
         // A liar's second receipt must not hide the one that it is caught by.
         self.chains.push(chain);
         conflict
+    }
+
+    /// The fork or the doubled receipt that a phone's vouchers make with the trail.
+    pub fn contradiction(&self, Vouchers { receipt, returned }: &Vouchers) -> Option<Evidence> {
+        let chains = self.chains.iter();
+        let compared =
+            chains.flat_map(|one| [one.compare_return(returned), one.compare_receipt(receipt)]);
+        let conflicts = compared.filter_map(|compared| match compared {
+            Err(BadTrail::Conflict(evidence)) => Some(*evidence),
+            _ => None,
+        });
+        conflicts.max_by_key(|evidence| matches!(evidence, Evidence::Proof(_)))
     }
 
     /// Whether a chain has every list, out and back.

@@ -8,7 +8,8 @@ use lanternwire_machine::{Awake, Duration, Io, NodeId, Now};
 use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{
-    BatchId, Complaint, Digest, Finding, HOPS, Hop, MailboxId, Params, Roster, Round, Trail,
+    BatchId, Complaint, Digest, Evidence, Finding, HOPS, Hop, MailboxId, Params, Roster, Round,
+    Trail,
 };
 
 use crate::case::statements;
@@ -179,8 +180,14 @@ fn do_job(job: Job, fetch: &mut Fetch, events: &mut Events) {
         Job::Reader(request) => {
             events.push_back(Event::Read(request, fetch.response().ok_or(Decline::Unknown)));
         }
-        Job::Complaint(name, complaint) => {
-            let finding = finding(examine_all(fetch, &complaint), events);
+        Job::Complaint(name, filed) => {
+            let (complaint, vouchers) = *filed;
+            let conflict = vouchers.and_then(|vouchers| fetch.contradiction(&vouchers));
+            let finding = match conflict {
+                Some(Evidence::Proof(_)) => Finding::Convicted,
+                _ => finding(examine_all(fetch, &complaint), events),
+            };
+            events.extend(conflict.map(Event::Conflict));
             events.push_back(Event::Found(name, finding));
         }
         Job::Missing(sent) => _ = finding(trace_loop(fetch, &sent, &[], &[]), events),

@@ -10,7 +10,7 @@ use lanternwire_machine::{Awake, Io, Rate, RequestId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Answered;
-use lanternwire_protocol::{BatchId, Complaint, Evidence, NodeId, Schedule, Trail};
+use lanternwire_protocol::{BatchId, Complaint, Evidence, NodeId, Schedule, Trail, Vouchers};
 
 use super::fetch::Fetch;
 use crate::BURST;
@@ -46,7 +46,7 @@ pub struct Means<'a> {
 
 /// Something that needs a trail.
 pub enum Job {
-    Complaint(MessageId, Box<Complaint>),
+    Complaint(MessageId, Box<(Complaint, Option<Vouchers>)>),
     /// One of this witness's loops, and the damaged answer that came back.
     Loop(Box<Sent>, Box<Answered>),
     /// One of its loops in a failed slice, whose blank answer would hide a change by the exit.

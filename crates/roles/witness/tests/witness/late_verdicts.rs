@@ -8,7 +8,7 @@ use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
 
-use crate::network::Net;
+use crate::network::{Net, scenario};
 
 /// A batch that only the entry and one phone know of, with that phone's inquiry.
 fn secret_batch(net: &mut Net) -> (BatchId, Request) {
@@ -98,6 +98,22 @@ fn an_honest_entry_that_lost_its_disk_is_not_reported_three_epochs_later() {
 }
 
 #[test]
+fn a_batch_gets_its_verdict_after_every_seat_has_changed_its_keys() {
+    let rekey = "[[fault]]\nat_s = 8\nkind = 'rekey'\nrole = 'authority'\ncount = 4";
+    let small = scenario(1, 200, rekey).replace("authorities = 9", "authorities = 4");
+    let mut net = Net::of(&small.replace("epoch_rounds = 40", "epoch_rounds = 15"));
+    let (batch, inquiry) = secret_batch(&mut net);
+    hide(&mut net, batch);
+    let cast = net.sim.stage.cast.clone();
+    while cast.plan.nodes_of(Role::Authority).any(|seat| !cast.is_rekeyed(seat)) {
+        net.run(1);
+    }
+    net.run(4);
+    cast.plan.nodes_of(Role::Witness).for_each(|witness| drop(net.ask(witness, &inquiry)));
+    assert_eq!(net.outcome(&inquiry, 16), naming_the_entry(&net, batch));
+}
+
+#[test]
 fn witnesses_finish_a_case_once_they_are_back_in_touch() {
     let mut net = Net::start("");
     let (batch, inquiry) = secret_batch(&mut net);
@@ -109,6 +125,29 @@ fn witnesses_finish_a_case_once_they_are_back_in_touch() {
     hide(&mut net, batch);
     net.run(14);
     assert_eq!(net.outcome(&Request::Verdict(batch), 1), naming_the_entry(&net, batch));
+}
+
+#[test]
+fn witnesses_that_were_cut_off_ask_the_entry_again_before_they_name_it() {
+    for is_cut_off in [false, true] {
+        let mut net = Net::start("");
+        let (batch, inquiry) = secret_batch(&mut net);
+        let (cast, witnesses) = (net.sim.stage.cast.clone(), net.all(Role::Witness));
+        hide(&mut net, batch);
+        net.sever(witnesses.clone(), net.all(Role::Authority));
+        net.run(9);
+        cast.plan.nodes_of(Role::Witness).for_each(|witness| drop(net.ask(witness, &inquiry)));
+        net.run(2);
+        if is_cut_off {
+            net.sever(witnesses.clone(), net.all(Role::Relay));
+        }
+        net.run(10);
+        let named = naming_the_entry(&net, batch);
+        assert_eq!(net.outcome(&inquiry, 1), named.clone().filter(|_| !is_cut_off));
+        net.mend();
+        hide(&mut net, batch);
+        assert_eq!(net.outcome(&inquiry, 5), named);
+    }
 }
 
 #[test]

@@ -14,8 +14,12 @@ fn withhold(net: &mut Net, hop: usize) {
     let relay = net.relay(hop);
     net.gagged.set(Some(relay));
     net.lose(move |from, _, message| {
-        from == relay && !matches!(message, Message::Ping(_) | Message::Progress(_))
+        from == relay
+            && !matches!(message, Message::Ping(_) | Message::Progress(_) | Message::Private(_))
     });
+    // An entry acknowledges through its doors, when the round ends.
+    net.run(u32::from(hop == 0));
+    net.lose(move |from, _, message| from == relay && matches!(message, Message::Private(_)));
 }
 
 #[test]

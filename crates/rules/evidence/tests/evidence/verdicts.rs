@@ -64,6 +64,28 @@ fn silence_needs_more_witnesses_than_there_are_liars() {
 }
 
 #[test]
+fn a_seat_with_new_keys_speaks_for_an_earlier_batch_once_and_only_on_its_roots_word() {
+    let worked = work(4, 2, None);
+    let (keys, batch) = (&worked.coalition.authorities, *worked.chain.batch());
+    let (old, new) = (|seat: usize| &keys[seat].witness, &Identity::from_seed([7; 32]));
+    let heir = |serial, root| {
+        let seat = Seat { serial, witness: new.id(), ..worked.roster.seats[0].body.clone() };
+        Signed::new(seat, root)
+    };
+    let believed = |signers: [&Identity; 2], heirs: &[Signed<Seat>]| {
+        let reports = signers.map(|one| Signed::new(Unaccounted { batch }, one)).into();
+        outcome(&worked, &worked.chain.stalled(Stall::Inherited(reports, heirs.into()))).is_some()
+    };
+    let root = &keys[0].root;
+    assert!(believed([new, old(1)], &[heir(1, root)]));
+    assert!(!believed([new, old(0)], &[heir(1, root)]), "one seat speaks twice");
+    assert!(!believed([new, old(1)], &[]));
+    assert!(!believed([new, old(1)], &[heir(0, root)]), "the seat is no later");
+    assert!(!believed([new, old(1)], &[heir(1, old(0))]), "no root signed it");
+    assert!(!believed([new, old(1)], &[Signed { signer: root.id(), ..heir(1, new) }]));
+}
+
+#[test]
 fn silence_is_voided_by_the_answer_that_was_owed() {
     let worked = work(5, 2, None);
     let voided_by = |owed| {

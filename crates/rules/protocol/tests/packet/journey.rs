@@ -62,7 +62,8 @@ fn a_damaged_answer_names_its_link_and_the_complaint_opens_both_ends() {
         }
     }
     assert_eq!(sent.open(&[], &[]), Err(Damage { layer: 0 }));
-    assert!(sent.complaint(Hop::EXIT, &[], &[]).answer.is_empty());
+    let unanswered = sent.complaint(Hop::ENTRY, &[], &[]);
+    assert_eq!((unanswered.answer.len(), unanswered.secrets.len()), (0, 1));
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub enum Kind {
     Last,
     /// A response that begins with the server's key, or a request that is sealed to it.
     Keyed,
+    /// A request's last response, after which the server reads another.
+    Kept,
 }
 
 pub fn wire_len(message: usize, padding: u8) -> usize {
@@ -46,11 +48,28 @@ pub fn wire_len(message: usize, padding: u8) -> usize {
 struct Flow {
     key: Secret,
     frames: u64,
+    is_sealed: bool,
 }
 
 impl Flow {
+    fn masked(key: Secret) -> Self {
+        Self { key, frames: 0, is_sealed: false }
+    }
+
+    fn sealed(key: Secret) -> Self {
+        Self { key, frames: 0, is_sealed: true }
+    }
+
+    /// A sealed message's key is gone with it, so whoever seizes an end of a kept call can't read a
+    /// recording of its earlier slots.
+    fn end_message(&mut self) {
+        if self.is_sealed {
+            *self = Self::sealed(Secret(Digest::of("lanternwire next key", &[&self.key.0]).0));
+        }
+    }
+
     fn salted(parent: &Secret, salt: &[u8]) -> Self {
-        Self { key: Secret(Digest::of("lanternwire channel", &[&parent.0, salt]).0), frames: 0 }
+        Self::masked(Secret(Digest::of("lanternwire channel", &[&parent.0, salt]).0))
     }
 
     /// Masks or unmasks the next frame's header.
@@ -92,7 +111,7 @@ impl Writer {
     }
 
     pub(super) fn rekey(&mut self, key: Secret) {
-        self.flow = Flow { key, frames: 0 };
+        self.flow = Flow::sealed(key);
     }
 
     pub(super) fn push(&mut self, kind: Kind, message: Bytes, most_padding: u8, rng: &mut Rng) {
@@ -143,6 +162,9 @@ impl Writer {
             self.ready.extend_from_slice(&body);
             self.ready.extend([RELEASE].into_iter().chain(repeat(0)).take(padding.into()));
             aead::seal_tail(&self.flow.key.0, &nonce, &mut self.ready, start);
+            if kind != Kind::Part {
+                self.flow.end_message();
+            }
         }
     }
 }
@@ -165,8 +187,11 @@ enum Due {
 
 impl Reader {
     pub fn new(parent: Secret) -> Self {
-        let flow = Flow { key: parent, frames: 0 };
-        Self { flow, due: Due::Salt, partial: Vec::new(), message: Vec::new() }
+        Self::of(Flow::masked(parent), Due::Salt)
+    }
+
+    fn of(flow: Flow, due: Due) -> Self {
+        Self { flow, due, partial: Vec::new(), message: Vec::new() }
     }
 
     /// The stream's key, once a message has come.
@@ -176,7 +201,11 @@ impl Reader {
 
     /// What came under the old key is no part of any later message.
     pub fn rekey(&mut self, key: Secret) {
-        *self = Self { due: Due::Header, ..Self::new(key) };
+        *self = Self::of(Flow::sealed(key), Due::Header);
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.flow.is_sealed
     }
 
     pub fn held(&self) -> usize {
@@ -202,6 +231,7 @@ impl Reader {
                     self.message.truncate(start + len);
                     if kind != Kind::Part {
                         Mismatch::with(release).map(BadFrame::Release).map_or(Ok(()), Err)?;
+                        self.flow.end_message();
                         return Ok(Some((kind, std::mem::take(&mut self.message).into())));
                     }
                 }
@@ -233,6 +263,7 @@ impl Reader {
             (1, ..=BODY) => Kind::Plain,
             (2, ..=BODY) => Kind::Last,
             (3, ..=BODY) => Kind::Keyed,
+            (4, ..=BODY) => Kind::Kept,
             _ => return Err(BadFrame::Foreign),
         };
         if self.message.len() + len > limit {

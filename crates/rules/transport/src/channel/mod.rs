@@ -1,7 +1,7 @@
 //! The two ends of a connection to a public port. See `docs/spec/channel.md`.
 //!
 //! Everything is masked under keys that anyone can derive from the network's id, so that no byte
-//! is constant. A request that follows an invitation, and every response to it, is also sealed, so
+//! is constant. A request that follows an invitation, and all that comes after it, is also sealed, so
 //! that only the server can read it. Public-key work is left to [`Sealer`] and [`open_all`], which
 //! do it for many connections at once.
 
@@ -10,7 +10,9 @@ mod seal;
 #[cfg(test)]
 mod tests;
 
-use lanternwire_crypto::{Digest, Rng, Secret};
+use std::mem::take;
+
+use lanternwire_crypto::{Digest, NodeId, Rng, Secret};
 use lanternwire_machine::{Bytes, Mismatch};
 
 pub use self::frames::Writer;
@@ -38,8 +40,10 @@ pub enum BadFrame {
 pub enum Then<'a> {
     /// Another response.
     Hold,
-    /// The caller's next request, sealed to this key.
+    /// The caller's next request, sealed to this key unless the call is sealed already.
     Listen(&'a SealKey),
+    /// A new first request, whenever the caller has one.
+    Keep,
     Close,
 }
 
@@ -48,11 +52,17 @@ pub struct Caller {
     reader: Reader,
     pub writer: Writer,
     invitation: Option<Invitation>,
+    /// The server that the call is sealed to, and the key for requests until the writer takes it.
+    server: Option<NodeId>,
+    requests: Option<Secret>,
+    /// Whether every request has had its last response, so that a reset would lose nothing.
+    pub is_idle: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Reply {
     pub bytes: Bytes,
+    /// Whether the server closes after it.
     pub last: bool,
 }
 
@@ -61,16 +71,18 @@ impl Caller {
         let mut writer = Writer::default();
         writer.begin(&Secret(network.0), rng);
         writer.push(Kind::Plain, request, REQUEST_PADDING, rng);
-        Self { reader: Reader::new(writer.key().clone()), writer, invitation: None }
+        let reader = Reader::new(writer.key().clone());
+        Self { reader, writer, invitation: None, server: None, requests: None, is_idle: false }
     }
 
     /// Takes bytes off the front of `input`, and returns the next response once it is whole.
     pub fn next(&mut self, input: &mut &[u8], limit: usize) -> Result<Option<Reply>, BadFrame> {
         let Some((kind, mut bytes)) = self.reader.next(input, limit)? else { return Ok(None) };
-        if kind == Kind::Keyed {
+        if kind == Kind::Keyed && self.server.is_none() {
             let card = bytes.split_to(CARD.min(bytes.len()));
             self.invitation = Some(Invitation { card, binding: self.reader.key().clone() });
         }
+        self.is_idle = matches!(kind, Kind::Last | Kind::Kept);
         Ok(Some(Reply { bytes, last: kind == Kind::Last }))
     }
 
@@ -84,9 +96,21 @@ impl Caller {
         self.invitation.take()
     }
 
-    pub fn go_on(&mut self, Sealed { bytes, responses }: Sealed, rng: &mut Rng) {
+    pub fn go_on(&mut self, Sealed { server, bytes, keys }: Sealed, rng: &mut Rng) {
         self.writer.push(Kind::Keyed, bytes, REQUEST_PADDING, rng);
-        self.reader.rekey(responses);
+        self.reader.rekey(keys.responses);
+        (self.server, self.requests) = (Some(server), Some(keys.requests));
+    }
+
+    pub fn is_sealed_to(&self, server: NodeId) -> bool {
+        self.server == Some(server)
+    }
+
+    /// Sends a request under the call's own keys, which are secret only once it is sealed.
+    pub fn resume(&mut self, request: Bytes, rng: &mut Rng) {
+        self.is_idle = false;
+        self.requests.take().into_iter().for_each(|key| self.writer.rekey(key));
+        self.writer.push(Kind::Plain, request, REQUEST_PADDING, rng);
     }
 }
 
@@ -97,17 +121,26 @@ pub struct Callee {
     has_responded: bool,
     /// The key that it has shown, until that is used.
     shown: Option<SealKey>,
+    /// Whether it has invited the next request of a call that is sealed already.
+    has_invited: bool,
 }
 
 pub enum Arrival {
-    Plain(Bytes),
+    /// With whether it was invited, on a call that is sealed already.
+    Plain(Bytes, bool),
     Sealed(Envelope),
 }
 
 impl Callee {
     pub fn new(network: Digest) -> Self {
         let reader = Reader::new(Secret(network.0));
-        Self { reader, writer: Writer::default(), has_responded: false, shown: None }
+        Self {
+            reader,
+            writer: Writer::default(),
+            has_responded: false,
+            shown: None,
+            has_invited: false,
+        }
     }
 
     /// Takes bytes off the front of `input`, and returns the next request once it is whole. Call
@@ -116,7 +149,7 @@ impl Callee {
         let limit = limit + if self.shown.is_some() { OVERHEAD } else { 0 };
         let Some((kind, bytes)) = self.reader.next(input, limit)? else { return Ok(None) };
         match (kind, self.shown.take()) {
-            (Kind::Plain, None) => Ok(Some(Arrival::Plain(bytes))),
+            (Kind::Plain, None) => Ok(Some(Arrival::Plain(bytes, take(&mut self.has_invited)))),
             (Kind::Keyed, Some(key)) => {
                 let binding = self.writer.key().clone();
                 Ok(Some(Arrival::Sealed(Envelope { key, binding, bytes })))
@@ -125,9 +158,10 @@ impl Callee {
         }
     }
 
-    /// Gives the request that was in its envelope, and seals all responses from now on.
-    pub fn unseal(&mut self, Opened { request, responses }: Opened) -> Bytes {
-        self.writer.rekey(responses);
+    /// Gives the request that was in its envelope, and seals the call from now on.
+    pub fn unseal(&mut self, Opened { request, keys }: Opened) -> Bytes {
+        self.reader.rekey(keys.requests);
+        self.writer.rekey(keys.responses);
         request
     }
 
@@ -138,6 +172,11 @@ impl Callee {
         let (kind, bytes) = match then {
             Then::Hold => (Kind::Plain, bytes),
             Then::Close => (Kind::Last, bytes),
+            Then::Keep => (Kind::Kept, bytes),
+            Then::Listen(_) if self.reader.is_sealed() => {
+                self.has_invited = true;
+                (Kind::Plain, bytes)
+            }
             Then::Listen(key) => {
                 self.shown = Some(key.clone());
                 (Kind::Keyed, [key.card(), &bytes].concat().into())
@@ -152,13 +191,14 @@ impl Callee {
     }
 }
 
-/// What a request of `len` bytes takes on the wire, on average. Only the first is not sealed.
-pub fn request_len(len: usize, sealed: bool) -> usize {
-    let padding = REQUEST_PADDING.div_ceil(2);
-    if sealed { wire_len(len + OVERHEAD, padding) } else { SALT + wire_len(len, padding) }
+/// What a request of `len` bytes takes on the wire, on average.
+pub fn request_len(len: usize, is_first: bool, seals: bool) -> usize {
+    let len = len + usize::from(seals) * OVERHEAD;
+    usize::from(is_first) * SALT + wire_len(len, REQUEST_PADDING.div_ceil(2))
 }
 
 /// The same for a response.
-pub fn response_len(len: usize, is_first: bool, invites: bool) -> usize {
-    usize::from(is_first) * SALT + wire_len(len + usize::from(invites) * CARD, RESPONSE_PADDING / 2)
+pub fn response_len(len: usize, is_first: bool, shows_key: bool) -> usize {
+    usize::from(is_first) * SALT
+        + wire_len(len + usize::from(shows_key) * CARD, RESPONSE_PADDING / 2)
 }

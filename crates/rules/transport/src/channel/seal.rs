@@ -47,11 +47,18 @@ fn claim(network: Digest, key: &[u8]) -> Digest {
 }
 
 /// `binding` depends on both ends' salts, so a recorded request opens on no other connection.
-fn context(shared: &Secret, binding: &Secret) -> (Context, Secret) {
+fn context(shared: &Secret, binding: &Secret) -> (Context, Keys) {
     let info = [&b"lanternwire seal"[..], &binding.0].concat();
     let context = KeySchedule::new(Kem::XWing, &info).context(shared);
-    let responses = context.export(b"responses");
-    (context, responses)
+    let keys =
+        Keys { requests: context.export(b"requests"), responses: context.export(b"responses") };
+    (context, keys)
+}
+
+/// For all that follows the sealed request.
+pub(super) struct Keys {
+    pub requests: Secret,
+    pub responses: Secret,
 }
 
 /// A key that came on one connection. Nothing says yet whose it is.
@@ -62,8 +69,9 @@ pub struct Invitation {
 
 /// A request that is ready to leave.
 pub struct Sealed {
+    pub(super) server: NodeId,
     pub(super) bytes: Bytes,
-    pub(super) responses: Secret,
+    pub(super) keys: Keys,
 }
 
 /// Seals one caller's requests.
@@ -90,16 +98,17 @@ impl Sealer {
         let keys: Vec<_> = requests.iter().map(draw).collect();
         let pairs: Vec<_> = keys.iter().flatten().map(|(key, ours)| (ours, key.curve())).collect();
         let mut offers = Ephemeral::all(&pairs).into_iter();
-        let seal = |((invitation, _, request), key): (&(Invitation, _, Bytes), &Option<_>)| {
-            let (key, _): &(HybridKey, _) = key.as_ref()?;
-            let (enc, shared) = key.encapsulate(&Secret(rng.random()), &offers.next()?);
-            let (context, responses) = context(&shared, &invitation.binding);
-            let mut bytes = Vec::with_capacity(request.len() + OVERHEAD);
-            bytes.extend_from_slice(&enc);
-            bytes.extend_from_slice(request);
-            context.seal_tail(&mut bytes, enc.len());
-            Some(Sealed { bytes: bytes.into(), responses })
-        };
+        let seal =
+            |((invitation, server, request), key): (&(Invitation, NodeId, Bytes), &Option<_>)| {
+                let (key, _): &(HybridKey, _) = key.as_ref()?;
+                let (enc, shared) = key.encapsulate(&Secret(rng.random()), &offers.next()?);
+                let (context, keys) = context(&shared, &invitation.binding);
+                let mut bytes = Vec::with_capacity(request.len() + OVERHEAD);
+                bytes.extend_from_slice(&enc);
+                bytes.extend_from_slice(request);
+                context.seal_tail(&mut bytes, enc.len());
+                Some(Sealed { server: *server, bytes: bytes.into(), keys })
+            };
         requests.iter().zip(&keys).map(seal).collect()
     }
 
@@ -129,7 +138,7 @@ pub struct Envelope {
 
 pub struct Opened {
     pub(super) request: Bytes,
-    pub(super) responses: Secret,
+    pub(super) keys: Keys,
 }
 
 /// What is in each envelope, if it opens.
@@ -149,8 +158,8 @@ impl Envelope {
         let (enc, sealed) = self.bytes.split_first_chunk()?;
         let mut request = vec![0; sealed.len().checked_sub(TAG_LEN)?];
         let shared = self.key.0.0.decapsulate(enc, curve_shared);
-        let (context, responses) = context(&shared, &self.binding);
+        let (context, keys) = context(&shared, &self.binding);
         context.open_into(&[], sealed, &mut request)?;
-        Some(Opened { request: request.into(), responses })
+        Some(Opened { request: request.into(), keys })
     }
 }

@@ -46,7 +46,7 @@ impl Call {
         let mut rng = Rng::seed_from_u64(seed);
         let caller = Caller::new(NETWORK, "hello".into(), &mut rng);
         let mut call = Self { caller, callee: Callee::new(NETWORK), rng, step, flights: vec![] };
-        assert!(matches!(call.up(), Ok(Arrival::Plain(bytes)) if bytes == "hello"));
+        assert!(matches!(call.up(), Ok(Arrival::Plain(bytes, false)) if bytes == "hello"));
         call
     }
 
@@ -77,14 +77,21 @@ impl Call {
         Some(envelope)
     }
 
-    /// The exchange for one packet.
+    /// The exchange for one packet, and then for another on the same call.
     fn whole(seed: u64, step: usize, upload: Bytes, answer: Bytes) -> Self {
         let mut call = Self::invited(seed, step, &key());
         let envelope = call.seal(server().id(), upload.clone()).unwrap();
         assert_eq!(call.callee.unseal(open_all(&[envelope]).remove(0).unwrap()), upload);
-        for (bytes, last) in [("taken".into(), false), (Bytes::new(), false), (answer, true)] {
-            let then = if last { Then::Close } else { Then::Hold };
-            assert_eq!(call.down(bytes.clone(), then), Ok(Reply { bytes, last }));
+        let rest = [("taken".into(), Then::Hold), (Bytes::new(), Then::Hold), (answer, Then::Keep)];
+        for (bytes, then) in rest {
+            assert_eq!(call.down(bytes.clone(), then), Ok(Reply { bytes, last: false }));
+        }
+        for (request, then) in [("again", Then::Listen(&key())), ("another", Then::Close)] {
+            call.caller.resume(request.into(), &mut call.rng);
+            let last = matches!(then, Then::Close);
+            let Ok(Arrival::Plain(bytes, was_invited)) = call.up() else { panic!("it is plain") };
+            assert_eq!((bytes, was_invited), (request.into(), last));
+            assert_eq!(call.down("yes".into(), then), Ok(Reply { bytes: "yes".into(), last }));
         }
         call
     }
@@ -126,7 +133,36 @@ fn whoever_knows_the_network_reads_the_greeting_and_nothing_after_it() {
     assert!(read(&mut down, 1).unwrap().unwrap().1.ends_with(b"welcome"));
     assert!(!read(&mut up, 2).unwrap().unwrap().1.windows(6).any(|part| part == b"packet"));
     assert_eq!(read(&mut down, 3), Err(BadFrame::Foreign));
+    assert_eq!(read(&mut up, 6), Err(BadFrame::Foreign));
     assert_eq!(read(&mut Reader::new(Secret([9; 32])), 0), Err(BadFrame::Foreign));
+}
+
+#[test]
+fn the_keys_that_a_kept_call_holds_open_none_of_its_earlier_messages() {
+    let mut call = Call::invited(1, usize::MAX, &key());
+    let envelope = call.seal(server().id(), "packet".into()).unwrap();
+    call.callee.unseal(open_all(&[envelope]).remove(0).unwrap());
+    let before = call.caller.reader.key().clone();
+    call.down("answer".into(), Then::Keep).unwrap();
+    let opens = |key: &Secret| {
+        let mut reader = Reader::new(Secret::default());
+        reader.rekey(key.clone());
+        reader.next(&mut &call.flights[3][..], LIMIT).is_ok()
+    };
+    let held = [call.caller.reader.key(), call.callee.writer.key(), call.callee.reader.key()];
+    assert!(opens(&before) && !held.into_iter().any(opens));
+}
+
+#[test]
+fn a_call_that_was_kept_before_any_upload_is_not_sealed() {
+    let mut call = Call::greeted(1, usize::MAX);
+    call.down("full".into(), Then::Keep).unwrap();
+    assert!(!call.caller.is_sealed_to(server().id()) && call.caller.take_invitation().is_none());
+    call.caller.resume("hello".into(), &mut call.rng);
+    assert!(matches!(call.up(), Ok(Arrival::Plain(_, false))));
+    call.down("welcome".into(), Then::Listen(&key())).unwrap();
+    call.seal(server().id(), "packet".into()).unwrap();
+    assert!(call.caller.is_sealed_to(server().id()) && !call.caller.is_sealed_to(NodeId([1; 32])));
 }
 
 #[test]
@@ -199,9 +235,9 @@ fn a_message_one_byte_over_the_limit_is_refused_from_its_header() {
 fn the_simulator_charges_what_flights_take_on_average() {
     let calls: Vec<_> = (0..200).map(Call::usual).collect();
     let charged = [
-        (request_len(5, false), 16),
+        (request_len(5, true, false), 16),
         (response_len(7, true, true), 2),
-        (request_len(6, true), 16),
+        (request_len(6, false, true), 16),
         (response_len(5, false, false), 2),
     ];
     for (flight, (len, slack)) in charged.into_iter().enumerate() {
@@ -218,7 +254,7 @@ fn the_published_vector_is_what_this_code_makes() {
         "network": hex::encode(NETWORK.0),
         "server": hex::encode(server().id().0),
         "x_wing_seed": hex::encode(KEY_SEED.0),
-        "messages": ["hello", "welcome", "packet", "taken", "", "answer"],
+        "messages": ["hello", "welcome", "packet", "taken", "", "answer", "again", "yes", "another", "yes"],
         "flights": Call::usual(1).flights.iter().map(hex::encode).collect::<Vec<_>>(),
     });
     let made = format!("{made:#}\n");

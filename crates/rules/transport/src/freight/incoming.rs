@@ -91,7 +91,12 @@ impl Incoming {
                 inputs.push(Input::Peer { from, bytes: std::mem::take(&mut self.body).into() });
                 (self.is_owed, self.began, self.pace.moved) = (true, now, now);
             } else if self.pace.step(now, round) {
-                inputs.push(Input::Underway { peer: from, leaving: false, head: head(&self.body) });
+                inputs.push(Input::Underway {
+                    peer: from,
+                    leaving: false,
+                    is_whole: false,
+                    head: head(&self.body),
+                });
                 self.is_owed = true;
             }
         }

@@ -202,8 +202,9 @@ impl Outgoing {
         (side, Frame::Piece(mark, piece), len)
     }
 
-    /// Takes an acknowledgement. Returns the heads of the messages of which the machine is to hear.
-    pub fn got(&mut self, mark: Mark, now: Awake, round: Duration) -> Vec<Bytes> {
+    /// Takes an acknowledgement. Returns the heads of the messages of which the machine is to hear,
+    /// and whether each is whole.
+    pub fn got(&mut self, mark: Mark, now: Awake, round: Duration) -> Vec<(Bytes, bool)> {
         let mut heads = Vec::new();
         if mark.run != self.run || mark.at <= self.got || mark.at > self.sent {
             return heads;
@@ -213,10 +214,10 @@ impl Outgoing {
             self.long.pop_front_if(|(_, message)| self.start + message.len() as u64 <= mark.at)
         {
             (self.start, self.tries) = (self.start + whole.len() as u64, 0);
-            heads.push(head(&whole));
+            heads.push((head(&whole), true));
         }
         if self.pace.step(now, round) && self.got > self.start {
-            heads.extend(self.messages().next().map(|message| head(message)));
+            heads.extend(self.messages().next().map(|message| (head(message), false)));
         }
         if self.long.is_empty() {
             self.begin(0);

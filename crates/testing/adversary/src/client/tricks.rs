@@ -94,7 +94,7 @@ impl Mob {
         let (params, witness) =
             (roster.params, MailboxId(io.rng.random_range(0..roster.seats.len()) as u16));
         let unsent = self.build((batch, roster), witness, &[Vec::new()], |_| {}, io)?.pop()?;
-        let mut filing = Filing::new(&unsent.complaint(Hop::ENTRY, &[], &[]));
+        let mut filing = Filing::new(&unsent.complaint(Hop::ENTRY, &[], &[]), None);
         let mut pieces = Vec::new();
         while let payload @ Payload::Complaint(_) = filing.payload(&params) {
             pieces.push(payload.encode());

@@ -47,8 +47,8 @@ pub struct HostileRelay {
     /// The last batch in which it took the word of an outage out of an answer.
     stripped: Option<BatchId>,
     echo: echo::Echo,
-    /// The epochs in which it has drained.
-    lapses: BTreeSet<Epoch>,
+    /// The epochs in which it has drained, and the last round of each drain.
+    lapses: BTreeMap<Epoch, Round>,
     /// The bulletins of some past rounds, oldest first.
     bulletins: VecDeque<(Round, Vec<Signed<Bulletin>>)>,
 }
@@ -67,7 +67,7 @@ impl HostileRelay {
             round: None,
             stripped: None,
             echo: echo::Echo::default(),
-            lapses: BTreeSet::new(),
+            lapses: BTreeMap::new(),
             bulletins: VecDeque::new(),
         })
     }
@@ -174,6 +174,7 @@ impl Machine for HostileRelay {
         if self.round.replace(round) != Some(round) {
             self.refuse_nothing(round, io);
             self.ask_again(round, io);
+            self.feign_deafness(round, io);
             for bytes in self.drains(round, io).into_iter().chain(self.skip(round)) {
                 let from = self.identity.id();
                 self.run(io, |relay, io| relay.handle(Input::Peer { from, bytes }, io));

@@ -1,6 +1,6 @@
 //! Obstruction: keeping sources from being heard, without signing a lie.
 
-use lanternwire_directory::Conduct;
+use lanternwire_directory::{Conduct, Rest};
 use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Shown};
@@ -23,8 +23,10 @@ const REPLAY_ROUNDS: u64 = 6;
 impl HostileRelay {
     /// What it does about a batch. `None` is to behave.
     fn tactic_for(&self, batch: &BatchId) -> Option<Behaviour> {
-        let may_drain =
-            self.lapses.contains(&batch.epoch) || (self.lapses.len() as u64) < Conduct::ALLOWANCE;
+        let is_unwatched =
+            self.lapses.values().all(|last| *last + 2 * Rest::SHORT_ROUNDS < batch.round);
+        let may_drain = self.lapses.contains_key(&batch.epoch)
+            || is_unwatched && (self.lapses.len() as u64) < Conduct::ALLOWANCE;
         match self.relay.mixer().plan.behaviour {
             Obstruct if may_drain => Some(DrainAndStay),
             Obstruct | Backdate | FeignSetback => Some(Deaf),
@@ -69,6 +71,7 @@ impl HostileRelay {
     pub(super) fn twist(&mut self, mut action: Action, io: &mut Io) -> Option<Action> {
         self.cry_wolf(&action, io);
         match &mut action {
+            Action::Respond { bytes, .. } if self.smears(bytes) => return None,
             Action::Respond { request, last: true, .. }
                 if self.witness_requests.remove(request) => {}
             Action::Respond { request, bytes, .. } if !self.witness_requests.contains(request) => {
@@ -87,9 +90,8 @@ impl HostileRelay {
                     return None;
                 }
                 message => {
-                    if let Some(changed) =
-                        self.narrow(&message).or_else(|| self.misaddress(&message))
-                    {
+                    let changed = self.narrow(&message).or_else(|| self.close(&message));
+                    if let Some(changed) = changed.or_else(|| self.misaddress(&message)) {
                         *bytes = changed;
                     }
                 }
@@ -117,7 +119,7 @@ impl HostileRelay {
         for drain in drains {
             let place = self.place(&drain.batch).filter(|_| self.pick(&drain.batch, 0));
             let Some((_, relays)) = place else { continue };
-            self.lapses.insert(drain.batch.epoch);
+            self.lapses.insert(drain.batch.epoch, round);
             let message = Message::Drain(Box::new(Signed::new(drain, &self.identity)));
             let (bytes, mates) =
                 (codec::encode(&message), relays.iter().filter(|one| one.id != me));

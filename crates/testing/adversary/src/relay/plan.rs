@@ -137,14 +137,18 @@ behaviours! {
     Feud = "feud",
     /// As an entry, takes no packet, sends empty batches, and shows its mates no placard.
     Unposted = "unposted",
-    /// As an entry, offers the least room, so that its batches look full, and keeps every answer.
+    /// As an entry, offers the least room, keeps every answer, and pretends not to hear the second hop.
     Hoard = "hoard",
-    /// As an entry, drops as many packets and answers as witnesses let pass.
+    /// As an entry, drops two packets in five and three answers in ten, and all in some rounds.
     Skim = "skim",
-    /// As an entry, sends no batch in a round that the second hop excuses and later hops don't.
+    /// As an entry, sends no batch in one round of four.
     Stutter = "stutter",
+    /// As an entry, closes every round, and sends empty batches.
+    Idle = "idle",
+    /// As a door, silently keeps one cascade's answers, from witnesses too, to have its entry disputed.
+    Smear = "smear",
     /// The most damaging mix that is known. As a door it lies about the time and swallows packets. It
-    /// drains while that is free, is deaf and feigns setbacks while those are free, and is then deaf.
+    /// drains whenever that is free, and is otherwise deaf, so that it takes a neighbour with it.
     Obstruct = "obstruct",
 }
 

@@ -1,17 +1,14 @@
 //! What an obstructor says of its links in its pings. It keeps back what the honest relay would say.
 
-use lanternwire_directory::Conduct;
 use lanternwire_machine::Io;
 use lanternwire_protocol::wire::Ping;
-use lanternwire_protocol::{Dispute, Mishap, Pleas, Schedule, Setback, Signed};
+use lanternwire_protocol::{Dispute, Mishap, Pleas, Setback, Signed};
 
 use super::Behaviour::*;
 use super::HostileRelay;
 
 /// How far behind the time in a backdated ping is.
 const BACKDATE_ROUNDS: u64 = 4;
-/// Pleading for this long uses no more than the free setbacks, since each answers for some rounds more.
-const FEIGNED_ROUNDS: u64 = (Conduct::ALLOWANCE - 1) * Schedule::RECENT_ROUNDS - 4;
 
 impl HostileRelay {
     pub(super) fn reword(&mut self, ping: &mut Ping, io: &Io) -> Option<()> {
@@ -27,10 +24,7 @@ impl HostileRelay {
         let (_, relays) = self.place(&batch)?;
         let mut neighbours = hop.next().into_iter().chain(hop.previous());
         let honest = neighbours.find(|other| self.is_honest(relays[other.index()].id));
-        // Once its free setbacks are spent it would rest alone, and it would rather take a neighbour.
-        let first = self.picked.iter().find(|one| !self.lapses.contains(&one.epoch));
-        let is_free = first.is_some_and(|first| round < first.round + FEIGNED_ROUNDS);
-        if self.does(FeignSetback) || self.does(Obstruct) && is_free {
+        if self.does(FeignSetback) {
             let setback = Setback { batch, hop, cause: Mishap::Swamped };
             ping.pleas.setback = Some(Signed::new(setback, &self.identity));
         } else if let Some(against) = honest.filter(|_| self.does(Quarrel) && self.pick(&batch, 0))

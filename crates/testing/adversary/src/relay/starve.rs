@@ -1,10 +1,12 @@
-//! Entries that starve their cascade in ways that the second hop doesn't count. Each behaves at any
-//! other hop, and as a door for other cascades.
+//! Entries that starve their cascade, and doors that make an honest one seem to. Each such entry
+//! behaves at any other hop, and as a door for other cascades.
 
-use lanternwire_machine::Bytes;
+use lanternwire_machine::{Bytes, Io};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Answered, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Digest, Drain, Hop, Round, Signed, codec};
+use lanternwire_protocol::{
+    BatchId, Digest, Drain, Hop, Owed, Placard, Round, Says, Signed, codec,
+};
 use lanternwire_relay::signal::{Body, Requests, Signal, Ticket};
 use lanternwire_relay::subject;
 
@@ -23,7 +25,7 @@ const NOBODY: Ticket = Ticket::MAX;
 
 impl HostileRelay {
     fn starves(&mut self, batch: &BatchId) -> bool {
-        matches!(self.relay.mixer().plan.behaviour, Unposted | Hoard | Skim | Stutter)
+        matches!(self.relay.mixer().plan.behaviour, Unposted | Hoard | Skim | Stutter | Idle)
             && self.place(batch).is_some_and(|(hop, _)| hop == Hop::ENTRY)
             && self.pick(&batch.first(), 0)
     }
@@ -84,6 +86,40 @@ impl HostileRelay {
             _ => self.does(Unposted) && matches!(signal(message), Some(Body::Placard(_))),
         };
         conceals && subject(message).is_some_and(|batch| self.starves(&batch))
+    }
+
+    /// An idle entry's word to anyone, with a closed placard in place of an open one.
+    pub(super) fn close(&mut self, message: &Message) -> Option<Bytes> {
+        let batch = match message {
+            Message::Placard(placard) => Some(placard.body.batch),
+            _ => subject(message),
+        };
+        let batch = batch.filter(|batch| self.does(Idle) && self.starves(batch))?;
+        let closed =
+            || Box::new(Signed::new(Placard { batch, says: Says::Closed }, &self.identity));
+        let body = match (message, signal(message)) {
+            (Message::Placard(_), _) => return Some(codec::encode(&Message::Placard(closed()))),
+            (_, Some(Body::Placard(_))) => Body::Placard(closed()),
+            (_, Some(Body::Terms(..))) => Body::Terms(closed(), 0),
+            _ => return None,
+        };
+        Some(Signal { batch, body }.encode())
+    }
+
+    /// A hoarder asks the second hop for a receipt that it has, so that this waits before it judges.
+    pub(super) fn feign_deafness(&mut self, round: Round, io: &mut Io) -> Option<()> {
+        let (batch, _) = self.own_batch(round - 2).filter(|_| self.does(Hoard))?;
+        self.starves(&batch).then_some(())?;
+        let second = self.place(&batch)?.1[1].id;
+        io.send(second, codec::encode(&Message::Produce(batch, Owed::Receipt)));
+        Some(())
+    }
+
+    /// Whether a response is an answer from the first cascade, which a smearing door keeps from anyone.
+    pub(super) fn smears(&mut self, response: &Bytes) -> bool {
+        self.does(Smear)
+            && matches!(codec::decode(response), Ok(Response::Answered(one))
+                if one.returned.body.batch.cascade == 0 && self.pick(&one.returned.body.batch, 0))
     }
 
     /// A drain for the honest relay alone, which then sends no batch in the next round.

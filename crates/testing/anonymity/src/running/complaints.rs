@@ -37,7 +37,7 @@ fn run(effort: Effort, hostile: usize) -> Score {
     for witness in net.witnesses.clone().into_iter().take(hostile) {
         let (opened, mut docket) = (opened.clone(), Docket::new(&net.params));
         let intruder = move |_, payload: &Payload| {
-            docket.answer(payload.clone(), |_, complaint| {
+            docket.answer(payload.clone(), |_, (complaint, _)| {
                 opened.borrow_mut().extend(across_honest_hop(&complaint));
                 None
             });

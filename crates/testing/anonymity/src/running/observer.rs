@@ -17,7 +17,7 @@ use lanternwire_world::{Node, Passing, Via};
 use rand::seq::SliceRandom;
 
 use super::net::{Net, Setup};
-use super::phone::Flaw;
+use super::phone::{Flaw, Truth};
 use super::relay::{Glimpse, Passage};
 use crate::game::{Trial, play, trials_for};
 use crate::report::Score;
@@ -162,6 +162,15 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
         phones.shuffle(net.world.rng());
         phones.iter().step_by(2).for_each(|phone| net.write(*phone, packets));
         net.run(slots * SLOT_ROUNDS);
+        let has_written = |sent: &[Truth]| sent.iter().any(|one| one.is_tip && one.round >= first);
+        // A phone with old complaints can lose the toss for ten slots running. The window then goes
+        // on for every phone alike.
+        for _ in (0..slots).filter(|_| damage.is_some()) {
+            let mut sources = phones.iter().step_by(2);
+            if !sources.all(|phone| net.with(*phone, |phone, _| has_written(&phone.sent))) {
+                net.run(SLOT_ROUNDS);
+            }
+        }
         let (mut seen, hops) = (tap.take(), std::mem::take(&mut net.relays.borrow_mut().hops));
         for (index, &phone) in phones.iter().enumerate() {
             let sent = net.with(phone, |phone, _| {
@@ -169,8 +178,7 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
                 std::mem::take(&mut phone.sent)
             });
             let is_source = index % 2 == 0;
-            let wrote = sent.iter().any(|one| one.is_tip && one.round >= first);
-            assert_eq!(wrote, is_source, "each source's tip leaves within its window");
+            assert_eq!(has_written(&sent), is_source, "each source's tip leaves within its window");
             let sightings = seen.phones.remove(&phone.into()).unwrap_or_default();
             let mut packets: Vec<_> = sightings.iter().filter_map(|one| one.packet).collect();
             packets.dedup_by_key(|one| one.digest);

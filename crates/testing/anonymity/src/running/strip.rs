@@ -44,7 +44,7 @@ fn run(effort: Effort, honest: Option<usize>) -> Score {
     let complaints = Rc::new(RefCell::new(BTreeSet::new()));
     let (heard, mut docket) = (complaints.clone(), Docket::new(&net.params));
     let intruder = move |_, payload: &Payload| {
-        docket.answer(payload.clone(), |_, one| {
+        docket.answer(payload.clone(), |_, (one, _)| {
             heard.borrow_mut().insert(packet_digest(one.hop.index(), &one.packet));
             None
         });

@@ -9,6 +9,7 @@ use lanternwire_machine::Rng;
 use lanternwire_message::{MAX_TEXT, SealedTip};
 use lanternwire_protocol::{Digest, Directory, Doors, Group, Order, Params, Roster, Round};
 use rand::seq::IndexedRandom;
+use rand::seq::index::sample;
 use rand::{Rng as _, SeedableRng};
 
 use super::{PHONES, candidates, is_hostile};
@@ -78,10 +79,10 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     ];
     let shut = vec![
         limit(3, 1000.0),
-        limit(SHORT, 250.0),
-        Mark { count: Count::Unlucky, ..limit(SHORT, 15.0) },
+        limit(SHORT, 450.0),
+        Mark { count: Count::Unlucky, ..limit(SHORT, 150.0) },
     ];
-    let busy = vec![limit(SHORT, 250.0), Mark { count: Count::Unlucky, ..limit(SHORT, 5.0) }];
+    let busy = vec![limit(SHORT, 450.0), Mark { count: Count::Unlucky, ..limit(SHORT, 150.0) }];
     let feigning = Model { shutting: true, feigning: true, ..USUAL };
     let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
     let spells = Model { spell: Some(12.5), ..sleepy };
@@ -232,12 +233,20 @@ impl Model {
         (!is_refused && !phone.is_shut_out).then_some(cascade)
     }
 
-    /// Whether every door that a phone calls in its next slot turns it away. Only a refused connection
-    /// earns the last call.
+    /// Whether every door that a phone calls in its next slot turns it away. It begins at its home,
+    /// unless it was shut out of its last. Only a refused connection earns a third call.
     fn shuts_out(self, term: &Term, phone: &Phone, rng: &mut Rng) -> bool {
+        if !self.shutting {
+            return false;
+        }
         let calls = if self.feigning && phone.is_shut_out { 1 } else { MOST_CALLS - 1 };
-        let doors = &term.hostile_doors[phone.lane as usize % term.hostile_doors.len()];
-        self.shutting && doors.choose_multiple(rng, calls).all(|is_hostile| *is_hostile)
+        let (lane, lanes) = (phone.lane as usize, term.hostile_doors.len());
+        // What its lane leaves of that random number stands for its home.
+        let (doors, home) = (&term.hostile_doors[lane % lanes], lane / lanes);
+        let count = doors.len();
+        let first = if phone.is_shut_out { rng.random_range(0..count) } else { home % count };
+        let mut others = sample(rng, count - 1, calls - 1).into_iter();
+        doors[first] && others.all(|other| doors[(first + 1 + other) % count])
     }
 
     fn wakes(self, was_awake: bool, rng: &mut Rng) -> bool {

@@ -1,7 +1,7 @@
 //! A third of the relays cut every link that joins one of them to an honest relay, in every epoch,
 //! so that mending brings them together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_directory::{Cut, draw, place, repair};
 use lanternwire_machine::Rng;
@@ -18,12 +18,9 @@ const QUESTION: &str = "Can hostile relays steer their placement?";
 
 const EPOCHS: usize = 1000;
 
-/// The repairs that the enemy brings about in each term, to make more links to cut.
-const REPAIRS: usize = 12;
-
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let steer = move || {
-        let cascades = run(effort.seed, EPOCHS, true, false);
+        let cascades = run(effort.seed, EPOCHS, Lapse::Shipped, 0);
         let share = f64::from(HOSTILE) / f64::from(RELAYS);
         let entries = Score::of(cascades.iter().map(|one| one[0]));
         let both = "cascades with a hostile entry and exit, against chance";
@@ -36,48 +33,72 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     };
     let control = move || {
         let (cascades, case) = (
-            run(effort.seed, effort.share(EPOCHS).max(300), false, false),
+            run(effort.seed, effort.share(EPOCHS).max(300), Lapse::Never, 0),
             "wholly hostile cascades, if cuts were mended by swaps for ever",
         );
         together(&cascades, &[0, 1, 2, 3, 4], Kind::Control, Bound::AtLeast(5.0), case)
     };
+    // The cuts of any more repairs than these would have lapsed by the draw.
     let repaired = move || {
         let (cascades, case) = (
-            run(effort.seed, EPOCHS, true, true),
+            run(effort.seed, EPOCHS, Lapse::Shipped, Cut::EPOCHS),
             "wholly hostile, if they cut repairs' links too",
         );
         together(&cascades, &[0, 1, 2, 3, 4], Kind::Limit, Bound::AtMost(2.0), case)
     };
-    vec![job(steer), job(repaired), job(control)]
+    let piled = move || {
+        let (cascades, case) = (
+            run(effort.seed, effort.share(100), Lapse::ByDraws, 100),
+            "wholly hostile, if the cuts of a hundred repairs a term all stood",
+        );
+        together(&cascades, &[0, 1, 2, 3, 4], Kind::Control, Bound::AtLeast(3.0), case)
+    };
+    vec![job(steer), job(repaired), job(control), job(piled)]
 }
 
-/// Every cascade of every draw, as which of its relays are hostile. With `repairs`, the enemy also
-/// brings about repairs, and cuts the links that those make.
-fn run(seed: u64, epochs: usize, lapse: bool, repairs: bool) -> Vec<[bool; HOPS]> {
+/// What ends a cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lapse {
+    Shipped,
+    /// Draws do, and no number of repairs.
+    ByDraws,
+    /// Nothing does, and draws mend cuts by swaps.
+    Never,
+}
+
+/// Every cascade of every draw, as which of its relays are hostile. In each term the enemy also
+/// brings about so many repairs of every cascade, and cuts the links that those make.
+fn run(seed: u64, terms: usize, lapse: Lapse, repairs: u64) -> Vec<[bool; HOPS]> {
     let (rng, relays) = (&mut Rng::seed_from_u64(seed), candidates());
-    let (mut standing, mut all) = (BTreeMap::new(), Vec::new());
-    for epoch in (0..epochs as u64).map(Epoch) {
-        standing.retain(|_, cut: &mut Cut| !lapse || epoch <= cut.epoch + cut.lapse());
+    let (mut standing, mut all, epochs) = (BTreeMap::new(), Vec::new(), repairs + 1);
+    for first in (0..terms as u64).map(|term| Epoch(term * epochs)) {
+        standing.retain(|_, cut: &mut Cut| {
+            let is_in_draws = first.0 / epochs <= cut.epoch.0 / epochs + cut.lapse();
+            let is_in_epochs = cut.drawn || first <= cut.epoch + Cut::EPOCHS;
+            lapse == Lapse::Never || is_in_draws && (lapse == Lapse::ByDraws || is_in_epochs)
+        });
         let cuts: Vec<_> = standing.values().copied().collect();
-        let draw = if lapse { draw } else { place };
+        let draw = if lapse == Lapse::Never { place } else { draw };
         let drawn = draw(relays.clone(), &cuts, &Digest(rng.random()));
         all.extend(drawn.iter().map(|cascade| cascade.each_ref().map(is_hostile)));
-        let mut cut = |cascades: &[Cascade], drawn: bool| {
+        let mut cut = |cascades: &[Cascade], epoch: Epoch| {
             let pairs = cascades.iter().flat_map(|cascade| cascade.windows(2));
             for pair in pairs.filter(|two| is_hostile(&two[0]) != is_hostile(&two[1])) {
                 let ends = Cut::ends(pair[0].id, pair[1].id);
+                let drawn = epoch == first || standing.get(&ends).is_some_and(|cut| cut.drawn);
                 standing.insert(ends, Cut { ends, epoch, drawn });
             }
         };
-        let mut running = drawn.clone();
-        for _ in (0..REPAIRS).filter(|_| repairs) {
+        cut(&drawn, first);
+        let (mut running, mut away) = (drawn.clone(), BTreeSet::new());
+        for made in 1..=repairs {
             let hostile = running.iter().map(|one| one.iter().filter(|relay| is_hostile(relay)));
-            let away = hostile.filter_map(|one| Some(one.choose(rng)?.id)).collect();
+            let next = hostile.filter_map(|one| Some(one.choose(rng)?.id)).collect();
+            let back = std::mem::replace(&mut away, next);
             let left = without(&relays, &away);
-            running = repair(&running, drawn.len(), &left, &cuts, &Digest(rng.random()));
-            cut(&running, false);
+            running = repair(&running, drawn.len(), &left, &back, &cuts, &Digest(rng.random()));
+            cut(&running, first + made);
         }
-        cut(&drawn, true);
     }
     all
 }

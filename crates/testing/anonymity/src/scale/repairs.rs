@@ -1,6 +1,7 @@
 //! A third of the relays bring about early epochs, by taking some of their own away, by disputes or
 //! by stopping honest ones, until they hold a whole cascade. Repairs take no time to speak of, so
-//! what they then hold stands for the whole term.
+//! what they then hold stands for the whole term: the resets, which only [`super::fishing`]
+//! counts, are left out, and that helps the enemy.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -35,8 +36,6 @@ enum Enemy {
     Floods,
     /// It disputes where it has most to gain, whenever none of its own is resting.
     Disputes,
-    /// The same, in one term for which it has saved all its relays.
-    DisputesOnce,
 }
 
 #[derive(Clone, Copy)]
@@ -51,14 +50,13 @@ enum Design {
 pub fn jobs(effort: Effort) -> Vec<Job> {
     use Bound::{AtLeast, AtMost};
     use Design::{Redrawn, Refilled, Shipped};
-    use Enemy::{Disputes, DisputesOnce, Floods, Spends, Stops, Waits};
+    use Enemy::{Disputes, Floods, Spends, Stops, Waits};
     let cases = [
         (Spends, Shipped, Kind::Limit, AtMost(1.7), "if they spend relays on repairs"),
         (Waits, Shipped, Kind::Limit, AtMost(2.0), "if a tenth of the honest fail as well"),
         (Stops, Shipped, Kind::Limit, AtMost(2.0), "if they can stop chosen relays too"),
         (Disputes, Shipped, Kind::Limit, AtMost(2.0), "if they dispute to bring repairs about"),
-        (DisputesOnce, Shipped, Kind::Limit, AtMost(4.0), "in one term that they save up for"),
-        (Floods, Shipped, Kind::Limit, AtMost(4.0), "if they stop a dozen for every repair"),
+        (Floods, Shipped, Kind::Limit, AtMost(2.1), "if they stop a dozen for every repair"),
         (Stops, Refilled, Kind::Control, AtLeast(4.0), "if stopped relays' gaps were filled"),
         (Spends, Redrawn, Kind::Control, AtLeast(1.5), "if early epochs were new draws"),
     ];
@@ -87,13 +85,14 @@ fn run(seed: u64, terms: usize, enemy: Enemy, design: Design) -> Vec<[bool; HOPS
         if !holds_one(&drawn) && matches!(enemy, Enemy::Spends | Enemy::Waits | Enemy::Stops) {
             away.extend(spent(&drawn).take(SPENT));
         }
+        let mut were_away = BTreeSet::new();
         for _ in 0..REPAIRS {
             if !holds_one(&running) && relays.len() == everyone.len() {
                 match enemy {
                     Enemy::Spends | Enemy::Waits => {}
                     Enemy::Stops => away.extend(stopped(&running, HOPS - 1)),
                     Enemy::Floods => away = stopped(&running, HOPS - 2).collect(),
-                    Enemy::Disputes | Enemy::DisputesOnce => away.extend(disputed(&running)),
+                    Enemy::Disputes => away.extend(disputed(&running)),
                 }
             }
             let is_broken = running.iter().flatten().any(|relay| away.contains(&relay.id));
@@ -102,10 +101,11 @@ fn run(seed: u64, terms: usize, enemy: Enemy, design: Design) -> Vec<[bool; HOPS
             }
             let (left, seed) = (without(&relays, &away), Digest(rng.random()));
             running = match design {
-                Design::Shipped => repair(&running, drawn.len(), &left, &[], &seed),
+                Design::Shipped => repair(&running, drawn.len(), &left, &were_away, &[], &seed),
                 Design::Refilled => refill(&drawn, &left, &seed),
                 Design::Redrawn => draw(left, &[], &seed),
             };
+            were_away.clone_from(&away);
         }
         all.extend(running.iter().map(|one| one.each_ref().map(is_hostile)));
         if enemy == Enemy::Disputes {
@@ -125,7 +125,7 @@ fn refill(drawn: &[Cascade], left: &[Candidate], seed: &Digest) -> Vec<Cascade> 
     Refill::new(left, &[], Epoch(0)).place(&ids, seed)
 }
 
-fn hostile(cascade: &Cascade) -> usize {
+pub(super) fn hostile(cascade: &Cascade) -> usize {
     cascade.iter().filter(|relay| is_hostile(relay)).count()
 }
 
@@ -137,7 +137,7 @@ fn stopped(running: &[Cascade], least: usize) -> impl Iterator<Item = NodeId> {
 
 /// A hostile relay and an honest neighbour, in each cascade that has three hostile ones, or
 /// failing that two.
-fn disputed(running: &[Cascade]) -> impl Iterator<Item = NodeId> {
+pub(super) fn disputed(running: &[Cascade]) -> impl Iterator<Item = NodeId> {
     let most = running.iter().map(hostile).filter(|count| (2..HOPS - 1).contains(count)).max();
     let hit = running.iter().filter(move |one| Some(hostile(one)) == most);
     let link =

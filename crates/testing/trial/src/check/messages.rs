@@ -27,31 +27,37 @@ impl Run<'_> {
         times
     }
 
-    /// The tips that were shown within a line's one-way delay before a desk lost its disk, and again
-    /// after it. Their marks may have died on the line. The replicas then hold just what they
+    /// The tips that were shown within a line's one-way delay before their desk last ran on a disk
+    /// that it then lost, and again after it. Their marks may have died on the line. The replicas then hold just what they
     /// would if it had died before showing them, so its successor must show them as new.
     fn shown_as_a_desk_died(&self) -> Vec<MessageId> {
         let plan = &self.cast.plan;
         let rtt_ms = plan.scenario.limits.as_ref().map_or(0, |limits| limits.rtt_ms as u64);
+        // The simulator rounds an arrival up by an eighth of the round trip, and a record has whole milliseconds.
+        let one_way_ms = rtt_ms.min(rtt_ms * 5 / 8 + 2);
         let losses_of = |desk| {
             let faults = (plan.faults_of(desk))
                 .filter(|fault| fault.kind.loses_disk() || fault.kind == FaultKind::Restore);
             faults.map(move |fault| {
-                // The driver brings a fault about at its next step.
+                // The driver brings a fault about at its next step, and the desk may be down already.
                 let due = self.zero_ms + fault.start.as_millis() as u64;
-                let stops = self.record.outages.keys().filter(|(node, ..)| *node == desk);
-                let real = stops.map(|(.., at)| *at).filter(|at| (due..due + rtt_ms).contains(at));
-                real.min().unwrap_or(due) + 1
+                let stops = self.record.outages.iter().filter(|((node, kind, at), until)| {
+                    *node == desk && kind.stops() && *at < due + rtt_ms && due <= **until
+                });
+                let real = stops.map(|((.., at), _)| *at);
+                let stop = real.min().unwrap_or(due);
+                // A power cut can also fall between showing a tip and sending its mark.
+                (desk, stop + 1, one_way_ms.max(u64::from(stop < due)))
             })
         };
         let losses = plan.nodes_of(Role::Desk).flat_map(losses_of);
         let (shown, mut tips) = (&self.record.shown, BTreeMap::new());
-        for end in losses {
-            let (from, to) =
-                (Showing(end.saturating_sub(rtt_ms.min(rtt_ms / 2 + 1)), 0), Showing(end, 0));
+        for (desk, end, gap_ms) in losses {
+            let (from, to) = (Showing(end.saturating_sub(gap_ms), 0), Showing(end, 0));
             let last = shown.range(from..to).map(|(showing, (id, _))| (*showing, *id));
             let comes_again = |id| shown.range(to..).any(|(_, (next, _))| *next == id);
-            tips.extend(last.filter(|(_, id)| matches!(id, MessageId::Tip(_)) && comes_again(*id)));
+            let is_own = |id| self.record.desks.get(&id) == Some(&desk);
+            tips.extend(last.filter(|(_, id)| is_own(*id) && comes_again(*id)));
         }
         tips.into_values().collect()
     }

@@ -73,7 +73,7 @@ impl Run<'_> {
         let confirmed: u64 = under_load().map(|slots| slots.confirmed).sum();
         let answered_later = record.slots.values().any(|slots| slots.confirmed > 0);
         let mut in_time = record.slots.range(..self.last_round() + Schedule::DELIVERY_ROUNDS);
-        let is_dead = in_time.all(|(_, slots)| slots.confirmed == 0);
+        let is_dead = waits.count() == 0 || in_time.all(|(_, slots)| slots.confirmed == 0);
         if is_dead && answered_later && self.lost_disks_left_no_cascade() {
             findings.notes.push("lost disks left no cascade until the load was over".to_owned());
         } else if is_dead {

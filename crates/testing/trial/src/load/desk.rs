@@ -114,9 +114,13 @@ impl Machine for Journalist {
                         Event::Tip(tip) if tip.fresh => {
                             let showing = self.notes.showings.remove(&tip.id).expect("it is noted");
                             // What counts is the text in the desk's store.
-                            if let Ok((thread, text)) =
-                                desk.tip(&self.login, tip.thread.id(), tip.id)
-                                && let MessageId::Tip(number) = record.show(showing, text)
+                            let Ok((thread, text)) = desk.tip(&self.login, tip.thread.id(), tip.id)
+                            else {
+                                continue;
+                            };
+                            let id = record.show(showing, text);
+                            record.desks.insert(id, self.node);
+                            if let MessageId::Tip(number) = id
                                 && !is_over
                                 && writing::gets_reply(&cast.plan, number)
                             {

@@ -18,7 +18,7 @@ use super::sleep::Sleep;
 const FIRST_CALL: u64 = 3 << 62;
 
 pub struct Fetches {
-    sleep: Sleep,
+    pub sleep: Sleep,
     /// Each phone's last slot. All are up to date when the load begins.
     last: Vec<Round>,
     first: Option<Round>,

@@ -1,7 +1,7 @@
 //! When phones are put to sleep and woken.
 //!
-//! A sleep falls between two slots, when a phone holds no connection. So only the wakings that
-//! have no clock which counted the sleep are drawn: those phones must ask for the time.
+//! A sleep falls between two slots, and ends the phone's kept call. A phone with no clock that
+//! counted its sleep must also ask for the time.
 
 use lanternwire_crypto::Rng;
 use lanternwire_machine::Duration;
@@ -22,6 +22,11 @@ impl Sleep {
     pub fn new(plan: &Plan, node: Node) -> Self {
         let awake = Duration::from_secs_f64(plan.scenario.traffic.awake_s);
         Self { rng: plan.rng(&format!("sleep of {node}")), awake, slot_period: plan.slot_period() }
+    }
+
+    /// Whether a phone is put to sleep before its next slot.
+    pub fn falls(&mut self) -> bool {
+        self.rng.random_bool(1.0 - (-self.slot_period.div_duration_f64(self.awake)).exp())
     }
 
     /// Whether a phone has lost the time in the gap between two of its slots. One that missed a

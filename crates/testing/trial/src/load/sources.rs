@@ -31,10 +31,6 @@ const ASK_AGAIN_ROUNDS: u64 = 8;
 /// After the load, a phone whose last payload went unanswered takes up to this many more slots.
 const LAST_SLOTS: u64 = 2;
 
-/// How many neighbouring lanes a machine's phones spread over, at least. With one, a stalled
-/// cascade would hold all of a process's connections.
-const LEAST_LANES: u32 = 3;
-
 pub struct Sources {
     stage: Stage,
     node: Node,
@@ -78,7 +74,7 @@ impl Sources {
             let draw = |rng: &mut _| {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
-                let own = own_lane(lane, lanes, node.index, plan.phone_nodes);
+                let own = own_lane(lane, lanes, (node.index, plan.phone_nodes), plan.spread());
                 let group = Cohort { lane: phase.swap_bytes(), phase }.group(&plan.params).index;
                 Cohort { lane: own + lanes * u32::from(group), phase }
             };
@@ -157,6 +153,7 @@ impl Sources {
         if self.phones.in_flight() > 0 || !std::mem::take(&mut writer.is_sleepy) {
             return;
         }
+        self.phones.hang_up(PhoneId(0), io);
         let shipped = client::Config::new(self.stage.cast.network().clone());
         let mut woken = Phones::open(shipped, io).expect("no fault falls on a phone's disk");
         std::mem::swap(woken.mail(PhoneId(0)), self.phones.mail(PhoneId(0)));
@@ -217,6 +214,13 @@ impl Sources {
                     *record.calls.entry(slot.round).or_default() += calls;
                 }
             }
+            (
+                Part::Crowd(_, fetches),
+                Event::Confirmed { slot, .. } | Event::Unconfirmed(slot),
+                _,
+            ) => {
+                fetches.sleep.falls().then(|| self.phones.hang_up(slot.phone, io));
+            }
             _ => {}
         }
         match event {
@@ -228,7 +232,10 @@ impl Sources {
             Event::Accepted { sent, .. } => {
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
+            Event::Overdue { sent, doors } => self.accounts.overdue(&sent, doors),
             Event::Ended { sent, ending, at, .. } => {
+                // A phone's clock may be a little behind.
+                let at = at.max(self.stage.cast.round_at(crate::millis(io.now.wall)));
                 let Some(sent) = self.accounts.ended(sent, &ending, at, record) else { return };
                 match (ending, self.accounts.entry(&sent.batch)) {
                     (Ending::SliceFailed, Some(entry)) => {
@@ -340,9 +347,9 @@ fn own_share(plan: &Plan, node: Node, count: u32) -> u32 {
 
 /// Turns a random number into a lane near a node's own, so that its phones share tables and
 /// signature checks. Over all nodes, every lane is as likely as any other.
-fn own_lane(random: u32, lanes: u32, node: u32, nodes: u32) -> u32 {
+fn own_lane(random: u32, lanes: u32, (node, nodes): (u32, u32), spread: u32) -> u32 {
     let first = (node * lanes + random % lanes) / nodes;
-    (first + random / lanes % LEAST_LANES.min(nodes)) % lanes
+    (first + random / lanes % spread.min(nodes)) % lanes
 }
 
 /// Under load, the phones of the lowest ranks are awake, as many as the rate needs. While the run
@@ -421,7 +428,7 @@ mod tests {
         for (lanes, nodes) in [(60, 40), (60, 200), (6, 4), (7, 2), (1, 20), (6, 1)] {
             let mut load = vec![0; lanes as usize];
             for (node, random) in (0..nodes).flat_map(|n| (0..6 * lanes).map(move |r| (n, r))) {
-                load[own_lane(random, lanes, node, nodes) as usize] += 1;
+                load[own_lane(random, lanes, (node, nodes), 3) as usize] += 1;
             }
             assert!(load.iter().all(|count| *count == 6 * nodes), "{load:?}");
         }

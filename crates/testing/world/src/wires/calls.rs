@@ -1,6 +1,6 @@
 //! Public calls, each on a connection of its own, and the ports that hold them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Awake, Bytes, CallId, Duration, Input, Origin, RequestId};
 use lanternwire_transport::channel::{request_len, response_len};
@@ -16,7 +16,8 @@ use crate::Node;
 const DESCRIPTORS: usize = 20_000;
 
 /// What a request that the machine has not finished takes of its port.
-const HELD: Load = Load { connections: 1, bytes: 0 };
+const HELD: Load = Load { connections: 1, kept: 0, bytes: 0 };
+const KEPT: Load = Load { kept: 1, ..HELD };
 
 pub struct Request {
     pub id: RequestId,
@@ -33,6 +34,7 @@ pub struct Request {
 pub enum Then {
     Hold,
     Listen,
+    Keep,
     Close,
 }
 
@@ -47,23 +49,24 @@ pub struct Connection {
     /// Its responses that wait for the shaper, each with its length.
     unsent: Vec<(usize, Cargo)>,
     is_hung_up: bool,
-    /// Whether it has had one request only. A server that is reading for a second sees it close.
+    is_sealed: bool,
+    /// Since when its server has kept it.
+    kept: Option<Awake>,
+    /// Whether it is not yet past a first request. A server that is reading sees it close.
     is_greeting: bool,
 }
 
-/// The requests that a server has not finished. It doesn't notice that a caller has gone.
 #[derive(Default)]
-pub struct Port(BTreeMap<RequestId, (Origin, Awake)>);
+pub struct Port {
+    /// The requests that a server has not finished. It doesn't notice that a caller has gone.
+    open: BTreeMap<RequestId, (Origin, Awake)>,
+    /// The calls that it keeps, the oldest first.
+    kept: BTreeSet<(Awake, RequestId)>,
+}
 
 impl Port {
     fn load(&self) -> Load {
-        Load { connections: self.0.len(), bytes: 0 }
-    }
-}
-
-impl Connection {
-    pub fn touches(&self, node: Node) -> bool {
-        self.caller == node || self.server == node
+        Load { connections: self.open.len() + self.kept.len(), kept: self.kept.len(), bytes: 0 }
     }
 }
 
@@ -80,17 +83,20 @@ impl Wires {
             has_responded: false,
             unsent: Vec::new(),
             is_hung_up: false,
+            is_sealed: false,
+            kept: None,
             is_greeting: true,
         };
         self.connections.insert(id, connection);
-        self.push(out, request_len(request.bytes.len(), false), Cargo::Request(request));
+        self.push(out, request_len(request.bytes.len(), true, false), Cargo::Request(request));
     }
 
     pub(super) fn go_on(&mut self, request: Request) {
         if let Some(connection) = self.connections.get_mut(&request.id) {
-            connection.is_greeting = false;
+            connection.is_greeting = !connection.is_greeting;
+            let seals = request.sealed && !std::mem::replace(&mut connection.is_sealed, true);
             let out = connection.out;
-            self.push(out, request_len(request.bytes.len(), true), Cargo::Request(request));
+            self.push(out, request_len(request.bytes.len(), false, seals), Cargo::Request(request));
         }
     }
 
@@ -103,24 +109,29 @@ impl Wires {
             let back = self.open(server, caller, Some(id), State::Open);
             self.connections.entry(id).and_modify(|one| one.back = Some(back));
         }
-        let life = request_life(self.limits.params.round());
+        self.unkeep(id);
+        let (life, kept_for) = (request_life(self.limits.params.round()), self.bounds.kept_for);
         let port = &mut self.end(server).port;
         let crowded = port.load().is_crowded(&limit);
-        port.0.insert(id, (origin, now));
-        let mut closed = Vec::new();
-        while let Some(oldest) = port.0.first_entry().filter(|one| now - one.get().1 > life) {
+        port.open.insert(id, (origin, now));
+        let is_old = |(since, _): &&(Awake, _)| now - *since > kept_for;
+        let mut closed = Vec::from_iter(port.kept.iter().take_while(is_old).map(|(_, id)| *id));
+        while let Some(oldest) = port.open.first_entry().filter(|one| now - one.get().1 > life) {
             closed.push(oldest.remove_entry().0);
         }
         if port.load().is_over(&limit) {
-            let holder = |(&connection, &(origin, since))| Holder {
+            let holder = |connection, (origin, since), load: Load| Holder {
                 connection,
                 origin,
-                load: HELD,
-                is_asking: true,
+                load,
+                is_asking: load.kept == 0,
                 since,
             };
-            closed.extend(to_shed(port.0.iter().map(holder).collect(), port.load(), &limit));
-            closed.iter().for_each(|id| _ = port.0.remove(id));
+            let open = port.open.iter().map(|(id, one)| holder(*id, *one, HELD));
+            let kept =
+                port.kept.iter().map(|(since, id)| holder(*id, (Origin(id.0), *since), KEPT));
+            closed.extend(to_shed(open.chain(kept).collect(), port.load(), &limit));
+            closed.iter().for_each(|id| _ = port.open.remove(id));
         }
         let input = Input::Request { request: id, origin, crowded, sealed, bytes };
         self.delivered.push(Delivery { from: caller, to: server, request: None, input });
@@ -128,14 +139,24 @@ impl Wires {
     }
 
     pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
-        let (port, last) = (&mut self.end(server).port.0, then == Then::Close);
-        let is_open =
-            if last { port.remove(&request).is_some() } else { port.contains_key(&request) };
+        let (now, limit) = (Awake(self.now), self.bounds.public(DESCRIPTORS));
+        let may_keep = self.end(server).port.load().may_keep(&limit);
+        let port = &mut self.ends[server.0].port;
+        let is_open = match then {
+            Then::Hold | Then::Listen => port.open.contains_key(&request),
+            Then::Keep | Then::Close => port.open.remove(&request).is_some(),
+        };
         let Some(connection) = self.connections.get_mut(&request).filter(|_| is_open) else {
             return;
         };
+        let last = then == Then::Close || then == Then::Keep && !may_keep;
+        if then == Then::Keep && may_keep {
+            (connection.kept, connection.is_greeting) = (Some(now), false);
+            port.kept.insert((now, request));
+        }
         let is_first = !std::mem::replace(&mut connection.has_responded, true);
-        let len = response_len(bytes.len(), is_first, then == Then::Listen);
+        let len =
+            response_len(bytes.len(), is_first, then == Then::Listen && !connection.is_sealed);
         connection.unsent.push((len, Cargo::Response { bytes, last }));
         if !Shaper::holds(len, then == Then::Listen) {
             return self.write(request);
@@ -188,7 +209,7 @@ impl Wires {
                 one.is_hung_up = true;
             }
             Some(&mut Connection { server, is_greeting: true, .. }) => {
-                self.end(server).port.0.remove(&id);
+                self.end(server).port.open.remove(&id);
                 self.close(id);
             }
             _ => drop(self.close(id)),
@@ -203,7 +224,23 @@ impl Wires {
         }
     }
 
+    /// Forgets those of a node that has stopped.
+    pub(super) fn drop_connections(&mut self, node: Node) {
+        let own =
+            self.connections.iter().filter(|(_, one)| one.caller == node || one.server == node);
+        Vec::from_iter(own.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.close(id));
+    }
+
+    fn unkeep(&mut self, id: RequestId) {
+        if let Some(Connection { server, kept, .. }) = self.connections.get_mut(&id)
+            && let Some(since) = kept.take()
+        {
+            self.ends[server.0].port.kept.remove(&(since, id));
+        }
+    }
+
     fn close(&mut self, id: RequestId) -> Option<Connection> {
+        self.unkeep(id);
         let connection = self.connections.remove(&id)?;
         connection.back.iter().chain([&connection.out]).for_each(|id| _ = self.flows.remove(id));
         Some(connection)

@@ -94,6 +94,11 @@ impl Wires {
         }
     }
 
+    pub fn full_for(&mut self, node: Node) -> Duration {
+        let now = self.now;
+        self.end(node).links.shaper.full_for(now)
+    }
+
     /// Sends what a node's shaper allows, and wakes when it will allow more.
     pub(super) fn ship(&mut self, from: Node) {
         let (now, blank) = (self.now, Links::new(&self.bounds));
@@ -178,7 +183,8 @@ impl Wires {
             Frame::Probe(probe) => reply = Some(Frame::Echo(probe.echo(now.0))),
             Frame::Got(mark) => {
                 let heads = self.link((to, own), (from, peer)).outgoing.got(mark, now, round);
-                let underway = |head| Input::Underway { peer, leaving: true, head };
+                let underway =
+                    |(head, is_whole)| Input::Underway { peer, leaving: true, is_whole, head };
                 inputs.extend(heads.into_iter().map(underway));
                 self.ship(to);
             }

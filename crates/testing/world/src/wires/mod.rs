@@ -182,7 +182,7 @@ impl Wires {
         self.ends[node.0] = End { up, down, sent, ..End::new(&self.bounds) };
         self.flows.retain(|_, flow| flow.from != node && flow.to != node);
         self.ends.iter_mut().for_each(|end| end.links.forget(node));
-        self.connections.retain(|_, one| !one.touches(node));
+        self.drop_connections(node);
         self.events.retain(|_, event| match event {
             Event::Order(order) => match &**order {
                 Order::Send { from, to, .. } | Order::Expect { from, to, .. } => {

@@ -10,7 +10,7 @@ use lanternwire_crypto::{HybridKey, MixKey, Rng, Secret};
 use rand::Rng as _;
 
 use self::onion::{Onion, wrap_all};
-use super::{AnswerKey, LayerSecret, packet_digest};
+use super::{AnswerKey, LayerSecret, packet_digest, packet_digests};
 use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, MailboxId, Params};
 
 /// Where a packet goes.
@@ -86,8 +86,12 @@ pub fn build_all(params: &Params, packets: &[(Route, &[u8])], rng: &mut Rng) -> 
     let mut all: Vec<Sent> = packets.iter().map(draft).collect();
     let onions = wrap_all(all.iter().map(|sent| (sent, sent.first)), LayerSecret::bound);
     for (sent, Onion { packet, keys, .. }) in all.iter_mut().zip(onions) {
-        sent.digest = packet_digest(sent.first, &packet);
         (sent.built, sent.answer_keys) = (Some(packet), keys);
+    }
+    for alike in all.chunk_by_mut(|one, next| one.first == next.first) {
+        let built = Vec::from_iter(alike.iter().flat_map(|sent| &sent.built));
+        let digests = packet_digests(alike[0].first, &built);
+        alike.iter_mut().zip(digests).for_each(|(sent, digest)| sent.digest = digest);
     }
     all
 }
@@ -137,14 +141,16 @@ impl Sent {
     }
 
     /// A complaint about `hop` and the next, given the answer on the first link (empty if none
-    /// came). It never holds the mailbox layer's secret.
+    /// came). It never holds the mailbox layer's secret. With no answer it is about `hop` alone, or an
+    /// entry could have the next layer opened by keeping one.
     pub fn complaint(&self, hop: Hop, answer: &[u8], failed: &[MailboxId]) -> Complaint {
         let onion = self.rebuild(hop.index());
+        let next = hop.next().filter(|_| !answer.is_empty());
         Complaint {
             batch: self.batch,
             hop,
             answer: self.unseal(answer, failed, hop.index()).unwrap_or_default(),
-            secrets: [hop].into_iter().chain(hop.next()).map(|hop| onion.secret(hop)).collect(),
+            secrets: [hop].into_iter().chain(next).map(|hop| onion.secret(hop)).collect(),
             packet: onion.packet,
         }
     }
