@@ -24,7 +24,7 @@ that has lain idle for 48 s is in no cache, and three writes of four remain.
 
 `steady` gains least. Its terms last two slots and a term deals new doors, so only 44% of its slots find a kept call, and none in the first 48 s.
 
-With these and [the hashing](hashing-side-by-side.md), `steady` on 32 cores without AVX-512 went from 37%, 51% and 59% to 94%, 95% and 98%.
+With these and a batched SHA-256 of our own, since taken out because a wrong digest could frame a relay, `steady` on 32 cores without AVX-512 went from 37%, 51% and 59% to 94%, 95% and 98%.
 
 | On the packet's path, counted as in [one-call.md](one-call.md) | Released | One call a slot | Now |
 | --- | --- | --- | --- |

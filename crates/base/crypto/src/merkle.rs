@@ -146,13 +146,9 @@ impl Absence {
 
 /// The level at `height`, from the one below. A last node without a partner is hashed alone.
 fn parents(height: usize, children: &[Digest]) -> Vec<Digest> {
-    const LABEL: &str = "lanternwire node";
-    let (height, children) = ([height as u8], Vec::from_iter(children.iter().map(|one| one.0)));
-    let children = children.as_flattened();
-    let pairs = children.chunks(2 * size_of::<Digest>());
-    // A proof's paths have at most two pairs at each height, so a judge hashes only with the library.
-    match pairs.len() {
-        ..=2 => pairs.map(|pair| Digest::of(LABEL, &[&height, pair])).collect(),
-        _ => Digest::of_each(LABEL, &height, pairs),
-    }
+    let parent = |pair: &[Digest]| {
+        let right = pair.get(1).map_or(&[][..], |digest| &digest.0);
+        Digest::of("lanternwire node", &[&[height as u8], &pair[0].0, right])
+    };
+    children.chunks(2).map(parent).collect()
 }

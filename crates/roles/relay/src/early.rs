@@ -54,7 +54,8 @@ impl Early {
             let whole = rest.chunks_exact(size);
             let first = std::mem::replace(&mut work.carry, whole.remainder().to_vec()).into();
             for packet in std::iter::once(first).chain(whole.map(|one| piece.slice_ref(one))) {
-                if work.pile.add(packet) == RUN {
+                work.pile.add(packet);
+                if work.pile.unpeeled() == RUN {
                     work.pile.peel();
                 }
                 cx.node.totals.peeled_early += 1;

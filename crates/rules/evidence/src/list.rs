@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lanternwire_crypto::merkle::{Commitment, Tree};
-use lanternwire_protocol::packet::{answer_digests, mailbox_of, packet_digests};
+use lanternwire_protocol::packet::{answer_digest, mailbox_of, packet_digest};
 use lanternwire_protocol::{Digest, MailboxId};
 
 /// The packet or answer digests on one link.
@@ -25,12 +25,16 @@ impl List {
 
     /// The digests of packets laid end to end. `None` if the last is cut short.
     pub fn of_packets(link: usize, packets: &[u8], len: usize) -> Option<Self> {
-        let whole = packets.len().is_multiple_of(len);
-        whole.then(|| Self::new(packet_digests(link, &Vec::from_iter(packets.chunks(len)))))
+        Self::of_chunks(packets, len, |packet| packet_digest(link, packet))
     }
 
     pub fn of_answers(answers: &[u8], len: usize) -> Option<Self> {
-        answers.len().is_multiple_of(len).then(|| Self::new(answer_digests(answers, len)))
+        Self::of_chunks(answers, len, answer_digest)
+    }
+
+    fn of_chunks(bytes: &[u8], len: usize, digest: impl Fn(&[u8]) -> Digest) -> Option<Self> {
+        let whole = bytes.len().is_multiple_of(len);
+        whole.then(|| Self::new(bytes.chunks(len).map(digest).collect()))
     }
 
     pub fn digests(&self) -> &[Digest] {

@@ -48,7 +48,7 @@ mod tests;
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_machine::{Bytes, Disk, Io};
-use lanternwire_protocol::packet::{Layer, answer_digests, answer_len};
+use lanternwire_protocol::packet::{Layer, answer_len};
 use lanternwire_protocol::{
     BootId, Descriptor, Digest, Dispute, Drain, Endpoint, Epoch, Identity, MailboxId, NodeId,
     Notice, Params, Placard, Receipt, Refusal, Return, Round, Setback, Signed, Statement,
@@ -200,7 +200,7 @@ impl<M: Mixer + ?Sized> Signer<M> {
         }
         wiring.failed.clone_from(&failed);
         let answers = Bytes::from(self.mixer.unmix(&batch, &wiring, taken.bytes()));
-        let tree = Tree::new(answer_digests(&answers, length(hop.index())));
+        let tree = Tree::new(answers::digests(&answers, length(hop.index())));
         let (answers_in, answers_out) = (taken.list().commitment(), tree.commitment());
         let receipt = receipt.digest();
         let body = Return { batch, hop, boot, receipt, onward, failed, answers_in, answers_out };

@@ -5,7 +5,7 @@
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixSecret, Rng};
 use lanternwire_machine::Bytes;
-use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, packet_digests, peel_all};
+use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
 use lanternwire_protocol::{Digest, Token, codec};
 use rand::SeedableRng;
 
@@ -15,8 +15,6 @@ pub struct Pile {
     secret: MixSecret,
     opened: Vec<Opened>,
     sealed: Vec<(Digest, Bytes)>,
-    /// These wait to be hashed together.
-    unnamed: Vec<Bytes>,
 }
 
 /// A packet that has been through `peel`.
@@ -33,22 +31,15 @@ pub struct Input {
 
 impl Pile {
     pub(crate) fn new(layer: Layer, secret: MixSecret) -> Self {
-        Self { layer, secret, opened: Vec::new(), sealed: Vec::new(), unnamed: Vec::new() }
+        Self { layer, secret, opened: Vec::new(), sealed: Vec::new() }
     }
 
     pub fn layer(&self) -> &Layer {
         &self.layer
     }
 
-    /// Gives [`Self::unpeeled`].
-    pub fn add(&mut self, packet: Bytes) -> usize {
-        self.unnamed.push(packet);
-        self.unpeeled()
-    }
-
-    fn name(&mut self) {
-        let digests = packet_digests(self.layer.hop.index(), &self.unnamed);
-        self.sealed.extend(digests.into_iter().zip(self.unnamed.drain(..)));
+    pub fn add(&mut self, packet: Bytes) -> Digest {
+        self.add_if(packet, |_| true)
     }
 
     /// Adds a packet if its digest is `wanted`.
@@ -62,16 +53,15 @@ impl Pile {
 
     /// How many have been added since the last [`Self::peel`].
     pub fn unpeeled(&self) -> usize {
-        self.sealed.len() + self.unnamed.len()
+        self.sealed.len()
     }
 
     pub fn count(&self) -> usize {
-        self.opened.len() + self.unpeeled()
+        self.opened.len() + self.sealed.len()
     }
 
     /// Peels those, and gives them. It is fastest with 64 or more.
     pub fn peel(&mut self) -> &[Opened] {
-        self.name();
         let (sealed, first) = (std::mem::take(&mut self.sealed), self.opened.len());
         if !sealed.is_empty() {
             let packets: Vec<&[u8]> = sealed.iter().map(|(_, packet)| &packet[..]).collect();
@@ -85,14 +75,12 @@ impl Pile {
 
     /// Takes packets out again. No receipt will name them.
     pub fn retain(&mut self, mut wanted: impl FnMut(&Digest) -> bool) {
-        self.name();
         self.opened.retain(|one| wanted(&one.digest));
         self.sealed.retain(|(digest, _)| wanted(digest));
     }
 
     /// Peels nothing, so that a batch can be checked against its receipts before it costs more.
-    pub fn close(mut self) -> Input {
-        self.name();
+    pub fn close(self) -> Input {
         let opened = self.opened.iter().map(|one| one.digest);
         let mut digests: Vec<_> = opened.chain(self.sealed.iter().map(|one| one.0)).collect();
         digests.sort_unstable();

@@ -19,8 +19,8 @@ use crate::{Digest, MailboxId, Token, codec};
 pub struct AnswerKey(Secret);
 
 impl AnswerKey {
-    pub(super) fn of_each(layers: &[Context]) -> Vec<Self> {
-        Context::export_all(layers, b"answer").iter().cloned().map(Self).collect()
+    pub(super) fn of(layer: &Context) -> Self {
+        Self(layer.export(b"answer"))
     }
 
     /// What the layer's holder shows to prove that it has opened it.

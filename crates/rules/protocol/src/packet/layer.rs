@@ -5,12 +5,12 @@
 //! byte for byte, the public half of the revealed secret. That value is then a canonical point of
 //! prime order, so the two sides of the exchange agree.
 //!
-//! That holds even if the relay's batched exchange is wrong. A packet that fails is tried again
+//! That holds even if the relay's batched arithmetic is wrong. A packet that fails is tried again
 //! by the library, and one whose [`LayerSecret`] is bound opens under no second key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{self, Kem, KeySchedule};
+use lanternwire_crypto::hpke::{self, Context, Kem, KeySchedule};
 use lanternwire_crypto::{Ephemeral, HYBRID_ENC_LEN, HybridSecret, MixKey, MixSecret, Secret};
 
 use super::AnswerKey;
@@ -44,7 +44,8 @@ pub struct Peeled {
 pub fn peel_all(layer: &Layer, secret: &MixSecret, packets: &[&[u8]]) -> Vec<Option<Peeled>> {
     assert_eq!(secret.public(), layer.mix_key, "a relay peels with the key that it names");
     let schedule = layer.schedule();
-    exchange_all(secret, packets, ephemeral_of, |shared, run| peel(layer, &schedule, shared, run))
+    let peer = |packet: &[u8]| packet.first_chunk().copied().map(MixKey);
+    exchange_all(secret, packets, peer, |shared, packet| peel(layer, &schedule, shared, packet))
 }
 
 /// Peels as a judge does. `None` proves nothing: the secret may be another packet's.
@@ -53,7 +54,7 @@ pub fn peel_revealed(layer: &Layer, secret: &LayerSecret, packet: &[u8]) -> Opti
     if !packet.starts_with(&offer.public.0) {
         return None;
     }
-    peel(layer, &layer.schedule(), &[offer.shared], &[packet]).pop()?
+    peel(layer, &layer.schedule(), &offer.shared, packet)
 }
 
 /// Opens a slice's packets as a mailbox does. Each [`Peeled::packet`] is a padded payload.
@@ -67,82 +68,55 @@ pub fn open_all(
         packet.strip_prefix(&mailbox.0.to_be_bytes())?.split_first_chunk()
     }
     let schedule = mailbox_schedule(batch, mailbox);
-    let enc = |packet: &[u8]| split(mailbox, packet).map_or([0; _], |(enc, _)| *enc);
-    let peer = |packet: &[u8]| HybridSecret::peer(&enc(packet));
-    exchange_all(secret.curve(), packets, peer, |shared, run| {
-        let each = run.iter().zip(shared);
-        let secrets = each.map(|(packet, shared)| secret.decapsulate(&enc(packet), shared));
-        let sealed = run.iter().map(|packet| Some(split(mailbox, packet)?.1));
-        unseal(&schedule, &Vec::from_iter(secrets), sealed).collect()
+    let peer = |packet: &[u8]| split(mailbox, packet).map(|(enc, _)| HybridSecret::peer(enc));
+    exchange_all(secret.curve(), packets, peer, |shared, packet| {
+        let (enc, sealed) = split(mailbox, packet)?;
+        unseal(&schedule.context(&secret.decapsulate(enc, shared)), sealed)
     })
 }
 
-/// Version 1 of `peel`, on each packet by itself. It alone decides whether a relay may leave a
-/// packet out.
-fn peel(
-    layer: &Layer,
-    schedule: &KeySchedule,
-    shared: &[Secret],
-    packets: &[&[u8]],
-) -> Vec<Option<Peeled>> {
-    let keys = packets.iter().map(|packet| [ephemeral_of(packet).0, layer.mix_key.0]);
-    let kem_secrets = hpke::x25519_secrets(&Vec::from_iter(shared.iter().zip(keys)));
-    let sealed = packets.iter().map(|packet| {
-        // This tests the sender's point and not the shared secret. Otherwise a relay that published
-        // a key of low order could drop everything, and no judge could peel what it dropped.
-        packet.get(size_of::<MixKey>()..).filter(|_| !ephemeral_of(packet).has_low_order())
-    });
-    let is_deliverable = |Peeled { packet, .. }: &Peeled| {
-        layer.hop != Hop::EXIT
-            || packet.first_chunk().is_some_and(|id| u16::from_be_bytes(*id) < layer.mailboxes)
-    };
-    unseal(schedule, &kem_secrets, sealed).map(|peeled| peeled.filter(is_deliverable)).collect()
+/// Version 1 of `peel`. It alone decides whether a relay may leave a packet out.
+fn peel(layer: &Layer, schedule: &KeySchedule, shared: &Secret, packet: &[u8]) -> Option<Peeled> {
+    let (ephemeral, sealed) = packet.split_first_chunk()?;
+    // This tests the sender's point and not the shared secret. Otherwise a relay that published
+    // a key of low order could drop everything, and no judge could peel what it dropped.
+    let ephemeral = Some(MixKey(*ephemeral)).filter(|point| !point.has_low_order())?;
+    let kem_secret = hpke::x25519_secret(shared, &ephemeral, &layer.mix_key);
+    let peeled = unseal(&schedule.context(&kem_secret), sealed)?;
+    let deliverable = layer.hop != Hop::EXIT
+        || u16::from_be_bytes(*peeled.packet.first_chunk()?) < layer.mailboxes;
+    deliverable.then_some(peeled)
 }
 
-fn ephemeral_of(packet: &[u8]) -> MixKey {
-    packet.first_chunk().copied().map(MixKey).unwrap_or_default()
+fn unseal(context: &Context, sealed: &[u8]) -> Option<Peeled> {
+    let mut packet = vec![0; sealed.len().checked_sub(TAG_LEN)?];
+    context.open_into(&[], sealed, &mut packet)?;
+    Some(Peeled { packet, key: AnswerKey::of(context) })
 }
 
-fn unseal<'a>(
-    schedule: &KeySchedule,
-    kem_secrets: &[Secret],
-    sealed: impl Iterator<Item = Option<&'a [u8]>>,
-) -> impl Iterator<Item = Option<Peeled>> {
-    let pairs = Vec::from_iter(kem_secrets.iter().map(|secret| (schedule, secret)));
-    let contexts = KeySchedule::contexts(&pairs);
-    let keys = AnswerKey::of_each(&contexts);
-    // By index, since a key that was moved out would not be wiped.
-    sealed.enumerate().map(move |(at, sealed)| {
-        let mut packet = vec![0; sealed?.len().checked_sub(TAG_LEN)?];
-        contexts[at].open_into(&[], sealed?, &mut packet)?;
-        Some(Peeled { packet, key: keys[at].clone() })
-    })
-}
-
-/// Runs `open` on the packets, with the secret that each shares with `secret`.
+/// Runs `open` on each packet with the secret that it shares with `secret`.
 fn exchange_all(
     secret: &MixSecret,
     packets: &[&[u8]],
-    peer: impl Fn(&[u8]) -> MixKey,
-    open: impl Fn(&[Secret], &[&[u8]]) -> Vec<Option<Peeled>>,
+    peer: impl Fn(&[u8]) -> Option<MixKey>,
+    open: impl Fn(&Secret, &[u8]) -> Option<Peeled>,
 ) -> Vec<Option<Peeled>> {
-    let peers: Vec<MixKey> = packets.iter().map(|one| peer(one)).collect();
-    let mut opened = open(&secret.agree_all(&peers), packets);
-    retry(secret, &peers, &mut opened, |shared, at| open(&[shared], &packets[at..=at]).pop()?);
-    opened
+    let peers: Vec<MixKey> = packets.iter().map(|one| peer(one).unwrap_or_default()).collect();
+    let shared = secret.agree_all(&peers);
+    let each = packets.iter().zip(&peers).zip(&shared);
+    each.map(|((packet, peer), shared)| retry(secret, peer, shared, |shared| open(shared, packet)))
+        .collect()
 }
 
 /// No packet is given up on the word of the batched arithmetic: a fault there must not become a
 /// signed omission.
 fn retry<T>(
     secret: &MixSecret,
-    peers: &[MixKey],
-    batched: &mut [Option<T>],
-    open: impl Fn(Secret, usize) -> Option<T>,
-) {
-    for (at, result) in batched.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
-        *result = open(secret.agree(&peers[at]), at);
-    }
+    peer: &MixKey,
+    batched: &Secret,
+    open: impl Fn(&Secret) -> Option<T>,
+) -> Option<T> {
+    open(batched).or_else(|| open(&secret.agree(peer)))
 }
 
 impl LayerSecret {
@@ -189,9 +163,8 @@ mod tests {
     fn a_wrong_result_from_the_batch_loses_no_packet() {
         let secret = MixSecret::from_bytes([1; 32]);
         let offer = Ephemeral::new(&Secret([2; 32]), &secret.public());
-        let open = |shared: Secret, _| (shared == offer.shared).then_some(());
-        let mut batched = [None, None];
-        retry(&secret, &[offer.public, secret.public()], &mut batched, open);
-        assert_eq!(batched, [Some(()), None]);
+        let open = |shared: &Secret| (*shared == offer.shared).then_some(());
+        assert!(retry(&secret, &offer.public, &Secret([3; 32]), open).is_some());
+        assert!(retry(&secret, &secret.public(), &Secret([3; 32]), open).is_none());
     }
 }

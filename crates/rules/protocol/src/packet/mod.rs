@@ -19,9 +19,6 @@ use crate::{Digest, HOPS, MailboxId, Params};
 /// What stands before the mailbox layer's ciphertext: the mailbox id and the encapsulation.
 const MAILBOX_HEADER_LEN: usize = 2 + HYBRID_ENC_LEN;
 
-const PACKET_LABEL: &str = "lanternwire/1/packet";
-const ANSWER_LABEL: &str = "lanternwire/1/answer";
-
 /// The length of every packet on `link`.
 pub fn packet_len(params: &Params, link: usize) -> usize {
     sealed_len(params.room_in, link)
@@ -39,17 +36,7 @@ pub fn answer_len(params: &Params, link: usize) -> usize {
 /// A packet's name in the lists of `link`. On the last link it starts with the mailbox id, so
 /// that one sorted list groups the slices and proves absence.
 pub fn packet_digest(link: usize, packet: &[u8]) -> Digest {
-    addressed(Digest::of(PACKET_LABEL, &[packet]), link, packet)
-}
-
-/// [`packet_digest`] of each, in about half the time.
-pub fn packet_digests(link: usize, packets: &[impl AsRef<[u8]>]) -> Vec<Digest> {
-    let digests = Digest::of_each(PACKET_LABEL, &[], packets.iter().map(AsRef::as_ref));
-    let each = digests.into_iter().zip(packets);
-    each.map(|(digest, packet)| addressed(digest, link, packet.as_ref())).collect()
-}
-
-fn addressed(mut digest: Digest, link: usize, packet: &[u8]) -> Digest {
+    let mut digest = Digest::of("lanternwire/1/packet", &[packet]);
     if let (HOPS, Some(mailbox)) = (link, packet.first_chunk::<2>()) {
         digest.0[..2].copy_from_slice(mailbox);
     }
@@ -57,12 +44,7 @@ fn addressed(mut digest: Digest, link: usize, packet: &[u8]) -> Digest {
 }
 
 pub fn answer_digest(answer: &[u8]) -> Digest {
-    Digest::of(ANSWER_LABEL, &[answer])
-}
-
-/// [`answer_digest`] of each of the answers of `len` bytes that lie end to end.
-pub fn answer_digests(answers: &[u8], len: usize) -> Vec<Digest> {
-    Digest::of_each(ANSWER_LABEL, &[], answers.chunks(len))
+    Digest::of("lanternwire/1/answer", &[answer])
 }
 
 /// Where the packet with this digest on the last link goes.

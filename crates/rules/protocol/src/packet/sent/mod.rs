@@ -10,7 +10,7 @@ use lanternwire_crypto::{HybridKey, MixKey, Rng, Secret};
 use rand::Rng as _;
 
 use self::onion::{Onion, wrap_all};
-use super::{AnswerKey, LayerSecret, packet_digest, packet_digests};
+use super::{AnswerKey, LayerSecret, packet_digest};
 use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, MailboxId, Params};
 
 /// Where a packet goes.
@@ -86,12 +86,8 @@ pub fn build_all(params: &Params, packets: &[(Route, &[u8])], rng: &mut Rng) -> 
     let mut all: Vec<Sent> = packets.iter().map(draft).collect();
     let onions = wrap_all(all.iter().map(|sent| (sent, sent.first)), LayerSecret::bound);
     for (sent, Onion { packet, keys, .. }) in all.iter_mut().zip(onions) {
+        sent.digest = packet_digest(sent.first, &packet);
         (sent.built, sent.answer_keys) = (Some(packet), keys);
-    }
-    for alike in all.chunk_by_mut(|one, next| one.first == next.first) {
-        let built = Vec::from_iter(alike.iter().flat_map(|sent| &sent.built));
-        let digests = packet_digests(alike[0].first, &built);
-        alike.iter_mut().zip(digests).for_each(|(sent, digest)| sent.digest = digest);
     }
     all
 }
