@@ -7,9 +7,12 @@ from typing import Generic, TypeVar
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from .codec import Bytes32, Signature, digest, encode, require
+from .codec import Bytes32, Signature, digest, encode, hashed, require
 
 T_co = TypeVar("T_co", covariant=True)
+
+REVISED = ("receipt", "return")
+"""These are signed under a second label since release 4. The first stays valid."""
 
 P = 2**255 - 19
 ORDER_8 = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
@@ -45,7 +48,10 @@ class Signed(Generic[T_co]):
 
     @property
     def authentic(self) -> bool:
-        return verifies(self.signer, self.signature, self.digest)
+        forms = [self.digest]
+        if self.label in REVISED:
+            forms.insert(0, hashed(f"lanternwire/4/{self.label}", self.digest))
+        return any(verifies(self.signer, self.signature, form) for form in forms)
 
     def verified(self) -> T_co:
         require(self.authentic, f"a {self.label} has a false signature")

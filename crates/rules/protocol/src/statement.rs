@@ -7,9 +7,9 @@ use lanternwire_crypto::{Digest, MixKey};
 use crate::{BatchId, BootId, Hop, MailboxId};
 
 crate::statements! {
-    Receipt => "receipt",
+    Receipt => "receipt" since 4,
     Delivery => "delivery",
-    Return => "return",
+    Return => "return" since 4,
     Refusal => "refusal",
     Notice => "notice",
     Drain => "drain",

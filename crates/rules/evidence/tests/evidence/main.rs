@@ -4,6 +4,7 @@ mod cascade;
 mod chains;
 mod lies;
 mod mutation;
+mod releases;
 mod two_keys;
 mod vectors;
 mod verdicts;
