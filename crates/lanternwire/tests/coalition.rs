@@ -120,8 +120,13 @@ fn invite_relays(it: &mut Coalition) {
 }
 
 fn admit_newsroom(it: &mut Coalition) {
-    let replicas = [(); 3].map(|()| format!("--replica {}", it.address())).join(" ");
-    let newsroom = format!("newsroom --genesis genesis.bin --name Post {replicas} --out post");
+    let [a, b, c, d, e] = [(); 5].map(|()| format!("--replica {}", it.address()));
+    let at = |all: [&str; 3]| {
+        format!("newsroom --genesis genesis.bin --name Post {} --out post", all.join(" "))
+    };
+    let newsroom = at([&a, &b, &c]);
+    // Until it is admitted, it has no mail to strand.
+    it.step(&at([&d, &e, &a]));
     it.step(&newsroom);
     let (key, safe) = (it.path().join("post/root.key"), it.path().join("safe.key"));
     fs::rename(&key, &safe).unwrap();
@@ -134,6 +139,9 @@ fn admit_newsroom(it: &mut Coalition) {
     }
     it.step("submit --wait --genesis genesis.bin post/newsroom.petition");
     (1..=3).for_each(|replica| it.start(&format!("post/mailbox-{replica}")));
+    it.refused(&format!("coalition {}", at([&a, &d, &e])), "Move one at a time");
+    let moved = it.step(&at([&b, &c, &d]));
+    assert!(moved.contains("mailbox-1 is for") && moved.matches("stays").count() == 2, "{moved}");
 }
 
 /// With ben down too, an epoch needs the new key's vote.

@@ -4,6 +4,7 @@
 mod founding;
 mod keys;
 mod petitions;
+mod replicas;
 mod witnesses;
 
 use std::path::{Path, PathBuf};

@@ -6,9 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
-use lanternwire_protocol::{Address, Admission, Change, Network, Replica, Round, codec};
+use lanternwire_protocol::{Address, Admission, Change, Network, NodeId, Replica, Round, codec};
 
 use super::keys::Keys;
+use super::replicas::{self, Place};
+use super::witnesses::Witnesses;
 use super::{Genesis, Handed, Sponsor, name, now_ms, quoted, read_value, rng, witnesses};
 
 const DAY_MS: u64 = 86_400_000;
@@ -23,7 +25,7 @@ pub struct Newsroom {
     /// Where servers reach one replica of its mailbox. Give three
     #[arg(long = "replica", value_name = "HOST:PORT", required = true)]
     replicas: Vec<Address>,
-    /// The newsroom's private folder. Name the same one again to move its replicas
+    /// The newsroom's private folder. Name the same one again to move one replica
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
@@ -37,28 +39,48 @@ impl Newsroom {
             "give --replica three times, with three different addresses"
         );
         let keys = Keys(&self.out);
+        let is_again = self.out.join("root.key").exists();
         let root = keys.first_root()?.id();
+        let listed = if is_again { listed_replicas(&network, root)? } else { Vec::new() };
+        let folder = |place: usize| self.out.join(format!("mailbox-{}", place + 1));
+        let key_in = |place| files::read_identity(&folder(place).join(Home::IDENTITY)).ok();
+        let held = Vec::from_iter((0..self.replicas.len()).map(|at| Some(key_in(at)?.id())));
         let mut replicas = Vec::new();
-        for (number, address) in (1..).zip(self.replicas) {
-            let path = self.out.join(format!("mailbox-{number}"));
-            let key = Keys(&path).key("identity")?;
-            Home::create(
-                &path,
-                Settings::new(Role::Mailbox, listen_address(&address)),
-                &network,
-                &key,
-            )?;
-            replicas.push(Replica { id: key.id(), address });
+        for (at, place) in replicas::deal(&listed, &self.replicas, &held)?.into_iter().enumerate() {
+            let (path, is_new) = (folder(at), matches!(place, Place::New(_)));
+            let replica = match place {
+                Place::Stays(replica) => replica,
+                Place::New(address) => Replica { id: Keys(&path).key("identity")?.id(), address },
+            };
+            if let Some(key) = key_in(at).filter(|key| key.id() == replica.id) {
+                let settings = Settings::new(Role::Mailbox, listen_address(&replica.address));
+                Home::create(&path, settings, &network, &key)?;
+            }
+            let address = quoted(&replica.address.to_string());
+            match is_new {
+                true => println!("{} is for the server at {address}.", path.display()),
+                false => println!("The replica at {address} stays as it is."),
+            }
+            replicas.push(replica);
         }
         let newsroom = lanternwire_protocol::Newsroom { name: self.name, root, replicas };
         let admission = Admission { network: network.id(), newsroom };
         let path = self.out.join("newsroom.petition");
         let petition = Petition::Newsroom { admission, sponsors: Vec::new() };
         files::write(&path, &codec::encode(&petition))?;
-        println!("Wrote root.key and three mailbox folders in {}.", self.out.display());
+        if !is_again {
+            println!("Wrote root.key and three mailbox folders in {}.", self.out.display());
+        }
         println!("{}: {}", path.display(), describe(&network, &petition)?);
         Ok(())
     }
+}
+
+/// None if no directory has that newsroom yet.
+fn listed_replicas(network: &Network, root: NodeId) -> Result<Vec<Replica>> {
+    let found = Witnesses::find(network).context("can't learn where the replicas are now")?;
+    let newsroom = found.newest.newsrooms.iter().find(|one| one.root == root);
+    Ok(newsroom.map(|one| one.replicas.clone()).unwrap_or_default())
 }
 
 impl Sponsor {
@@ -114,7 +136,10 @@ pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
     let told = describe(network, &petition)?;
     let change = match petition {
         Petition::Relay(_) => bail!("this is an invitation; its volunteer runs `lanternwire init`"),
-        Petition::Newsroom { sponsors, .. } => Change::Newsroom(sponsors),
+        Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
+            replicas::check_move(&listed_replicas(network, newsroom.root)?, &newsroom.replicas)?;
+            Change::Newsroom(sponsors)
+        }
         Petition::Seat(seat) => Change::Seat(seat),
     };
     let has_applied = || witnesses::submit(network, &change).map(|one| one == Handed::Applied);

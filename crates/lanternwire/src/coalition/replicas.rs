@@ -1,0 +1,95 @@
+//! Moving a newsroom's replicas without stranding its mail.
+//!
+//! A stored tip is on two replicas, and a new one starts empty. So only one may change at a time,
+//! and each of the others keeps its key, its address and its place in the list.
+
+use anyhow::{Result, ensure};
+use lanternwire_protocol::{Address, NodeId, Replica};
+
+/// What one place in the list becomes.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Place {
+    Stays(Replica),
+    /// It takes the key in its folder, or a new one.
+    New(Address),
+}
+
+/// Deals the `wanted` addresses, in any order, to the `listed` places. `held` has the key in each
+/// place's folder. A folder may be missing because it went to its server, so that gives a replica a
+/// new key only if nothing else would change.
+pub fn deal(listed: &[Replica], wanted: &[Address], held: &[Option<NodeId>]) -> Result<Vec<Place>> {
+    let is_new = |address: &&Address| listed.iter().all(|one| one.address != **address);
+    let mut new = wanted.iter().filter(is_new).cloned();
+    let place = |one: &Replica| match wanted.contains(&one.address) {
+        true => Some(Place::Stays(one.clone())),
+        false => new.next().map(Place::New),
+    };
+    let mut places = Vec::from_iter(listed.iter().filter_map(place));
+    places.extend(new.map(Place::New));
+    let staying = places.iter().filter(|one| matches!(one, Place::Stays(_))).count();
+    keeps_its_mail(listed, staying)?;
+    let keyless = (0..staying).filter(|at| held[*at] != Some(listed[*at].id));
+    if let (true, [at]) = (staying == wanted.len(), &Vec::from_iter(keyless)[..]) {
+        places[*at] = Place::New(listed[*at].address.clone());
+    }
+    Ok(places)
+}
+
+/// Another move may have taken effect since a petition was made.
+pub fn check_move(listed: &[Replica], new: &[Replica]) -> Result<()> {
+    keeps_its_mail(listed, listed.iter().filter(|one| new.contains(one)).count())
+}
+
+fn keeps_its_mail(listed: &[Replica], staying: usize) -> Result<()> {
+    let at = Vec::from_iter(listed.iter().map(|one| super::quoted(&one.address.to_string())));
+    ensure!(
+        staying + 1 >= listed.len(),
+        "that would replace {} of the newsroom's replicas at once, and strand the tips that they \
+         hold. They are now at {}. Move one at a time: make a petition with one new address, \
+         submit it, start that replica, and wait until `lanternwire status` calls it ready",
+        listed.len() - staying,
+        at.join(", ")
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(host: u8) -> Address {
+        format!("host-{host}:7430").parse().unwrap()
+    }
+
+    fn replica(host: u8) -> Replica {
+        Replica { id: NodeId([host; 32]), address: at(host) }
+    }
+
+    fn dealt(wanted: [u8; 3], folders: [bool; 3]) -> Result<Vec<Place>> {
+        let listed = [1, 2, 3].map(replica);
+        let held = [0, 1, 2].map(|place| folders[place].then_some(listed[place].id));
+        deal(&listed, &wanted.map(at), &held)
+    }
+
+    #[test]
+    fn an_address_that_stays_keeps_its_key_in_any_order_and_wherever_its_folder_is() {
+        for (wanted, here) in [([2, 3, 4], true), ([3, 4, 2], true), ([4, 2, 3], false)] {
+            let right = [Place::New(at(4)), Place::Stays(replica(2)), Place::Stays(replica(3))];
+            assert_eq!(dealt(wanted, [here; 3]).unwrap(), right);
+        }
+    }
+
+    #[test]
+    fn one_lost_folder_gets_a_new_key_and_three_that_went_to_their_servers_get_none() {
+        let [one, two, three] = [1, 2, 3].map(|host| move || Place::Stays(replica(host)));
+        let renewed = [one(), Place::New(at(2)), three()];
+        assert_eq!(dealt([1, 2, 3], [true, false, true]).unwrap(), renewed);
+        assert_eq!(dealt([1, 2, 3], [false; 3]).unwrap(), [one(), two(), three()]);
+    }
+
+    #[test]
+    fn a_petition_that_another_move_has_overtaken_is_refused() {
+        assert!(check_move(&[1, 2, 3].map(replica), &[1, 5, 3].map(replica)).is_ok());
+        assert!(check_move(&[4, 2, 3].map(replica), &[1, 5, 3].map(replica)).is_err());
+    }
+}

@@ -1,0 +1,17 @@
+# Moving all three replicas at once stranded stored tips
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** A newsroom changed hosts as the guide said, with three new addresses in one petition. The three empty replicas caught up with
+each other, called themselves ready, and a stored tip never reached the desk.
+
+**Cause.** `coalition newsroom` took any addresses, and knew nothing of where the replicas were.
+
+**Fix.** It asks the witnesses, and refuses to change more than one replica, with the safe steps. `submit` checks again, since two petitions that
+each move one replica can be signed before either is handed in. Three petitions move a whole mailbox, even when its old hosts are gone, so there is no override.
+
+**What we rejected.** Comparing with the last petition in the folder, which needs no network. That petition may never have been submitted.
+
+**Cost.** Running `newsroom` a second time needs a witness that answers.
+
+**Tests.** `admit_newsroom` in the guide's test on real processes, and `a_petition_that_another_move_has_overtaken_is_refused`.
