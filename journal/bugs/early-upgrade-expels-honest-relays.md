@@ -18,3 +18,4 @@ under an earlier release, and its stored proof would stop holding. So the judge 
 
 **Test.** `no_earlier_judge_believes_a_receipt_or_a_return_that_it_would_misread`, and its twin
 `a_cheat_that_signs_as_earlier_releases_did_is_still_convicted`.
+On real processes, `verify` of each of the three releases refused all five hops' proofs made from one honest batch of this release.

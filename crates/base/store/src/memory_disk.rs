@@ -14,6 +14,7 @@ use rand::Rng as _;
 pub struct MemoryDisk {
     files: BTreeMap<String, File>,
     full: bool,
+    unreadable: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,6 +42,11 @@ impl MemoryDisk {
     /// While full, a write that would grow a file fails. Everything else still works.
     pub fn set_full(&mut self, full: bool) {
         self.full = full;
+    }
+
+    /// While it is set, every read fails, as on a bad sector. Writes still work.
+    pub fn set_unreadable(&mut self, unreadable: bool) {
+        self.unreadable = unreadable;
     }
 
     /// The total length of all files.
@@ -101,6 +107,9 @@ impl Disk for MemoryDisk {
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        if self.unreadable {
+            return Err(std::io::Error::other("a bad sector"));
+        }
         let rest = self.file(name)?.bytes.get(offset as usize..);
         rest.and_then(|rest| rest.get(..len)).map(Vec::from).ok_or(ErrorKind::UnexpectedEof.into())
     }

@@ -4,7 +4,7 @@
 //! whether or not it holds a tip. A checkpoint moves the real records to `kept` and drops the
 //! padding, so `recent` is a ring. Only synced records are listed or served.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
@@ -30,12 +30,17 @@ pub(crate) struct Depot {
     /// The next record's number.
     next: u64,
     lost: bool,
+    /// Where a read last failed, until one works there.
+    bad_sector: Option<Position>,
     /// The records in `recent`, with their numbers. Those from `synced` on are not yet durable.
     fresh: Vec<(u64, Record)>,
     synced: usize,
     /// The newest era in each segment of `kept`.
     segments: BTreeMap<u64, Era>,
 }
+
+/// The disk didn't give back a record that it was given.
+pub(crate) struct Unread;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Block {
@@ -63,6 +68,8 @@ struct State {
 struct Set {
     rows: Vec<Row>,
     places: HashMap<Key, Place>,
+    /// These are fetched again, but not forgotten: the fault may pass, and no peer may have them.
+    unreadable: HashSet<Key>,
     fragments: HashMap<TipKey, u16>,
     tags: Tags,
 }
@@ -84,10 +91,13 @@ enum Place {
 impl Set {
     fn add(&mut self, number: u64, record: &Record, place: Place) {
         let key = record.key();
-        if self.places.contains_key(&key) {
+        if self.holds(&key) {
             return;
         }
         self.places.insert(key, place);
+        if self.unreadable.remove(&key) {
+            return;
+        }
         let mut for_desk = true;
         if let Key::Fragment { tip, .. } = key {
             let held = self.fragments.entry(tip).or_default();
@@ -100,9 +110,14 @@ impl Set {
         self.rows.push(Row { number, key, era: record.era, for_desk });
     }
 
+    fn holds(&self, key: &Key) -> bool {
+        self.places.contains_key(key) && !self.unreadable.contains(key)
+    }
+
     fn forget(&mut self, gone: impl Fn(&Row) -> bool) {
         for Row { key, .. } in self.rows.extract_if(.., |row| gone(row)) {
             self.places.remove(&key);
+            self.unreadable.remove(&key);
             if let Key::Fragment { tip, .. } = key
                 && let Some(held @ 2..) = self.fragments.remove(&tip)
             {
@@ -138,7 +153,8 @@ impl Depot {
             }
         })?;
         let (next, synced) = (state.next, fresh.len());
-        Ok(Self { recent, kept, set, run, next, lost: false, synced, fresh, segments })
+        let (lost, bad_sector) = (false, None);
+        Ok(Self { recent, kept, set, run, next, lost, bad_sector, synced, fresh, segments })
     }
 
     /// Writes the records that are new, padded to `len` bytes, and syncs.
@@ -174,6 +190,8 @@ impl Depot {
     }
 
     pub(crate) fn checkpoint(&mut self, disk: &mut dyn Disk, now: Era) -> Result<(), Error> {
+        let is_gone = |at: &Position| !self.kept.segments().contains(&at.segment);
+        self.bad_sector.take_if(|at| is_gone(at) || self.kept.read(disk, *at).is_ok());
         self.sync(disk)?;
         let end = self.kept.end();
         // The state goes in the last segment each time, so no older one is needed for it.
@@ -212,29 +230,48 @@ impl Depot {
         self.kept.drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))
     }
 
-    pub(crate) fn holds(&self, key: &Key) -> bool {
+    pub(crate) fn lists(&self, key: &Key) -> bool {
         self.set.places.contains_key(key)
     }
 
-    /// A record that proves damaged is forgotten, so that it is fetched again.
-    pub(crate) fn read(&mut self, disk: &mut dyn Disk, key: &Key) -> Result<Option<Record>, Error> {
-        let entry = match self.set.places.get(key) {
+    /// Whether a record needs no fetching.
+    pub(crate) fn holds(&self, key: &Key) -> bool {
+        self.set.holds(key)
+    }
+
+    /// `None` means that it isn't held. One that is held and can't be read is an error, and is
+    /// fetched again.
+    pub(crate) fn read(
+        &mut self,
+        disk: &mut dyn Disk,
+        key: &Key,
+    ) -> Result<Option<Record>, Unread> {
+        let at = match self.set.places.get(key) {
             None => return Ok(None),
             Some(Place::Fresh(index)) => return Ok(Some(self.fresh[*index].1.clone())),
-            Some(Place::Kept(at)) => self.kept.read(disk, *at),
+            Some(Place::Kept(at)) => *at,
         };
-        match entry {
-            Ok(Entry::Record(_, record)) => Ok(Some(record)),
+        match self.kept.read(disk, at) {
+            Ok(Entry::Record(_, record)) => return Ok(Some(record)),
             Ok(Entry::State(_)) | Err(Error::Damaged { .. }) => {
                 self.set.forget(|row| row.key == *key);
                 (self.run, self.lost) = (self.run.wrapping_add(1), true);
-                Ok(None)
             }
-            Err(error) => Err(error),
+            Err(error) => {
+                if self.bad_sector.replace(at).is_none() {
+                    tracing::error!(%error, "the mailbox fetches again what it can't read");
+                }
+                self.lost |= self.set.unreadable.insert(*key);
+            }
         }
+        Err(Unread)
     }
 
-    /// Whether a record has been forgotten since this was last asked.
+    pub(crate) fn has_bad_sector(&self) -> bool {
+        self.bad_sector.is_some()
+    }
+
+    /// Whether a record has been forgotten or found unreadable since this was last asked.
     pub(crate) fn take_lost(&mut self) -> bool {
         std::mem::take(&mut self.lost)
     }

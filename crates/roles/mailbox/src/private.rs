@@ -3,9 +3,9 @@
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
 use lanternwire_message::Era;
-use lanternwire_store::Error;
 
 use crate::dated::DatedKey;
+use crate::depot::Unread;
 use crate::papers::Papers;
 use crate::record::{Key, Record};
 use crate::talk::{Listing, MAX_WANTED, PAGE_BYTES, Talk};
@@ -97,11 +97,11 @@ impl Replica {
         wanted: Vec<Key>,
         for_desk: bool,
         io: &mut Io,
-    ) -> Result<Talk, Error> {
+    ) -> Result<Talk, Unread> {
         let (mut records, mut bytes, mut answered) = (Vec::new(), 0, 0);
         for key in wanted.into_iter().take(MAX_WANTED) {
             let keys = match key {
-                Key::Fragment { tip, .. } if for_desk && self.depot.holds(&key) => {
+                Key::Fragment { tip, .. } if for_desk && self.depot.lists(&key) => {
                     tip.fragments().collect()
                 }
                 _ => vec![key],

@@ -9,7 +9,7 @@ use rand::Rng as _;
 
 use crate::backlog::Waiting;
 use crate::commit::Withheld;
-use crate::depot::Depot;
+use crate::depot::{Depot, Unread};
 use crate::record::{Body, Record};
 use crate::talk::Talk;
 use crate::{Replica, Waiter};
@@ -34,7 +34,8 @@ impl Replica {
         self.backlog.keep_time(self.totals.round, io.now.awake);
         let able = self.may_answer() && self.backlog.waiting() > 0 && !self.commits.is_full();
         let (mut opened, most) = (0, self.backlog.packets_a_turn());
-        while able && opened < most {
+        let mut unread = false;
+        while able && !unread && opened < most {
             let openable = |batch: &BatchId| {
                 follower.roster(batch.epoch).is_some()
                     && self.keys.secrets(batch.round).next().is_some()
@@ -56,13 +57,17 @@ impl Replica {
                     Answer::Stored
                 }
                 Payload::Poll(poll) => {
-                    parcel(&mut self.depot, &params, period, &poll, io).unwrap_or(Answer::Nothing)
+                    let found = parcel(&mut self.depot, &params, period, &poll, io);
+                    unread |= found.is_err();
+                    found.ok().flatten().unwrap_or(Answer::Nothing)
                 }
                 Payload::Loop | Payload::Complaint(_) | Payload::WantFinding { .. } => {
                     Answer::Nothing
                 }
             };
             match self.intake.take((to, &slice), follower, &self.keys, io, answer) {
+                // "Nothing" would be a wrong answer. With none, the exit asks another replica.
+                Ok(taken) if unread => self.intake.forget(&taken.id),
                 Ok(taken) => {
                     let list = if taken.packets == 0 { &mut repeats } else { &mut owed };
                     list.push(Withheld { to, slice: taken.id, delivery: taken.message });
@@ -102,12 +107,15 @@ fn parcel(
     period: u64,
     poll: &Poll,
     io: &mut Io,
-) -> Option<Answer> {
-    let (which, key, index) = poll
+) -> Result<Option<Answer>, Unread> {
+    let found = poll
         .wants()
-        .find_map(|(which, tag, index)| Some((which, depot.tags().find(period, tag)?, index)))?;
-    let Body::Parcel { parcel, .. } = depot.read(io.disk, &key).ok()??.body else { return None };
+        .find_map(|(which, tag, index)| Some((which, depot.tags().find(period, tag)?, index)));
+    let Some((which, key, index)) = found else { return Ok(None) };
+    let Some(Record { body: Body::Parcel { parcel, .. }, .. }) = depot.read(io.disk, &key)? else {
+        return Ok(None);
+    };
     // A phone that was part way through another parcel may ask past the end of this one.
-    let fragment = parcel.fragment(params, index).or_else(|| parcel.fragment(params, 0))?;
-    Some(Answer::Parcel { which, fragment })
+    let fragment = parcel.fragment(params, index).or_else(|| parcel.fragment(params, 0));
+    Ok(fragment.map(|fragment| Answer::Parcel { which, fragment }))
 }

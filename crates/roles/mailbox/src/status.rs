@@ -73,6 +73,11 @@ impl Replica {
                 "Its disk is full or failing, so tips are stored only while both other replicas \
                  work. Free some room.",
             ),
+            (
+                self.depot.has_bad_sector(),
+                "Its disk can't read some stored mail, so it copies that from the other replicas. \
+                 Replace the disk, and start it with an empty data folder.",
+            ),
             (!self.may_answer(), "It is copying from the other replicas, or can't reach them."),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
             (
@@ -86,7 +91,7 @@ impl Replica {
             round: totals.round,
             ready: keyed && is_readable && self.may_answer(),
             caught_up: self.caught_up,
-            disk_failing,
+            disk_failing: disk_failing || self.depot.has_bad_sector(),
             problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),
             key_periods: self.keys.periods().len(),
             packets: totals.packets,

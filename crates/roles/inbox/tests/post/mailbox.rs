@@ -99,6 +99,40 @@ fn a_replica_on_an_empty_disk_answers_only_once_it_has_caught_up() {
 }
 
 #[test]
+fn a_replica_that_cannot_read_a_reply_never_says_that_there_is_none_and_fetches_it_again() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(20);
+    rig.world.kill(desk.node);
+    let replica = rig.replicas[0];
+    rig.world.disk(replica).set_unreadable(true);
+    let poll = conversation.poll(&rig.params, rig.round(), &mut rig.rng);
+    assert_eq!(rig.ask(0, &[poll]), None, "the exit is left to ask another replica");
+    assert_eq!(rig.world.status(replica)["disk_failing"], true);
+    assert_eq!(rig.replies(0, &mut conversation), ["reply"]);
+    rig.world.disk(replica).set_unreadable(false);
+    rig.run(18);
+    assert_eq!(rig.world.status(replica)["disk_failing"], false);
+}
+
+#[test]
+fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    rig.tip(0, "tip");
+    rig.run(20);
+    let replicas = rig.replicas.clone();
+    replicas.iter().for_each(|one| rig.world.disk(*one).set_unreadable(true));
+    rig.world.start(desk.node).unwrap();
+    rig.run(10);
+    replicas.iter().for_each(|one| rig.world.disk(*one).set_unreadable(false));
+    rig.run(40);
+    assert_eq!(desk.shown(), ["tip"]);
+}
+
+#[test]
 fn full_disks_confirm_nothing_and_service_resumes_with_room() {
     let (mut rig, desk) = newsroom();
     rig.world.disk(rig.replicas[0]).set_full(true);
