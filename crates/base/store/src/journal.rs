@@ -157,7 +157,8 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         if self.unsynced.is_empty() { Ok(()) } else { self.commit(disk) }
     }
 
-    fn commit(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+    /// Like [`Journal::sync`], but it takes as long with nothing to sync.
+    pub fn commit(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
         let file = self.file(self.end.segment);
         let mark = segment::mark(self.end.segment, self.durable);
         self.attempt(disk, |disk| {
@@ -220,6 +221,13 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
             self.undeleted += 1;
         }
         Ok(())
+    }
+
+    /// Deletes every segment. After an error it may be called again; after success, drop the journal.
+    pub fn remove(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        self.drop_before(disk, u64::MAX)?;
+        let file = self.file(self.end.segment);
+        disk.remove(&file).map_err(Error::disk(&file))
     }
 
     /// The numbers of the segments that exist.

@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{HybridSecret, Rng, Secret};
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::Io;
+use lanternwire_machine::{Disk, Io};
 use lanternwire_protocol::{
-    Digest, Identity, KeyRing, MailboxId, MailboxKey, Network, NodeId, Params, Round, Schedule,
-    Signed, codec,
+    Digest, Identity, KeyRing, MailboxId, MailboxKey, Network, NodeId, Params, Roster, Round,
+    Schedule, Signed, codec,
 };
 use lanternwire_store::{Error, snapshot};
 use rand::Rng as _;
@@ -189,6 +189,17 @@ impl DatedKeys {
     }
 }
 
+/// For a server that `roster` doesn't list. A directory from before the keys were made says nothing:
+/// the server may just be catching up.
+pub(crate) fn erase_if_older_than(roster: &Roster, disk: &mut dyn Disk) -> Result<(), Error> {
+    let stored: Option<Vec<DatedKey>> = snapshot::load(disk, FILE, 1)?;
+    let is_older = |key: &DatedKey| u64::from(key.signed.body.serial) < roster.starts.0;
+    if stored.iter().flatten().any(is_older) {
+        disk.remove(FILE).map_err(|cause| Error::Disk { file: FILE.into(), cause })?;
+    }
+    Ok(())
+}
+
 fn oldest_period(params: &Params, now: Confirmed) -> u64 {
     params.key_period(now.ago(Schedule::SLICE_ROUNDS))
 }
@@ -197,7 +208,7 @@ fn oldest_period(params: &Params, now: Confirmed) -> u64 {
 mod tests {
     use lanternwire_founding::{Coalition, Spec};
     use lanternwire_machine::Now;
-    use lanternwire_protocol::{Bundle, Roster};
+    use lanternwire_protocol::Bundle;
     use lanternwire_store::MemoryDisk;
     use rand::SeedableRng;
 

@@ -1,42 +1,40 @@
-//! A replica's records on disk, in two journals.
+//! A replica's records on disk.
 //!
 //! Every write goes to `recent`, padded to a size that its caller fixes, and costs one sync
-//! whether or not it holds a tip. A checkpoint moves the real records to `kept` and drops the
+//! whether or not it holds a tip. A checkpoint moves the real records to [`Kept`] and drops the
 //! padding, so `recent` is a ring. Only synced records are listed or served.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Disk, NodeId};
+use lanternwire_machine::Disk;
 use lanternwire_message::Era;
 use lanternwire_protocol::Params;
-use lanternwire_store::{Error, Journal, Position};
+use lanternwire_store::{Error, Journal};
 
+use crate::kept::{Kept, Spot};
 use crate::record::{Body, Key, Record, TipKey};
 use crate::tags::Tags;
 use crate::talk::{Cursor, MAX_ROWS};
 
-/// Past these sizes, `recent` is due a checkpoint and `kept` starts a new segment.
+/// Past this size, `recent` is due a checkpoint.
 const RING_BYTES: u64 = 16 << 20;
-const SEGMENT_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Depot {
     recent: Journal<Block>,
-    kept: Journal<Entry>,
+    kept: Kept,
     set: Set,
     /// Names this order of storing: see [`Cursor`].
     run: u64,
-    /// The next record's number.
+    /// The next record's number. Each start gives them out afresh.
     next: u64,
     lost: bool,
     /// Where a read last failed, until one works there.
-    bad_sector: Option<Position>,
+    bad_sector: Option<Spot>,
     /// The records in `recent`, with their numbers. Those from `synced` on are not yet durable.
     fresh: Vec<(u64, Record)>,
     synced: usize,
-    /// The newest era in each segment of `kept`.
-    segments: BTreeMap<u64, Era>,
 }
 
 /// The disk didn't give back a record that it was given.
@@ -48,19 +46,6 @@ struct Block {
     reserved: [u8; 16],
     records: Vec<(u64, Record)>,
     padding: Vec<u8>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Entry {
-    Record(u64, Record),
-    State(State),
-}
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct State {
-    next: u64,
-    /// Written empty. They keep the layout of version 1.
-    reserved: (Vec<Cursor>, BTreeMap<NodeId, Cursor>),
 }
 
 /// The index of all synced records.
@@ -85,7 +70,7 @@ struct Row {
 #[derive(Clone, Copy)]
 enum Place {
     Fresh(usize),
-    Kept(Position),
+    Kept(Spot),
 }
 
 impl Set {
@@ -130,31 +115,23 @@ impl Set {
 
 impl Depot {
     pub(crate) fn open(disk: &mut dyn Disk, run: u64) -> Result<Self, Error> {
-        let (mut set, mut state) = (Set::default(), State::default());
-        let (mut segments, mut fresh) = (BTreeMap::new(), Vec::new());
-        let kept = Journal::open(disk, "kept", 1, |at, entry| match entry {
-            Entry::Record(number, record) if number >= state.next => {
-                let newest: &mut Era = segments.entry(at.segment).or_default();
-                *newest = record.era.max(*newest);
-                set.add(number, &record, Place::Kept(at));
-                state.next = number + 1;
-            }
-            // A checkpoint that failed half way wrote it before.
-            Entry::Record(..) => {}
-            Entry::State(stored) => state = stored,
+        let (mut set, mut fresh, mut next) = (Set::default(), Vec::new(), 0);
+        let kept = Kept::open(disk, |spot, record| {
+            set.add(next, &record, Place::Kept(spot));
+            next += 1;
         })?;
         let recent = Journal::open(disk, "recent", 1, |_, block: Block| {
-            for (number, record) in block.records {
-                if number >= state.next {
-                    set.add(number, &record, Place::Fresh(fresh.len()));
-                    fresh.push((number, record));
-                    state.next = number + 1;
+            for (_, record) in block.records {
+                // A checkpoint that failed half way may have kept any of them.
+                if !set.holds(&record.key()) {
+                    set.add(next, &record, Place::Fresh(fresh.len()));
+                    fresh.push((next, record));
+                    next += 1;
                 }
             }
         })?;
-        let (next, synced) = (state.next, fresh.len());
-        let (lost, bad_sector) = (false, None);
-        Ok(Self { recent, kept, set, run, next, lost, bad_sector, synced, fresh, segments })
+        let (lost, bad_sector, synced) = (false, None, fresh.len());
+        Ok(Self { recent, kept, set, run, next, lost, bad_sector, synced, fresh })
     }
 
     /// Writes the records that are new, padded to `len` bytes, and syncs.
@@ -190,28 +167,16 @@ impl Depot {
     }
 
     pub(crate) fn checkpoint(&mut self, disk: &mut dyn Disk, now: Era) -> Result<(), Error> {
-        let is_gone = |at: &Position| !self.kept.segments().contains(&at.segment);
-        self.bad_sector.take_if(|at| is_gone(at) || self.kept.read(disk, *at).is_ok());
+        self.bad_sector.take_if(|spot| self.kept.read(disk, *spot).is_ok());
         self.sync(disk)?;
-        let end = self.kept.end();
-        // The state goes in the last segment each time, so no older one is needed for it.
-        let aged = self.segments.get(&end.segment).is_some_and(|newest| *newest < now);
-        if aged || end.offset > SEGMENT_BYTES {
-            self.kept.roll(disk)?;
-        }
-        let mut moved = Vec::with_capacity(self.fresh.len());
-        for (number, record) in &self.fresh {
-            moved.push(self.kept.append(disk, &Entry::Record(*number, record.clone()))?);
-        }
-        self.kept.append(disk, &Entry::State(State { next: self.next, ..State::default() }))?;
-        self.kept.sync(disk)?;
-        let newest = self.segments.entry(self.kept.end().segment).or_insert(now);
-        for ((_, record), at) in self.fresh.drain(..).zip(moved) {
-            *newest = record.era.max(*newest);
+        let fresh = self.fresh.iter().map(|(_, record)| record);
+        let live = Vec::from_iter(fresh.filter(|record| self.set.holds(&record.key())));
+        for (spot, record) in self.kept.store(disk, live.clone(), now)?.into_iter().zip(live) {
             if let Some(place @ Place::Fresh(_)) = self.set.places.get_mut(&record.key()) {
-                *place = Place::Kept(at);
+                *place = Place::Kept(spot);
             }
         }
+        self.fresh.clear();
         self.synced = 0;
         let ring = self.recent.roll(disk)?;
         self.recent.drop_before(disk, ring)
@@ -226,8 +191,7 @@ impl Depot {
     ) -> Result<(), Error> {
         let now = Era::of(params, now.round());
         self.set.forget(|row| row.era.has_expired(now));
-        self.segments.retain(|_, newest| !newest.has_expired(now));
-        self.kept.drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))
+        self.kept.expire(disk, now)
     }
 
     pub(crate) fn lists(&self, key: &Key) -> bool {
@@ -252,8 +216,8 @@ impl Depot {
             Some(Place::Kept(at)) => *at,
         };
         match self.kept.read(disk, at) {
-            Ok(Entry::Record(_, record)) => return Ok(Some(record)),
-            Ok(Entry::State(_)) | Err(Error::Damaged { .. }) => {
+            Ok(Some(record)) => return Ok(Some(record)),
+            Ok(None) => {
                 self.set.forget(|row| row.key == *key);
                 (self.run, self.lost) = (self.run.wrapping_add(1), true);
             }

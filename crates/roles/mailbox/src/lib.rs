@@ -14,10 +14,12 @@ mod commit;
 pub mod dated;
 mod depot;
 pub mod intake;
+mod kept;
 pub mod papers;
 mod private;
 mod receipts;
 pub mod record;
+mod retired;
 mod slices;
 mod status;
 mod tags;
@@ -44,6 +46,7 @@ use intake::Intake;
 use papers::Papers;
 use receipts::Receipts;
 use record::{Body, Key, Record};
+use retired::Retired;
 pub use status::Status;
 use talk::Talk;
 
@@ -65,6 +68,7 @@ pub struct Mailbox {
     replica: Option<Replica>,
     /// Why the store would not open, and when to try again.
     unopened: Option<(Error, Steady)>,
+    retired: Retired,
     hears_witnesses: bool,
 }
 
@@ -131,8 +135,8 @@ struct DiskHealth {
 impl Mailbox {
     pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
         let follower = Follower::open(network, identity.id(), io);
-        let mut mailbox =
-            Self { follower, identity, replica: None, unopened: None, hears_witnesses: false };
+        let (replica, unopened, retired, hears_witnesses) = Default::default();
+        let mut mailbox = Self { follower, identity, replica, unopened, retired, hears_witnesses };
         mailbox.find_place(io)?;
         Ok(mailbox)
     }
@@ -196,7 +200,14 @@ impl Machine for Mailbox {
             let pause = self.follower.network().params.rounds(CHECKPOINT_ROUNDS);
             self.unopened = Some((error, io.now.steady + pause));
         }
-        let Some(replica) = &mut self.replica else { return wait };
+        let Some(replica) = &mut self.replica else {
+            if self.unopened.is_none()
+                && let Err(error) = self.retired.tidy(&self.follower, io)
+            {
+                tracing::error!(%error, "this replica is not listed, and can't erase what it holds");
+            }
+            return wait;
+        };
         if replica.ring_digest != self.follower.keys_digest() {
             replica.heed(&mut self.follower, io);
         }

@@ -138,7 +138,7 @@ impl Rig {
     /// Publishes an epoch in which a new server takes one replica's place.
     pub fn replace_replica(&mut self, place: usize) {
         let (identity, mut directory) = (Identity::generate(&mut self.rng), (*self.roster).clone());
-        directory.epoch = directory.epoch + 1;
+        (directory.epoch, directory.starts) = (directory.epoch + 1, self.round());
         directory.newsrooms[0].replicas[place].id = identity.id();
         self.roster = certify(&self.coalition, directory);
         for node in [self.witness, self.exit] {

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternwire_machine::{Disk, Duration};
+use lanternwire_machine::{Disk, Duration, Peer};
 use lanternwire_mailbox::talk::{Cursor, Talk};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::wire::Message;
@@ -354,6 +354,70 @@ fn a_replica_that_a_new_directory_adds_catches_up_and_serves_with_the_old_ones()
     rig.world.kill(rig.replicas[1]);
     assert_eq!(rig.replies(2, &mut conversation), ["reply"]);
     rig.tip(0, "another");
+}
+
+#[test]
+fn a_replica_that_was_replaced_erases_its_keys_at_once_and_its_mail_on_time() {
+    let (mut rig, desk) =
+        newsroom_with(Params { keep_rounds: 60, list_rounds: 30, ..Params::default() });
+    let key = codec::bare(rig.keys().key(MAILBOX, 0).unwrap());
+    let mut conversation = rig.conversation();
+    let tip = rig.write(&mut conversation, "tip");
+    assert!(rig.store(2, &tip));
+    rig.world.kill(desk.node);
+    let old = rig.replicas[2];
+    let holds_key = |rig: &mut Rig| {
+        let mut files = files(rig.world.disk(old)).into_iter();
+        files.any(|(name, file)| {
+            name == "dated-keys" && file.windows(key.len()).any(|one| one == key)
+        })
+    };
+    assert!(holds_key(&mut rig));
+    // The stand-in has no public port, at which a real witness would tell it.
+    let peer = Peer { id: rig.coalition.newsrooms[0].replicas[2].id(), address: None };
+    rig.world.with(rig.witness, |one, io| one.follower.admit_also(vec![peer], io));
+    rig.replace_replica(2);
+    rig.run(20);
+    assert!(!holds_key(&mut rig) && rig.disk_holds(old, &tip.bytes[..500]));
+    rig.run(90);
+    assert!(!rig.disk_holds(old, &tip.bytes[..500]));
+}
+
+#[test]
+fn a_replica_that_copies_old_and_new_mail_together_erases_each_on_time() {
+    let (mut rig, _desk) =
+        newsroom_with(Params { keep_rounds: 120, list_rounds: 30, ..Params::default() });
+    let mut conversation = rig.conversation();
+    let [old, new] = [90, 0].map(|wait| {
+        let tip = rig.write(&mut conversation, "tip");
+        assert!(rig.store(0, &tip));
+        rig.run(wait);
+        tip
+    });
+    rig.wipe(rig.replicas[2]);
+    rig.run(20);
+    assert!(rig.disk_holds(rig.replicas[2], &old.bytes[..500]));
+    rig.run(50);
+    assert!(!rig.disk_holds(rig.replicas[2], &old.bytes[..500]));
+    assert!(rig.disk_holds(rig.replicas[2], &new.bytes[..500]));
+}
+
+#[test]
+fn where_a_tip_lies_in_a_replicas_files_does_not_say_when_it_came() {
+    let place = |wait| {
+        let (mut rig, desk) = newsroom();
+        rig.world.kill(desk.node);
+        let mut conversation = rig.conversation();
+        let tip = rig.write(&mut conversation, "tip");
+        rig.run(wait);
+        assert!(rig.store(0, &tip));
+        rig.run(120 - wait);
+        files(rig.world.disk(rig.replicas[0])).into_iter().find_map(|(name, file)| {
+            let at = file.windows(500).position(|one| one == &tip.bytes[..500])?;
+            Some((name, at, file.len()))
+        })
+    };
+    assert_eq!(place(1).unwrap(), place(70).unwrap());
 }
 
 /// What a replica answers after being sent more than its backlog holds, in slices of these batches.
