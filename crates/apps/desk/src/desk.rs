@@ -325,17 +325,6 @@ impl Desk {
         (self.settings.work_bits, self.unsaved.settings) = (self.inbox.work_bits(), true);
     }
 
-    /// A thread's newest part goes first, since each call puts its replies ahead of the last's.
-    fn mend(&mut self) {
-        let mut threads: Vec<&Thread> = self.store.all().collect();
-        threads.sort_by_key(|thread| std::cmp::Reverse(thread.order));
-        for thread in threads {
-            let unseen = thread.messages.iter().filter(|one| one.state == State::Stored);
-            let unseen: Vec<_> = unseen.map(|one| (one.id, one.text.as_str())).collect();
-            self.inbox.mend(&thread.key, &unseen);
-        }
-    }
-
     fn take_tip(&mut self, tip: &Shown) {
         let mut id = tip.thread.id();
         if self.canary.catch(id, &tip.text, self.inbox.summary().round)
@@ -364,6 +353,7 @@ impl Desk {
             state,
             text: tip.text.clone(),
         };
+        self.repost_passed(id, tip);
         let Some(thread) = self.store.get_mut(id) else {
             let first = self.store.get(tip.thread.id());
             return self.store.insert(Thread {

@@ -13,6 +13,7 @@ mod error;
 mod export;
 mod health;
 mod manage;
+mod mending;
 mod pseudonym;
 mod search;
 mod service;

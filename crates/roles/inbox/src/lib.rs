@@ -73,8 +73,8 @@ pub struct Inbox {
     may_show: bool,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
-    /// The replicas among which lost letters were last looked for, and the niches found empty.
-    audited: Vec<u8>,
+    /// The replicas among which lost letters were last looked for and when, and the niches found empty.
+    audited: (Vec<u8>, Era),
     lost: BTreeSet<MessageId>,
     confirmed: Confirmed,
     status: Status,
@@ -183,7 +183,7 @@ impl Inbox {
             post_due: false,
             may_show: false,
             offered: false,
-            audited: Vec::new(),
+            audited: Default::default(),
             lost: BTreeSet::new(),
             confirmed: Confirmed::default(),
             register,
@@ -242,11 +242,10 @@ impl Inbox {
     }
 
     /// After [`Event::LettersLost`]: posts again those of a thread's stored replies that were lost,
-    /// and the letters that share a niche, and closes the gaps that would hide later ones. `unseen`
-    /// is oldest first.
-    pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)]) {
-        let now = self.era();
-        self.outbox.mend(thread, unseen, &mut self.lost, &self.register, now);
+    /// its read receipts and the letters that share a niche, and closes the gaps that would hide
+    /// later ones. `unseen` and the `read` tips are oldest first.
+    pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)], read: &[MessageId]) {
+        self.outbox.mend(thread, (unseen, read), &self.lost, &self.register, self.era());
     }
 
     /// Tells the source that a journalist has opened a tip.

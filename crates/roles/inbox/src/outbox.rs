@@ -8,6 +8,9 @@
 //!
 //! A restored desk may fill a niche again while the replicas that hold it are away. A phone gets only
 //! one of such rivals, so the desk fetches them all, opens them, and posts each in a niche of its own.
+//!
+//! If the replicas were put back too, nothing shows which niches a phone has passed. So the unseen
+//! replies of a register's first era go once more in a later one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -48,6 +51,8 @@ struct Waiting {
     read: Vec<MessageId>,
     replies: VecDeque<Reply>,
     gaps: BTreeSet<Niche>,
+    /// The receipts that have been queued again for those gaps.
+    retold: BTreeSet<MessageId>,
     /// Since when its next niche has been in doubt.
     doubted: Option<Steady>,
 }
@@ -89,8 +94,8 @@ impl Outbox {
 
     fn waiting(&mut self, thread: &ThreadKey) -> &mut Waiting {
         self.waiting.entry(thread.id()).or_insert_with(|| {
-            let (read, replies, gaps) = Default::default();
-            Waiting { thread: thread.clone(), read, replies, gaps, doubted: None }
+            let (read, replies, gaps, retold) = Default::default();
+            Waiting { thread: thread.clone(), read, replies, gaps, retold, doubted: None }
         })
     }
 
@@ -126,17 +131,17 @@ impl Outbox {
         }
     }
 
-    /// Makes good those of a thread's niches that have rivals, or are among the `lost`. It takes
-    /// those out, since an owner whose disk fails is offered the same event again and again.
+    /// Makes good those of a thread's niches that have rivals, are among the `lost`, or were filled
+    /// blind. It queues nothing that is under way or done, so it may be called any number of times.
     pub(crate) fn mend(
         &mut self,
         thread: &ThreadKey,
-        unseen: &[(MessageId, &str)],
-        lost: &mut BTreeSet<MessageId>,
+        (unseen, read): (&[(MessageId, &str)], &[MessageId]),
+        lost: &BTreeSet<MessageId>,
         register: &Register,
         now: Era,
     ) {
-        let copies = copies(self.replicas.len());
+        let (id, copies) = (thread.id(), copies(self.replicas.len()));
         let used = |era| {
             let niches = (0..).map(move |number| Niche { era: Era(era), number });
             let named = niches.map(|niche| (niche, thread.niche_name(niche)));
@@ -144,23 +149,41 @@ impl Outbox {
                 move |name| register.is_filled(name, copies) || register.holders(name) > 0;
             named.take_while(move |(_, name)| is_used(*name))
         };
-        let mut gaps: Vec<(Niche, MessageId)> =
-            (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(used).collect();
-        gaps.iter().for_each(|(niche, name)| self.repost(thread, *niche, *name));
-        gaps.retain(|(_, name)| lost.remove(name));
-        if gaps.is_empty() {
-            return;
+        let (mut gaps, mut doubtful, mut safe) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for (niche, name) in (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(used) {
+            self.repost(thread, niche, name);
+            let contents = Vec::from_iter(register.contents(name));
+            if lost.contains(&name) && register.holders(name) < copies {
+                gaps.insert(niche);
+                doubtful.extend(contents);
+            } else if register.blind(now) == Some(niche.era) {
+                doubtful.extend(contents.into_iter().filter(|one| *one != Content::Unknown));
+            } else if let [only] = contents[..] {
+                safe.insert(only);
+            }
         }
-        let held: BTreeSet<_> =
-            gaps.iter().flat_map(|(_, name)| register.contents(*name)).collect();
+        let posted = self.puts.values().flat_map(|put| &put.letters);
+        for Posted { niche, letter, .. } in posted.filter(|one| one.thread.id() == id) {
+            gaps.remove(niche);
+            safe.extend(letter.reply.iter().map(|reply| Content::Reply(reply.id)));
+        }
         let waiting = self.waiting(thread);
+        safe.extend(waiting.replies.iter().map(|reply| Content::Reply(reply.id)));
         for &(id, text) in unseen.iter().rev() {
-            let is_lost = held.contains(&Content::Reply(id)) || held.contains(&Content::Unknown);
-            if is_lost && waiting.replies.iter().all(|reply| reply.id != id) {
+            let reply = Content::Reply(id);
+            let is_lost = doubtful.contains(&reply) || doubtful.contains(&Content::Unknown);
+            if is_lost && !safe.contains(&reply) {
                 waiting.replies.push_front(Reply { id, text: text.to_owned() });
             }
         }
-        waiting.gaps.extend(gaps.iter().map(|(niche, _)| *niche));
+        if !gaps.is_subset(&waiting.gaps) {
+            waiting.gaps.extend(&gaps);
+            waiting.retold = waiting.read.iter().copied().collect();
+        }
+        let latest = read.iter().rev().take(if gaps.is_empty() { 0 } else { Letter::MAX_READ });
+        waiting.read.extend(latest.filter(|tip| waiting.retold.insert(**tip)));
+        self.forget_if_done(id);
     }
 
     /// A replica that lists everything again may have lost what it said that it had synced.
@@ -305,7 +328,9 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use lanternwire_machine::Rng;
     use lanternwire_store::MemoryDisk;
+    use rand::SeedableRng;
 
     use super::*;
 
@@ -316,12 +341,20 @@ mod tests {
         let name = thread.niche_name(Niche { era, number: 0 });
         let mut register = Register::open(&mut MemoryDisk::default()).unwrap();
         register.add(Name::Filled(name, Content::Reply(reply)), era);
-        let (mut outbox, mut lost) =
+        let (mut outbox, lost) =
             (Outbox::new(Params::default(), vec![NodeId([1; 32]); 3]), [name].into());
+        let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
+        let io = &mut Io { now: Default::default(), disk, rng, actions: &mut Vec::new() };
+        let owed = (&[(reply, "Thank you.")][..], &[][..]);
         let posted = [(); 3].map(|()| {
-            outbox.mend(&thread, &[(reply, "Thank you.")], &mut lost, &register, era);
-            let next = outbox.next_letter(thread.id(), era, &register, Steady::default());
-            next.map(|(_, niche, letter)| (niche.number, letter.reply.is_some()))
+            outbox.mend(&thread, owed, &lost, &register, era);
+            outbox.post(&register, Round(0), io);
+            outbox.mend(&thread, owed, &lost, &register, era);
+            let (&id, put) = outbox.puts.first_key_value().unwrap();
+            let next =
+                put.letters.first().map(|one| (one.niche.number, one.letter.reply.is_some()));
+            (0..2).for_each(|by| _ = outbox.synced(id, by, &mut register, Steady::default()));
+            next
         });
         assert_eq!(posted, [Some((1, true)), Some((0, false)), None]);
     }

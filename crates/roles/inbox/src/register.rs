@@ -49,6 +49,8 @@ pub(crate) enum Name {
     Parcel(MessageId, u32),
     /// One that shares its niche, and whose letter has been stored again in another.
     Reposted(MessageId, u32),
+    /// In this era the register began. An earlier copy of the desk may have filled any of its niches.
+    Blind,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -102,6 +104,18 @@ impl Register {
 
     pub(crate) fn cursor(&self, replica: NodeId) -> Cursor {
         self.cursors.get(&replica).copied().unwrap_or_default()
+    }
+
+    /// Notes the era, if nothing has been saved yet.
+    pub(crate) fn begin(&mut self, now: Era) {
+        if self.cursors.is_empty() {
+            self.add(Name::Blind, now);
+        }
+    }
+
+    /// The era in which it began, once that is over and until its letters expire.
+    pub(crate) fn blind(&self, now: Era) -> Option<Era> {
+        self.names.get(&Name::Blind).copied().filter(|era| *era < now && !era.has_expired(now))
     }
 
     pub(crate) fn has(&self, name: Name) -> bool {

@@ -40,7 +40,7 @@ impl Inbox {
         if self.feeds[feed].starts_over(&listing) {
             self.register.relist(feed as u8, copies(self.feeds.len()), self.era());
             self.outbox.relist(feed as u8);
-            self.audited.clear();
+            self.audited.0.clear();
         }
         for (key, era) in std::mem::take(&mut listing.rows) {
             match key {
@@ -52,7 +52,7 @@ impl Inbox {
                 Key::Parcel { niche, version } => {
                     self.register.add(Name::Niche(niche, feed as u8), era);
                     if self.register.add_parcel(niche, version, era) {
-                        self.audited.clear();
+                        self.audited.0.clear();
                     }
                 }
             }
@@ -130,6 +130,7 @@ impl Inbox {
             if self.publisher.renew(&mut self.config, &mut self.feeds, time, io.rng) {
                 self.events.push(Event::KeysChanged);
             }
+            self.register.begin(self.era());
             self.audit(io.now.steady);
             if self.feeds.iter().any(|feed| feed.reported) {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
@@ -189,21 +190,22 @@ impl Inbox {
     }
 
     /// Looks for lost and hidden letters whenever a replica has gone, come back or listed everything
-    /// again.
+    /// again, and in each new era.
     fn audit(&mut self, now: Steady) {
         let params = &self.config.network.params;
         let whole =
             (0..).zip(&self.feeds).filter(|(_, feed)| feed.listed && feed.is_up(params, now));
         let whole: Vec<u8> = whole.map(|(place, _)| place).collect();
-        if whole != self.audited && whole.len() >= copies(self.feeds.len()) {
+        let is_due = whole != self.audited.0 || self.era() != self.audited.1;
+        if is_due && whole.len() >= copies(self.feeds.len()) {
             self.lost = self.register.lost(&whole, self.era());
             let rivals: Vec<Key> = self.register.rivals(self.era()).collect();
             for place in &whole {
                 let wanted = &mut self.feeds[usize::from(*place)].wanted;
                 wanted.extend(Vec::from_iter(rivals.iter().filter(|key| !wanted.contains(key))));
             }
-            self.audited = whole;
-            if !self.lost.is_empty() {
+            self.audited = (whole, self.era());
+            if !self.lost.is_empty() || self.register.blind(self.era()).is_some() {
                 self.events.push(Event::LettersLost);
             }
         }

@@ -67,6 +67,11 @@ impl Seen {
         Self(newest_first.into_iter().take(Self::MOST).map(start).collect())
     }
 
+    /// Whether the phone had room to name every reply that it meant to.
+    pub fn is_whole(&self) -> bool {
+        self.0.len() < Self::MOST
+    }
+
     pub fn has(&self, reply: MessageId) -> bool {
         self.0.iter().take(Self::MOST).any(|start| reply.0.starts_with(start))
     }

@@ -133,3 +133,90 @@ fn both_replies_arrive_when_a_desk_is_restored_while_the_first_is_on_a_replica_t
         assert!(office.rig.letters(0, &mut source).is_empty(), "each goes again only once");
     }
 }
+
+#[test]
+fn a_source_is_told_that_a_tip_was_read_though_the_replicas_lose_the_receipt() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    lose(&mut office, |office| {
+        office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+        office.rig.run(4);
+    });
+    office.rig.run(10);
+    let letters = office.rig.letters(2, &mut source);
+    assert_eq!(letters.iter().flat_map(|letter| &letter.read).count(), 1);
+}
+
+#[test]
+fn each_lost_reply_takes_one_letter_and_one_more_for_its_gap() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    let texts = Vec::from_iter((0..12).map(|number| format!("reply {number}")));
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    lose(&mut office, |office| texts.iter().for_each(|text| office.reply(thread, text)));
+    office.rig.run(100);
+    let letters = office.rig.letters(2, &mut source);
+    assert!(letters.len() <= 2 * (texts.len() + 1), "{} letters", letters.len());
+    assert_eq!(Vec::from_iter(letters.into_iter().filter_map(|one| Some(one.reply?.text))), texts);
+}
+
+#[test]
+fn a_lost_reply_goes_again_though_its_thread_has_since_grown_a_second_part() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    lose(&mut office, |office| {
+        office.reply(thread, "lost");
+        for _ in 0..34 {
+            let long = office.rig.write(&mut source, &"x".repeat(65_000));
+            assert!(office.rig.store(0, &long));
+        }
+        office.rig.run(10);
+        assert_eq!(office.list(Folder::Inbox, "").threads.len(), 2);
+    });
+    office.rig.run(10);
+    assert_eq!(office.rig.replies(2, &mut source), ["lost"]);
+}
+
+/// The source reads a reply. Then the replicas and the desk are all put back to before it.
+fn put_back_past_a_reply(office: &mut Office) -> (lanternwire_message::Conversation, ThreadId) {
+    let (mut source, thread) = office.tip("tip");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.rig.run(4);
+    let saved = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
+    office.rig.run(4);
+    let replicas = office.rig.replicas.clone();
+    let old = Vec::from_iter(replicas.iter().map(|one| office.rig.world.disk(*one).clone()));
+    office.reply(thread, "one");
+    assert_eq!(office.rig.replies(0, &mut source), ["one"]);
+    office.rig.world.kill(office.desk);
+    replicas.iter().for_each(|one| office.rig.world.kill(*one));
+    replicas.into_iter().zip(old).for_each(|(one, disk)| office.rig.restart_on(one, disk));
+    office.restore(&saved);
+    office.rig.run(6);
+    (source, thread)
+}
+
+#[test]
+fn a_reply_that_a_tip_has_passed_over_goes_again() {
+    let mut office = office();
+    let (mut source, thread) = put_back_past_a_reply(&mut office);
+    office.reply(thread, "two");
+    office.reply(thread, "three");
+    let mut got = office.rig.replies(0, &mut source);
+    let follow_up = office.rig.write(&mut source, "follow-up");
+    assert!(office.rig.store(0, &follow_up));
+    office.rig.run(6);
+    got.extend(office.rig.replies(0, &mut source));
+    got.sort();
+    assert_eq!(got, ["three", "two"]);
+}
+
+#[test]
+fn the_first_reply_of_a_newsroom_that_was_put_back_arrives_though_the_source_never_writes_again() {
+    let mut office = office();
+    let (mut source, thread) = put_back_past_a_reply(&mut office);
+    office.reply(thread, "two");
+    office.rig.sleep(6 * DAY, office.desk);
+    office.rig.run(10);
+    assert_eq!(office.rig.replies(0, &mut source), ["two"], "a confirmed reply never came");
+}

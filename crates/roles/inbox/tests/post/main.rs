@@ -36,7 +36,7 @@ impl Machine for Reader {
         if self.inbox.events().iter().any(|event| matches!(event, Event::LettersLost)) {
             for event in self.events.borrow().iter() {
                 if let Event::Tip(tip) = event {
-                    self.inbox.mend(&tip.thread, &[]);
+                    self.inbox.mend(&tip.thread, &[], &[]);
                 }
             }
         }
