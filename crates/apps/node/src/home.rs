@@ -67,6 +67,11 @@ impl Settings {
         }
     }
 
+    /// A day's part of `max_gb_per_month`.
+    pub fn daily_bytes(&self) -> Option<u64> {
+        self.max_gb_per_month.map(|gb| u64::from(gb.get()) * 1_000_000_000 / 31)
+    }
+
     /// Where a relay tells others to reach it.
     pub fn endpoint(&self) -> Option<Endpoint> {
         let public_port = self.public_port.or(self.listen_public.map(|one| one.port()))?;
@@ -176,6 +181,7 @@ impl Home {
             public: settings.listen_public,
             metrics: settings.metrics.or(Some(([127, 0, 0, 1], 0).into())),
             bandwidth: settings.max_mbit_per_second.map(|mbit| u64::from(mbit.get()) * 125_000),
+            daily_bytes: settings.daily_bytes(),
             ..Options::new(&self.network)
         }
     }

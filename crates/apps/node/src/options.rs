@@ -30,6 +30,8 @@ pub struct Options {
     pub round: Duration,
     /// The most bytes to send in a second, averaged over two rounds.
     pub bandwidth: Option<u64>,
+    /// What the node may send in a day, if that is limited. No address may download much of it.
+    pub daily_bytes: Option<u64>,
     /// Carries every call. Links don't use it.
     pub proxy: Option<Proxy>,
     /// Ends every call at once, with no name looked up and no connection made.
@@ -97,6 +99,7 @@ impl Options {
             metrics: None,
             round: params.round(),
             bandwidth: None,
+            daily_bytes: None,
             proxy: None,
             offline: false,
             small_segments: false,

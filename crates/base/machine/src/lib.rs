@@ -83,9 +83,10 @@ pub enum Input {
     /// The bytes at `at` of a long message of `len`, in order. The whole follows as a `Peer` input
     /// if it arrives, so a machine needs these only to start its work early.
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
-    /// A request from the public. `crowded` says that connections are running out, so the
-    /// machine should finish the request now and not hold it. `sealed` says that it followed an
-    /// [`Action::Invite`], so that nobody on the way has read it or can read its responses.
+    /// A request from the public. `crowded` says that connections are running out and its
+    /// origin has its share, so the machine should finish the request now and not hold it. `sealed`
+    /// says that it followed an [`Action::Invite`],
+    /// so that nobody on the way has read it or can read its responses.
     Request { request: RequestId, origin: Origin, crowded: bool, sealed: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
@@ -115,7 +116,7 @@ pub enum Action {
     /// Abandons a call.
     HangUp(CallId),
     /// Sends a response that lets the caller make one more request on the same call. That comes as
-    /// another [`Input::Request`], and this one is over.
+    /// another [`Input::Request`] with the same id, and this one is over.
     Invite { request: RequestId, bytes: Bytes },
     /// Makes that request, sealed so that only `server` can read it and the responses that follow.
     /// The call ends with nothing sent unless that server made the invitation.

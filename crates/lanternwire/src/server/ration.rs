@@ -4,7 +4,6 @@
 //! spent, and leaves at the next draw, until the next day. Each relay's day begins at an hour drawn from its
 //! id, so that capped relays don't all leave together.
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use lanternwire_directory::Conduct;
@@ -36,11 +35,10 @@ pub enum Spent {
 }
 
 impl Ration {
-    pub fn open(gb_per_month: NonZeroU32, relay: NodeId, disk: &mut dyn Disk) -> Self {
+    pub fn open(daily: u64, relay: NodeId, disk: &mut dyn Disk) -> Self {
         let stored = snapshot::load(disk, FILE, 1).inspect_err(|error| tracing::warn!("{error}"));
         let (day, spent) = stored.ok().flatten().unwrap_or_default();
         let offset = Duration::from_secs(u64::from(relay.0[0]) * DAY / 256);
-        let daily = u64::from(gb_per_month.get()) * 1_000_000_000 / 31;
         Self { daily, offset, day, spent, saved: spent, counted: 0 }
     }
 
@@ -74,8 +72,7 @@ mod tests {
     fn a_days_part_is_spent_once_across_restarts_and_comes_back_the_next_day() {
         const GB: u64 = 1_000_000_000;
         let disk = &mut lanternwire_store::MemoryDisk::default();
-        let open =
-            |disk: &mut dyn Disk| Ration::open(62.try_into().unwrap(), NodeId([0; 32]), disk);
+        let open = |disk: &mut dyn Disk| Ration::open(2 * GB, NodeId([0; 32]), disk);
         let hour = |n: u64| Wall(Duration::from_secs(n * 3600));
         assert_eq!(open(disk).spent(GB, hour(1), disk), Spent::No);
         let mut restarted = open(disk);

@@ -103,10 +103,10 @@ fn tend_witness(witness: Handle<Witness>, home: &Home) -> Result<()> {
 fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
     let params = home.network.params;
     let leaving = Arc::new(AtomicBool::new(false));
-    if let Some(gb) = home.settings.max_gb_per_month {
+    if let Some(daily) = home.settings.daily_bytes() {
         let (relay, leaving, id) = (relay.clone(), leaving.clone(), home.identity.id());
         std::thread::spawn(move || {
-            let ration = relay.with(move |_, io| Ration::open(gb, id, io.disk))?;
+            let ration = relay.with(move |_, io| Ration::open(daily, id, io.disk))?;
             keep_within(ration, &relay, &leaving, &params)
         });
     }

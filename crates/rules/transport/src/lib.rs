@@ -8,6 +8,7 @@ mod glut;
 pub mod path;
 pub mod shaper;
 pub mod share;
+pub mod tabs;
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 //! There is no fixed cap for an address, because thousands of honest phones can sit behind one.
 //! Instead, under pressure, the addresses that hold the most lose connections first.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::{AddAssign, SubAssign};
 
 use lanternwire_machine::{Awake, Origin};
@@ -21,7 +21,7 @@ impl Load {
     /// A whole `share_of`.
     const FULL: u64 = 1 << 24;
 
-    /// From here on, the machine is asked not to hold requests.
+    /// From here on, the machine is asked not to hold the requests of the [`Heaviest`].
     pub fn is_crowded(&self, limit: &Self) -> bool {
         !Self { connections: self.connections - self.kept, ..*self }.may_keep(limit)
     }
@@ -55,6 +55,51 @@ impl SubAssign for Load {
         self.connections -= other.connections;
         self.kept -= other.kept;
         self.bytes -= other.bytes;
+    }
+}
+
+/// The addresses that have crowded a port: those that must hold less for it to have room.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Heaviest {
+    /// One connection from each would crowd it.
+    All,
+    These(HashSet<Origin>),
+}
+
+impl Heaviest {
+    pub fn among(connections: impl Iterator<Item = (Origin, Load)>, limit: &Load) -> Self {
+        let mut held = HashMap::<Origin, Load>::new();
+        for (origin, load) in connections.filter(|(_, load)| load.kept == 0) {
+            *held.entry(origin).or_default() += load;
+        }
+        // How many of an address's connections fit in a share of `level`. One always does.
+        let fitting = |load: &Load, level: u64| {
+            let all = load.connections as u64;
+            (all * level / load.share_of(limit).max(1)).clamp(1, all) as usize
+        };
+        let is_crowded_at = |level| {
+            let mut total = Load::default();
+            for load in held.values() {
+                let connections = fitting(load, level);
+                let bytes = load.bytes * connections / load.connections;
+                total += Load { connections, kept: 0, bytes };
+            }
+            total.is_crowded(limit)
+        };
+        if is_crowded_at(0) {
+            return Self::All;
+        }
+        let raise = |level, bit| if is_crowded_at(level | bit) { level } else { level | bit };
+        let level = (0..Load::FULL.ilog2()).rev().map(|bit| 1 << bit).fold(0, raise);
+        held.retain(|_, load| fitting(load, level) < load.connections);
+        Self::These(held.into_keys().collect())
+    }
+
+    pub fn has(&self, origin: Origin) -> bool {
+        match self {
+            Self::All => true,
+            Self::These(origins) => origins.contains(&origin),
+        }
     }
 }
 
@@ -98,4 +143,32 @@ pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) ->
         shed.push(holder.connection);
     }
     shed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: Load = Load { connections: 1000, kept: 0, bytes: 1_000_000 };
+
+    /// Each holder is its count of connections, and the bytes in each.
+    fn heaviest(holders: &[(usize, usize)]) -> Heaviest {
+        let all = (0..).zip(holders).flat_map(|(origin, &(count, bytes))| {
+            std::iter::repeat_n((Origin(origin), Load { connections: 1, kept: 0, bytes }), count)
+        });
+        Heaviest::among(all, &LIMIT)
+    }
+
+    #[test]
+    fn a_flood_of_bytes_is_heavier_than_a_carrier_with_more_connections() {
+        assert_eq!(
+            heaviest(&[(90, 10_000), (300, 10), (1, 10)]),
+            Heaviest::These([Origin(0)].into())
+        );
+    }
+
+    #[test]
+    fn a_crowd_of_single_phones_is_crowded_to_all() {
+        assert_eq!(heaviest(&[(1, 10); 800]), Heaviest::All);
+    }
 }

@@ -20,6 +20,8 @@ pub struct Client {
     pub stage: Stage,
     /// When it last sent a whole request or took some of a response.
     pub active: Awake,
+    /// The request that invited its next one, which takes the same id.
+    pub invited_by: Option<RequestId>,
     /// Whether the machine has asked to keep it.
     pub is_wanted: bool,
     /// Whether the port's poller knows it. One that is answered at once never needs that.
@@ -54,6 +56,7 @@ impl Client {
             channel: Callee::new(net.options.network),
             stage: Stage::Listening,
             active: net.now.awake,
+            invited_by: None,
             is_wanted: false,
             watched: false,
             readable: true,

@@ -16,11 +16,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Input, RequestId, Steady};
+use lanternwire_machine::{Input, Origin, RequestId, Steady};
 use lanternwire_transport::channel::{self, Arrival, BadFrame, Envelope, open_all};
 use lanternwire_transport::kept_descriptors;
 use lanternwire_transport::shaper::{Held, Shaper};
-use lanternwire_transport::share::{Holder, Load, to_shed};
+use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
+use lanternwire_transport::tabs::Tabs;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
@@ -70,6 +71,9 @@ pub struct Public {
     behind: bool,
     load: Load,
     limit: Load,
+    /// Who had crowded the port when that was last worked out, and until when it will do.
+    heaviest: (Heaviest, Steady),
+    tabs: Option<Tabs>,
     serial: u64,
     /// The serial number at the start of the last turn.
     earlier: u64,
@@ -96,6 +100,8 @@ impl Public {
             key: CurrentKey::default(),
             load: Load::default(),
             limit,
+            heaviest: (Heaviest::All, Steady::default()),
+            tabs: net.options.daily_bytes.map(|daily| Tabs::new(daily, net.now.steady)),
             serial: 0,
             earlier: 0,
         })
@@ -190,6 +196,16 @@ impl Public {
         client.stage = stage;
         self.load += client.load();
         let len = client.channel.writer.len() - before;
+        if let Some(tabs) = &mut self.tabs
+            && client.invited_by.is_none()
+        {
+            tabs.charge(client.origin, len as u64);
+        }
+        match stage {
+            Stage::Listening => client.invited_by = Some(request),
+            Stage::Asking(..) => {}
+            _ => client.invited_by = None,
+        }
         if Shaper::holds(len, stage == Stage::Listening) {
             return self.held.push(len, slot);
         }
@@ -273,12 +289,29 @@ impl Public {
 
     /// Passes a request to the machine.
     fn ask(&mut self, slot: usize, bytes: Bytes, sealed: bool, net: &mut Net) {
+        let Client { origin, invited_by, .. } = self.clients[slot];
+        let is_spent = |tabs: &mut Tabs| !tabs.may_serve(origin, net.now.steady);
+        if invited_by.is_none() && self.tabs.as_mut().is_some_and(is_spent) {
+            net.traffic.connections_shed += 1;
+            return drop(self.close(slot));
+        }
         self.serial += 1;
-        let request = RequestId(self.serial << SLOT_BITS | slot as u64);
-        let (client, crowded) = (&mut self.clients[slot], self.load.is_crowded(&self.limit));
+        let request = invited_by.unwrap_or(RequestId(self.serial << SLOT_BITS | slot as u64));
+        let (crowded, client) = (self.is_crowded_to(origin, net), &mut self.clients[slot]);
         (client.stage, client.active) = (Stage::Asking(request, net.now.awake), net.now.awake);
         net.traffic.requests += 1;
-        net.inputs.push(Input::Request { request, origin: client.origin, crowded, sealed, bytes });
+        net.inputs.push(Input::Request { request, origin, crowded, sealed, bytes });
+    }
+
+    fn is_crowded_to(&mut self, origin: Origin, net: &Net) -> bool {
+        if !self.load.is_crowded(&self.limit) {
+            return false;
+        }
+        if net.now.steady >= self.heaviest.1 {
+            let all = self.clients.iter().map(|(_, client)| (client.origin, client.load()));
+            self.heaviest = (Heaviest::among(all, &self.limit), next_step(net));
+        }
+        self.heaviest.0.has(origin)
     }
 
     /// Returns how many it took.

@@ -245,6 +245,30 @@ fn a_flood_from_one_address_costs_only_that_address_its_connections() {
 }
 
 #[test]
+fn a_port_that_one_address_has_crowded_is_crowded_only_to_that_address() {
+    let mut small = entry();
+    small.limits.connections = 64;
+    let server = Probe::start(small);
+    let _flood: Vec<_> = (0..56).map(|_| connect(&server, 2)).collect();
+    server.until(|traffic| traffic.open_connections == 56);
+    let is_crowded = |host| {
+        assert_served(connect(&server, host));
+        matches!(server.next(), Input::Request { crowded: true, .. })
+    };
+    assert_eq!([3, 2, 3].map(is_crowded), [false, true, false]);
+}
+
+#[test]
+fn one_address_cannot_download_a_capped_servers_ration() {
+    let daily = 48 << 20;
+    let server = Probe::start(Options { daily_bytes: Some(daily), ..entry() });
+    let request = vec![1; 60 << 10];
+    let echoes = (0..100).map(|_| rest(send(connect(&server, 2), &request).0).len() as u64);
+    assert!((1 << 20..daily / 24).contains(&echoes.sum()));
+    assert_served(connect(&server, 3));
+}
+
+#[test]
 fn one_address_may_hold_most_of_a_port_that_nobody_else_wants() {
     let mut small = entry();
     small.limits.connections = 64;

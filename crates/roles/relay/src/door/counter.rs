@@ -30,6 +30,10 @@ pub struct Counter {
     invited: u32,
     /// The addresses that it has invited. Never iterated.
     origins: HashSet<Origin>,
+    /// The calls that it has invited and that have not yet uploaded. Never iterated.
+    expected: HashSet<RequestId>,
+    /// The addresses that have collected. Never iterated.
+    collectors: HashSet<Origin>,
     taken: u32,
     /// Numbered from `first_ticket`.
     tickets: Vec<Option<Open>>,
@@ -61,6 +65,8 @@ impl Counter {
             reported: 0,
             invited: 0,
             origins: HashSet::new(),
+            expected: HashSet::new(),
+            collectors: HashSet::new(),
             taken: 0,
             tickets: Vec::new(),
             // The entry may still hold tickets from before a restart.
@@ -110,6 +116,7 @@ impl Counter {
         if has_room {
             self.invited += 1;
             self.origins.insert(caller.origin);
+            self.expected.insert(caller.request);
         }
         has_room
     }
@@ -128,7 +135,7 @@ impl Counter {
     ) -> Result<(), Decline> {
         if packet.len() != packet_len(&cx.params(), 0) {
             return Err(Decline::Invalid);
-        } else if self.taken >= self.invited {
+        } else if !self.expected.remove(&request) {
             return Err(Decline::Busy);
         }
         if let Some(ticket) = self.hold(request, batch.part, cx) {
@@ -142,7 +149,7 @@ impl Counter {
 
     pub fn collect(
         &mut self,
-        request: RequestId,
+        Caller { request, origin, .. }: Caller,
         batch: BatchId,
         packet: Digest,
         cx: &mut Cx,
@@ -152,9 +159,13 @@ impl Counter {
             Some(Says::Open(offer)) => offer.room as usize,
             _ => 0,
         };
-        if self.tickets.len() - self.taken as usize >= most_taken(room, &cx.params()) {
+        // A fifth is kept for addresses that have not asked yet.
+        let most = most_taken(room, &cx.params());
+        let most = if self.collectors.contains(&origin) { most * 4 / 5 } else { most };
+        if self.tickets.len() - self.taken as usize >= most {
             return Err(Decline::Busy);
         }
+        self.collectors.insert(origin);
         let ticket = self.hold(request, batch.part, cx);
         self.gathered.0.collects.extend(ticket.map(|ticket| (ticket, batch.part, packet)));
         Ok(())

@@ -9,7 +9,7 @@ mod counter;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Duration, NodeId, Origin, RequestId, Steady};
+use lanternwire_machine::{Duration, FairQueue, NodeId, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Epoch, Group, Hop, Order, Roster, Round, Schedule, codec};
 
@@ -36,13 +36,22 @@ pub struct Door {
     duties: BTreeMap<Round, Duty>,
     /// By the first batch of an entry's round.
     counters: BTreeMap<BatchId, Counter>,
-    held: Vec<(Caller, Hello)>,
+    held: Held,
     /// When it may next pass on what has gathered, and when it next asks for the terms that it lacks.
     next_step: Steady,
     next_knock: Steady,
     round: Round,
     /// The phones that it has had no room for in this round.
     refused: u64,
+}
+
+/// Hellos that wait for terms. When it is full, the address with the most gives way.
+struct Held(FairQueue<Origin, (Caller, Hello)>);
+
+impl Default for Held {
+    fn default() -> Self {
+        Self(FairQueue::new(MOST_HELD, MOST_HELD))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -81,9 +90,9 @@ impl Door {
                 .counter(&batch)
                 .and_then(|counter| counter.submit(caller.request, batch, &packet, cx)),
             Request::Collect { .. } if caller.crowded => Err(Decline::Busy),
-            Request::Collect { batch, packet } => self
-                .counter(&batch)
-                .and_then(|counter| counter.collect(caller.request, batch, packet, cx)),
+            Request::Collect { batch, packet } => {
+                self.counter(&batch).and_then(|counter| counter.collect(caller, batch, packet, cx))
+            }
             other => return Some(other),
         };
         result.unwrap_or_else(|why| cx.decline(caller.request, why));
@@ -155,20 +164,25 @@ impl Door {
 
     /// The first response shows the phone how slow its path is, which the wait would hide.
     fn hold(&mut self, caller: Caller, hello: Hello, cx: &mut Cx) -> Result<(), Decline> {
-        if caller.crowded || self.held.len() >= MOST_HELD {
+        if caller.crowded {
             return Err(Decline::Busy);
+        }
+        match self.held.0.push(caller.origin, (caller, hello)) {
+            Some((shed, _)) if shed.request == caller.request => return Err(Decline::Busy),
+            Some((shed, _)) => cx.decline(shed.request, Decline::Busy),
+            None => {}
         }
         let status = Response::Status(cx.node.follower.status(cx.io.now));
         cx.respond(caller.request, codec::encode(&status), false);
-        self.held.push((caller, hello));
         Ok(())
     }
 
     fn greet_held(&mut self, cx: &mut Cx) {
-        for (caller, hello) in std::mem::take(&mut self.held) {
+        let mut held = std::mem::take(&mut self.held).0;
+        while let Some((origin, (caller, hello))) = held.pop(|_| true) {
             match self.greet(caller, hello, cx) {
                 Ok(true) => {}
-                Ok(false) => self.held.push((caller, hello)),
+                Ok(false) => _ = self.held.0.push(origin, (caller, hello)),
                 Err(why) => cx.decline(caller.request, why),
             }
         }

@@ -158,6 +158,7 @@ impl Entry {
             let Some(allowed) = shares.take_collect(door, &cx.params()) else { break };
             let (waiter, batch) = (Waiter { door, ticket }, BatchId { part, ..first });
             if let Some(at) = self.audiences.get(&batch).and_then(|one| one.place_of(&packet)) {
+                shares.note_found(door);
                 let (seated, standing) = joining.entry(batch).or_default();
                 match allowed {
                     Allowed::All => seated.push((waiter, at)),
@@ -165,10 +166,12 @@ impl Entry {
                 }
             } else if allowed == Allowed::Verdict {
                 news.declined.push((waiter, Decline::Busy));
-            } else if !intake
+            } else if intake
                 .as_mut()
                 .is_some_and(|one| one.collect(waiter, part, &packet, &mut news))
             {
+                shares.note_found(door);
+            } else {
                 news.declined.push((waiter, Decline::Unknown));
             }
         }

@@ -27,6 +27,8 @@ struct Share {
     /// What it has sent, valid or not.
     submits: u32,
     collects: u32,
+    /// The collects that named a packet of the round.
+    found: u32,
 }
 
 /// What a door may collect for a phone.
@@ -81,11 +83,16 @@ impl Shares {
     pub fn take_collect(&mut self, door: NodeId, params: &Params) -> Option<Allowed> {
         let share = self.doors.get_mut(&door)?;
         share.collects = share.collects.saturating_add(1);
-        if share.collects <= share.packets + first_timers_room(share.packets) {
-            return Some(Allowed::All);
+        if share.collects as usize > most_taken(self.room as usize, params) {
+            return None;
         }
-        let most = most_taken(self.room as usize, params);
-        (share.collects as usize <= most).then_some(Allowed::Verdict)
+        let has_room = share.found < share.packets + first_timers_room(share.packets);
+        Some(if has_room { Allowed::All } else { Allowed::Verdict })
+    }
+
+    /// Only a collect that finds its packet takes any of the door's answers.
+    pub fn note_found(&mut self, door: NodeId) {
+        self.doors.entry(door).and_modify(|share| share.found += 1);
     }
 
     /// Divides the room anew, if a door is running short or too much has been given out.

@@ -203,6 +203,28 @@ fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
 }
 
 #[test]
+fn an_upload_cannot_use_up_another_calls_invitation() {
+    let mut counter = Counter::new(1000);
+    counter.rig.run_for(ROUND * 5 / 8);
+    let round = counter.rig.round() + 1;
+    let batch = counter.rig.roster.batch(0, round);
+    let [own, junk] = [(); 2].map(|()| {
+        let packet = counter.packet(round).take_packet().into();
+        codec::encode(&Request::Submit { batch, packet })
+    });
+    let (door, phone) =
+        (counter.rig.roster.cascades[0][2].id, counter.send(0, 2, &counter.hello(round)));
+    counter.rig.run_for(ROUND / 16);
+    let thief = counter.send(1, 2, &counter.hello(round - 1));
+    counter.rig.world.with(counter.callers[1], |caller, _| caller.1.insert(thief.1, (door, junk)));
+    counter.rig.run_for(ROUND / 16);
+    counter.rig.world.with(counter.callers[0], |_, io| io.go_on(phone.1, door, own));
+    counter.rig.run(3);
+    assert!(counter.is_accepted(phone), "{:?}", counter.told(phone));
+    assert_eq!(counter.why(thief), Some(Decline::Busy));
+}
+
+#[test]
 fn a_door_takes_a_packet_only_under_the_seal() {
     let mut counter = Counter::new(1000);
     let (batch, round) = (counter.rig.roster.batch(0, counter.rig.round()), counter.rig.round());
@@ -242,6 +264,31 @@ fn a_flood_from_one_address_takes_only_the_room_that_others_leave() {
         let [flood, phones] = counter.flood(400);
         assert!((300 / 2..=300).contains(&flood) && phones == 15, "{flood} {phones}");
     }
+}
+
+#[test]
+fn one_address_cannot_use_up_a_doors_collects() {
+    let mut counter = Counter::new(100);
+    let round = counter.rig.round();
+    let sent = counter.packet(round);
+    counter.submit(0, 1, round, sent.packet(0).into());
+    counter.rig.run(1);
+    let collect = |packet| Request::Collect { batch: sent.batch, packet };
+    (0..200).for_each(|_| _ = counter.send(1, 2, &collect(Default::default())));
+    counter.rig.run_for(ROUND / 16);
+    let phone = counter.send(0, 2, &collect(sent.digest(0)));
+    counter.rig.run(2);
+    assert!(counter.is_accepted(phone), "{:?}", counter.why(phone));
+}
+
+#[test]
+fn one_address_cannot_use_up_the_places_of_early_hellos() {
+    let mut counter = Counter::new(100);
+    let hello = counter.hello(counter.rig.round() + 2);
+    let flood = Vec::from_iter((0..4100).map(|_| counter.ask(1, false, &hello)));
+    let phone = counter.ask(2, false, &hello);
+    assert_eq!(counter.declined(phone), None);
+    assert_eq!(flood.iter().filter_map(|id| counter.declined(*id)).count(), 5);
 }
 
 #[test]
