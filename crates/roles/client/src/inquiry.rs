@@ -204,12 +204,17 @@ impl Inquiries {
             self.errands.finish((batch, last), io);
         }
         let relays = trace.roster.iter().flat_map(|roster| roster.cascade(&batch)).flatten();
-        let relays = relays.map(|relay| relay.endpoint.public());
+        let mut relays = relays.map(|relay| relay.endpoint.public());
         let witnesses = view.witnesses(io.rng);
         let (request, servers) = match need {
             Need::Directory => (Request::Directory(Some(batch.epoch)), witnesses),
             Need::Trail => (Request::Trail(batch), relays.chain(witnesses).collect()),
-            _ => (Request::Verdict(batch), witnesses.into_iter().cycle().take(ASKS / 2).collect()),
+            _ => {
+                // Witnesses drop a returned batch's verdict with its lists. Its entry keeps it.
+                let mut witnesses = witnesses.into_iter().cycle().take(ASKS / 2);
+                let first = witnesses.next().into_iter().chain(relays.next());
+                (Request::Verdict(batch), first.chain(witnesses).collect())
+            }
         };
         self.errands.start((batch, need), &request, servers, 4 * view.patience());
     }

@@ -388,7 +388,7 @@ impl<M: Mixer + 'static> Relay<M> {
         let needed = |made, key| made > newest || awaited == Some(made) || is_listed(key);
         let erased = cx.node.signer.erase_keys(needed, cx.io.disk);
         cx.node.stored(erased);
-        cx.node.tidy(cx.round, cx.io.disk);
+        cx.node.tidy(cx.round, cx.io);
     }
 }
 

@@ -153,6 +153,17 @@ pub fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
     (trail.batch == *batch).then_some(trail)
 }
 
+/// This relay's receipt and return, which its ledger keeps long after the trail has expired.
+pub fn own_statements(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
+    if cx.round <= batch.round + cx.params().list_rounds {
+        return None;
+    }
+    let page = cx.page(batch);
+    let mut own = Trail { batch: *batch, receipts: vec![page.receipt?], ..Trail::default() };
+    own.back.returns.extend(page.returned);
+    Some(own)
+}
+
 /// The charge for the visits to the disk that a question about this batch needs.
 pub fn visits(placements: &Placements, batch: &BatchId, cx: &Cx) -> usize {
     let volume = if cx.node.signer.ledger().is_at_hand(batch) { 0 } else { 8 * DISK_COST };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Action, Bytes, Disk, Io, NodeId, RequestId};
+use lanternwire_machine::{Action, Bytes, Io, NodeId, RequestId};
 use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message, Response, Shown};
 use lanternwire_protocol::{
@@ -114,15 +114,16 @@ impl<M: Mixer + ?Sized> Node<M> {
     }
 
     /// Deletes what has expired, which needs no room, and then tries a failed disk again.
-    pub fn tidy(&mut self, round: Round, disk: &mut dyn Disk) {
-        let params = self.follower.network().params;
+    pub fn tidy(&mut self, round: Round, io: &mut Io) {
+        let (params, confirmed) = (self.follower.network().params, self.follower.confirmed(io.now));
+        let disk = &mut *io.disk;
         // A wall clock that nobody has confirmed could be years ahead.
         if self.follower.clock().is_locked() || !self.began_before_start(round - params.list_rounds)
         {
             let expired = (self.packets.expire(round - Schedule::HOLD_ROUNDS, disk))
                 .and(self.stowed.expire(round - Schedule::HOLD_ROUNDS, disk))
-                .and(self.trails.expire(round - params.list_rounds, disk))
-                .and(self.signer.ledger_mut().expire(round - params.keep_rounds, disk));
+                .and(self.trails.expire(confirmed.ago(params.list_rounds), disk))
+                .and(self.signer.ledger_mut().expire(confirmed.ago(params.keep_rounds), disk));
             self.stored(expired);
         }
         let flushed = self.signer.ledger_mut().flush(disk);

@@ -14,7 +14,7 @@ use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Params, Schedule, Trail, codec};
 
 use crate::door::Caller;
-use crate::lookup::{Lookup, Placements, in_hand, trail, visits, without_lists};
+use crate::lookup::{Lookup, Placements, in_hand, own_statements, trail, visits, without_lists};
 use crate::node::Cx;
 use crate::produce::no_record;
 
@@ -222,7 +222,8 @@ fn answer_public(
             .map(encode)
             .ok_or(lookup.missing(batch, cx)),
         Request::Statements(batch) => {
-            lookup.statements(placements, batch, &mut cost, cx).map(encode)
+            let held = lookup.statements(placements, batch, &mut cost, cx);
+            held.or_else(|why| own_statements(batch, cx).ok_or(why)).map(encode)
         }
         Request::Hello { epoch, round, .. } => {
             if let Some(update) = cx.node.follower.update(*epoch, *round, cx.io.now) {

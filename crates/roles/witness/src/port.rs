@@ -62,7 +62,10 @@ impl Port {
         let Some(Ok(request)) = request.map(codec::decode::<Request>) else {
             return io.finish(id, station.follower.decline(Decline::Invalid, io.now));
         };
-        if let Some(response) = station.follower.answer(&request, io.now) {
+        let follower = &mut station.follower;
+        let is_archived =
+            matches!(request, Request::Directory(Some(epoch)) if follower.roster(epoch).is_none());
+        if !is_archived && let Some(response) = follower.answer(&request, io.now) {
             return io.finish(id, response);
         }
         match Kind::of(&request, station) {
@@ -138,8 +141,10 @@ impl Kind {
             },
             Request::Proof(_) => Ok(Self::Proof),
             Request::Change(_) => Ok(Self::Change),
-            Request::Document(epoch) if *epoch <= follower.newest().epoch => Ok(Self::Document),
-            Request::Document(_) => Err(Decline::Unknown),
+            Request::Document(epoch) | Request::Directory(Some(epoch)) => (*epoch
+                <= follower.newest().epoch)
+                .then_some(Self::Document)
+                .ok_or(Decline::Unknown),
             _ => Err(Decline::Invalid),
         }
     }

@@ -138,6 +138,10 @@ impl Witness {
             Request::Document(epoch) => Response::Document(
                 station.liaison.document_bytes(epoch, io).ok_or(Decline::Unknown)?,
             ),
+            Request::Directory(Some(epoch)) => {
+                let document = station.liaison.document(epoch, io).ok_or(Decline::Unknown)?;
+                Response::Directory(Box::new(document.certified.clone()))
+            }
             Request::Trail(batch) => {
                 events.push_back(Event::Wanted(batch, Job::Reader(id)));
                 return Ok(None);

@@ -59,9 +59,11 @@ impl Ledger {
         files: &[String],
         disk: &mut dyn Disk,
     ) -> Result<Self, Error> {
+        // A draft is no volume: opening it would need room.
+        let files = files.iter().filter(|file| file.ends_with(".log"));
         let mut ledger = Self {
             span: params.list_rounds.min(MAX_VOLUME_ROUNDS),
-            on_disk: files.iter().filter_map(|file| volume_of(file)).collect(),
+            on_disk: files.filter_map(|file| volume_of(file)).collect(),
             open: BTreeMap::new(),
         };
         for number in ledger.on_disk.clone().into_iter().rev().take(2) {

@@ -47,6 +47,27 @@ fn trace_last(rig: &mut Rig, phone: Handle<Phone>, pick: fn(&Ending) -> bool) ->
 }
 
 #[test]
+fn a_trace_still_finds_its_batchs_verdict_twenty_documents_later() {
+    let params = Params { epoch_rounds: 15, list_rounds: 30, ..params() };
+    let mut rig = Rig::new(params, 5);
+    let phone = rig.phones(1);
+    let answered = |event: &Event| match event {
+        Event::Ended { sent, ending: Ending::Answered, .. } => Some(sent.clone()),
+        _ => None,
+    };
+    rig.until(40, "a packet comes back", |rig| !rig.phone(phone).all(answered).is_empty());
+    let sent = rig.phone(phone).all(answered).remove(0);
+    rig.until(400, "the documents come", |rig| rig.roster(phone).epoch > sent.batch.epoch + 20);
+    rig.world.with(phone, |one, _| one.phones.trace(sent));
+    let traced = |event: &Event| match event {
+        Event::Traced { verdict, .. } => Some(verdict.clone()),
+        _ => None,
+    };
+    rig.until(40, "the trace ends", |rig| !rig.phone(phone).all(traced).is_empty());
+    assert!(matches!(rig.phone(phone).all(traced)[..], [Some(Verdict::Returned(_))]));
+}
+
+#[test]
 fn one_harmed_loop_is_traced_to_its_relay_at_any_position() {
     for behaviour in [Behaviour::AckThenDrop, Behaviour::Corrupt, Behaviour::GarbleAnswer] {
         for cheat in 0..5 {

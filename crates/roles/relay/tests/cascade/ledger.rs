@@ -1,0 +1,79 @@
+//! What a relay has signed, long after it signed it.
+
+use lanternwire_machine::{Action, Disk, Input, Machine, Origin, RequestId};
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{BatchId, HOPS, Params, codec};
+use lanternwire_world::Node;
+
+use crate::rig::{Rig, params};
+
+/// Whether a relay shows the public its own receipt and return for a batch.
+fn shows_its_own(rig: &mut Rig, hop: usize, batch: BatchId) -> bool {
+    let (request, bytes) = (RequestId(u64::MAX), codec::encode(&Request::Statements(batch)));
+    let ask = Input::Request { request, origin: Origin(0), crowded: false, sealed: false, bytes };
+    let told = rig.world.with(rig.at(hop), |relay, io| {
+        relay.handle(ask, io);
+        relay.poll(io);
+        io.actions.iter().find_map(|action| match action {
+            Action::Respond { request: to, bytes, .. } if *to == request => {
+                codec::decode(bytes).ok()
+            }
+            _ => None,
+        })
+    });
+    let Some(Some(Response::Trail(trail))) = told else { return false };
+    trail.receipts.iter().any(|one| one.check_from(rig.id(hop)).is_ok())
+        && trail.back.returns.iter().any(|one| one.check_from(rig.id(hop)).is_ok())
+}
+
+fn with_a_batch(params: Params) -> (Rig, BatchId) {
+    let mut rig = Rig::with(1, Params { list_rounds: 30, ..params }, 5, 4);
+    rig.run(3);
+    let batch = rig.roster.batch(0, rig.round());
+    rig.run(4);
+    (rig, batch)
+}
+
+#[test]
+fn every_hop_shows_its_receipt_after_the_lists_have_gone() {
+    let (mut rig, batch) = with_a_batch(params());
+    rig.run(50);
+    assert!((0..HOPS).all(|hop| shows_its_own(&mut rig, hop, batch)));
+}
+
+#[test]
+fn a_network_that_starts_forty_days_ahead_keeps_its_receipts() {
+    let (mut rig, _) = with_a_batch(params());
+    let volumes = |rig: &mut Rig| {
+        let files = rig.world.disk(rig.at(2)).list().unwrap();
+        Vec::from_iter(files.into_iter().filter(|file| file.starts_with("signed-")))
+    };
+    let before = volumes(&mut rig);
+    let mut all: Vec<Node> = rig.relays.values().map(|one| one.0).collect();
+    all.extend(rig.witnesses.iter().map(|one| one.0));
+    all.extend(rig.authorities.iter().map(|one| one.0));
+    all.extend(rig.mailboxes.iter().copied());
+    rig.world.kill(rig.phones);
+    all.iter().for_each(|node| rig.world.kill(*node));
+    for node in all {
+        rig.world.skew(node, 40 * 86_400_000);
+        rig.world.start(node).unwrap();
+    }
+    rig.world.run_for(params().rounds(20));
+    assert!(rig.status(2)["round"].as_u64() > Some(params().keep_rounds));
+    let after = volumes(&mut rig);
+    assert!(!before.is_empty() && before.iter().all(|file| after.contains(file)), "{after:?}");
+}
+
+#[test]
+fn a_relay_whose_disk_has_been_full_since_its_last_volume_still_starts() {
+    let (mut rig, batch) = with_a_batch(params());
+    // What an earlier release left when it could not begin a volume.
+    rig.world.disk(rig.at(2)).write("signed-9-0000000000.log.new", 0, &[]).unwrap();
+    rig.world.disk(rig.at(2)).set_full(true);
+    rig.run(40);
+    rig.world.kill(rig.at(2));
+    rig.world.start(rig.at(2)).expect("a full disk is no reason not to start");
+    rig.run(3);
+    assert!(shows_its_own(&mut rig, 2, batch));
+}
