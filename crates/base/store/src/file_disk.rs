@@ -25,13 +25,21 @@ pub struct FileDisk {
     times: Times,
     /// Holds the lock, and syncs names. The standard library's lock doesn't work on Android.
     folder: Flock<File>,
-    open: BTreeMap<String, File>,
+    /// Each with whether it is open for writing, which a read-only disk refuses.
+    open: BTreeMap<String, (File, bool)>,
     /// Files stay open until synced, as a write error may be reported only to open handles.
     unsynced: BTreeSet<String>,
     /// A name may have come or gone since the folder was last synced.
     names_unsynced: bool,
     /// Says which files take no blank.
     routine: fn(&str) -> bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Read,
+    Write,
+    Create,
 }
 
 impl FileDisk {
@@ -89,8 +97,9 @@ impl FileDisk {
         Ok(self.path.join(name))
     }
 
-    fn file(&mut self, name: &str, create: bool) -> Result<&File> {
-        if !self.open.contains_key(name) {
+    fn file(&mut self, name: &str, access: Access) -> Result<&File> {
+        let (write, create) = (access != Access::Read, access == Access::Create);
+        if self.open.get(name).is_none_or(|(_, is_writable)| write && !is_writable) {
             if self.open.len() >= MAX_OPEN {
                 self.open.retain(|name, _| self.unsynced.contains(name));
             }
@@ -98,22 +107,22 @@ impl FileDisk {
             if create && !(self.routine)(name) {
                 self.times.use_blank(&path);
             }
-            let opened = options.read(true).write(true).create(create).mode(0o600).open(path);
+            let opened = options.read(true).write(write).create(create).mode(0o600).open(path);
             if create {
                 self.names_changed();
             }
-            self.open.insert(name.to_owned(), opened?);
+            self.open.insert(name.to_owned(), (opened?, write));
         }
-        Ok(&self.open[name])
+        Ok(&self.open[name].0)
     }
 
     fn change(
         &mut self,
         name: &str,
-        create: bool,
+        access: Access,
         change: impl FnOnce(&File) -> Result<()>,
     ) -> Result<()> {
-        let changed = change(self.file(name, create)?);
+        let changed = change(self.file(name, access)?);
         self.unsynced.insert(name.to_owned());
         self.times.changed(&self.path.join(name));
         changed
@@ -169,20 +178,20 @@ impl Disk for FileDisk {
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];
         self.times.reading(&self.path_of(name)?);
-        self.file(name, false)?.read_exact_at(&mut bytes, offset)?;
+        self.file(name, Access::Read)?.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.change(name, true, |file| file.write_all_at(bytes, offset))
+        self.change(name, Access::Create, |file| file.write_all_at(bytes, offset))
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        self.change(name, false, |file| file.set_len(len))
+        self.change(name, Access::Write, |file| file.set_len(len))
     }
 
     fn sync(&mut self, name: &str) -> Result<()> {
-        self.file(name, false)?.sync_data()?;
+        self.file(name, Access::Write)?.sync_data()?;
         self.unsynced.remove(name);
         self.sync_names()
     }

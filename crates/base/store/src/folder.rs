@@ -1,6 +1,6 @@
 //! Folders that are private to one user, and times that give only the day.
 
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
 use std::io::{Error, ErrorKind, Result};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
@@ -15,7 +15,7 @@ const DAY: i64 = 24 * 60 * 60;
 /// Makes a private folder if there is none, and refuses one that is another user's. What this
 /// process wrote there would be closed to the owner, unless the owner is root.
 pub fn claim(path: &Path) -> Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    make(path, |above| File::open(above)?.sync_all())?;
     let owner = Uid::from_raw(path.metadata()?.uid());
     if owner.is_root() || owner == geteuid() {
         return Ok(());
@@ -23,6 +23,14 @@ pub fn claim(path: &Path) -> Result<()> {
     let name = User::from_uid(owner).ok().flatten().map_or(format!("'#{owner}'"), |user| user.name);
     let advice = format!("it belongs to another user; run this as them, with `sudo -u {name}`");
     Err(Error::new(ErrorKind::PermissionDenied, advice))
+}
+
+/// A folder's name lies in the folder above, and a power cut may drop it until that is synced.
+fn make(path: &Path, mut sync: impl FnMut(&Path) -> Result<()>) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let new = path.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(new).try_for_each(&mut sync)
 }
 
 /// Cuts the time at which a file or folder was written down to its day, in UTC.
@@ -39,4 +47,20 @@ pub fn blur(path: &Path) {
 /// Days since 1970.
 pub(crate) fn today() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64 / DAY
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn each_new_folder_has_its_name_synced() {
+        let (top, mut synced) = (tempfile::tempdir().unwrap(), Vec::new());
+        for _ in 0..2 {
+            let note = |above: &std::path::Path| {
+                synced.push(above.to_owned());
+                Ok(())
+            };
+            super::make(&top.path().join("servers/relay"), note).unwrap();
+        }
+        assert_eq!(synced, [top.path().join("servers"), top.path().into()]);
+    }
 }

@@ -1,6 +1,6 @@
 //! Durable state for machines: a [`Journal`] for history and a [`snapshot`] for small values.
 //!
-//! Both work on any [`Disk`](lanternwire_machine::Disk): [`FileDisk`] in production and
+//! Both work on any [`Disk`]: [`FileDisk`] in production and
 //! [`MemoryDisk`] in tests and simulations. The formats are in `docs/spec/storage.md`.
 
 mod file_disk;
@@ -10,6 +10,10 @@ mod memory_disk;
 mod segment;
 pub mod snapshot;
 mod times;
+
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+
+use lanternwire_machine::Disk;
 
 pub use file_disk::FileDisk;
 pub use journal::{Journal, Position};
@@ -65,12 +69,24 @@ fn check_preamble(file: &str, bytes: &[u8], magic: &[u8; 4], known: u16) -> Resu
     Ok(numbers.iter().any(|(found, known)| found < known))
 }
 
-/// Writes a whole file so that a crash leaves either its old contents or its new ones.
-fn replace(
-    disk: &mut dyn lanternwire_machine::Disk,
+/// Runs a `save` that takes a secret out of `file`. If there is no room for that, the file goes
+/// first, so what is left in it may be only in memory until a later call succeeds.
+pub fn erasing(
+    disk: &mut dyn Disk,
     file: &str,
-    bytes: &[u8],
+    mut save: impl FnMut(&mut dyn Disk) -> Result<(), Error>,
 ) -> Result<(), Error> {
+    match save(disk) {
+        Err(Error::Disk { cause, .. }) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+            disk.remove(file).map_err(Error::disk(file))?;
+            save(disk)
+        }
+        saved => saved,
+    }
+}
+
+/// Writes a whole file so that a crash leaves either its old contents or its new ones.
+fn replace(disk: &mut dyn Disk, file: &str, bytes: &[u8]) -> Result<(), Error> {
     let draft = format!("{file}.new");
     disk.remove(&draft)
         .and_then(|()| disk.write(&draft, 0, bytes))

@@ -92,7 +92,11 @@ impl Segment {
     /// A killed process may have left them unsynced, and they are about to be acted on. If its last
     /// sync failed they may be readable and yet never reach the disk, so they are written again.
     pub fn settle(&self, disk: &mut dyn Disk, tail: Range<u64>) -> Result<(), Error> {
-        disk.truncate(&self.file, tail.end).map_err(Error::disk(&self.file))?;
+        match disk.truncate(&self.file, tail.end) {
+            // What is there can still be rescued, and nothing can be added to it.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => return Ok(()),
+            cut => cut.map_err(Error::disk(&self.file))?,
+        }
         for at in tail.clone().step_by(PIECE as usize) {
             let bytes = self.read(disk, at, PIECE.min(tail.end - at) as usize)?;
             match disk.write(&self.file, at, &bytes) {

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Disk, WatchedDisk};
 use lanternwire_store::{FileDisk, Journal, snapshot};
 
 /// The kernel's file clock moves in steps of up to 10 ms, so this keeps two moments apart.
@@ -103,4 +103,24 @@ fn root_is_refused_a_folder_that_it_would_lock_the_owner_out_of() {
         assert!(refusal.contains("sudo -u '#54321'"), "{refusal}");
     }
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+}
+
+/// Not even root may open a running program for writing, so it stands in for a read-only disk.
+#[test]
+fn a_file_that_cannot_be_written_can_be_read() {
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(std::env::current_exe().unwrap(), folder.path().join("file"))
+        .unwrap();
+    assert_eq!(FileDisk::open(folder.path()).unwrap().read("file", 1, 3).unwrap(), b"ELF");
+}
+
+#[test]
+fn a_journal_opens_on_a_read_only_disk() {
+    let disk = &mut lanternwire_store::MemoryDisk::new();
+    let mut journal = Journal::<u8>::open_unread(disk, "log", 1).unwrap();
+    journal.append(disk, &7).and_then(|_| journal.sync(disk)).unwrap();
+    let refuse = |_: &str, _| Err(std::io::ErrorKind::ReadOnlyFilesystem.into());
+    let mut read = Vec::<u8>::new();
+    Journal::open(&mut WatchedDisk::new(disk, refuse), "log", 1, |_, one| read.push(one)).unwrap();
+    assert_eq!(read, [7]);
 }

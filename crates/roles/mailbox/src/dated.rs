@@ -14,7 +14,7 @@ use lanternwire_protocol::{
     Digest, Identity, KeyRing, MailboxId, MailboxKey, Network, NodeId, Params, Roster, Round,
     Schedule, Signed, codec,
 };
-use lanternwire_store::{Error, snapshot};
+use lanternwire_store::{Error, erasing, snapshot};
 use rand::Rng as _;
 
 /// How many periods ahead a newsroom signs, and so how long its desk may stay away.
@@ -40,6 +40,8 @@ pub struct DatedKeys {
     /// The periods whose key in the network's ring is none of those.
     outranked: BTreeSet<u64>,
     unsaved: bool,
+    /// Whether the file may hold a key that has been erased.
+    holds_erased: bool,
 }
 
 impl DatedKey {
@@ -62,7 +64,14 @@ impl DatedKey {
 impl DatedKeys {
     pub fn open(network: &Network, mailbox: MailboxId, io: &mut Io) -> Result<Self, Error> {
         let (held, outranked) = Default::default();
-        let mut keys = Self { network: network.clone(), mailbox, held, outranked, unsaved: false };
+        let mut keys = Self {
+            network: network.clone(),
+            mailbox,
+            held,
+            outranked,
+            unsaved: false,
+            holds_erased: false,
+        };
         let stored: Option<Vec<DatedKey>> = snapshot::load(io.disk, FILE, 1)?;
         stored.into_iter().flatten().for_each(|key| keys.insert(key));
         keys.unsaved = false;
@@ -145,13 +154,18 @@ impl DatedKeys {
     pub(crate) fn erase(&mut self, now: Confirmed) {
         let (before, oldest) = (self.held.len(), oldest_period(&self.network.params, now));
         self.held.retain(|period, _| *period >= oldest);
-        self.unsaved |= self.held.len() != before;
+        self.holds_erased |= self.held.len() != before;
+        self.unsaved |= self.holds_erased;
     }
 
     /// Stores any change. On a full disk the keys serve from memory, and the next call tries again.
     pub(crate) fn save(&mut self, io: &mut Io) {
         if self.unsaved {
-            self.unsaved = snapshot::save(io.disk, FILE, 1, &self.all()).is_err();
+            let save = |disk: &mut dyn Disk| snapshot::save(disk, FILE, 1, &self.all());
+            let saved =
+                if self.holds_erased { erasing(io.disk, FILE, save) } else { save(io.disk) };
+            self.unsaved = saved.is_err();
+            self.holds_erased &= self.unsaved;
         }
     }
 

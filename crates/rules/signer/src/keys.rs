@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use lanternwire_crypto::{MixKey, MixSecret, Secret};
 use lanternwire_machine::{Disk, Io};
 use lanternwire_protocol::Epoch;
-use lanternwire_store::{Error, snapshot};
+use lanternwire_store::{Error, erasing, snapshot};
 
 const FILE: &str = "mix-keys";
 const VERSION: u16 = 1;
 
 pub struct MixKeys {
     keys: BTreeMap<Epoch, MixSecret>,
-    /// Keys were forgotten, and the file may still hold them.
+    /// Keys were forgotten, and the file may still hold them, or be gone.
     stale: bool,
 }
 
@@ -39,6 +39,9 @@ impl MixKeys {
         serves: impl Fn(Epoch, MixKey) -> bool,
         io: &mut Io,
     ) -> Result<MixKey, Error> {
+        if self.stale {
+            self.save(io.disk)?;
+        }
         let mut held = self.keys.iter().map(|(made, secret)| (*made, secret.public()));
         if let Some((_, key)) = held.rfind(|(made, key)| *made == epoch || serves(*made, *key)) {
             return Ok(key);
@@ -59,7 +62,7 @@ impl MixKeys {
         let before = self.keys.len();
         self.keys.retain(|made, secret| needed(*made, secret.public()));
         self.stale |= self.keys.len() < before;
-        if self.stale { self.save(disk) } else { Ok(()) }
+        if self.stale { erasing(disk, FILE, |disk| self.save(disk)) } else { Ok(()) }
     }
 
     pub fn count(&self) -> usize {

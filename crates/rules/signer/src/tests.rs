@@ -169,3 +169,19 @@ fn a_note_replaces_no_receipt() {
     signer.ledger_mut().note(Record::Receipt(receipt), disk).unwrap();
     assert_eq!(signer.ledger_mut().page(&layer.batch, disk).receipt, Some(signed));
 }
+
+#[test]
+fn a_used_mix_key_leaves_a_full_disk_and_the_others_return_with_room() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, used) = open(disk, 1);
+    let (rng, actions) = (&mut Rng::seed_from_u64(2), &mut Vec::new());
+    let io = &mut Io { now: Now::default(), disk, rng, actions };
+    let next = signer.keys.offer(Epoch(1), |_, _| false, io).unwrap();
+    let stored = |disk: &mut MemoryDisk, key| MixKeys::open(disk).unwrap().secret(key).is_some();
+    for is_full in [true, false] {
+        disk.set_full(is_full);
+        assert_eq!(signer.keys.erase(|_, key| key == next, disk).is_err(), is_full);
+        assert!(!stored(disk, used.mix_key));
+    }
+    assert!(stored(disk, next));
+}
