@@ -28,6 +28,15 @@ def test_promtool_finds_nothing_wrong_with_the_metrics(demo: dict[str, str], hom
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
 
 
+@pytest.mark.parametrize("home", HOMES)
+def test_each_role_can_raise_the_alerts_for_its_clock_and_its_disk(
+    demo: dict[str, str], home: str
+) -> None:
+    metrics = scrape(demo, home)
+    assert re.search(r"^lanternwire_(wall|clock)_error_seconds ", metrics, re.MULTILINE)
+    assert re.search(r"^lanternwire_disk_fail(ed|ing) 0$", metrics, re.MULTILINE)
+
+
 def test_a_relay_reports_its_standing(demo: dict[str, str]) -> None:
     until(lambda: 'lanternwire_standing{standing="good"} 1\n' in scrape(demo, "relay-0"))
     assert 'lanternwire_standing{standing="expelled"} 0\n' in scrape(demo, "relay-0")

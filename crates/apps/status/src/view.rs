@@ -14,9 +14,6 @@ use serde_json::{Value, json};
 use crate::roll::Roll;
 use crate::{Account, suspicion};
 
-/// A cascade is healthy while a batch has come back within this many rounds.
-const HEALTHY_ROUNDS: u64 = 5;
-
 /// Each convicted relay's proof, with the epoch whose document expelled it, if one has.
 pub type Proofs = BTreeMap<NodeId, (Option<Epoch>, Conviction)>;
 
@@ -88,7 +85,7 @@ impl View {
         };
         let is_silent = |hop: &Hop| self.roll.absent.contains(&relays[hop.index()].id);
         let silent: Vec<_> = Hop::all().filter(is_silent).collect();
-        let is_recent = |round: Round| round + HEALTHY_ROUNDS >= self.round;
+        let is_recent = |round: Round| round + Health::ROUNDS >= self.round;
         let is_new = health.returned.is_none() && is_recent(self.running.starts);
         match (health.closed.map(|closing| (closing.cause, closing.hop)), &silent[..]) {
             (Some((Cause::Proof, hop)), _) => {

@@ -70,6 +70,7 @@ pub struct Mailbox {
     unopened: Option<(Error, Steady)>,
     retired: Retired,
     hears_witnesses: bool,
+    wall_error_ms: i64,
 }
 
 struct Replica {
@@ -135,8 +136,9 @@ struct DiskHealth {
 impl Mailbox {
     pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
         let follower = Follower::open(network, identity.id(), io);
-        let (replica, unopened, retired, hears_witnesses) = Default::default();
-        let mut mailbox = Self { follower, identity, replica, unopened, retired, hears_witnesses };
+        let (replica, unopened, retired, hears_witnesses, wall_error_ms) = Default::default();
+        let mut mailbox =
+            Self { follower, identity, replica, unopened, retired, hears_witnesses, wall_error_ms };
         mailbox.find_place(io)?;
         Ok(mailbox)
     }
@@ -195,6 +197,7 @@ impl Machine for Mailbox {
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.follower.poll(io);
         self.hears_witnesses = self.follower.hears_most_witnesses(io.now);
+        self.wall_error_ms = self.follower.clock().wall_error_ms(io.now);
         if let Err(error) = self.find_place(io) {
             tracing::error!(%error, "the mailbox can't open its store");
             let pause = self.follower.network().params.rounds(CHECKPOINT_ROUNDS);

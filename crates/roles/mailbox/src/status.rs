@@ -18,6 +18,7 @@ pub struct Status {
     pub caught_up: bool,
     /// Whether most witnesses have told it the time since it started.
     pub clock_locked: bool,
+    pub wall_error_ms: i64,
     pub disk_failing: bool,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
@@ -36,6 +37,7 @@ impl Mailbox {
         let mut status = Status {
             epoch: self.follower.newest().epoch,
             clock_locked: clock.is_locked(),
+            wall_error_ms: self.wall_error_ms,
             ..self.replica.as_ref().map(Replica::report).unwrap_or_default()
         };
         if !clock.is_settled(Default::default()) {

@@ -85,6 +85,7 @@ pub struct Witness {
     /// The polls so far.
     turn: u64,
     disk_failing: bool,
+    wall_error_ms: i64,
 }
 
 impl Witness {
@@ -107,6 +108,7 @@ impl Witness {
             events: Events::new(),
             turn: 0,
             disk_failing: false,
+            wall_error_ms: 0,
         };
         witness.station.take_document(io);
         witness.mailbox.roll_keys(&mut witness.station, io)?;
@@ -199,6 +201,7 @@ impl Machine for Witness {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.keep_time(io);
+        self.wall_error_ms = self.station.follower.clock().wall_error_ms(io.now);
         if self.station.follower.take_moved() {
             self.station.announce(io);
             self.charges.review(&mut self.station, io);

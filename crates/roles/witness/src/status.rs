@@ -21,6 +21,9 @@ pub struct Status {
     pub problems: Vec<&'static str>,
     pub cascades: usize,
     pub closed_cascades: usize,
+    /// Those that its bulletin tells phones to pass over. When most are silent, it lists none.
+    pub listed_cascades: usize,
+    pub wall_error_ms: i64,
     pub loops_sent: u64,
     pub loops_intact: u64,
     pub loops_damaged: u64,
@@ -72,9 +75,15 @@ impl Witness {
             disk_failing: self.disk_failing.into(),
             problems: Vec::from_iter(self.disk_failing.then_some(DISK_ADVICE)),
             cascades: running.cascades.len(),
-            closed_cascades: (self.listings.current(station).iter())
+            closed_cascades: (0..running.cascades.len() as u16)
+                .filter(|cascade| {
+                    !self.health(running.epoch, *cascade).carries(running, station.round)
+                })
+                .count(),
+            listed_cascades: (self.listings.current(station).iter())
                 .find(|one| one.round == station.round)
                 .map_or(0, Listing::count),
+            wall_error_ms: self.wall_error_ms,
             loops_sent: loops.sent,
             loops_intact: loops.intact,
             loops_damaged: loops.damaged,

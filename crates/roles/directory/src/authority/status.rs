@@ -38,6 +38,7 @@ pub fn of(authority: &Authority) -> Value {
         "missing_reports": without(&|seat| !agreeing || agreement.reports.contains_key(&seat)),
         "missing_votes": without(&|seat| !agreement.has_begun() || voters.contains(&seat)),
         "clock_error_ms": authority.correction_ms(*now).saturating_neg(),
+        "disk_failing": authority.disk_trouble.is_some() || clerk.archive.trouble.is_some(),
         "live_relays": authority.reporting.live(),
         "cascades": ledger.roster().cascades.len(),
         "expelled": record.expelled().count(),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::Now;
-use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Round, Signed};
+use lanternwire_protocol::{BatchId, Drain, Epoch, Hop, Roster, Round, Signed};
 use serde::Serialize;
 
 use crate::station::Station;
@@ -37,6 +37,15 @@ pub struct Health {
     pub closed: Option<Closing>,
     /// The newest round whose batch is known to have come back.
     pub returned: Option<Round>,
+}
+
+impl Health {
+    /// The rounds for which a return shows that its cascade carries, and a new one needs none.
+    pub const ROUNDS: u64 = 5;
+
+    pub fn carries(&self, running: &Roster, now: Round) -> bool {
+        self.closed.is_none() && self.returned.unwrap_or(running.starts) + Self::ROUNDS >= now
+    }
 }
 
 /// Why a cascade closed.

@@ -69,7 +69,7 @@ fn a_cascade_is_listed_as_closed_from_its_notice_until_its_probe_is_back() {
     let mut listed = Vec::new();
     for _ in 0..6 {
         net.run(1);
-        listed.push(net.total("closed_cascades"));
+        listed.push(net.total("listed_cascades"));
     }
     assert_eq!(listed, [0, 9, 0, 0, 0, 0]);
 }

@@ -20,7 +20,7 @@ fn a_word_against_a_batch_that_never_was_lists_nothing() {
             net.tell_witnesses(liar.id(), &Message::Evidence(word));
         }
         net.run(1);
-        assert_eq!(net.total("closed_cascades"), 0);
+        assert_eq!(net.total("listed_cascades"), 0);
     }
 }
 
@@ -28,7 +28,7 @@ fn a_word_against_a_batch_that_never_was_lists_nothing() {
 fn listers(net: &mut Net, rounds: usize) -> Vec<u64> {
     let next = |_| {
         net.run(1);
-        net.total("closed_cascades")
+        net.total("listed_cascades")
     };
     (0..rounds).map(next).collect()
 }
@@ -57,7 +57,7 @@ fn a_round_that_most_of_its_cohort_has_joined_is_not_listed() {
     let round = net.round();
     whisper_closed(&mut net, round);
     net.sim.run_to(net.sim.time().unwrap() + ROUND / 4);
-    assert_eq!(net.total("closed_cascades"), 0);
+    assert_eq!(net.total("listed_cascades"), 0);
 }
 
 #[test]
@@ -81,4 +81,13 @@ fn witnesses_that_hear_no_entry_list_none() {
     let mut net = Net::start("");
     net.lose(|_, _, message| matches!(message, Message::Placard(_)));
     assert_eq!(listers(&mut net, 3), [0, 0, 0]);
+}
+
+#[test]
+fn a_witness_counts_every_cascade_as_closed_when_every_relay_has_died() {
+    let mut net = Net::start("");
+    assert_eq!(net.total("closed_cascades"), 0);
+    net.all(lanternwire_trial::Role::Relay).into_iter().for_each(|relay| net.sim.world.kill(relay));
+    net.run(10);
+    assert_eq!(net.total("closed_cascades"), net.total("cascades"));
 }
