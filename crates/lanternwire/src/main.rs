@@ -57,9 +57,6 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     lanternwire_forget::forbid_core_dumps().context("can't turn off core dumps")?;
-    if matches!(command, Command::Server(_)) {
-        HEAP.stop_wiping();
-    }
     match command {
         Command::Demo(args) => args.run(),
         Command::Source(args) => args.run(),
@@ -99,8 +96,10 @@ fn main() -> ExitCode {
             std::process::exit(1)
         });
     }
-    lanternwire_node::logs::init("info");
-    match run(command) {
+    let logs = lanternwire_node::logs::init("info");
+    let result = run(command);
+    drop(logs);
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("lanternwire: {error:#}");

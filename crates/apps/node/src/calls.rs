@@ -54,6 +54,8 @@ struct Line {
     /// Until the proxy, if there is one, has connected to the server.
     tunnel: Option<Box<Tunnel>>,
     channel: Caller,
+    /// The bytes that may still come in answer to its latest request.
+    allowed: usize,
     /// A request that is to be sealed in the next turn, and for whom.
     unsealed: Option<(NodeId, Bytes)>,
     /// What it fails of if it ends now. `None` once it has brought a response.
@@ -94,8 +96,9 @@ impl Calls {
         if full || net.options.offline || bytes.len() > net.options.limits.request {
             return net.inputs.push(Input::Ended { call });
         }
+        let allowed = net.options.limits.responses_to(&bytes);
         let channel = Caller::new(net.options.network, bytes, &mut net.rng);
-        let slot = self.lines.insert(Line::new(call, to, channel));
+        let slot = self.lines.insert(Line::new(call, to, channel, allowed));
         self.calls.insert(call, slot);
         self.list(slot);
     }
@@ -111,6 +114,7 @@ impl Calls {
             if self.lines[slot].channel.is_sealed_to(server) {
                 return self.resume(call, bytes, net);
             }
+            self.lines[slot].allowed = net.options.limits.responses_to(&bytes);
             self.lines[slot].unsealed = Some((server, bytes));
             self.list(slot);
         }
@@ -118,6 +122,7 @@ impl Calls {
 
     pub fn resume(&mut self, call: CallId, bytes: Bytes, net: &mut Net) {
         if let Some(&slot) = self.calls.get(&call) {
+            self.lines[slot].allowed = net.options.limits.responses_to(&bytes);
             self.lines[slot].channel.resume(bytes, &mut net.rng);
             self.list(slot);
         }
@@ -209,7 +214,9 @@ impl Calls {
         let len = net.read(stream)?;
         line.readable = len == net.scratch.len() || len > 0 && line.hung_up;
         net.traffic.public_bytes_received += len as u64;
-        let (mut input, limit) = (&net.scratch[..len], net.options.limits.message);
+        let (mut input, limit) = (&net.scratch[..len], line.allowed);
+        line.allowed =
+            limit.checked_sub(len).ok_or(io::Error::other("the server sends too much"))?;
         while let Some(Reply { bytes, last }) =
             line.channel.next(&mut input, limit).map_err(io::Error::other)?
         {
@@ -254,7 +261,7 @@ enum Served {
 }
 
 impl Line {
-    fn new(call: CallId, to: Address, channel: Caller) -> Self {
+    fn new(call: CallId, to: Address, channel: Caller, allowed: usize) -> Self {
         Self {
             call,
             to,
@@ -263,6 +270,7 @@ impl Line {
             stream: None,
             tunnel: None,
             channel,
+            allowed,
             unsealed: None,
             failure: Some(Failure::NoName),
             readable: false,

@@ -1,6 +1,7 @@
 //! Logging to standard error, with a budget for each place in the code that logs.
 //!
-//! However often an enemy can make a line appear, it can't fill a disk with it.
+//! However often an enemy can make a line appear, it can't fill a disk with it. A thread of its own
+//! does the writing, so a reader that has stopped costs lines and holds up no server.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, PoisonError};
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
@@ -16,12 +18,19 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 const BURST: u32 = 30;
 const INTERVAL: Duration = Duration::from_secs(10);
 
+/// Past this many lines that wait to be written, new ones are dropped.
+const WAITING_LINES: usize = 1024;
+
 /// Starts logging at the level in `LANTERNWIRE_LOG`, or else at `default`, such as `"info"`.
-pub fn init(default: &str) {
+/// Dropping the result writes the last lines.
+pub fn init(default: &str) -> WorkerGuard {
     let level = std::env::var("LANTERNWIRE_LOG").ok().and_then(|level| level.parse().ok());
     let level = level.or(default.parse().ok()).unwrap_or(LevelFilter::INFO);
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(WAITING_LINES);
+    let (writer, guard) = queue.finish(std::io::stderr());
     // An application that embeds us may have a subscriber of its own, which then stays.
-    tracing::subscriber::set_global_default(subscriber(level, std::io::stderr)).ok();
+    tracing::subscriber::set_global_default(subscriber(level, writer)).ok();
+    guard
 }
 
 /// The subscriber that [`init`] installs, for any writer.

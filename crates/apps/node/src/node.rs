@@ -219,6 +219,8 @@ impl<M: Machine + 'static> Node<M> {
         }
         if self.net.now.steady >= self.sweep_at {
             self.sweep_at = self.net.now.steady + SWEEP;
+            // A generator can be run again from its start, and would give back every erased key.
+            (self.lent.rng, self.net.rng) = (Rng::from_os_rng(), Rng::from_os_rng());
             self.links.iter_mut().for_each(|links| links.sweep(&mut self.net));
             self.public.iter_mut().for_each(|public| public.sweep(&mut self.net));
         }

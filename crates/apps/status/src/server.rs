@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -15,14 +14,11 @@ use axum::extract::State;
 use axum::http::{StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use hyper::server::conn::http1;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
 use lanternwire_node::{Handle, Stopped};
 use lanternwire_protocol::{Exhibit, codec};
-use lanternwire_web::{asset, harden};
+use lanternwire_web::{Server, asset, harden};
 use lanternwire_witness::Witness;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::page;
 use crate::view::{Proofs, View};
@@ -50,7 +46,8 @@ pub fn serve(address: SocketAddr, witness: Handle<Witness>) -> io::Result<Socket
     };
     let (publish, files) = watch::channel(Files::new());
     let routes = Router::new().route("/status.css", asset("text/css", include_str!("status.css")));
-    runtime.spawn(accept(listener, harden(routes.fallback(get(file)).with_state(files.clone()))));
+    let routes = harden(routes.fallback(get(file)).with_state(files.clone()));
+    runtime.spawn(Server::accept(listener, routes, CONNECTIONS, Some(CONNECTION_LIFE)));
     thread::Builder::new().name("views".into()).spawn(move || refresh(&witness, &publish))?;
     let mut alive = files;
     let until_stopped = async move { while alive.changed().await.is_ok() {} };
@@ -93,23 +90,5 @@ async fn file(State(mut files): State<watch::Receiver<Files>>, uri: Uri) -> Resp
         None => {
             (StatusCode::NOT_FOUND, "There is no such page. The status is at /\n").into_response()
         }
-    }
-}
-
-async fn accept(listener: tokio::net::TcpListener, routes: Router) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Out of descriptors, most likely, which trying again at once won't mend.
-            tokio::time::sleep(REFRESH).await;
-            continue;
-        };
-        let service = TowerToHyperService::new(routes.clone());
-        let connection =
-            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
-        tokio::spawn(async move {
-            tokio::time::timeout(CONNECTION_LIFE, connection).await.ok();
-            drop(place);
-        });
     }
 }

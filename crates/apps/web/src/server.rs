@@ -5,14 +5,24 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::sync::Semaphore;
 
 use crate::asset;
+
+/// The connections that a loopback port serves at once, and how long one may wait with no request.
+const CONNECTIONS: usize = 256;
+const IDLE: Duration = Duration::from_secs(30);
 
 /// A bound loopback port that is not serving yet. Any local program can use what it serves, so
 /// a page with secrets is [`Private`](crate::Private).
@@ -53,7 +63,34 @@ impl Server {
     /// Serves `routes`, guarded, on the caller's Tokio runtime.
     pub async fn serve(self, routes: Router) -> io::Result<()> {
         let guarded = routes.layer(middleware::from_fn_with_state(self.address, guard));
-        axum::serve(tokio::net::TcpListener::from_std(self.listener)?, guarded).await
+        let listener = tokio::net::TcpListener::from_std(self.listener)?;
+        Self::accept(listener, guarded, CONNECTIONS, None).await
+    }
+
+    /// Serves `most` connections at once, for ever. The rest wait in the listener's backlog. One with
+    /// a `life` gets one request and that long; any other is closed once it has been idle a while.
+    pub async fn accept(
+        listener: tokio::net::TcpListener,
+        routes: Router,
+        most: usize,
+        life: Option<Duration>,
+    ) -> io::Result<()> {
+        let (places, mut http) = (Arc::new(Semaphore::new(most)), http1::Builder::new());
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE).keep_alive(life.is_none());
+        loop {
+            let place = places.clone().acquire_owned().await.map_err(io::Error::other)?;
+            let Ok((stream, _)) = listener.accept().await else {
+                // Out of descriptors, most likely, which trying again at once won't mend.
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                continue;
+            };
+            let service = TowerToHyperService::new(routes.clone());
+            let connection = http.serve_connection(TokioIo::new(stream), service);
+            tokio::spawn(async move {
+                tokio::time::timeout(life.unwrap_or(Duration::MAX), connection).await.ok();
+                drop(place);
+            });
+        }
     }
 }
 

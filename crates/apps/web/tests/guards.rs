@@ -110,3 +110,16 @@ fn a_session_ends_when_closed_or_idle() {
         assert_eq!(sessions.get(&headers), None);
     }
 }
+
+#[test]
+fn idle_connections_take_a_bounded_number_of_descriptors() {
+    let site = start();
+    let idle = Vec::from_iter((0..256).map(|_| TcpStream::connect(site.address).unwrap()));
+    let mut next = TcpStream::connect(site.address).unwrap();
+    write!(next, "GET / HTTP/1.1\r\n\r\n").unwrap();
+    next.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    assert!(next.read(&mut [0]).is_err(), "it waits in the kernel's queue");
+    drop(idle);
+    next.set_read_timeout(None).unwrap();
+    assert_eq!(next.read(&mut [0]).unwrap(), 1);
+}

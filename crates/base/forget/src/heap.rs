@@ -14,7 +14,7 @@ impl Allocator {
         Self { wiping: AtomicBool::new(true) }
     }
 
-    /// For a server, which never locks, and frees a whole batch in every round.
+    /// For a relay, whose few keys wipe themselves, and which frees a whole batch in every round.
     pub fn stop_wiping(&self) {
         self.wiping.store(false, Ordering::Relaxed);
     }

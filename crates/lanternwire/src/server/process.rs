@@ -5,10 +5,10 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lanternwire_node::{Listening, Traffic};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -18,6 +18,8 @@ const FILE: &str = "run.json";
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Process {
     pub pid: u32,
+    /// Where that id has its meaning. Earlier releases didn't say.
+    namespace: Option<PathBuf>,
     #[serde(flatten)]
     pub listening: Listening,
 }
@@ -26,7 +28,8 @@ impl Process {
     /// Says that this process runs the server, until the returned file is closed.
     pub fn announce(home: &Path, listening: Listening) -> std::io::Result<File> {
         let mut file = File::create(home.join(FILE))?;
-        file.write_all(&serde_json::to_vec(&Self { pid: std::process::id(), listening })?)?;
+        let own = Self { pid: std::process::id(), namespace: own_namespace(), listening };
+        file.write_all(&serde_json::to_vec(&own)?)?;
         file.lock()?;
         [&home.join(FILE), home].into_iter().for_each(lanternwire_store::folder::blur);
         Ok(file)
@@ -67,10 +70,19 @@ impl Process {
     }
 }
 
+fn own_namespace() -> Option<PathBuf> {
+    std::fs::read_link("/proc/self/ns/pid").ok()
+}
+
 pub fn drain(home: &Path) -> Result<()> {
     let running = Process::find(home)?;
-    let Process { pid, .. } =
+    let Process { pid, namespace, .. } =
         running.with_context(|| format!("no server is running in {}", home.display()))?;
+    ensure!(
+        namespace.is_none() || namespace == own_namespace(),
+        "the server runs in another process namespace, such as a container; run `drain` there, or \
+         stop the container, which drains it too"
+    );
     kill(Pid::from_raw(pid.try_into()?), Signal::SIGTERM)
         .with_context(|| format!("can't signal process {pid}; run this as its user"))?;
     println!("Draining: waiting for the batches in flight to return.");
@@ -79,4 +91,20 @@ pub fn drain(home: &Path) -> Result<()> {
     }
     println!("Stopped.");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_id_from_another_namespace_is_not_signalled() {
+        let home = tempfile::tempdir().unwrap();
+        // No process has this id, so a signal would fail with another error.
+        let announced = serde_json::json!({ "pid": i32::MAX, "namespace": "pid:[1]" });
+        let mut file = File::create(home.path().join(FILE)).unwrap();
+        write!(file, "{announced}").and_then(|()| file.lock()).unwrap();
+        let refusal = drain(home.path()).unwrap_err().to_string();
+        assert!(refusal.contains("another process namespace"), "{refusal}");
+    }
 }

@@ -46,10 +46,9 @@ impl Ration {
     pub fn spent(&mut self, sent: u64, wall: Wall, disk: &mut dyn Disk) -> Spent {
         let today = (wall + self.offset).0.as_secs() / DAY;
         self.spent += sent - std::mem::replace(&mut self.counted, sent);
-        if std::mem::replace(&mut self.day, today) != today {
-            // What was overspent comes out of the new day.
-            self.spent = self.spent.saturating_sub(self.daily);
-        }
+        // What was overspent comes out of the days that follow, whether or not the relay ran.
+        let days = today.saturating_sub(std::mem::replace(&mut self.day, today));
+        self.spent = self.spent.saturating_sub(self.daily.saturating_mul(days));
         if self.spent.abs_diff(self.saved) > self.daily / SAVES_A_DAY {
             match snapshot::save(disk, FILE, 1, &(self.day, self.spent)) {
                 Ok(()) => self.saved = self.spent,
@@ -81,5 +80,6 @@ mod tests {
         assert_eq!(restarted.spent(GB + GB / 2, hour(24), disk), Spent::No);
         assert_eq!(restarted.spent(3 * GB, hour(25), disk), Spent::Today);
         assert_eq!(restarted.spent(9 * GB, hour(26), disk), Spent::Days);
+        assert_eq!(open(disk).spent(0, hour(10 * 24), disk), Spent::No, "days off count too");
     }
 }

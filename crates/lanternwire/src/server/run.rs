@@ -28,6 +28,7 @@ pub fn run(home: &Home) -> Result<()> {
     let (network, identity) = (home.network.clone(), home.identity.clone());
     match home.settings.role {
         Role::Relay => {
+            crate::HEAP.stop_wiping();
             let endpoint = home.settings.endpoint().expect("a relay's settings were checked");
             let config = lanternwire_relay::Config { network, identity, endpoint };
             serve(home, |io| Relay::open(config, io), |relay| tend_relay(relay, home))

@@ -12,14 +12,21 @@ pub mod tabs;
 
 use std::time::Duration;
 
-use lanternwire_protocol::Params;
+use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::{Params, codec};
 
 use share::Load;
+
+/// More than the most relays and newsrooms take with the longest names, and likewise their keys.
+const DIRECTORY_BYTES: usize = 4 << 20;
+const KEYS_BYTES: usize = 8 << 20;
+/// Statements, verdicts and answers. The longest are a batch's deliveries to the most mailboxes.
+const OTHER_BYTES: usize = 512 << 10;
 
 /// Every bound of a driver.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The longest message on a server link, and the longest response to a call. A link's send
+    /// The longest message on a server link, and the longest document. A link's send
     /// queue holds twice this, and so do all half-received messages together.
     pub message: usize,
     /// The longest public request.
@@ -49,6 +56,19 @@ impl Limits {
             strangers: 1024,
             least_line: params.least_line,
             kept_for: params.kept_for(),
+        }
+    }
+
+    /// The most bytes that a server may send in answer to a request, in all its responses.
+    pub fn responses_to(&self, request: &[u8]) -> usize {
+        use Request::*;
+        match codec::decode(request) {
+            Ok(Document(_)) | Err(_) => self.message,
+            // Its twelve lists take 384 bytes for each packet, where a batch takes over 2,000.
+            Ok(Trail(_)) => self.message / 4,
+            Ok(Directory(_) | DirectoryAfter(_) | Hello { .. }) => DIRECTORY_BYTES,
+            Ok(Keys | KeysSince(_)) => KEYS_BYTES,
+            Ok(_) => OTHER_BYTES,
         }
     }
 

@@ -46,7 +46,7 @@ impl Args {
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(nix::unistd::getppid().as_raw() == parent, "the lab has ended");
         nix::sys::prctl::set_name(c"lanternwire-lab")?;
-        lanternwire_node::logs::init("info");
+        let _logs = lanternwire_node::logs::init("info");
         share_cores(node.role);
         let folder = Folder(self.folder);
         let (setup, roundup): (Setup, Roundup) = (folder.read("setup")?, folder.read("roundup")?);

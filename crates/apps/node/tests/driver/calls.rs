@@ -71,3 +71,26 @@ fn a_command_waits_for_a_long_response_past_its_time_limit_while_that_keeps_comi
         assert_eq!(asked.join().unwrap().unwrap(), document);
     });
 }
+
+#[test]
+fn a_server_can_send_no_more_than_a_request_could_earn_in_one_response_or_many() {
+    for (count, len) in [(1, 8 << 20), (8, 1 << 20)] {
+        let server = Probe::start(Options { public: any_port(), ..options() });
+        let (phone, to) = (Probe::start(options()), address(server.node.listening.public));
+        server.node.with(|echo, _| echo.holds = true).unwrap();
+        phone.act(Action::Call { call: CallId(7), to, bytes: codec::encode(&Request::Time) });
+        let Input::Request { request, .. } = server.next() else { panic!("no request") };
+        for left in (0..count).rev() {
+            server.act(Action::Respond { request, bytes: vec![1; len].into(), last: left == 0 });
+        }
+        assert!(matches!(phone.next(), Input::Ended { .. }), "{count} of {len}");
+    }
+}
+
+#[test]
+fn what_a_machine_has_drawn_cannot_be_drawn_again_from_its_generator() {
+    let node = Probe::start(options());
+    let seed = || node.node.with(|_, io| io.rng.get_seed()).unwrap();
+    let first = seed();
+    node.until(|_| seed() != first);
+}

@@ -33,6 +33,8 @@ struct Echo {
     arriving: Vec<(CallId, usize)>,
     /// Its one response to every request, in place of the echo.
     answer: Option<Bytes>,
+    /// Whether it holds every request.
+    holds: bool,
 }
 
 impl Machine for Echo {
@@ -41,6 +43,7 @@ impl Machine for Echo {
             io.finish(*request, answer.clone());
         } else if let Input::Request { request, bytes, .. } = &input
             && bytes != "hold"
+            && !self.holds
         {
             io.respond(*request, "first".into());
             io.finish(*request, bytes.clone());
@@ -71,8 +74,14 @@ struct Probe {
 impl Probe {
     fn start(options: Options) -> Self {
         let (sender, seen) = mpsc::channel();
-        let echo =
-            Echo { seen: sender, inputs: 0, polls: Vec::new(), arriving: Vec::new(), answer: None };
+        let echo = Echo {
+            seen: sender,
+            inputs: 0,
+            polls: Vec::new(),
+            arriving: Vec::new(),
+            answer: None,
+            holds: false,
+        };
         let node = Node::spawn(options, MemoryDisk::default(), |_| Ok::<_, Infallible>(echo));
         Self { node: node.unwrap(), seen }
     }
