@@ -57,4 +57,6 @@ precommit, completing a decision with the precommit that we have forgotten. I fo
 The cost is two empty views, and only after a start in the middle of an agreement. Which views we could have reached is
 read from signed votes, never from a peer's word, so a liar can't keep an authority abstaining.
 
+A peer that has reported but not voted needs less: see `bugs/restart-after-a-lone-report.md`.
+
 The final rule passed 306 seeds of the random test. With recovery taken out, both tests in `recovery.rs` fail: one with two documents, one with a decision overturned.

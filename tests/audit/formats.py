@@ -68,12 +68,12 @@ def record(**fields: Shape) -> Shape:
     return read
 
 
-def extended(shape: Shape, rules: Callable[[Value], int], **fields: Shape) -> Shape:
-    """A struct to which rules 3 add fields."""
+def extended(shape: Shape, rules: Callable[[Value], int], since: int, **fields: Shape) -> Shape:
+    """A struct to which later rules add fields."""
 
     def read(reader: Reader) -> Value:
         value: Value = shape(reader)
-        if rules(value) < 3:
+        if rules(value) < since:
             return value
         more = record(**fields)(reader)
         return Value(**vars(value) | vars(more) | {"raw": value.raw + more.raw})
@@ -136,7 +136,7 @@ OLD_PARAMS = record(
     list_rounds=U64,
     keep_rounds=U64,
 )
-PARAMS = extended(OLD_PARAMS, lambda params: params.rules, least_line=U64)
+PARAMS = extended(OLD_PARAMS, lambda params: params.rules, 3, least_line=U64)
 SEAT = signed(
     "seat", serial=U32, name=blob, authority=KEY, address=ADDRESS, witness=KEY, endpoint=ENDPOINT
 )
@@ -167,9 +167,12 @@ OLD_DIRECTORY = record(
     newsrooms=many(NEWSROOM),
     cascades=many(many(RELAY, HOPS)),
 )
+THIRD_DIRECTORY = extended(
+    OLD_DIRECTORY, lambda one: one.params.rules, 3, unplaced=many(UNPLACED), term_seed=DIGEST
+)
 CERTIFIED = record(
     directory=extended(
-        OLD_DIRECTORY, lambda one: one.params.rules, unplaced=many(UNPLACED), term_seed=DIGEST
+        THIRD_DIRECTORY, lambda one: one.params.rules, 4, outgoing=choice(Nobody=None, Seat=SEAT)
     ),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )

@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import Annotated
 
 from .codec import U8, U16, U32, U64, Bytes32, Signature, decode_file, digest, encode, require
-from .packet import HOPS, RULES, SECOND, BatchId, Layer
+from .packet import HOPS, RULES, SECOND, THIRD, BatchId, Layer
 from .signed import Signed, verifies
 
 MAX_RELAYS = 5000
@@ -129,6 +129,15 @@ class Directory:
     draw_seed: Bytes32 = field(
         default=b"", metadata={"present": lambda one: one.params.rules > SECOND}
     )
+    outgoing: Signed[Seat] | None = field(
+        default=None, metadata={"present": lambda one: one.params.rules > THIRD}
+    )
+
+    @property
+    def signers(self) -> list[Signed[Seat]]:
+        """The seats as they were when this directory was agreed, whose keys certify it."""
+        old = self.outgoing
+        return [old if old and old.signer == seat.signer else seat for seat in self.seats]
 
     @property
     def term_seed(self) -> bytes:
@@ -162,7 +171,7 @@ class Directory:
         return [Layer(batch, hop, relay.mix_key, mailboxes) for hop, relay in enumerate(relays)]
 
     def supersedes(self, held: "Directory") -> bool:
-        seats = zip(self.seats, held.seats, strict=True)
+        seats = zip(self.signers, held.seats, strict=True)
         later = self.epoch > held.epoch and self.params.rules >= held.params.rules
         return later and all(a.body.serial >= b.body.serial for a, b in seats)
 
@@ -177,10 +186,19 @@ class Certified:
         require(directory.network == genesis.id, "the directory is another network's")
         require(directory.params.rules > SECOND or not directory.unplaced, "a list is unsigned")
         require(len(directory.seats) == count, "the directory has the wrong number of seats")
-        for seat, first in zip(directory.seats, genesis.seats, strict=True):
+        pairs = list(zip(directory.seats, genesis.seats, strict=True))
+        if old := directory.outgoing:
+            replaced = [
+                (old, first)
+                for new, first in pairs
+                if old.signer == first.signer and old.body.serial < new.body.serial
+            ]
+            require(bool(replaced), "the outgoing seat has not been replaced")
+            pairs += replaced
+        for seat, first in pairs:
             renewed = seat.signer == first.signer and seat.body.serial > first.body.serial
             require(seat == first or (renewed and seat.authentic), "a seat is not its root's")
-        keys = [seat.body.authority for seat in directory.seats]
+        keys = [seat.body.authority for seat in directory.signers]
         signers = {
             keys[seat]
             for seat, signature in self.signatures[:count]

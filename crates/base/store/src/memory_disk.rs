@@ -13,7 +13,8 @@ use rand::Rng as _;
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     files: BTreeMap<String, File>,
-    full: bool,
+    /// How the names begin for which there is no room.
+    full: Option<&'static str>,
     unreadable: bool,
 }
 
@@ -41,7 +42,12 @@ impl MemoryDisk {
 
     /// While full, a write that would grow a file fails. Everything else still works.
     pub fn set_full(&mut self, full: bool) {
-        self.full = full;
+        self.full = full.then_some("");
+    }
+
+    /// Makes it full only for the files whose names begin so, as when small ones still fit.
+    pub fn set_full_for(&mut self, prefix: &'static str) {
+        self.full = Some(prefix);
     }
 
     /// While it is set, every read fails, as on a bad sector. Writes still work.
@@ -115,7 +121,8 @@ impl Disk for MemoryDisk {
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        if self.full && offset + bytes.len() as u64 > self.size(name)?.unwrap_or(0) {
+        let is_full = self.full.is_some_and(|prefix| name.starts_with(prefix));
+        if is_full && offset + bytes.len() as u64 > self.size(name)?.unwrap_or(0) {
             return Err(ErrorKind::StorageFull.into());
         }
         let file = self.files.entry(name.to_owned()).or_default();

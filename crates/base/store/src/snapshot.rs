@@ -39,3 +39,8 @@ pub fn load<T: BorshDeserialize>(
         .map(Some)
         .map_err(|_| Error::damaged(file, PREAMBLE as u64, "its value doesn't decode"))
 }
+
+/// Removes the file, if there is one.
+pub fn remove(disk: &mut dyn Disk, file: &str) -> Result<(), Error> {
+    disk.remove(file).map_err(Error::disk(file))
+}

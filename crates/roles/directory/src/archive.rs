@@ -54,6 +54,12 @@ impl Archive {
         Ok(Ledger::founding(network))
     }
 
+    /// The newest epoch that has a file, whether or not that can be read.
+    pub(crate) fn last_filed(disk: &mut dyn Disk) -> Epoch {
+        let files = disk.list().unwrap_or_default();
+        files.iter().filter_map(|name| Self::epoch_of(name)).max().unwrap_or_default()
+    }
+
     fn window(
         network: &Network,
         disk: &mut dyn Disk,

@@ -97,7 +97,10 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
         (ours.unplaced == theirs.unplaced, "the unplaced relays differ"),
         (ours.starts == theirs.starts, "the starting round differs"),
         (built.record.term == given.record.term, "the draw or the repairs differ"),
-        (ours.seats == theirs.seats, "the authorities' seats differ"),
+        (
+            (&ours.seats, &ours.outgoing) == (&theirs.seats, &theirs.outgoing),
+            "the authorities' seats differ",
+        ),
         (ours.newsrooms == theirs.newsrooms, "the newsrooms differ"),
         (ours.params == theirs.params, "the parameters differ"),
         (built.record == given.record, "the record differs"),

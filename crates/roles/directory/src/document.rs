@@ -10,6 +10,7 @@ use lanternwire_protocol::{
     Rules, Standing, codec,
 };
 
+use crate::released::ThirdRests;
 use crate::{Basis, Conduct, Ledger, Rests, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,9 +150,11 @@ impl BorshDeserialize for Document {
         if certified.directory.params.rules != Rules::FIRST {
             record.conduct = Vec::deserialize_reader(reader)?;
         }
-        if certified.directory.params.rules.has_third_layout() {
-            record.rests = Rests::deserialize_reader(reader)?;
-        }
+        record.rests = match certified.directory.params.rules {
+            Rules::FIRST | Rules::SECOND => Rests::default(),
+            Rules::THIRD => ThirdRests::deserialize_reader(reader)?.into(),
+            _ => Rests::deserialize_reader(reader)?,
+        };
         Ok(Self { certified, record })
     }
 }
@@ -180,6 +183,7 @@ impl Record {
         match rules {
             Rules::FIRST => codec::bare(self),
             Rules::SECOND => codec::bare(&(self, &self.conduct)),
+            Rules::THIRD => codec::bare(&(self, &self.conduct, ThirdRests::from(&self.rests))),
             _ => codec::bare(&(self, &self.conduct, &self.rests)),
         }
     }

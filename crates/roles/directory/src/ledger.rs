@@ -92,6 +92,12 @@ impl Ledger {
         self.rosters.get(self.rosters.binary_search_by_key(&epoch, |one| one.epoch).ok()?)
     }
 
+    /// No repair makes more cascades than the last four terms have had. The draw's own number is no
+    /// bound, since relays may have been away just then.
+    pub(crate) fn most_cascades(&self) -> usize {
+        self.rosters.iter().map(|one| one.cascades.len()).max().unwrap_or(0)
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.roster().epoch
     }

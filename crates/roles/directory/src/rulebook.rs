@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use lanternwire_protocol::{
-    Cascade, Descriptor, Digest, Evidence, NodeId, Round, Rules, Seat, Signed, Silence, fold,
+    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Round, Rules, Seat, Signed, Silence, fold,
 };
 
-use crate::build::{Grounds, charge, draw, notice_rounds, repair};
-use crate::released::{First, Second};
-use crate::{Candidate, Cut, Item, Ledger, Record, Rest};
+use crate::build::{Grounds, Judge, charge, draw, notice_rounds, repair};
+use crate::released::{First, Second, Third};
+use crate::{Candidate, Cut, Item, Ledger, Record, Rest, Settled};
 
 /// A lapse counts after this many rounds. By then the reports show whether its relay has gone, so
 /// it isn't placed again and charged a second time for the same stop.
@@ -68,6 +68,20 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         charge(ledger, grounds, record, |conduct, _| conduct.late.clear());
     }
 
+    /// Has a relay answer alone for a dispute, by its setback.
+    fn plead(&self, judge: &Judge, rest: Rest, relay: NodeId, record: &mut Record) {
+        judge.plead(rest, relay, record);
+    }
+
+    /// What else changes for a relay that begins to rest in a pair.
+    fn note_rest(&self, _: &mut Settled) {}
+
+    /// Whether the last draw's links are those of this epoch's term. A later draw may join two
+    /// relays again, and that must not bring back a cut that has lapsed.
+    fn is_of_last_draw(&self, ledger: &Ledger, epoch: Epoch) -> bool {
+        ledger.record().term.draws(epoch, ledger.epoch()) == 0
+    }
+
     /// The draws for which a cut stands.
     fn cut_draws(&self, cut: &Cut) -> u64 {
         cut.lapse()
@@ -107,7 +121,7 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         let running = restored.as_ref().unwrap_or(&last.cascades);
         let mut arrivals: BTreeSet<_> = from.iter().map(|one| one.entry.id).collect();
         last.relays().for_each(|(listed, _)| _ = arrivals.remove(&listed));
-        repair(running, record.term.drawn.len(), from, &arrivals, &record.cuts, seed)
+        repair(running, ledger.most_cascades(), from, &arrivals, &record.cuts, seed)
     }
 }
 
@@ -116,6 +130,7 @@ pub(crate) fn of(rules: Rules) -> &'static dyn Rulebook {
     match rules {
         Rules::FIRST => &First,
         Rules::SECOND => &Second,
+        Rules::THIRD => &Third,
         _ => &Current,
     }
 }

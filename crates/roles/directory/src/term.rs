@@ -18,7 +18,7 @@ use crate::{Candidate, Ledger};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Term {
-    /// The cascades as they were drawn. No repair makes more.
+    /// The cascades as they were drawn.
     pub drawn: Vec<[NodeId; HOPS]>,
     /// The epochs that were repairs, in rising order, for some terms.
     pub repairs: Vec<Epoch>,

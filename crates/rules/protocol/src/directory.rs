@@ -33,6 +33,9 @@ pub struct Directory {
     /// The `seed` of the draw that began this term, for what a repair must not move. Under rules 1
     /// and 2 it is the directory's own.
     pub term_seed: Digest,
+    /// The seat that this directory replaces, as it was. Its key voted on the directory while the
+    /// new one was not yet in service, so it signs for that seat. Rules 1 to 3 name none.
+    pub outgoing: Option<Signed<Seat>>,
 }
 
 pub type Cascade = [RelayEntry; HOPS];
@@ -143,6 +146,13 @@ impl Directory {
         }
     }
 
+    /// The seats as they were when this directory was agreed, whose keys certify it.
+    pub fn signers(&self) -> impl Iterator<Item = &Signed<Seat>> {
+        let outgoing = self.outgoing.as_ref().filter(|_| self.params.rules.has_fourth_layout());
+        let seats = self.seats.iter();
+        seats.map(move |seat| outgoing.filter(|old| old.signer == seat.signer).unwrap_or(seat))
+    }
+
     pub fn witnesses(&self) -> impl Iterator<Item = NodeId> {
         self.seats.iter().map(|seat| seat.body.witness)
     }
@@ -178,6 +188,9 @@ impl BorshSerialize for Directory {
         if params.rules.has_third_layout() {
             (&self.unplaced, self.term_seed).serialize(writer)?;
         }
+        if params.rules.has_fourth_layout() {
+            self.outgoing.serialize(writer)?;
+        }
         Ok(())
     }
 }
@@ -193,6 +206,10 @@ impl BorshDeserialize for Directory {
             }
             false => (Vec::new(), seed),
         };
+        let outgoing = match params.rules.has_fourth_layout() {
+            true => Option::deserialize_reader(reader)?,
+            false => None,
+        };
         Ok(Self {
             network,
             epoch,
@@ -206,6 +223,7 @@ impl BorshDeserialize for Directory {
             cascades,
             unplaced,
             term_seed,
+            outgoing,
         })
     }
 }
@@ -229,8 +247,16 @@ impl Certified {
             seat == first
                 || seat.body.serial > first.body.serial && seat.check_from(first.signer).is_ok()
         };
+        let precedes = |old: &Signed<Seat>| {
+            directory.seats.iter().zip(&network.seats).any(|(new, first)| {
+                old.signer == first.signer
+                    && old.body.serial < new.body.serial
+                    && rooted((old, first))
+            })
+        };
         if directory.seats.len() != network.seats.len()
             || !directory.seats.iter().zip(&network.seats).all(rooted)
+            || !directory.outgoing.iter().all(precedes)
         {
             return Err(BadDirectory::Seats);
         }
@@ -238,7 +264,7 @@ impl Certified {
         let want = network.quorum();
         let mut keys = BTreeSet::new();
         for (index, signature) in self.signatures.iter().take(directory.seats.len()) {
-            let key = directory.seats.get(usize::from(*index)).map(|seat| seat.body.authority);
+            let key = directory.signers().nth(usize::from(*index)).map(|seat| seat.body.authority);
             if keys.len() < want && key.is_some_and(|key| key.signed(&digest, signature)) {
                 keys.insert(key);
             }
@@ -269,6 +295,7 @@ impl Roster {
             cascades: Vec::new(),
             unplaced: Vec::new(),
             term_seed: network.id(),
+            outgoing: None,
         };
         let digest = directory.digest();
         Self {
@@ -295,7 +322,7 @@ impl Roster {
     pub fn supersedes(&self, held: &Self) -> bool {
         self.epoch > held.epoch
             && self.params.rules >= held.params.rules
-            && self.seats.iter().zip(&held.seats).all(|(a, b)| a.body.serial >= b.body.serial)
+            && self.signers().zip(&held.seats).all(|(a, b)| a.body.serial >= b.body.serial)
     }
 
     /// A round's first batch.

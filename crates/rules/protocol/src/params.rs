@@ -124,7 +124,7 @@ impl Params {
     /// These parameters as a genesis holds them: under rules that can state them all.
     pub fn stated(self) -> Self {
         let is_old = self.least_line == Self::USUAL_LINE;
-        Self { rules: if is_old { self.rules } else { self.rules.max(Rules::CURRENT) }, ..self }
+        Self { rules: if is_old { self.rules } else { self.rules.max(Rules::THIRD) }, ..self }
     }
 
     pub fn check(&self) -> Result<(), BadParam> {

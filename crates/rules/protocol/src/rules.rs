@@ -24,12 +24,19 @@ impl Rules {
     pub const FIRST: Self = Self(1);
     /// Those of the release that had escorts. They never change either.
     pub const SECOND: Self = Self(2);
+    /// Those of version 0.3.0, the first with rests. Nor do they.
+    pub const THIRD: Self = Self(3);
     /// This program's. They may change under this number until they are released.
-    pub const CURRENT: Self = Self(3);
+    pub const CURRENT: Self = Self(4);
 
     /// Whether parameters have a least line, a directory its unplaced relays, and a record its rests.
     pub fn has_third_layout(self) -> bool {
         self > Self::SECOND
+    }
+
+    /// Whether a directory names its outgoing seat, and a record the setbacks that are spent.
+    pub fn has_fourth_layout(self) -> bool {
+        self > Self::THIRD
     }
 
     pub fn check(self) -> Result<Self, UnknownRules> {

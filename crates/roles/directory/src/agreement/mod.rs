@@ -75,7 +75,7 @@ impl Agreement {
     /// With whatever the disk holds for the ledger's next epoch, and the recovery that must
     /// come before any vote.
     pub fn open(ledger: &Ledger, disk: &mut dyn Disk) -> Result<(Self, Recovery), store::Error> {
-        let mut agreement = Self::new(ledger);
+        let mut agreement = Self { seal: Seal::open(ledger, disk)?, ..Self::new(ledger) };
         let stored = match snapshot::load::<Stored>(disk, VOTES_FILE, VERSION) {
             // No worse than an empty disk, which recovery allows for.
             Err(store::Error::Damaged { .. }) => None,
@@ -90,13 +90,15 @@ impl Agreement {
         Ok((agreement, recovery))
     }
 
-    /// Makes durable that it has begun, its votes and its lock. Returns the votes now fit to send.
+    /// Makes durable that it has begun, its votes, its lock and its draft, in place of the last
+    /// epoch's. Returns the votes now fit to send.
     pub fn sync(
         &mut self,
         ledger: &Ledger,
         me: u8,
         disk: &mut dyn Disk,
     ) -> Result<Vec<Signed<Vote>>, store::Error> {
+        self.seal.sync(disk)?;
         if self.on_disk && self.unsynced.is_empty() {
             return Ok(Vec::new());
         }
@@ -110,11 +112,11 @@ impl Agreement {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.on_disk || !self.tally.is_empty()
+        self.on_disk || !self.tally.is_empty() || self.seal.has_draft()
     }
 
     pub fn has_unsynced(&self) -> bool {
-        !self.unsynced.is_empty()
+        !self.unsynced.is_empty() || self.seal.has_unsynced()
     }
 
     pub fn view(&self) -> u32 {
@@ -186,9 +188,8 @@ impl Agreement {
     }
 
     pub fn advance_seal(&mut self, scene: &Scene) {
-        if let Some(decided) = self.decision() {
-            self.seal.advance(scene.ledger, scene.keys, &self.bases[&decided]);
-        }
+        let decided = self.decision().map(|decided| &self.bases[&decided]);
+        self.seal.advance(scene.ledger, scene.keys, decided);
     }
 
     /// The latest quorum of prevotes whose basis is in hand.

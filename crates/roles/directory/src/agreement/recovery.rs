@@ -5,7 +5,9 @@
 //! peers know of each, and any six peers include one of them. It therefore asks six:
 //!
 //! 1. If none has begun on the next epoch, it has cast no vote that matters.
-//! 2. Otherwise it votes for nothing in every view that it could have reached, waits until six
+//! 2. If six have cast no vote, it never saw a quorum of prevotes, so it has no lock to forget. It
+//!    votes for nothing in the first view, where it may have prevoted, and freely after that.
+//! 3. Otherwise it votes for nothing in every view that it could have reached, waits until six
 //!    peers have left those views behind, and takes the latest of their locks.
 //!
 //! Until six answer it sits out, unless it started before this agreement could begin. Then it has
@@ -14,14 +16,14 @@
 //! With 4, 7 or any 3f + 1 seats that rule would need a liar's answer, so liars could stop every
 //! epoch after one restart. There it holds only for a disk that is known to be out of date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanternwire_machine::Steady;
 use lanternwire_protocol::{Digest, Epoch, Network, NodeId};
 
 use super::Agreement;
-use crate::talk::Hello;
+use crate::talk::{Ballot, Hello};
 use crate::{Document, Ledger};
 
 /// How long to wait for the last peer.
@@ -32,10 +34,12 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Recovery {
     pub stage: Stage,
     answers: BTreeMap<u8, Answer>,
+    /// The peers that had cast no vote at some time since this start.
+    idle: BTreeSet<u8>,
     /// Since when it has been one peer short.
     short_since: Option<Steady>,
     /// The last epoch that the disk showed it to have begun on.
-    remembered: Epoch,
+    pub remembered: Epoch,
     disk_is_old: bool,
     /// Whether five peers won't do.
     pub is_strict: bool,
@@ -47,6 +51,8 @@ pub enum Stage {
     Asking,
     /// It may have voted in any view up to this one.
     Abstaining(u32),
+    /// It may have prevoted in the first view, and done no more.
+    Passing,
     Done,
 }
 
@@ -63,7 +69,12 @@ impl Recovery {
     }
 
     /// Takes a greeting that was sent after this start, by a peer that is not ahead of us.
-    pub fn answered(&mut self, seat: u8, hello: &Hello) {
+    pub fn answered(&mut self, seat: u8, peer: NodeId, hello: &Hello) {
+        let has_voted =
+            |ballot: &Ballot| ballot.view > 0 || ballot.votes.iter().any(|one| one.signer == peer);
+        if !hello.ballot.as_ref().is_some_and(has_voted) {
+            self.idle.insert(seat);
+        }
         let begun = hello.ballot.as_ref().map(|ballot| (ballot.view, ballot.lock));
         self.answers.insert(seat, Answer { epoch: hello.epoch, begun });
     }
@@ -101,6 +112,14 @@ impl Recovery {
                 true => Stage::Done,
                 false => Stage::Abstaining(agreement.tally.view().saturating_add(1)),
             };
+        }
+        if matches!(self.stage, Stage::Abstaining(_))
+            && self.is_enough(self.idle.len(), network, now)
+        {
+            self.stage = Stage::Passing;
+        }
+        if self.stage == Stage::Passing && agreement.tally.view() > 0 {
+            self.stage = Stage::Done;
         }
         if let Stage::Abstaining(last) = self.stage {
             let past = begun.iter().filter(|(view, lock)| {

@@ -1,15 +1,22 @@
 //! From a decision to a certificate: the seed's parts, then signatures on the directory.
 //! An authority's part leaves only after it has decided, so the reports are fixed before the seed.
+//! Its signature leaves only once the draft is on its disk, so whatever is certified is on the disks
+//! of a quorum, and a restart can lead to no other document.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::Signature;
 use lanternwire_founding::SeedSignature;
+use lanternwire_machine::Disk;
 use lanternwire_protocol::Digest;
+use lanternwire_store::{self as store, snapshot};
 
 use crate::authority::Keys;
 use crate::talk::Ballot;
 use crate::{Checked, Document, Ledger, build};
+
+const DRAFT_FILE: &str = "draft";
+const VERSION: u16 = 1;
 
 #[derive(Default)]
 pub struct Seal {
@@ -21,9 +28,39 @@ pub struct Seal {
     unchecked: BTreeMap<u8, Signature>,
     pub signatures: BTreeMap<u8, Signature>,
     draft: Option<(Document, Digest)>,
+    is_saved: bool,
 }
 
 impl Seal {
+    /// With the draft that the disk holds for the ledger's next epoch.
+    pub fn open(ledger: &Ledger, disk: &mut dyn Disk) -> Result<Self, store::Error> {
+        let stored = match snapshot::load::<Document>(disk, DRAFT_FILE, VERSION) {
+            // The votes lead to the same draft.
+            Err(store::Error::Damaged { .. }) => None,
+            other => other?,
+        };
+        let stored = stored.filter(|one| one.directory().previous == ledger.roster().digest());
+        Ok(Self { is_saved: stored.is_some(), draft: stored.map(with_digest), ..Self::default() })
+    }
+
+    pub fn has_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    pub fn has_unsynced(&self) -> bool {
+        self.has_draft() && !self.is_saved
+    }
+
+    /// The last draft must be in the archive by now. It goes first, to leave room on a full disk.
+    pub fn sync(&mut self, disk: &mut dyn Disk) -> Result<(), store::Error> {
+        if let Some((draft, _)) = self.draft.as_ref().filter(|_| !self.is_saved) {
+            snapshot::remove(disk, DRAFT_FILE)?;
+            snapshot::save(disk, DRAFT_FILE, VERSION, draft)?;
+            self.is_saved = true;
+        }
+        Ok(())
+    }
+
     pub fn take(&mut self, seat: u8, ballot: &Ballot) {
         if let Some(part) = ballot.seed_part
             && self.tried.insert(seat)
@@ -34,21 +71,23 @@ impl Seal {
     }
 
     /// Takes one step. Its own part is left to go out before the costly steps begin.
-    pub fn advance(&mut self, ledger: &Ledger, keys: &Keys, decided: &Checked) {
+    pub fn advance(&mut self, ledger: &Ledger, keys: &Keys, decided: Option<&Checked>) {
         let epoch = ledger.next_epoch();
-        if self.own_part.is_none() {
+        if self.own_part.is_none() && (decided.is_some() || self.has_draft()) {
             let part = keys.beacon.sign(&keys.share, epoch);
             self.own_part = Some(part);
             self.parts.insert(keys.seat(), part);
-        } else if self.draft.is_none()
+        } else if let Some(decided) = decided.filter(|_| !self.has_draft())
             && let Some(seed) = keys.beacon.combine(epoch, &mut self.parts)
         {
-            let draft = build(ledger, decided, seed);
-            let digest = draft.directory().digest();
-            let signature = keys.identity.sign(&digest);
+            self.draft = Some(with_digest(build(ledger, decided, seed)));
+        } else if let Some((_, digest)) = &self.draft
+            && self.is_saved
+            && self.own_signature.is_none()
+        {
+            let signature = keys.identity.sign(digest);
             self.own_signature = Some(signature);
             self.unchecked.insert(keys.seat(), signature);
-            self.draft = Some((draft, digest));
         }
     }
 
@@ -56,7 +95,7 @@ impl Seal {
     pub fn certified(&mut self, ledger: &Ledger) -> Option<Document> {
         let (draft, digest) = self.draft.as_ref()?;
         for (seat, signature) in std::mem::take(&mut self.unchecked) {
-            let key = draft.directory().seats[usize::from(seat)].body.authority;
+            let key = draft.directory().signers().nth(seat.into())?.body.authority;
             if !self.signatures.contains_key(&seat) && key.signed(digest, &signature) {
                 self.signatures.insert(seat, signature);
             }
@@ -69,4 +108,9 @@ impl Seal {
             document
         })
     }
+}
+
+fn with_digest(draft: Document) -> (Document, Digest) {
+    let digest = draft.directory().digest();
+    (draft, digest)
 }

@@ -44,6 +44,8 @@ impl Agreement {
             _ if self.decision().is_some() => {}
             Stage::Asking => {}
             Stage::Abstaining(last) => self.abstain(scene, last),
+            Stage::Passing if self.is_under_way(scene) => self.abstain(scene, 0),
+            Stage::Passing => {}
             Stage::Done => {
                 if let Some(mut engine) = self.engine.take().or_else(|| self.start(scene)) {
                     let outcome = self.drive(&mut engine, scene);
@@ -67,14 +69,17 @@ impl Agreement {
     }
 
     /// No clock runs until there is something to agree on.
-    fn start(&self, Scene { ledger, keys, now, .. }: &Scene) -> Option<Engine> {
-        let network = ledger.network();
-        let busy = self.quorum_since.is_some()
+    fn start(&self, scene @ Scene { ledger, keys, now, .. }: &Scene) -> Option<Engine> {
+        let (network, epoch, me) = (ledger.network(), ledger.next_epoch(), keys.seat());
+        let start = || Engine::start(network, epoch, me, &self.tally, self.lock(), *now);
+        self.is_under_way(scene).then(start)
+    }
+
+    fn is_under_way(&self, scene: &Scene) -> bool {
+        self.quorum_since.is_some()
             || !self.bases.is_empty()
             || self.tally.view() > 0
-            || self.tally.voters(0, None).len() >= network.some_honest();
-        let (epoch, me) = (ledger.next_epoch(), keys.seat());
-        busy.then(|| Engine::start(network, epoch, me, &self.tally, self.lock(), *now))
+            || self.tally.voters(0, None).len() >= scene.ledger.network().some_honest()
     }
 
     fn drive(&mut self, engine: &mut Engine, scene: &Scene) -> (Option<Proposal>, Duration) {

@@ -19,7 +19,7 @@ use lanternwire_store as store;
 use crate::agreement::{Agreement, Recovery};
 use crate::clerk::{Clerk, tick};
 use crate::talk::{Hello, Talk};
-use crate::{Document, Ledger};
+use crate::{Archive, Document, Ledger};
 use reporting::Reporting;
 
 /// Epochs whose agreement times are kept for the status.
@@ -31,6 +31,8 @@ pub struct Authority {
     reporting: Reporting,
     agreement: Agreement,
     recovery: Recovery,
+    /// The newest epoch that its disk showed, at the start, to have a document.
+    certified: Epoch,
     started: Steady,
     /// The network's time less the steady clock. It takes no turn until witnesses have told it.
     offset_ms: Option<i64>,
@@ -92,6 +94,7 @@ impl Authority {
         let authority = Self {
             keys: Keys { identity, beacon, share },
             reporting: Reporting::default(),
+            certified: Archive::last_filed(io.disk).max(recovery.remembered - 1),
             agreement,
             recovery,
             started: io.now.steady,
@@ -120,6 +123,12 @@ impl Authority {
 
     fn is_seated(&self) -> bool {
         self.ledger().seat_of(self.clerk.me) == Some(self.keys.seat())
+    }
+
+    /// Whether it has lost a document. It must not agree on that epoch afresh, though it may sign
+    /// its own draft again.
+    fn has_stepped_back(&self) -> bool {
+        self.ledger().epoch() < self.certified && !self.agreement.seal.has_draft()
     }
 
     fn own_witness(&self) -> NodeId {
@@ -231,7 +240,7 @@ impl Machine for Authority {
         }
         self.set_clock(io.now);
         self.clerk.pool.round = self.offset_ms.map(|_| self.round(io.now));
-        let takes_part = self.is_seated() && self.offset_ms.is_some();
+        let takes_part = self.is_seated() && self.offset_ms.is_some() && !self.has_stepped_back();
         let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);
         self.clerk.catch_up(io);

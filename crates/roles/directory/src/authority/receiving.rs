@@ -63,7 +63,7 @@ impl Authority {
         }
         let Some(seat) = seat.filter(|seat| *seat != self.keys.seat()) else { return };
         if hello.echo == self.clerk.boot && hello.epoch <= self.ledger().epoch() {
-            self.recovery.answered(seat, &hello);
+            self.recovery.answered(seat, from, &hello);
         }
         if let Some(ballot) = hello.ballot {
             self.agreement.take_ballot(&self.clerk.ledger, seat, ballot);

@@ -172,12 +172,11 @@ impl Reporting {
         now: Now,
     ) -> Result<(), Holdup> {
         let ledger = &clerk.ledger;
-        let is_draw = round >= report_round(ledger);
-        let is_time =
-            is_draw || round >= earliest_report_round(ledger) && (joined || self.look.wants_repair);
+        let is_time = round >= report_round(ledger)
+            || round >= earliest_report_round(ledger) && (joined || self.look.wants_repair);
         let witness = ledger.roster().seats[usize::from(seat)].body.witness;
         let watched = clerk.contact(witness, now).is_some();
-        let enough = self.sees_enough(clerk, is_draw);
+        let enough = self.sees_enough(clerk);
         let quorum = clerk.in_touch(now).count() >= ledger.network().quorum();
         let hold = |since: &mut Option<Steady>, holds: bool| {
             *since = holds.then(|| since.unwrap_or(now.steady));
@@ -194,13 +193,14 @@ impl Reporting {
         is_ready.then_some(()).ok_or(Holdup::Settling)
     }
 
-    /// A draw charges nobody for being away, so any change goes through in one, even with no relay
-    /// live. A repair does, so there a waiting relay stands in for its own operator and no more.
-    fn sees_enough(&self, clerk: &Clerk, is_draw: bool) -> bool {
+    /// An epoch without cascades has none to lose, so any change ends it, even with no relay live.
+    /// Otherwise a waiting relay stands in for its own operator and no more.
+    fn sees_enough(&self, clerk: &Clerk) -> bool {
+        let is_empty = clerk.ledger.roster().cascades.is_empty();
         let mut joining = BTreeSet::new();
         for item in clerk.pool.lasting() {
             match item {
-                Item::Change(_) if is_draw => return true,
+                Item::Change(_) if is_empty => return true,
                 Item::Change(Change::Relay { invitations, .. }) => {
                     joining.insert(clerk.ledger.rulebook.name(&invitations[0].body.operator));
                 }

@@ -56,6 +56,7 @@ fn state(authority: &Authority) -> &'static str {
         _ if !authority.is_seated() => {
             "its key holds no seat: it has been replaced, or its change is still to come"
         }
+        _ if authority.has_stepped_back() => "fetching documents that its disk has lost",
         _ if authority.offset_ms.is_none() => "waiting for the witnesses to tell the time",
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",

@@ -94,6 +94,11 @@ impl Authority {
 
     /// Syncs, and then sends the votes that were waiting for that. Returns whether it could.
     fn sync(&mut self, io: &mut Io) -> bool {
+        // The last epoch's votes and draft stay until its document has taken their place.
+        self.clerk.archive.flush(io.disk);
+        if self.clerk.archive.is_behind() {
+            return false;
+        }
         let synced = self.agreement.sync(&self.clerk.ledger, self.keys.seat(), io.disk);
         self.disk_trouble = synced.as_ref().err().map(ToString::to_string);
         let Ok(votes) = synced else { return false };

@@ -68,8 +68,8 @@ fn admit(ledger: &Ledger, directory: &mut Directory, record: &mut Record, admiss
     record.admitted.push(admission_digest(admission));
 }
 
-/// The certificate counts only the new key, which isn't in service yet. So one seat changes at a
-/// time, and only while a quorum of the others is there to sign. The seat with the lowest serial
+/// A seat is out until its new servers start. So one changes at a time, and only while a quorum of
+/// the others is there to go on. The seat with the lowest serial
 /// goes first, so that a liar can't keep the turn by changing again and again.
 fn reseat(
     ledger: &Ledger,
@@ -81,6 +81,7 @@ fn reseat(
     let possible = seats.into_iter().filter(|(at, _)| others(*at) >= ledger.network().quorum());
     let serial = |at: u8| directory.seats[usize::from(at)].body.serial;
     if let Some((at, seat)) = possible.min_by_key(|(at, _)| serial(*at)) {
-        directory.seats[usize::from(at)] = seat.clone();
+        let old = std::mem::replace(&mut directory.seats[usize::from(at)], seat.clone());
+        directory.outgoing = directory.params.rules.has_fourth_layout().then_some(old);
     }
 }

@@ -45,7 +45,7 @@ impl Damage {
         let joins = changes::has_room(&record)
             && grounds.items.iter().any(|(subject, _)| matches!(subject, Subject::Ticket(_)));
         if after.len() > working.len()
-            || joins && after.len() < record.term.drawn.len()
+            || joins && after.len() < ledger.most_cascades()
             || costs_anyone(&ledger.record().rests, &record.rests)
         {
             return Some(Self::Break);

@@ -22,9 +22,12 @@ use lanternwire_protocol::{
 pub(crate) use charges::apply as charge;
 pub(crate) use damage::Damage;
 pub(crate) use grounds::Grounds;
+pub(crate) use parting::deal;
 pub use parting::draw;
 pub use placement::{Candidate, place};
 pub use repair::repair;
+pub(crate) use repair::spread;
+pub(crate) use rests::Judge;
 pub(crate) use sanctions::{LONGEST, suspend};
 
 use crate::{Checked, Document, Ledger, Membership, Record};
@@ -42,6 +45,7 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         previous: last.digest(),
         seed: beacon.seed(),
         term_seed: beacon.seed(),
+        outgoing: None,
         params: Params { rules: ledger.rulebook.rules(), ..ledger.network().params },
         ..Directory::clone(last)
     };

@@ -37,7 +37,7 @@ pub fn draw(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Casc
 }
 
 /// Cuts have a say in who shares a cascade only if no order could part them all.
-pub(super) fn deal(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
+pub(crate) fn deal(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
     let parting = Parting::new(cuts);
     let mut cascades = place(candidates.clone(), &[], seed);
     if !cascades.iter().all(|cascade| parting.can_part(ids(cascade))) {

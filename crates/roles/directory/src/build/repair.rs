@@ -33,6 +33,18 @@ pub fn repair(
     cuts: &[Cut],
     seed: &Digest,
 ) -> Vec<Cascade> {
+    Parting::new(cuts).sift(spread(running, most, candidates, arrivals, cuts, seed))
+}
+
+/// A repair's cascades, with those whose cuts can't be parted.
+pub(crate) fn spread(
+    running: &[Cascade],
+    most: usize,
+    candidates: &[Candidate],
+    arrivals: &BTreeSet<NodeId>,
+    cuts: &[Cut],
+    seed: &Digest,
+) -> Vec<Cascade> {
     let all: BTreeMap<NodeId, _> = candidates.iter().map(|one| (one.entry.id, one)).collect();
     let row = |cascade: &Cascade, newcomers| {
         let whole = cascade.iter().all(|relay| all.contains_key(&relay.id));
@@ -65,7 +77,7 @@ pub fn repair(
         }
     }
     let all = working.iter().chain(&new).map(|row| row.relays.map(|one| one.entry.clone()));
-    parting.sift(all.map(|cascade| parting.part(cascade)).collect())
+    all.map(|cascade| parting.part(cascade)).collect()
 }
 
 /// Gives each new cascade that has no arrival one from the first that has several.

@@ -25,7 +25,7 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &
         let ([relay, other], round) = (quarrel.ends, quarrel.round);
         let rest = Rest { relay, with: Some(other), round, until };
         if record.is_open(quarrel) && !judge.excuse(rest, Round(u64::MAX), record) {
-            rest.ends().for_each(|end| _ = judge.settle(end, record));
+            rest.ends().for_each(|end| ledger.rulebook.note_rest(judge.settle(end, record)));
             record.rests.resting.push(rest);
         }
     }
@@ -35,9 +35,9 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &
     record.rests.settled.retain(|one| !has_ended(one.epoch) || matters(one));
 }
 
-struct Judge<'a> {
-    ledger: &'a Ledger,
-    now: Round,
+pub(crate) struct Judge<'a> {
+    pub ledger: &'a Ledger,
+    pub now: Round,
     starts: Round,
     /// The rounds of each relay's setbacks that are not spent. Reports may hold different ones.
     setbacks: BTreeMap<NodeId, BTreeSet<Round>>,
@@ -58,25 +58,26 @@ impl Judge<'_> {
     }
 
     /// Whether an end has had a setback, up to the round `latest`, that accounts for the dispute.
-    /// Each that has draws on its allowance once for a spell, and rests alone if none is left. It is
-    /// never suspended, since anyone who can flood its line can bring a setback about.
     fn excuse(&self, rest: Rest, latest: Round, record: &mut Record) -> bool {
         let pleads = |end: &NodeId| {
             let rounds = self.setbacks.get(end);
             rounds.is_some_and(|all| all.range(rest.round - Rest::ROUNDS..=latest).count() > 0)
         };
         let pleaders: Vec<_> = rest.ends().filter(pleads).collect();
-        for relay in &pleaders {
-            let settled = self.settle(*relay, record);
-            settled.answered = self.ledger.epoch();
-            let params = &self.ledger.network().params;
-            match self.is_watched(*relay) || Conduct::spend(&mut settled.restored, self.now, params)
-            {
-                true => self.watch(*relay, record),
-                false => record.rests.resting.push(rest.alone(*relay)),
-            }
-        }
+        pleaders.iter().for_each(|relay| self.ledger.rulebook.plead(self, rest, *relay, record));
         !pleaders.is_empty()
+    }
+
+    /// A relay draws on its allowance once for a spell, and rests alone if none is left. It is
+    /// never suspended, since anyone who can flood its line can bring a setback about.
+    pub fn plead(&self, rest: Rest, relay: NodeId, record: &mut Record) {
+        let settled = self.settle(relay, record);
+        settled.answered = self.ledger.epoch();
+        let params = &self.ledger.network().params;
+        match self.is_watched(relay) || Conduct::spend(&mut settled.restored, self.now, params) {
+            true => self.watch(relay, record),
+            false => record.rests.resting.push(rest.alone(relay)),
+        }
     }
 
     /// Watches each relay that this document lets off a lapse.
@@ -86,7 +87,7 @@ impl Judge<'_> {
             one.standing == Standing::Good && judged(one.id) != Some(one.judged)
         };
         let lapsed: Vec<_> = record.members.iter().filter(has_lapsed).map(|one| one.id).collect();
-        if self.ledger.rulebook.rules().has_third_layout() {
+        if self.ledger.rulebook.rules().has_fourth_layout() {
             lapsed.into_iter().for_each(|relay| self.watch(relay, record));
         }
     }
@@ -107,7 +108,7 @@ impl Judge<'_> {
     }
 
     /// Notes that a relay has answered for every dispute so far.
-    fn settle<'a>(&self, relay: NodeId, record: &'a mut Record) -> &'a mut Settled {
+    pub fn settle<'a>(&self, relay: NodeId, record: &'a mut Record) -> &'a mut Settled {
         let (all, epoch) = (&mut record.rests.settled, self.ledger.epoch());
         let at = all.binary_search_by_key(&relay, |one| one.relay).unwrap_or_else(|at| {
             let (answered, watched, restored) = Default::default();
@@ -120,7 +121,7 @@ impl Judge<'_> {
 }
 
 impl Rest {
-    fn alone(self, relay: NodeId) -> Self {
+    pub(crate) fn alone(self, relay: NodeId) -> Self {
         Self { relay, with: None, ..self }
     }
 }

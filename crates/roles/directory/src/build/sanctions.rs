@@ -25,7 +25,7 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, record: &mut Record) {
     record.members.iter_mut().for_each(|member| age(member, epoch, &record.term));
     ledger.rulebook.charge(ledger, grounds, record);
     cap(&mut record.members, live);
-    record.cuts = cuts(&record.cuts, items, &record.term);
+    record.cuts = cuts(ledger, items, &record.term);
     record.cuts.retain(|cut| record.term.draws(cut.epoch, epoch) <= ledger.rulebook.cut_draws(cut));
     record.cuts.retain(|cut| cut.drawn || ledger.is_recent(cut.epoch));
 }
@@ -69,15 +69,17 @@ fn cap(members: &mut [Membership], live: &BTreeMap<NodeId, &Descriptor>) {
     suspended.into_iter().skip(most).for_each(|one| one.standing = Standing::Good);
 }
 
-fn cuts(standing: &[Cut], items: &[(Subject, &Item)], term: &Term) -> Vec<Cut> {
+fn cuts(ledger: &Ledger, items: &[(Subject, &Item)], term: &Term) -> Vec<Cut> {
     let links = term.drawn.iter().flat_map(|cascade| cascade.windows(2));
     let links: BTreeSet<_> = links.map(|pair| Cut::ends(pair[0], pair[1])).collect();
-    let mut cuts: BTreeMap<_, _> = standing.iter().map(|cut| (cut.ends, *cut)).collect();
+    let mut cuts: BTreeMap<_, _> =
+        ledger.record().cuts.iter().map(|cut| (cut.ends, *cut)).collect();
     for (subject, _) in items {
         if let Subject::Cut { ends, epoch } = *subject {
             let cut = cuts.entry(ends).or_insert(Cut { ends, epoch, drawn: false });
             cut.epoch = epoch.max(cut.epoch);
-            cut.drawn |= !term.is_repair(epoch) || links.contains(&ends);
+            cut.drawn |= !term.is_repair(epoch)
+                || links.contains(&ends) && ledger.rulebook.is_of_last_draw(ledger, epoch);
         }
     }
     cuts.into_values().collect()

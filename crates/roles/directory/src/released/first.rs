@@ -68,6 +68,10 @@ impl Rulebook for First {
         if cut.drawn { 24 } else { 2 }
     }
 
+    fn is_of_last_draw(&self, _: &Ledger, _: Epoch) -> bool {
+        true
+    }
+
     fn cut_epochs(&self) -> u64 {
         u64::MAX
     }

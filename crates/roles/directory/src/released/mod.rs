@@ -6,6 +6,7 @@
 mod first;
 mod refill;
 mod second;
+mod third;
 
 use std::ops::RangeInclusive;
 
@@ -15,6 +16,7 @@ pub(crate) use first::First;
 pub use refill::Refill;
 pub use second::Late;
 pub(crate) use second::Second;
+pub(crate) use third::{Third, ThirdRests};
 
 use crate::Ledger;
 

@@ -63,6 +63,10 @@ impl Rulebook for Second {
         });
     }
 
+    fn is_of_last_draw(&self, _: &Ledger, _: Epoch) -> bool {
+        true
+    }
+
     fn cut_epochs(&self) -> u64 {
         u64::MAX
     }

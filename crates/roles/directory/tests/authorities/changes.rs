@@ -3,9 +3,10 @@
 use lanternwire_directory::{BadChange, Conduct};
 use lanternwire_founding::{AuthorityKeys, Petition, Ticket};
 use lanternwire_protocol::*;
+use lanternwire_world::Fate;
 
 use crate::repairs::{next, placed};
-use crate::rig::{ROUND, Rig, spec};
+use crate::rig::{EPOCH, ROUND, Rig, spec, votes_in};
 
 fn ticket(rig: &mut Rig, operator: &str, expires: u64, sponsors: &[usize]) -> Box<Ticket> {
     let ticket =
@@ -29,6 +30,11 @@ fn new_keys(rig: &mut Rig) -> Change {
     let seat =
         Seat { serial: 1, authority, witness, ..rig.coalition.network.seats[3].body.clone() };
     Change::Seat(Signed::new(seat, &rig.coalition.authorities[3].root))
+}
+
+fn new_newsroom(rig: &mut Rig) -> Change {
+    let root = Identity::generate(rig.world.rng()).id();
+    admission(rig, "Gazette", root, 9)
 }
 
 fn joining(rig: &mut Rig, operator: &str) -> Change {
@@ -205,23 +211,53 @@ fn lapses_while_cut_off(change: fn(&mut Rig) -> Change) -> u64 {
 
 #[test]
 fn seats_that_hear_no_relay_charge_none_whatever_change_waits() {
-    let newsroom = |rig: &mut Rig| {
-        let root = Identity::generate(rig.world.rng()).id();
-        admission(rig, "Gazette", root, 9)
-    };
-    let changes = [new_keys, newsroom, |rig: &mut Rig| joining(rig, "newcomer")];
+    let changes = [new_keys, new_newsroom, |rig: &mut Rig| joining(rig, "newcomer")];
     assert_eq!(changes.map(lapses_while_cut_off), [0; 3]);
 }
 
 #[test]
-fn a_seat_changes_its_keys_at_the_draw_though_no_relay_is_live() {
+fn seats_that_hear_no_relay_leave_the_cascades_running_whatever_change_waits() {
+    for change in [new_keys, new_newsroom, |rig: &mut Rig| joining(rig, "newcomer")] {
+        let mut rig = Rig::new(1, spec(4, 5), &[]);
+        let running = rig.next();
+        rig.relays.borrow_mut().down.extend(placed(&running));
+        let change = change(&mut rig);
+        rig.hand_in(0, change.clone()).unwrap();
+        rig.run(EPOCH * 3);
+        assert_eq!(rig.latest().epoch(), running.epoch());
+
+        rig.relays.borrow_mut().down.clear();
+        assert_eq!(rig.next().directory().cascades.len(), 1);
+        assert_eq!(rig.hand_in(0, change), Err(BadChange::Applied));
+        assert!(placed(&running).iter().all(|one| rig.lapses_left(*one) == Conduct::ALLOWANCE));
+    }
+}
+
+#[test]
+fn a_change_of_keys_is_certified_though_a_seat_crashes_after_its_report() {
     let mut rig = Rig::new(1, spec(4, 5), &[]);
-    let relays = placed(&rig.next());
-    rig.relays.borrow_mut().down.extend(&relays);
+    let before = rig.next();
     let change = new_keys(&mut rig);
     rig.hand_in(0, change).unwrap();
-    assert_eq!(rig.next().directory().seats[3].body.serial, 1);
-    assert!(relays.iter().all(|relay| rig.lapses_left(*relay) == Conduct::ALLOWANCE));
+    let gone = rig.authorities[0].0;
+    rig.world.watch(move |one| match one.from == gone && !votes_in(one.bytes).is_empty() {
+        true => Fate::Lose,
+        false => Fate::Pass,
+    });
+    let changed = rig.next();
+    assert_eq!(changed.directory().seats[3].body.serial, 1);
+    assert_eq!(changed.directory().outgoing.as_ref(), Some(&before.directory().seats[3]));
+
+    // Its old key signs nothing later for whoever knows of the change.
+    let network = &rig.coalition.network;
+    let mut forged = changed.certified.clone();
+    forged.directory.epoch = changed.epoch() + 1;
+    let digest = forged.directory.digest();
+    let sign =
+        |seat: u8| (seat, rig.coalition.authorities[usize::from(seat)].authority.sign(&digest));
+    forged.signatures = (1..4).map(sign).collect();
+    let forged = forged.verify(network).unwrap();
+    assert!(!forged.supersedes(&changed.verify(network).unwrap()));
 }
 
 #[test]

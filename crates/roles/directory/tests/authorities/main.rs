@@ -5,6 +5,7 @@ mod agreement;
 mod audit;
 mod changes;
 mod charges;
+mod disks;
 mod obstruction;
 mod placement;
 mod recovery;

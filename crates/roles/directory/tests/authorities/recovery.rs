@@ -7,7 +7,8 @@ use lanternwire_protocol::Epoch;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::Fate;
 
-use crate::rig::{EPOCH, ROUND, Rig, spec};
+use crate::repairs::{TERM, started};
+use crate::rig::{EPOCH, EPOCH_ROUNDS, ROUND, Rig, spec};
 
 /// An authority's and its witness's.
 type Disks = [MemoryDisk; 2];
@@ -95,6 +96,52 @@ fn liars_that_answer_nothing_can_not_keep_a_restarted_authority_out() {
         rig.next();
         assert_eq!(rig.status(0)["state"], "waiting for the next epoch", "{seats} seats");
     }
+}
+
+#[test]
+fn an_authority_that_restarts_after_a_lone_report_counts_towards_the_next_quorum() {
+    let mut rig = started(9, 11, &[]);
+    rig.run(ROUND * 10);
+    let missed = rig.place(1).2.id();
+    rig.world.with(rig.witnesses[4], |one, _| one.deaf_to.insert(missed));
+    rig.run(ROUND * 8);
+    assert_eq!(rig.status(4)["state"], "agreeing");
+    rig.world.with(rig.witnesses[4], |one, _| one.deaf_to.clear());
+    rig.crash([0]);
+    rig.start([0]);
+    rig.run(ROUND * 8);
+    assert_eq!(rig.status(0)["state"], "waiting for the next epoch");
+    rig.crash(6..9);
+    rig.next_within(TERM / EPOCH_ROUNDS + 1);
+}
+
+/// It can't tell this from the attack above, and waits. See `journal/vote-recovery.md`.
+#[test]
+#[should_panic(expected = "stuck after epoch 1")]
+fn six_authorities_go_on_when_one_of_them_restarts() {
+    let mut rig = started(9, 11, &[]);
+    rig.run(ROUND * 10);
+    rig.crash([0, 6, 7, 8]);
+    rig.start([0]);
+    rig.next_within(TERM / EPOCH_ROUNDS + 2);
+}
+
+/// With four seats it can't wait for the third peer, or one silent liar could stop every epoch.
+#[test]
+#[should_panic(expected = "two documents")]
+fn one_liar_of_four_and_a_disk_put_back_within_an_epoch_make_no_second_quorum() {
+    let mut rig = Rig::new(1, spec(4, 10), &[(2, Equivocate)]);
+    rig.next();
+    let copies = rig.seats([1, 2]).into_iter().map(|node| (node, rig.world.disk(node).clone()));
+    let copies: Vec<_> = copies.collect();
+    rig.world.partition(rig.seats([3]));
+    rig.next_within(3);
+    rig.crash([1, 2]);
+    copies.into_iter().for_each(|(node, disk)| *rig.world.disk(node) = disk);
+    rig.world.heal();
+    rig.world.partition(rig.seats([0]));
+    rig.start([1, 2]);
+    rig.run(EPOCH * 6);
 }
 
 fn has_precommits(message: &[u8]) -> bool {

@@ -81,6 +81,27 @@ fn a_network_of_the_second_release_passes_the_audit_and_goes_on_under_the_curren
 }
 
 #[test]
+fn a_network_of_the_third_release_passes_the_audit_and_goes_on_under_the_current_rules() {
+    let (network, mut archive) = stored("archives/3/genesis.bin", "archives/3");
+    let steps = audit_all(&network, &mut archive);
+    assert_eq!(steps.len(), 37);
+    assert!(steps.iter().all(|(_, one)| one.directory().params.rules == Rules::THIRD));
+    let last = &steps[steps.len() - 1].1;
+
+    // The archive's keys came from this seed.
+    let (_, mut keys) = found(spec(4, 22), 13);
+    keys.network = network.clone();
+    let mut rig = Rig::resume(keys, &archive, last.directory().due() - 10);
+    let newest = rig.next_within(7);
+    assert_eq!(newest.directory().params.rules, Rules::CURRENT);
+    assert_eq!(newest.directory().previous, last.directory().digest());
+    let resting = last.record.rests.resting.last().unwrap();
+    assert!(newest.record.rests.resting.contains(resting));
+    rig.run(crate::rig::ROUND * 2);
+    assert_eq!(audit_all(&network, rig.world.disk(rig.witnesses[0])).len(), 38);
+}
+
+#[test]
 fn a_released_network_goes_on_under_the_current_rules_and_never_back() {
     let (network, archive) = stored("archives/1/genesis.bin", "archives/1");
     // The archive's keys came from this seed.

@@ -377,3 +377,46 @@ fn a_late_report_of_silence_counts_for_four_terms_however_many_repairs_they_hold
     }
     assert!(!is_charged(&mut rig, too_late));
 }
+
+#[test]
+fn relays_that_were_away_for_the_draw_get_their_cascades_back_within_rounds() {
+    let mut rig = started(4, 15, &[]);
+    let (all, due) = (placed(&rig.latest()), rig.latest().directory().due());
+    rig.run_to(due - 9);
+    rig.relays.borrow_mut().down.extend(all.iter().skip(5));
+    rig.run_to(due + 4);
+    assert!(!is_repair(&rig.latest()) && placed(&rig.latest()).len() == 5);
+    rig.relays.borrow_mut().down.clear();
+    rig.run_to(due + 14);
+    assert_eq!(placed(&rig.latest()), all);
+}
+
+/// Cuts a link that a repair made, and gives the network if the third draw after that joins its ends.
+fn rejoined_after_a_cut(seed: u64) -> Option<Rig> {
+    let mut spec = spec(4, 6);
+    spec.params.epoch_rounds = 40;
+    let mut rig = Rig::new(seed, spec, &[]);
+    let drawn = rig.next();
+    stop(&mut rig, 1);
+    let repaired = next(&mut rig);
+    let ends_at = |hop: usize| [hop, hop + 1].map(|at| repaired.directory().cascades[0][at].id);
+    let hop = (0..HOPS - 1).find(|hop| !joins(&drawn, ends_at(*hop)))?;
+    let ends = cut_after(&mut rig, 0, hop);
+    assert!(is_repair(&repaired) && next(&mut rig).record.cuts.len() == 1);
+    while rig.latest().record.term.draws(repaired.epoch(), rig.latest().epoch()) < 3 {
+        next(&mut rig);
+    }
+    (rig.latest().record.cuts.is_empty() && joins(&rig.latest(), ends)).then_some(rig)
+}
+
+#[test]
+fn a_cut_that_has_lapsed_does_not_come_back_when_a_draw_joins_its_ends() {
+    let mut rig = (1..40).find_map(rejoined_after_a_cut).unwrap();
+    let document = next(&mut rig);
+    assert!(document.record.cuts.is_empty() && !is_repair(&document));
+}
+
+fn joins(document: &Document, [a, b]: [NodeId; 2]) -> bool {
+    let mut links = document.record.term.drawn.iter().flat_map(|five| five.windows(2));
+    links.any(|link| Cut::ends(link[0], link[1]) == Cut::ends(a, b))
+}

@@ -1,0 +1,83 @@
+//! Rules 3, under which nobody was watched, and what repairs made lasted until the draw.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_protocol::{Cascade, Digest, Epoch, NodeId, Round, Rules};
+
+use crate::build::{Judge, deal, spread};
+use crate::rulebook::Rulebook;
+use crate::{Candidate, Conduct, Cut, Ledger, Record, Rest, Rests, Settled};
+
+#[derive(Debug)]
+pub(crate) struct Third;
+
+/// Rests as these rules lay them out: each [`Settled`] lacks its `answered`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ThirdRests(Vec<Rest>, Vec<(NodeId, Epoch, Round, Round)>);
+
+impl Rulebook for Third {
+    fn rules(&self) -> Rules {
+        Rules::THIRD
+    }
+
+    /// A relay's disputes before the round `watched` were taken for the one that it had answered for.
+    fn plead(&self, judge: &Judge, rest: Rest, relay: NodeId, record: &mut Record) {
+        if record.rests.settled(relay).is_some_and(|one| rest.round < one.watched) {
+            return;
+        }
+        let settled = judge.settle(relay, record);
+        settled.watched = rest.round + Rest::ROUNDS;
+        if !Conduct::spend(&mut settled.restored, judge.now, &judge.ledger.network().params) {
+            record.rests.resting.push(rest.alone(relay));
+        }
+    }
+
+    fn note_rest(&self, settled: &mut Settled) {
+        settled.watched = Round(0);
+    }
+
+    fn is_of_last_draw(&self, _: &Ledger, _: Epoch) -> bool {
+        true
+    }
+
+    fn cut_epochs(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn draw(&self, from: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
+        deal(from, cuts, seed)
+    }
+
+    fn repair(
+        &self,
+        ledger: &Ledger,
+        record: &Record,
+        from: &[Candidate],
+        _: Round,
+        seed: &Digest,
+    ) -> Vec<Cascade> {
+        let (running, most) = (&ledger.roster().cascades, record.term.drawn.len());
+        spread(running, most, from, &BTreeSet::new(), &record.cuts, seed)
+    }
+}
+
+impl From<&Rests> for ThirdRests {
+    fn from(Rests { resting, settled }: &Rests) -> Self {
+        let fields = |one: &Settled| (one.relay, one.epoch, one.watched, one.restored);
+        Self(resting.clone(), settled.iter().map(fields).collect())
+    }
+}
+
+impl From<ThirdRests> for Rests {
+    fn from(ThirdRests(resting, settled): ThirdRests) -> Self {
+        let whole = |(relay, epoch, watched, restored)| Settled {
+            relay,
+            epoch,
+            answered: Epoch(0),
+            watched,
+            restored,
+        };
+        Self { resting, settled: settled.into_iter().map(whole).collect() }
+    }
+}

@@ -1,0 +1,61 @@
+//! No epoch gets a second document, whatever the seats' disks have lost or had no room for.
+
+use lanternwire_directory::Archive;
+use lanternwire_machine::Disk;
+use lanternwire_protocol::Epoch;
+
+use crate::rig::{EPOCH, Rig, spec};
+
+/// Four seats whose disks fill after the first document, for the files whose names begin so.
+fn without_room_for(prefix: &'static str) -> Rig {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    rig.seats(0..4).into_iter().for_each(|node| rig.world.disk(node).set_full_for(prefix));
+    rig.run(EPOCH * 3);
+    rig
+}
+
+fn restart_with_room(rig: &mut Rig) {
+    rig.crash(0..4);
+    rig.seats(0..4).into_iter().for_each(|node| rig.world.disk(node).set_full(false));
+    rig.start(0..4);
+    rig.run(EPOCH * 3);
+}
+
+#[test]
+fn a_document_that_no_archive_had_room_for_is_certified_again_after_a_restart() {
+    let mut rig = without_room_for("document");
+    let published = rig.documents[&Epoch(2)].clone();
+    restart_with_room(&mut rig);
+    let stored = Archive::load(rig.world.disk(rig.witnesses[0]), Epoch(2)).unwrap().unwrap();
+    assert_eq!(stored.directory(), published.directory());
+    assert!(rig.epoch_at(0) > Epoch(3));
+}
+
+#[test]
+fn a_document_is_not_signed_until_its_signers_have_it_on_disk() {
+    let mut rig = without_room_for("d");
+    assert_eq!(rig.latest().epoch(), Epoch(1));
+    assert!(rig.status(0)["problems"][0].as_str().unwrap().contains("free space"));
+    restart_with_room(&mut rig);
+    assert!(rig.epoch_at(0) > Epoch(2));
+}
+
+#[test]
+fn seats_that_can_not_read_their_documents_wait_for_a_copy_and_make_no_other() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    let lost = [(); 3].map(|()| rig.next())[1].clone();
+    rig.crash(0..4);
+    for node in rig.seats(0..4) {
+        rig.world.disk(node).write(&Archive::file_name(lost.epoch()), 20, b"rot").unwrap();
+    }
+    rig.start(0..4);
+    rig.run(EPOCH * 3);
+    assert_eq!(rig.epoch_at(0), Epoch(1));
+    assert_eq!(rig.status(0)["state"], "fetching documents that its disk has lost");
+
+    rig.crash([0]);
+    Archive::save(rig.world.disk(rig.authorities[0]), &lost).unwrap();
+    rig.start([0]);
+    assert_eq!(rig.next_within(3).epoch(), Epoch(4));
+}
