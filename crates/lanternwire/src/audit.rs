@@ -85,13 +85,16 @@ impl Args {
             let epochs: Vec<_> = rest.take(at_once).map(Epoch).collect();
             let documents =
                 in_parallel(&epochs, |epoch| source.read(&network, *epoch).map(Arc::new));
-            for (document, convictions) in check(&mut audited.ledger, &beacon, documents, source)? {
+            let (passed, outcome) = check(&audited.ledger, &beacon, documents, source);
+            for (document, convictions) in passed {
+                copy.iter_mut().try_for_each(|copy| keep(copy, &document))?;
                 audited
                     .expulsions
                     .extend(convictions.into_iter().map(|one| (document.epoch(), one)));
                 audited.released += u64::from(document.directory().params.rules == Rules::FIRST);
-                copy.iter_mut().try_for_each(|copy| Archive::save(copy, &document))?;
+                audited.ledger.append(document)?;
             }
+            outcome?;
             let pause = Duration::from_secs(if std::io::stderr().is_terminal() { 1 } else { 10 });
             if shown.elapsed() >= pause {
                 eprintln!("Rebuilt {} of {} documents", audited.ledger.epoch(), source.last());
@@ -106,16 +109,37 @@ impl Args {
     }
 }
 
+/// Another document for the same epoch may be the only proof of a fork, so neither is lost.
+fn keep(copy: &mut dyn Disk, document: &Document) -> Result<()> {
+    let (epoch, digest) = (document.epoch(), document.directory().digest());
+    let held = Archive::load(copy, epoch).ok().flatten();
+    if held.is_none_or(|held| held.directory().digest() == digest) {
+        return Ok(Archive::save(copy, document)?);
+    }
+    let (name, mut apart) = (format!("{}.other", Archive::file_name(epoch)), MemoryDisk::new());
+    Archive::save(&mut apart, document)?;
+    let bytes = apart.read(&Archive::file_name(epoch), 0, apart.bytes_used() as usize)?;
+    copy.remove(&name)
+        .and_then(|()| copy.write(&name, 0, &bytes))
+        .and_then(|()| copy.sync(&name))?;
+    bail!(
+        "the folder of --save holds another document for epoch {epoch}, so the one that was served \
+         is kept beside it as {name}. If that folder passes an audit too, the authorities have \
+         certified two"
+    )
+}
+
 type Passed = (Arc<Document>, Vec<Conviction>);
 
 /// Follows the certificates in order, then rebuilds the documents side by side. A failed rebuild
-/// is reported ahead of a failed certificate, because it says what was changed.
+/// is reported ahead of a failed certificate, because it says what was changed. It gives those
+/// before the first failure.
 fn check(
-    ledger: &mut Ledger,
+    ledger: &Ledger,
     beacon: &Beacon,
     documents: Vec<Result<Arc<Document>>>,
     source: &Source,
-) -> Result<Vec<Passed>> {
+) -> (Vec<Passed>, Result<()>) {
     let fails = |epoch: Epoch| format!("the document of epoch {epoch} {} FAILS", source.place());
     let (mut head, mut steps, mut broken) = (ledger.clone(), Vec::new(), Ok(()));
     for document in documents {
@@ -134,10 +158,11 @@ fn check(
             audit(before, beacon, document).with_context(|| fails(before.next_epoch()))?;
         Ok((document.clone(), convictions))
     });
-    let passed = rebuilt.into_iter().collect::<Result<_>>()?;
-    broken?;
-    *ledger = head;
-    Ok(passed)
+    let mut passed = Vec::new();
+    let rebuilt =
+        rebuilt.into_iter().try_for_each(|one: Result<_>| one.map(|one| passed.push(one)));
+    passed.retain(|(document, _)| document.epoch() <= head.epoch());
+    (passed, rebuilt.and(broken))
 }
 
 impl Source {

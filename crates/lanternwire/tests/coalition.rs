@@ -201,6 +201,14 @@ fn audit(it: &Coalition) {
     document.certified.directory.cascades[0].swap(0, 1);
     Archive::save(&mut copy, &document).unwrap();
     it.refused(offline, &format!("epoch {epoch} in copy FAILS: it is not what its reports and seed lead to: the cascades differ"));
+    let told = fails(it.path(), &format!("{offline} --json"));
+    assert!(
+        told.contains(&format!("\"epoch\":{},", epoch.0 - 1)),
+        "those before it passed: {told}"
+    );
+    drop(copy);
+    it.refused("audit --genesis genesis.bin --save copy", "holds another document for epoch");
+    it.refused(offline, "the cascades differ");
     let first = it.path().join("copy").join(Archive::file_name(Epoch(1)));
     fs::write(&first, &fs::read(&first).unwrap()[..100]).unwrap();
     it.refused(offline, "epoch 1 in copy FAILS: its file is damaged");

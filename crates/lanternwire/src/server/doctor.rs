@@ -63,7 +63,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     check("ports", ports::check(home, running.is_some(), traffic));
     if let Some(traffic) = traffic {
         check("line", line(traffic));
-        check("version", version(traffic));
+        check("version", version(running.as_ref().and_then(|one| one.release), traffic));
     }
     match Witnesses::find(&home.network) {
         Ok(found) => {
@@ -108,7 +108,11 @@ fn process(running: Option<&Process>, traffic: &Result<Option<Traffic>, String>)
     Ok(traffic.strain.stalls().map_or((Grade::Ok, well), |stalls| (Grade::Warn, stalls)))
 }
 
-fn version(traffic: &Traffic) -> Found {
+fn version(running: Option<u8>, traffic: &Traffic) -> Found {
+    ensure!(
+        running == Some(lanternwire_machine::RELEASE),
+        "the running server is of another release than this program; restart it"
+    );
     let well = format!("{}, and no server that it called has another", env!("CARGO_PKG_VERSION"));
     Ok(traffic.other_releases.advice().map_or((Grade::Ok, well), |advice| (Grade::Warn, advice)))
 }
@@ -176,4 +180,16 @@ fn descriptors(traffic: Option<&Traffic>) -> Found {
     };
     let advice = format!("raise the hard limit to {DESCRIPTORS} or more (LimitNOFILE in systemd)");
     graded(limit >= DESCRIPTORS, format!("up to {limit} open files"), &advice)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_was_not_restarted_after_an_upgrade_fails_the_check_of_its_version() {
+        let traffic = Traffic::default();
+        assert!(version(Some(lanternwire_machine::RELEASE), &traffic).is_ok());
+        assert!(version(None, &traffic).is_err_and(|why| why.to_string().contains("restart it")));
+    }
 }

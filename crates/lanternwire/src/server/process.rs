@@ -20,6 +20,8 @@ pub struct Process {
     pub pid: u32,
     /// Where that id has its meaning. Earlier releases didn't say.
     namespace: Option<PathBuf>,
+    /// `None` before release 4.
+    pub release: Option<u8>,
     #[serde(flatten)]
     pub listening: Listening,
 }
@@ -28,7 +30,8 @@ impl Process {
     /// Says that this process runs the server, until the returned file is closed.
     pub fn announce(home: &Path, listening: Listening) -> std::io::Result<File> {
         let mut file = File::create(home.join(FILE))?;
-        let own = Self { pid: std::process::id(), namespace: own_namespace(), listening };
+        let (pid, release) = (std::process::id(), Some(lanternwire_machine::RELEASE));
+        let own = Self { pid, namespace: own_namespace(), release, listening };
         file.write_all(&serde_json::to_vec(&own)?)?;
         file.lock()?;
         [&home.join(FILE), home].into_iter().for_each(lanternwire_store::folder::blur);
