@@ -85,3 +85,21 @@ def test_commands_that_work_on_the_vault_alone_make_no_call(demo, phone, tmp_pat
         assert select.select([watcher], [], [], 0)[0] == []
     monkeypatch.delenv("ALL_PROXY")
     assert not (Phone(demo, tmp_path / "third").home / "directory").exists()
+
+
+@pytest.mark.parametrize("mishap", ["a refused --off", "a damaged note"])
+def test_an_offices_proxy_never_takes_the_place_of_tor(phone, monkeypatch, mishap):
+    note = phone.home / "proxy"
+    with proxy() as tor, proxy() as office:
+        monkeypatch.setenv("ALL_PROXY", tor.url("socks5h"))
+        phone.json("proxy")
+        monkeypatch.delenv("ALL_PROXY")
+        monkeypatch.setenv("HTTPS_PROXY", office.url("http"))
+        if mishap == "a damaged note":
+            note.write_bytes(note.read_bytes()[:-1])
+            before = note.read_bytes()
+            assert "is damaged" in phone.error("newsrooms", "--timeout", "2")
+        else:
+            before = note.read_bytes()
+            assert "still names a proxy" in phone.error("proxy", "--off")
+    assert note.read_bytes() == before and not office.recordings

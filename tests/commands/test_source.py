@@ -1,5 +1,6 @@
 """`lanternwire source`, on a running network."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -118,6 +119,15 @@ def test_a_wipe_draws_another_lane_and_phase(phone):
     before = (phone.home / "cohorts").read_bytes()
     phone.json("wipe", "--yes")
     assert (phone.home / "cohorts").read_bytes() != before
+
+
+@pytest.mark.parametrize("name", ["cohorts", "recent"])
+def test_no_file_is_born_at_a_wipe_that_is_otherwise_made_once(phone, name):
+    with (phone.home / name).open("rb") as first:
+        before = first.read()
+        phone.json("wipe", "--yes")
+        assert os.path.samestat(os.fstat(first.fileno()), (phone.home / name).stat())
+    assert (phone.home / name).read_bytes() != before
 
 
 def test_a_running_phone_cannot_dump_core(phone):

@@ -4,7 +4,7 @@
 //! password. A wipe leaves it: it shows no use, and the next start must not go direct either.
 
 use lanternwire_machine::Disk;
-use lanternwire_node::Proxy;
+use lanternwire_node::{BadVariable, Proxy};
 use lanternwire_store::{FileDisk, snapshot};
 
 use crate::SourceError;
@@ -29,8 +29,9 @@ impl Route {
         let remembered = recall(disk);
         let known = remembered.as_ref().ok().cloned().flatten();
         let proxy = match self {
-            Self::Usual => Proxy::from_environment(known.clone())
-                .map_err(|why| SourceError::Proxy(why.to_string()))?,
+            // A damaged note may have named Tor.
+            Self::Usual if remembered.is_err() => Proxy::for_all().map_err(unusable)?,
+            Self::Usual => Proxy::from_environment(known.clone()).map_err(unusable)?,
             Self::Through(proxy) => Some(proxy),
             Self::Direct | Self::Offline => return Ok(None),
         };
@@ -43,9 +44,14 @@ impl Route {
     }
 }
 
+fn unusable(why: BadVariable) -> SourceError {
+    SourceError::Proxy(why.to_string())
+}
+
 fn recall(disk: &mut dyn Disk) -> Result<Option<Proxy>, SourceError> {
     let damaged = || {
-        let why = "the note of this phone's proxy is damaged; name the proxy again, or turn it off";
+        let why = "the note of this phone's proxy is damaged, so only ALL_PROXY counts; name the \
+                   proxy again, or turn it off";
         SourceError::Proxy(why.into())
     };
     let url: Option<String> = snapshot::load(disk, FILE, VERSION).map_err(|_| damaged())?;

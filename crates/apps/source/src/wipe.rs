@@ -15,6 +15,10 @@ use crate::SourceError;
 /// All that is this phone's own: its vault and recent changes, its lane and phase, and its complaints.
 const OWN: [&str; 4] = ["vault", crate::recent::FILE, "cohorts", "complaints"];
 
+/// Those of them that a phone makes only once. They are filled with noise and kept, since a new
+/// file's birth would date the wipe.
+const LASTING: [&str; 2] = [crate::recent::FILE, "cohorts"];
+
 /// An empty file of this name asks the process that has the folder to wipe it. Anything else would
 /// be undone when that process next wrote its vault.
 const REQUEST: &str = "wipe";
@@ -70,7 +74,10 @@ pub(crate) fn erase(disk: &mut dyn Disk, rng: &mut Rng) -> io::Result<()> {
         if let Ok(Some(len)) = disk.size(&name) {
             let mut noise = vec![0; len.min(MOST_OVERWRITTEN) as usize];
             rng.fill(&mut noise[..]);
-            disk.write(&name, 0, &noise).and_then(|()| disk.sync(&name)).ok();
+            let is_spoilt = disk.write(&name, 0, &noise).and_then(|()| disk.sync(&name)).is_ok();
+            if is_spoilt && len <= MOST_OVERWRITTEN && LASTING.contains(&&*name) {
+                return Ok(());
+            }
         }
         disk.remove(&name)
     };

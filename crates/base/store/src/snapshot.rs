@@ -15,10 +15,32 @@ pub fn save<T: BorshSerialize + ?Sized>(
     version: u16,
     value: &T,
 ) -> Result<(), Error> {
+    replace(disk, file, &encode(file, version, value)?)
+}
+
+/// Writes the value in place, so that the file keeps its time of birth. After an error or a crash
+/// it may be damaged.
+pub fn overwrite<T: BorshSerialize + ?Sized>(
+    disk: &mut dyn Disk,
+    file: &str,
+    version: u16,
+    value: &T,
+) -> Result<(), Error> {
+    let bytes = encode(file, version, value)?;
+    let written =
+        disk.write(file, 0, &bytes).and_then(|()| disk.truncate(file, bytes.len() as u64));
+    written.and_then(|()| disk.sync(file)).map_err(Error::disk(file))
+}
+
+fn encode<T: BorshSerialize + ?Sized>(
+    file: &str,
+    version: u16,
+    value: &T,
+) -> Result<Vec<u8>, Error> {
     let mut bytes = preamble(MAGIC, version);
     value.serialize(&mut bytes).map_err(Error::disk(file))?;
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    replace(disk, file, &bytes)
+    Ok(bytes)
 }
 
 /// Reads the file's value, or `None` if none was ever saved. Refuses a version above `version`.

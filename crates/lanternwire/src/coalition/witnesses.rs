@@ -1,6 +1,7 @@
 //! Asking the witnesses' public ports. None is trusted: whatever comes back is checked.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ impl Witnesses {
     /// Asks those in the genesis, and then any that have moved since.
     pub fn find(network: &Network) -> Result<Self> {
         let mut newest = Roster::founding(network);
-        let (mut asked, mut answered, mut mismatches) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let (mut asked, mut answered, mut failures) = (BTreeSet::new(), Vec::new(), Vec::new());
         loop {
             let listed = newest.seats.iter().map(|seat| seat.body.witness_address.public());
             let new: Vec<_> = listed.filter(|address| asked.insert(address.clone())).collect();
@@ -39,22 +40,16 @@ impl Witnesses {
             }
             let answers = in_parallel(&new, |at| directory_at(network, at));
             for (address, answer) in new.into_iter().zip(answers) {
-                let Ok(roster) = answer.map_err(|why| mismatches.extend(mismatch_in(&why))) else {
-                    continue;
-                };
+                let Ok(roster) = answer.map_err(|why| failures.push(why)) else { continue };
                 answered.push((std::cmp::Reverse(roster.epoch), address));
                 if roster.supersedes(&newest) {
                     newest = roster;
                 }
             }
         }
-        if let ([], [mismatch, ..]) = (&answered[..], &mismatches[..]) {
-            return Err(anyhow!(*mismatch).context("no witness can be asked"));
+        if answered.is_empty() {
+            return Err(why_none_answers(failures));
         }
-        ensure!(
-            !answered.is_empty(),
-            "no witness answers; check the network, and that they are running"
-        );
         answered.sort();
         Ok(Self { addresses: answered.into_iter().map(|(_, address)| address).collect(), newest })
     }
@@ -160,6 +155,19 @@ pub fn show(network: &Network) -> Result<()> {
     Ok(())
 }
 
+/// A server of version 0.1 can't name its release, and only hangs up.
+fn why_none_answers(failures: Vec<anyhow::Error>) -> anyhow::Error {
+    let has_hung_up = |why: &anyhow::Error| {
+        why.downcast_ref::<std::io::Error>()
+            .is_some_and(|one| one.kind() == ErrorKind::UnexpectedEof)
+    };
+    let mismatch = failures.iter().find_map(mismatch_in).map(|mismatch| anyhow!(mismatch));
+    match mismatch.or_else(|| failures.into_iter().find(has_hung_up)) {
+        Some(why) => why.context("no witness can be asked"),
+        None => anyhow!("no witness answers; check the network, and that they are running"),
+    }
+}
+
 fn mismatch_in(error: &anyhow::Error) -> Option<Mismatch> {
     error.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref().copied()
 }
@@ -187,4 +195,20 @@ pub fn in_parallel<T: Sync, U: Send>(all: &[T], work: impl Fn(&T) -> U + Sync) -
         let threads: Vec<_> = all.iter().map(|one| scope.spawn(|| work(one))).collect();
         threads.into_iter().map(|thread| thread.join().expect("the work doesn't panic")).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn witnesses_that_only_hang_up_are_not_blamed_on_the_network() {
+        let failure = |kind| anyhow!(std::io::Error::new(kind, "version 0.1"));
+        let said = |kind| {
+            let failures = vec![failure(ErrorKind::TimedOut), failure(kind)];
+            format!("{:#}", why_none_answers(failures))
+        };
+        assert!(said(ErrorKind::UnexpectedEof).ends_with("version 0.1"));
+        assert!(said(ErrorKind::ConnectionRefused).contains("check the network"));
+    }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lanternwire_node::files;
+use lanternwire_node::{Proxy, files};
 use lanternwire_protocol::codec;
 use lanternwire_source::{
     Route, Source, SourceError, forget_proxy, new_passphrase, page, proxy_of, wipe_folder,
@@ -108,8 +108,8 @@ enum Command {
         #[arg(long)]
         yes: bool,
     },
-    /// Show the proxy that the phone connects through. One named in ALL_PROXY or HTTPS_PROXY is
-    /// remembered
+    /// Show the proxy that the phone connects through. One named in ALL_PROXY, HTTPS_PROXY or
+    /// HTTP_PROXY is remembered
     Proxy {
         /// Forget it, and connect directly from now on
         #[arg(long)]
@@ -203,11 +203,12 @@ fn through(proxy: &str) -> String {
 fn proxy(home: &Path, off: bool, output: Output) -> Result<()> {
     ensure_phone(home)?;
     if off {
+        let advice = "unset ALL_PROXY, HTTPS_PROXY and HTTP_PROXY, in either case, and try again";
+        let is_unnamed = matches!(Proxy::from_environment(None), Ok(None));
+        ensure!(is_unnamed, "the environment still names a proxy; {advice}");
         forget_proxy(folder(home)?)?;
     }
     let proxy = proxy_of(folder(home)?)?;
-    let advice = "unset ALL_PROXY, HTTPS_PROXY and HTTP_PROXY, in either case, and try again";
-    ensure!(!off || proxy.is_none(), "the environment still names a proxy; {advice}");
     let words = proxy.as_deref().map_or("This phone connects directly.".into(), through);
     output.print(&json!({ "proxy": proxy }), &words)
 }

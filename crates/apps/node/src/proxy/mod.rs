@@ -59,24 +59,43 @@ pub struct BadVariable {
 
 impl Proxy {
     /// The one that the environment names, or else the one that was used `before`. A proxy for the
-    /// web never replaces a SOCKS one, which may be Tor. `NO_PROXY` makes no exception.
+    /// web never replaces a SOCKS one, which may be Tor, but may name that one again with its
+    /// password. `NO_PROXY` makes no exception.
     pub fn from_environment(before: Option<Self>) -> Result<Option<Self>, BadVariable> {
         Self::from_variables(std::env::var_os, before)
+    }
+
+    /// The one that `ALL_PROXY` names, which replaces any other.
+    pub fn for_all() -> Result<Option<Self>, BadVariable> {
+        named(&FOR_ALL, &std::env::var_os).next().transpose()
     }
 
     fn from_variables(
         get: impl Fn(&'static str) -> Option<OsString>,
         before: Option<Self>,
     ) -> Result<Option<Self>, BadVariable> {
-        let read = |variable| {
-            let value = get(variable).filter(|value| !value.is_empty())?;
-            let proxy = value.to_str().ok_or(BadProxy::Encoding).and_then(str::parse);
-            Some(proxy.map_err(|why| BadVariable { variable, why }))
+        let socks = before.as_ref().filter(|one| one.protocol == Protocol::Socks5);
+        let may_follow = |web: &Result<Self, _>| {
+            socks.is_none_or(|held| {
+                web.as_ref().is_ok_and(|web| web.to_string() == held.to_string())
+            })
         };
-        let is_socks = before.as_ref().is_some_and(|one| one.protocol == Protocol::Socks5);
-        let variables = FOR_ALL.into_iter().chain(FOR_THE_WEB.into_iter().filter(|_| !is_socks));
-        Ok(variables.filter_map(read).next().transpose()?.or(before))
+        let first =
+            named(&FOR_ALL, &get).chain(named(&FOR_THE_WEB, &get).filter(may_follow)).next();
+        Ok(first.transpose()?.or(before))
     }
+}
+
+/// What those of the `variables` that are set and not empty name.
+fn named(
+    variables: &[&'static str],
+    get: &impl Fn(&'static str) -> Option<OsString>,
+) -> impl Iterator<Item = Result<Proxy, BadVariable>> {
+    variables.iter().filter_map(|&variable| {
+        let value = get(variable).filter(|value| !value.is_empty())?;
+        let proxy = value.to_str().ok_or(BadProxy::Encoding).and_then(str::parse);
+        Some(proxy.map_err(|why| BadVariable { variable, why }))
+    })
 }
 
 /// Reads `[SCHEME://][USER[:PASSWORD]@]HOST[:PORT][/]`.
@@ -188,6 +207,14 @@ mod tests {
             assert_eq!(chosen(&[(first, TOR), (second, WORK)], None).unwrap(), TOR, "{first}");
             assert_eq!(chosen(&[(second, WORK)], None).unwrap(), WORK, "{second}");
         }
+    }
+
+    #[test]
+    fn any_variable_may_give_a_remembered_socks_proxy_its_password() {
+        let get = |name| (name == "HTTPS_PROXY").then(|| "socks5://ann:x@tor.example:9050".into());
+        let proxy = Proxy::from_variables(get, Some(TOR.parse().unwrap())).unwrap().unwrap();
+        assert!(proxy.login.is_some());
+        assert_eq!(chosen(&[("HTTPS_PROXY", "socks5://work.example")], Some(TOR)).unwrap(), TOR);
     }
 
     #[test]

@@ -16,6 +16,9 @@ use crate::Failure;
 const MAX_REPLY: usize = 16 << 10;
 const MAX_HEADERS: usize = 100;
 
+/// How Tor's SOCKS port begins its answer to an HTTP request.
+const FROM_TOR: &[u8] = b"HTTP/1.0 501 Tor ";
+
 const SOCKS: u8 = 5;
 const NO_LOGIN: u8 = 0;
 const PASSWORD: u8 = 2;
@@ -132,7 +135,8 @@ fn is_connected(mut heard: &[u8]) -> Result<bool, Failure> {
             (None | Some(100..300), _) => return Ok(parsed.is_complete()),
             // Tinyproxy says 401 to a wrong password.
             (Some(401 | 407), _) => return Err(Failure::ProxyLogin),
-            (Some(501), _) => return Err(Failure::ProxyIsSocks),
+            (Some(501), _) if heard.starts_with(FROM_TOR) => return Err(Failure::ProxyIsSocks),
+            (Some(501), _) if FROM_TOR.starts_with(heard) => return Ok(false),
             (Some(_), _) => return Err(Failure::NoTunnel),
         }
     }

@@ -109,6 +109,7 @@ fn a_proxy_that_does_not_connect_is_given_none_of_the_call_and_the_cause_is_kept
         ("http://", &[(CONNECT, b"HTTP/1.1 403 Forbidden\r\n\r\n")], Failure::NoTunnel),
         ("http://", &[(CONNECT, b"HTTP/1.1 100 \r\n\r\nHTTP/1.1 403 \r\n")], Failure::NoTunnel),
         ("http://", &[(CONNECT, b"HTTP/1.0 501 Tor is not an HTTP Proxy")], Failure::ProxyIsSocks),
+        ("http://", &[(CONNECT, b"HTTP/1.0 501 Not Implemented\r\n\r\n")], Failure::NoTunnel),
         ("http://", &[(CONNECT, b"\x05\xff")], Failure::NoProxy),
     ];
     for (scheme_and_login, script, failure) in cases {

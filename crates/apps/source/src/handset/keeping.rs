@@ -20,7 +20,15 @@ const BEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_s
 pub type Waiter = mpsc::Sender<Option<String>>;
 
 impl Handset {
+    /// A process that was frozen through a wipe may wake before the write, or in the middle of it.
     pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), SourceError> {
+        self.heed_wipe(io);
+        let saved = self.write_vault(io);
+        self.heed_wipe(io);
+        saved
+    }
+
+    pub(super) fn write_vault(&mut self, io: &mut Io) -> Result<(), SourceError> {
         let sealed = self.seal(io);
         let saved = match self.damaged {
             true => Err(SourceError::Damaged),

@@ -138,7 +138,7 @@ impl Handset {
             answered: 0,
             last_answer: io.now.awake,
         };
-        phone.save(io).ok();
+        phone.write_vault(io).ok();
         phone.keep_beat(io);
         Ok(phone)
     }
@@ -210,12 +210,20 @@ impl Handset {
         if let Err(cause) = wipe::erase(io.disk, io.rng) {
             self.damaged = false;
             self.phones.drop_complaints(io).ok();
-            self.save(io).ok();
+            self.write_vault(io).ok();
             return Err(SourceError::NotWiped(cause));
         }
         self.phones.hang_up(ME, io);
         *self = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
         Ok(())
+    }
+
+    /// Carries out a wipe that another process has asked for.
+    fn heed_wipe(&mut self, io: &mut Io) {
+        if wipe::is_requested(io.disk) {
+            self.wipe(io).ok();
+            forget(io);
+        }
     }
 
     fn open_vault(&mut self) -> Result<&mut Unlocked, SourceError> {
@@ -416,10 +424,7 @@ impl Machine for Handset {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        if wipe::is_requested(io.disk) {
-            self.wipe(io).ok();
-            forget(io);
-        }
+        self.heed_wipe(io);
         let wait = self.phones.poll(io);
         self.take_events(io);
         wait.min(self.keep_beat(io))

@@ -116,6 +116,17 @@ fn a_wipe_works_on_a_full_disk() {
 }
 
 #[test]
+fn a_phone_that_was_frozen_through_a_wipe_does_not_write_its_vault_back() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    let old_key = key(&phone);
+    disk.disk.write("wipe", 0, &[]).and_then(|()| disk.disk.remove("vault")).unwrap();
+    disk.lend(|io| phone.save(io)).unwrap();
+    assert!(disk.lend(|io| Vault::read(io.disk, io.rng)).unwrap().open(&old_key).is_none());
+}
+
+#[test]
 fn polls_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
     let mut disk = Watched::default();
     let mut phone = disk.start();

@@ -115,13 +115,16 @@ impl Phones {
         mut draw: impl FnMut(&mut Rng) -> Cohort,
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
-        let mut cohorts: Vec<Cohort> =
-            snapshot::load(io.disk, COHORTS_FILE, 1)?.unwrap_or_default();
+        let mut cohorts: Vec<Cohort> = match snapshot::load(io.disk, COHORTS_FILE, 1) {
+            // A wipe leaves noise in the file, since a new one's birth would date it.
+            Err(lanternwire_store::Error::Damaged { .. }) => Vec::new(),
+            loaded => loaded?.unwrap_or_default(),
+        };
         let first_start = cohorts.len() != config.phones as usize;
         if first_start {
             cohorts.resize_with(config.phones as usize, || draw(io.rng));
             // On a full disk they are drawn again at the next start.
-            snapshot::save(io.disk, COHORTS_FILE, 1, &cohorts).ok();
+            snapshot::overwrite(io.disk, COHORTS_FILE, 1, &cohorts).ok();
         }
         let view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let mut phones = Self {
