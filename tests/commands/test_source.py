@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from proxies import proxy
 from support import AWKWARD, PROGRAM
 from terminal import Phone, frozen
 
@@ -143,6 +144,18 @@ def test_deleting_a_tip_that_is_still_leaving_needs_a_yes(demo, phone):
     assert "still leaving" in phone.error("delete", "1")
     phone.json("delete", "1", "--yes")
     assert phone.json("list") == []
+
+
+def test_a_text_is_kept_though_the_network_is_down(demo, phone, monkeypatch):
+    phone.json("newsrooms")
+    with proxy(refuses=True) as server:
+        monkeypatch.setenv("ALL_PROXY", server.url("socks5h"))
+        assert "queued" in phone.error("send", "--timeout", "1", "--to", demo["newsroom"], "a")
+        assert "stays queued" in phone.error("reply", "--timeout", "1", "1", "b")
+    monkeypatch.delenv("ALL_PROXY")
+    phone.json("proxy", "--off")
+    messages = phone.json("read")[0]["messages"]
+    assert [(one["text"], one["state"]) for one in messages] == [("a", "stored"), ("b", "stored")]
 
 
 def test_a_device_with_no_network_is_told_that_it_is_offline(phone):

@@ -254,7 +254,8 @@ def test_a_fresh_tip_holds_what_the_vectors_tip_does():
 
 
 def test_the_poll_matches_and_its_reply_is_read_once():
-    collector, reply = messages.Collector(KEY, KEEP, []), MESSAGES["reply"]
+    collector = messages.Collector(KEY, KEEP, MESSAGES["slot_rounds"], [])
+    reply = MESSAGES["reply"]
     assert encode(collector.poll(MESSAGES["round"]), messages.Payload) == MESSAGES["poll"]
     parcel, forged = map(messages.read_answer, (reply["answer"], flipped(reply["answer"], 100)))
     assert isinstance(parcel, messages.Parcel) and isinstance(forged, messages.Parcel)

@@ -23,7 +23,7 @@ from .codec import (
     require,
 )
 
-MAX_TEXT, MAX_PIECES, MAX_WORK_BITS, MAX_SEEN = 65536, 512, 28, 32
+MAX_TEXT, MAX_PIECES, MAX_WORK_BITS, MAX_SEEN = 65536, 512, 28, 1024
 ERAS, PERIOD_ROUNDS, OUTER_PERIODS = 7, 64, 128
 TIP_INFO = b"lanternwire/1/tip"
 
@@ -152,7 +152,7 @@ class Niche:
     era: U64
     number: U32
 
-    def tag(self, key: bytes, round: int, keep_rounds: int) -> bytes:
+    def tag(self, key: bytes, round: int, keep_rounds: int, slot_rounds: int) -> bytes:
         now, first = round // PERIOD_ROUNDS, self.era * era_rounds(keep_rounds) // PERIOD_ROUNDS
         seed = digest("slot-seed", key, encode(self))
         for _ in range(now // OUTER_PERIODS - first // OUTER_PERIODS):
@@ -160,7 +160,7 @@ class Niche:
         inner = digest("tag-inner", seed)
         for _ in range(now % OUTER_PERIODS):
             inner = digest("tag-step", inner)
-        return digest("tag", inner)[:16]
+        return digest("tag", inner, encode(round - round % PERIOD_ROUNDS % slot_rounds, U64))[:16]
 
 
 @dataclass(frozen=True)
@@ -178,8 +178,8 @@ class Letter:
 class Collector:
     """Makes one thread's polls, and joins their answers into letters."""
 
-    def __init__(self, key: bytes, keep_rounds: int, wanted: list[Niche]) -> None:
-        self.key, self.keep_rounds = key, keep_rounds
+    def __init__(self, key: bytes, keep_rounds: int, slot_rounds: int, wanted: list[Niche]) -> None:
+        self.key, self.keep_rounds, self.slot_rounds = key, keep_rounds, slot_rounds
         self.wanted = {niche.era: niche for niche in wanted}
         self._name = b""
         self._chunks: dict[int, bytes] = {}
@@ -190,10 +190,14 @@ class Collector:
     def poll(self, round: int) -> Poll:
         present = round // era_rounds(self.keep_rounds)
         tags = [os.urandom(16) for _ in range(ERAS)]
-        for era in range(max(present - ERAS + 1, 0), present + 1):
-            tags[era % ERAS] = self._niche(era).tag(self.key, round, self.keep_rounds)
+        eras = range(max(present - ERAS + 1, 0), present + 1)
+        for place, era in enumerate(eras):
+            tags[place] = self._niche(era).tag(self.key, round, self.keep_rounds, self.slot_rounds)
+        if not self._chunks or _era_of(self._name) not in eras:
+            self._name, self._chunks = b"", {}
+            return Poll(b"".join(tags))
         missing = next(index for index in itertools.count() if index not in self._chunks)
-        return Poll(b"".join(tags), _era_of(self._name) % ERAS, missing)
+        return Poll(b"".join(tags), eras.index(_era_of(self._name)), missing)
 
     def take(self, parcel: Parcel) -> Letter | bool:
         """The letter if this piece completes one, and otherwise whether the piece was of use."""

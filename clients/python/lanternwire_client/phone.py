@@ -11,6 +11,7 @@ from .messages import (
     Collector,
     Letter,
     Niche,
+    Nothing,
     Parcel,
     Payload,
     Reply,
@@ -90,7 +91,8 @@ class Phone:
     async def fetch(self, wait: bool) -> None:
         """Polls until the mailbox has no more, and with `wait` until there is a new reply too."""
         thread, known, misses = self.thread, len(self.thread.replies), 0
-        collector = Collector(thread.key, self.network.params.keep_rounds, thread.wanted)
+        params = self.network.params
+        collector = Collector(thread.key, params.keep_rounds, params.slot_rounds, thread.wanted)
         while True:
             answer = await self._exchange(lambda: collector.poll(self.slots.round))
             found = isinstance(answer, Parcel) and collector.take(answer)
@@ -99,7 +101,7 @@ class Phone:
                 if found.reply and all(found.reply.id != each.id for each in thread.replies):
                     thread.replies.append(found.reply)
             elif not found:
-                if answer and (not wait or len(thread.replies) > known):
+                if answer == Nothing() and (not wait or len(thread.replies) > known):
                     return
                 await self._delay(misses)
                 misses += 1

@@ -37,6 +37,16 @@ pub enum SourceError {
     Proxy(String),
     #[error("that is not on the disk, and is undone if the program stops: {0}")]
     NotKept(String),
+    #[error(
+        "the message is on its way, but is not on the disk, so keep the program running until it \
+         is stored, and don't send it again: {0}"
+    )]
+    SentNotKept(String),
+    #[error(
+        "this vault was made under another genesis, whose newsrooms are not these; put that genesis \
+         back, or make a new phone for this one"
+    )]
+    OtherNetwork,
 }
 
 impl SourceError {

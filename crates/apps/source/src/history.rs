@@ -49,6 +49,11 @@ pub struct Thread {
     pub cleared_replies: u32,
     /// The newsroom's mailbox could not be reached by this phone's last batch.
     pub mailbox_down: bool,
+    /// A message of it is on its way, or a look for its replies is not over.
+    pub busy: bool,
+    /// Since the last unlock or `check_now`, the mailbox has said that no more replies wait. A look
+    /// that lost packets can end without that.
+    pub looked: bool,
 }
 
 impl Thread {
@@ -103,7 +108,7 @@ impl From<State> for Progress {
         match state {
             State::Queued => Self::Queued,
             State::Accepted => Self::Accepted,
-            State::Stored => Self::Stored,
+            State::Stored | State::Expired => Self::Stored,
             State::Read => Self::Read,
             State::Failed => Self::Failed,
         }
@@ -113,6 +118,10 @@ impl From<State> for Progress {
 impl Message {
     pub(crate) fn new(text: String, state: Progress) -> Self {
         Self { text, state, hindrance: None }
+    }
+
+    pub(crate) fn is_own(&self) -> bool {
+        self.state != Progress::Received
     }
 
     pub(crate) fn is_leaving(&self) -> bool {
@@ -135,7 +144,7 @@ impl Message {
 impl Record {
     /// The source's own messages, in the order of their numbers.
     pub fn written(&mut self) -> impl Iterator<Item = &mut Message> {
-        self.messages.iter_mut().filter(|message| message.state != Progress::Received)
+        self.messages.iter_mut().filter(|message| message.is_own())
     }
 
     pub fn replies(&self) -> impl Iterator<Item = &Message> {
@@ -151,7 +160,7 @@ impl Record {
         let (replies, own): (Vec<_>, Vec<_>) =
             self.messages.iter_mut().partition(|message| message.state == Progress::Received);
         let delivered =
-            own.into_iter().filter(|one| matches!(one.state, Progress::Stored | Progress::Read));
+            own.into_iter().filter(|one| !one.is_leaving() && one.state != Progress::Failed);
         delivered.chain(replies.into_iter().take(seen)).for_each(|one| one.text.zeroize());
     }
 }

@@ -5,13 +5,18 @@
 //! one more for each 8 KiB. Only `keep_draft` and `mark_seen` don't wait for that.
 
 use std::panic::resume_unwind;
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use lanternwire_client::ThreadId;
 use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
+use lanternwire_message::Conversation;
 use lanternwire_node::{Handle, Node, Options, Running};
 use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
 use lanternwire_store::FileDisk;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 use zeroize::Zeroizing;
 
 use crate::drafts::Place;
@@ -95,19 +100,35 @@ impl Source {
         self.with(Handset::save)
     }
 
-    /// Queues a first contact, and returns its conversation. The newsroom's work takes about a
-    /// second on a phone.
+    /// Queues a first contact, and returns its conversation. It needs no network. The newsroom's
+    /// work takes about a second on a phone.
     pub fn send(&self, newsroom: u16, text: String) -> Result<u32, SourceError> {
         let place = Place::Tip { newsroom };
         let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
-        let thread = self.start(|| Ok(Seed::draw(MailboxId(newsroom))))?;
-        self.write(thread, place, text).inspect_err(|_| drop(self.delete(thread)))?;
-        Ok(thread)
+        let thread = leaving_no_trace(|| {
+            let seed = Seed::draw(MailboxId(newsroom));
+            let conversation = self.worked(seed.conversation())?;
+            self.start(seed, conversation)
+        })?;
+        let written = self.with(move |phone, io| phone.write(id(thread), place, text, io));
+        written.inspect_err(|_| drop(self.delete(thread)))?;
+        self.await_message().map(|()| thread)
     }
 
-    /// Queues a further message in a conversation.
+    /// Queues a further message in a conversation. If the newsroom now asks for more work, it takes
+    /// as long as a first contact.
     pub fn reply(&self, thread: u32, text: String) -> Result<(), SourceError> {
-        self.write(thread, Place::Thread(thread), text)
+        let place = Place::Thread(thread);
+        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
+        leaving_no_trace(|| {
+            let copy = self.with(move |phone, _| phone.conversation(id(thread)).cloned())?;
+            let copy = self.worked(copy)?;
+            self.with(move |phone, io| {
+                phone.conversation(id(thread))?.take_work(&copy);
+                phone.write(id(thread), place, text, io)
+            })
+        })?;
+        self.await_message()
     }
 
     pub fn threads(&self) -> Result<Vec<Thread>, SourceError> {
@@ -171,8 +192,11 @@ impl Source {
     /// Takes up a conversation from another phone. Its unexpired replies come again; what the
     /// source wrote does not.
     pub fn restore(&self, phrase: String) -> Result<u32, SourceError> {
-        let thread =
-            self.start(|| Seed::from_phrase(&Zeroizing::new(phrase), self.network.id()))?;
+        let thread = leaving_no_trace(|| {
+            let seed = Seed::from_phrase(&Zeroizing::new(phrase), self.network.id())?;
+            let conversation = seed.conversation().restored(&mut OsRng.unwrap_err());
+            self.start(seed, conversation)
+        })?;
         self.check_now()?;
         self.await_kept().map(|()| thread)
     }
@@ -180,9 +204,7 @@ impl Source {
     /// The verdict on a conversation's last packet. Unlike everything else here, asking is
     /// visible: it shows an observer that this phone cares about that batch.
     pub fn trace(&self, thread: u32) -> Result<Trace, SourceError> {
-        let result = self.with(move |phone, _| phone.trace(id(thread)))?;
-        let none = "no relay or witness gave a record of that batch; they keep one for two hours";
-        result.recv().ok().flatten().ok_or(SourceError::NoTrace(none))
+        self.trace_within(thread, Duration::MAX)
     }
 }
 
@@ -199,6 +221,16 @@ impl Source {
         Ok(Self { network, proxy, node: node.map_err(SourceError::system)? })
     }
 
+    /// Like [`Source::trace`], and gives up after `limit`.
+    pub fn trace_within(&self, thread: u32, limit: Duration) -> Result<Trace, SourceError> {
+        let why = match self.with(move |phone, _| phone.trace(id(thread)))?.recv_timeout(limit) {
+            Ok(Some(trace)) => return Ok(trace),
+            Err(RecvTimeoutError::Timeout) => "the time ran out before a record of that batch came",
+            _ => "no relay or witness gave a record of that batch; they keep one for two hours",
+        };
+        Err(SourceError::NoTrace(why))
+    }
+
     /// For a program that does nothing else: on SIGINT or SIGTERM, writes the vault and exits.
     pub fn exit_on_signal(&self) -> Result<(), SourceError> {
         let exit = |node: &Handle<Handset>| {
@@ -208,11 +240,12 @@ impl Source {
         self.node.stop_on_signal(exit).map_err(SourceError::system)
     }
 
-    fn write(&self, thread: u32, place: Place, text: String) -> Result<(), SourceError> {
-        self.with(move |phone, io| phone.write(id(thread), place, text, io))?;
-        // If the disk has only just failed, the message is on its way, and `status` has the problem.
-        self.await_kept().ok();
-        Ok(())
+    /// If the disk has only just failed, the message is on its way all the same.
+    fn await_message(&self) -> Result<(), SourceError> {
+        self.await_kept().map_err(|error| match error {
+            SourceError::NotKept(why) => SourceError::SentNotKept(why),
+            other => other,
+        })
     }
 
     fn await_kept(&self) -> Result<(), SourceError> {
@@ -260,17 +293,19 @@ impl Source {
         })
     }
 
-    fn start(
-        &self,
-        seed: impl FnOnce() -> Result<Seed, SourceError> + Send,
-    ) -> Result<u32, SourceError> {
-        leaving_no_trace(|| {
-            let seed = seed()?;
-            let mailbox = seed.mailbox;
-            let card = self.with(move |phone, _| phone.card(mailbox))?;
-            let mut conversation = seed.conversation();
+    /// Does the newsroom's work on the caller's thread, where it holds up no call.
+    fn worked(&self, mut conversation: Conversation) -> Result<Conversation, SourceError> {
+        let mailbox = conversation.mailbox();
+        if let Some(card) = self.with(move |phone, _| phone.likely_card(mailbox))? {
             conversation.work(&card, u64::MAX);
-            Ok(self.with(|phone, _| phone.start(seed, conversation))?.0 + 1)
+        }
+        Ok(conversation)
+    }
+
+    fn start(&self, seed: Seed, conversation: Conversation) -> Result<u32, SourceError> {
+        self.with(|phone, _| {
+            phone.check_newsroom(seed.mailbox)?;
+            Ok(phone.start(seed, conversation)?.0 + 1)
         })
     }
 

@@ -1,7 +1,8 @@
 //! One file of fixed size that looks the same whether or not it was ever used.
 //!
-//! It is a salt, a nonce and one ciphertext, with no header. An unused vault is random bytes, so it
-//! fails to open exactly as a wrong passphrase does. [`Vault::write`] always writes all of it.
+//! It is a salt, a nonce and two ciphertexts, with no header: the contents, and a postscript that a
+//! locked phone can write. An unused vault is random bytes, so it fails to open exactly as a wrong
+//! passphrase does. [`Vault::write`] always writes all of it.
 
 use argon2::{Algorithm, Argon2, Version};
 use lanternwire_crypto::{Digest, MixSecret, Rng, Secret, aead};
@@ -11,10 +12,17 @@ use rand::Rng as _;
 use zeroize::Zeroizing;
 
 const FILE: &str = "vault";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 /// The bytes of contents that fit.
 pub const CAPACITY: usize = 256 * 1024;
+
+/// The bytes of postscript that fit.
+pub const POSTSCRIPT: usize = 32 * 1024;
+
+/// Where the sealed contents end, as a vault of version 1 does, and where the postscript ends.
+const CONTENTS_END: usize = CAPACITY + aead::TAG_LEN;
+const END: usize = CONTENTS_END + size_of::<Nonce>() + POSTSCRIPT + aead::TAG_LEN;
 
 /// The second recommendation of RFC 9106, in one lane: 64 MiB and three passes.
 const ARGON2: (u32, u32, u32) = (64 * 1024, 3, 1);
@@ -47,9 +55,18 @@ impl Key {
         Self(key, salt)
     }
 
+    #[cfg(test)]
+    pub fn quick(salt: Salt) -> Self {
+        Self(Secret([7; 32]), salt)
+    }
+
     /// Seals the changes that follow the vault with this nonce.
     pub fn for_pages(&self, vault: Nonce) -> Secret {
         Secret(Digest::of("lanternwire/1/recent-key", &[&self.0.0, &vault]).0)
+    }
+
+    pub fn for_postscript(&self) -> Secret {
+        Secret(Digest::of("lanternwire/1/postscript-key", &[&self.0.0]).0)
     }
 
     pub fn for_drafts(&self) -> MixSecret {
@@ -59,13 +76,20 @@ impl Key {
 
 impl Vault {
     pub fn read(disk: &mut dyn Disk, rng: &mut Rng) -> Result<Self, Error> {
-        Ok(snapshot::load(disk, FILE, VERSION)?.unwrap_or_else(|| Self::blank(rng)))
+        let stored: Option<Self> = snapshot::load(disk, FILE, VERSION)?;
+        Ok(stored.unwrap_or_else(|| Self::blank(rng)).filled(rng))
     }
 
     pub fn blank(rng: &mut Rng) -> Self {
-        let mut sealed = vec![0; CAPACITY + aead::TAG_LEN];
-        rng.fill(&mut sealed[..]);
-        Self { salt: rng.random(), nonce: rng.random(), sealed }
+        Self { salt: rng.random(), nonce: rng.random(), sealed: Vec::new() }.filled(rng)
+    }
+
+    /// With random bytes for whatever it lacks.
+    fn filled(mut self, rng: &mut Rng) -> Self {
+        let held = self.sealed.len().min(END);
+        self.sealed.resize(END, 0);
+        rng.fill(&mut self.sealed[held..]);
+        self
     }
 
     pub fn write(&self, disk: &mut dyn Disk) -> Result<(), Error> {
@@ -74,7 +98,8 @@ impl Vault {
 
     /// The contents, followed by zeros.
     pub fn open(&self, key: &Key) -> Option<Contents> {
-        aead::open(&key.0.0, &self.nonce, &self.salt, &self.sealed).map(Zeroizing::new)
+        aead::open(&key.0.0, &self.nonce, &self.salt, &self.sealed[..CONTENTS_END])
+            .map(Zeroizing::new)
     }
 
     /// `None` if the contents don't fit.
@@ -82,6 +107,26 @@ impl Vault {
         let mut plain = Zeroizing::new(vec![0; CAPACITY]);
         plain.get_mut(..contents.len())?.copy_from_slice(contents);
         let nonce = rng.random();
-        Some(Self { salt: key.1, nonce, sealed: aead::seal(&key.0.0, &nonce, &key.1, &plain) })
+        let sealed = aead::seal(&key.0.0, &nonce, &key.1, &plain);
+        Some(Self { salt: key.1, nonce, sealed }.filled(rng))
+    }
+
+    /// What was added since the contents were sealed, followed by zeros.
+    pub fn postscript(&self, key: &Secret) -> Option<Vec<u8>> {
+        let (nonce, sealed) = self.sealed[CONTENTS_END..].split_first_chunk()?;
+        aead::open(&key.0, nonce, &self.nonce, sealed)
+    }
+
+    /// Takes at most [`POSTSCRIPT`] bytes.
+    pub fn set_postscript(&mut self, key: &Secret, mut plain: Vec<u8>, rng: &mut Rng) {
+        plain.resize(POSTSCRIPT, 0);
+        let nonce: Nonce = rng.random();
+        self.sealed.truncate(CONTENTS_END);
+        self.sealed.extend(nonce.into_iter().chain(aead::seal(
+            &key.0,
+            &nonce,
+            &self.nonce,
+            &plain,
+        )));
     }
 }

@@ -146,8 +146,8 @@ impl Args {
                 serve(online(&home, output)?, listen, Duration::from_secs(lock_after), output)
             }
             Command::Newsrooms => locked()?.newsrooms(),
-            Command::Send { to, text } => unlocked(passphrase)?.send(&to, text.read()?),
-            Command::Reply { thread, text } => unlocked(passphrase)?.reply(thread, text.read()?),
+            Command::Send { to, text } => unlocked(passphrase)?.send(&to, text),
+            Command::Reply { thread, text } => unlocked(passphrase)?.reply(thread, text),
             Command::List => unlocked(passphrase)?.list(),
             Command::Read { thread, wait } => unlocked(passphrase)?.read(thread, wait),
             Command::Trace { thread, out } => unlocked(passphrase)?.trace(thread, out.as_deref()),

@@ -9,14 +9,19 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternwire_client::Refused;
 use lanternwire_node::files;
 use lanternwire_protocol::fold;
-use lanternwire_source::{Connection, Newsroom, Progress, Source, Thread, check_message};
+use lanternwire_source::{Connection, Newsroom, Progress, Source, Thread};
 use lanternwire_web::inert;
 use serde_json::json;
+
+use crate::typed::Text;
 
 const GLANCE: Duration = Duration::from_millis(25);
 
 /// A command gives up on a directory and keys once something has stood in their way for this long.
 const CONNECTING: Duration = Duration::from_secs(30);
+
+/// How often `read` starts a look again that lost packets have ended.
+const MORE_LOOKS: u32 = 8;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -39,11 +44,13 @@ pub struct Session {
     pub source: Source,
     output: Output,
     timeout: Duration,
+    /// The conversation that the command is about, if it is about only one.
+    only: Option<u32>,
 }
 
 impl Session {
     pub fn new(source: Source, output: Output, timeout: Duration) -> Self {
-        Self { source, output, timeout }
+        Self { source, output, timeout, only: None }
     }
 
     /// Whether `done` came true in time.
@@ -70,9 +77,18 @@ impl Session {
     }
 
     fn trouble(&self) -> Result<Option<String>> {
-        let down = self.source.threads().into_iter().flatten().find(|one| one.mailbox_down);
+        let down = self
+            .source
+            .threads()
+            .into_iter()
+            .flatten()
+            .find(|one| one.mailbox_down && self.is_about(one));
         let down = down.map(|one| format!("The mailbox of {:?} is not answering.", one.newsroom));
         Ok(self.source.status()?.trouble.or(down))
+    }
+
+    fn is_about(&self, thread: &Thread) -> bool {
+        self.only.is_none_or(|only| only == thread.id)
     }
 
     /// An error that ends with what stands in the way, if that is known.
@@ -95,22 +111,21 @@ impl Session {
         Ok(())
     }
 
-    /// Waits for a newsroom's key, which may come a little after the others.
     fn newsroom(&self, name: &str) -> Result<Newsroom> {
-        self.connect()?;
-        let find = || {
-            let mut all = self.source.newsrooms()?;
-            let exact = all.iter().position(|one| one.name == name);
-            match exact.or_else(|| all.iter().position(|one| fold(&one.name) == fold(name))) {
-                Some(place) => Ok(all.swap_remove(place)),
-                None => {
-                    let names: Vec<_> = all.iter().map(|one| format!("{:?}", one.name)).collect();
-                    bail!("there is no newsroom {name:?}; choose one of {}", names.join(", "))
-                }
+        let mut all = self.source.newsrooms()?;
+        let exact = all.iter().position(|one| one.name == name);
+        match exact.or_else(|| all.iter().position(|one| fold(&one.name) == fold(name))) {
+            Some(place) => Ok(all.swap_remove(place)),
+            None => {
+                let names: Vec<_> = all.iter().map(|one| format!("{:?}", one.name)).collect();
+                bail!("there is no newsroom {name:?}; choose one of {}", names.join(", "))
             }
-        };
-        Self::wait(self.timeout.min(CONNECTING), || Ok(find()?.open))?;
-        find()
+        }
+    }
+
+    /// Waits for a newsroom's key, which may come a little after the others.
+    fn await_key(&self, name: &str) -> Result<()> {
+        Self::wait(self.timeout.min(CONNECTING), || Ok(self.newsroom(name)?.open)).map(drop)
     }
 
     fn thread(&self, id: u32) -> Result<Thread> {
@@ -127,21 +142,29 @@ impl Session {
         self.output.print(&all, &all.iter().map(line).collect::<String>())
     }
 
-    pub fn send(&self, to: &str, text: String) -> Result<()> {
-        check_message(&text)?;
-        self.see_off(self.source.send(self.newsroom(to)?.id, text)?)
+    /// The text is read only once it has somewhere to go, and is then queued whatever the network does.
+    pub fn send(mut self, to: &str, text: Text) -> Result<()> {
+        let connected = self.connect().and_then(|()| self.await_key(to));
+        let Ok(newsroom) = self.newsroom(to) else {
+            return connected.and(self.newsroom(to)).map(drop).context("the message was not taken");
+        };
+        let id = self.source.send(newsroom.id, text.read()?)?;
+        self.see_off(id, connected)
     }
 
-    pub fn reply(&self, id: u32, text: String) -> Result<()> {
-        check_message(&text)?;
-        self.newsroom(&self.thread(id)?.newsroom)?;
-        self.source.reply(id, text)?;
-        self.see_off(id)
+    pub fn reply(mut self, id: u32, text: Text) -> Result<()> {
+        self.thread(id)?;
+        let connected = self.connect().and_then(|()| self.await_key(&self.thread(id)?.newsroom));
+        self.source.reply(id, text.read()?)?;
+        self.see_off(id, connected)
     }
 
     /// Follows the message just written until the mailbox has it.
-    fn see_off(&self, id: u32) -> Result<()> {
+    fn see_off(&mut self, id: u32, connected: Result<()>) -> Result<()> {
+        self.only = Some(id);
         self.source.save()?;
+        let advice = format!("it stays queued, and `lanternwire source read {id}` sends the rest");
+        connected.with_context(|| format!("the message has not left; {advice}"))?;
         let last = || {
             let mut own = self.thread(id)?.messages.into_iter();
             own.rfind(|one| one.state != Progress::Received).context("the message is gone")
@@ -155,7 +178,6 @@ impl Session {
             }
             Ok(matches!(message.state, Progress::Stored | Progress::Read))
         })?;
-        let advice = format!("it stays queued, and `lanternwire source read {id}` sends the rest");
         if !stored {
             self.stuck(&format!("the newsroom has not confirmed the message yet; {advice}"))?;
         }
@@ -175,7 +197,8 @@ impl Session {
         self.output.print(&threads, if threads.is_empty() { "No conversations." } else { &words })
     }
 
-    pub fn read(&self, id: Option<u32>, wait: bool) -> Result<()> {
+    pub fn read(mut self, id: Option<u32>, wait: bool) -> Result<()> {
+        self.only = id;
         let chosen = || match id {
             Some(id) => Ok(vec![self.thread(id)?]),
             None => anyhow::Ok(self.source.threads()?),
@@ -185,14 +208,20 @@ impl Session {
         chosen()?;
         self.connect()?;
         eprintln!("Looking for replies...");
+        let mut more_looks = MORE_LOOKS;
         let done = self.wait_online(self.timeout, || {
-            let status = self.source.status()?;
-            let looked = !status.busy;
-            let done = status.full || looked && (!wait || chosen()?.iter().any(replied));
-            if looked && !done {
-                self.source.check_now()?;
+            let (status, threads) = (self.source.status()?, chosen()?);
+            if status.full || threads.iter().any(|one| one.busy) || id.is_none() && status.busy {
+                return Ok(status.full);
             }
-            Ok(done)
+            if !wait || threads.iter().any(replied) {
+                if threads.iter().all(|one| one.looked) || more_looks == 0 {
+                    return Ok(true);
+                }
+                more_looks -= 1;
+            }
+            self.source.check_now()?;
+            Ok(false)
         })?;
         self.source.save()?;
         let threads = chosen()?;
@@ -208,7 +237,7 @@ impl Session {
         let hindered = status.trouble.is_some() || threads.iter().any(|one| one.mailbox_down);
         if !done {
             self.stuck("the time ran out, so there may be more to come; try again later")?;
-        } else if hindered || status.answered == 0 && !threads.is_empty() {
+        } else if hindered || threads.iter().any(|one| !one.looked) {
             self.stuck("packets are not getting through, so replies may be waiting")?;
         }
         Ok(())
@@ -216,16 +245,17 @@ impl Session {
 
     pub fn trace(&self, id: u32, out: Option<&Path>) -> Result<()> {
         self.connect()?;
-        let trace = self.source.trace(id)?;
+        let trace = self.source.trace_within(id, self.timeout)?;
         if let Some(path) = out {
             files::write_secret(path, &trace.exhibit)?;
         }
         self.output.print(&trace, &trace.to_string())
     }
 
-    pub fn restore(&self, phrase: String) -> Result<()> {
+    pub fn restore(self, phrase: String) -> Result<()> {
         self.connect()?;
-        self.read(Some(self.source.restore(phrase)?), false)
+        let id = self.source.restore(phrase)?;
+        self.read(Some(id), false)
     }
 
     pub fn clear(&self, id: u32) -> Result<()> {

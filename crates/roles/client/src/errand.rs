@@ -66,6 +66,10 @@ impl<K: Ord + Copy> Errands<K> {
         self.open.contains_key(&key)
     }
 
+    pub fn owner(&self, call: CallId) -> Option<K> {
+        self.calls.get(&call).copied()
+    }
+
     /// Gives a call more time, since `bytes` of its response have come.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
         if let Some((&key, errand)) =

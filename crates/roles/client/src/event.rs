@@ -147,6 +147,8 @@ pub enum State {
     Read,
     /// It expired before the mailbox had all of it.
     Failed,
+    /// It was stored, the mailbox holds it no longer, and no word has come that it was opened.
+    Expired,
 }
 
 /// Why a message was not queued. Nothing was changed.

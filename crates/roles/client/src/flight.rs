@@ -58,10 +58,10 @@ impl Flights {
         self.open.remove(&slot)
     }
 
-    /// Keeps the answers to a phone's open fragments and polls from reaching its mail.
-    pub fn disown(&mut self, phone: PhoneId) {
+    /// Keeps the answers to some of a phone's open packets from reaching its mail.
+    pub fn disown(&mut self, phone: PhoneId, is_one: impl Fn(Purpose) -> bool) {
         for (slot, Flight { cargo, .. }) in &mut self.open {
-            if slot.phone == phone && cargo.purpose != Purpose::Complaint {
+            if slot.phone == phone && is_one(cargo.purpose) {
                 cargo.purpose = Purpose::Cover;
             }
         }

@@ -54,11 +54,11 @@ impl Post {
         self.complaints.values().map(Complaints::active).sum()
     }
 
-    /// Fills a slot. `None` if no mailbox has a key.
+    /// Fills a slot of `round`. `None` if no mailbox has a key.
     ///
     /// One lot gives it to the mail or to complaints, whatever either holds. So damage can't starve a
     /// conversation, and the pace of a complaint can't show a witness that a tip is waiting.
-    pub fn load(&mut self, cx: &mut Context) -> Option<Cargo> {
+    pub fn load(&mut self, round: Round, cx: &mut Context) -> Option<Cargo> {
         let keyed = cx.view.reachable();
         if keyed.iter().all(|mailbox| cx.avoided.contains(mailbox)) {
             cx.avoided = &[];
@@ -67,8 +67,9 @@ impl Post {
         let anywhere = draws.find(|mailbox| !cx.avoided.contains(mailbox))?;
         let lot: f64 = cx.rng.random();
         let complaint = self.with_complaints(cx.phone, |held| held.load(lot >= PACE, cx));
-        let cargo =
-            complaint.flatten().or_else(|| self.mail.get_mut(&cx.phone)?.load(lot < cx.pace, cx));
+        let cargo = complaint
+            .flatten()
+            .or_else(|| self.mail.get_mut(&cx.phone)?.load(round, lot < cx.pace, cx));
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 

@@ -60,9 +60,17 @@ pub struct Timekeeper {
 
 impl Timekeeper {
     /// Takes the time that a door gave, and when it was `asked` if that was the first thing.
-    pub fn hear_door(&mut self, time_ms: u64, asked: Option<Steady>, params: &Params, now: Steady) {
-        let Some(clock) = &mut self.trusted else { return };
-        if clock.is_contradicted(time_ms, asked, now) {
+    /// Returns whether it bears the clock out.
+    pub fn hear_door(
+        &mut self,
+        time_ms: u64,
+        asked: Option<Steady>,
+        params: &Params,
+        now: Steady,
+    ) -> bool {
+        let Some(clock) = &mut self.trusted else { return false };
+        let is_contradicted = clock.is_contradicted(time_ms, asked, now);
+        if is_contradicted {
             let is_stale = now - self.borne_out > params.rounds(STALE_ROUNDS);
             self.contrary = self.contrary.saturating_add(if is_stale { CONTRARY } else { 1 });
         } else {
@@ -71,11 +79,16 @@ impl Timekeeper {
             self.contrary = self.contrary.saturating_sub(2);
             self.doubts = if self.contrary == 0 { 0 } else { self.doubts };
         }
+        !is_contradicted
     }
 
     /// Takes a time that witnesses have signed.
     pub fn hear_witnesses(&mut self, time_ms: u64, now: Steady) {
         self.trusted.take_if(|clock| clock.is_contradicted(time_ms, None, now));
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        self.survey.is_some()
     }
 
     pub fn want(&mut self) {

@@ -6,7 +6,7 @@
 
 use lanternwire_caller::Checks;
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Address, CallId, Duration, Io, Rng, Steady};
+use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
     Bundle, Consensus, KeyRing, MailboxId, Network, NewsroomCard, Params, Roster, Round,
@@ -15,6 +15,7 @@ use lanternwire_store::snapshot;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::clock::Clock;
+use crate::currency::Currency;
 use crate::directories::Directories;
 use crate::errand::Errands;
 use crate::timekeeper::{Asked, Timekeeper};
@@ -30,6 +31,12 @@ const FETCHED_FROM: usize = 4;
 /// A phone to which no door has said anything for this many rounds may have only dead addresses.
 const SILENT_ROUNDS: u64 = 32;
 
+/// One that has heard no status for this many slots, and for that long, doubts its cards.
+const SILENT_SLOTS: u64 = 4;
+
+/// More than the three keys and the card of one mailbox take.
+const MAILBOX_BYTES: usize = 6 << 10;
+
 /// The least time for which a server is waited for, however short the rounds are.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -37,17 +44,21 @@ pub struct View {
     pub network: Network,
     pub clock: Option<Clock>,
     /// The time to give anything up by, since in the last resort the clock is only relays' word: the
-    /// newest directory's date, and what has passed since it was taken.
+    /// newest directory's date, and the time for which it has been awake since. A sleep is measured
+    /// by the device's date.
     pub confirmed: Confirmed,
-    directory_taken: Steady,
+    directory_taken: Awake,
     pub keys: KeyRing,
     pub directories: Directories,
     /// The mailboxes that a loop may go to, and the key period for which that holds.
     reachable: (Option<u64>, Vec<MailboxId>),
     stored_keys: Option<Bundle>,
     pub keys_digest: [u8; 8],
-    /// How many statuses in a row have named another key ring.
+    currency: Currency,
+    /// How many statuses in a row have named another key ring, and how many fetches such runs have
+    /// brought about since the ring last changed.
     other_keys: u32,
+    false_alarms: u32,
     /// A round by which it had every key and card. It is a directory's, so that it marks no phone out.
     keys_until: Option<Round>,
     errands: Errands<Need>,
@@ -92,19 +103,26 @@ impl View {
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
         let directories = Directories::open(&network, phones, io.disk)?;
-        let stored_keys = snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten();
+        let stored_keys: Option<Bundle> =
+            snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten();
+        // Which keys are current depends on the time, and which cards doesn't.
+        let cards = stored_keys.iter().flat_map(|stored| stored.cards.clone()).collect();
+        let mut keys = KeyRing::default();
+        keys.merge(Bundle { keys: Vec::new(), cards }, directories.newest(), Round(0));
         Ok(Self {
             keys_until: stored_keys.as_ref().map(|_| signed_by(directories.newest())),
             directories,
             network,
             clock: None,
             confirmed: Confirmed::default(),
-            directory_taken: io.now.steady,
-            keys: KeyRing::default(),
+            directory_taken: io.now.awake,
+            keys,
             reachable: (None, Vec::new()),
             stored_keys,
             keys_digest: [0; 8],
+            currency: Currency::default(),
             other_keys: 0,
+            false_alarms: 0,
             errands: Errands::new(first_call),
             time: Timekeeper::default(),
             directory: Pace::default(),
@@ -124,8 +142,20 @@ impl View {
     /// A newsroom's card, if it may be written to in `round`.
     pub fn card(&self, mailbox: MailboxId, round: Round) -> Result<&NewsroomCard, Refused> {
         self.newest().newsroom(mailbox).ok_or(Refused::UnknownNewsroom)?;
-        let card = self.keys.card(mailbox).ok_or(Refused::NoKey)?;
+        let card = self.clock.and(self.keys.card(mailbox)).ok_or(Refused::NoKey)?;
         if card.lapses > round { Ok(card) } else { Err(Refused::Lapsed) }
+    }
+
+    /// Whether its clock and its cards have been borne out since it last started, slept or lost touch.
+    pub fn is_current(&self) -> bool {
+        self.time.trusted.is_some() && self.currency.is_current()
+    }
+
+    /// The round by a clock that is trusted, or else by the device's date, which may be far out.
+    pub fn guess_round(&self, now: Now) -> Round {
+        let since_start = (now.wall.0.as_millis() as u64).saturating_sub(self.network.start_ms);
+        let by_date = Round(since_start / self.params().round_ms);
+        self.time.trusted.map_or(by_date, |clock| clock.round(now.steady))
     }
 
     pub fn reachable(&self) -> &[MailboxId] {
@@ -162,7 +192,10 @@ impl View {
     /// Takes a door's status as a nudge to the clock, or a reason to ask others. `asked` is when the
     /// hello left, if it answers one.
     pub fn hear(&mut self, status: &Status, asked: Option<Steady>, now: Steady) {
-        self.time.hear_door(status.time_ms, asked, &self.network.params, now);
+        // A date that was wrong at waking must not be taken for checked along with the cards.
+        if self.time.hear_door(status.time_ms, asked, &self.network.params, now) {
+            self.currency.hear(status.keys, self.longest_silence(), now);
+        }
         self.clock = self.time.trusted.or(self.clock);
         self.hear_of_keys(status);
         self.silent_since = None;
@@ -176,6 +209,10 @@ impl View {
         }
     }
 
+    fn longest_silence(&self) -> Duration {
+        self.params().rounds(SILENT_ROUNDS.max(SILENT_SLOTS * self.params().slot_rounds))
+    }
+
     /// Notes that a slot has come.
     pub fn freshen(&mut self, now: Steady) {
         self.directories.part_ways();
@@ -186,8 +223,14 @@ impl View {
         }
     }
 
+    /// No server earns time for more bytes than a true answer has. The time is a short one.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
-        self.errands.arriving(call, bytes, now);
+        let most = match self.errands.owner(call) {
+            Some(Need::Directory) => usize::MAX,
+            Some(Need::Keys) => usize::from(self.newest().mailbox_count()) * MAILBOX_BYTES,
+            Some(Need::Time(_)) | None => 0,
+        };
+        self.errands.arriving(call, bytes.min(most), now);
     }
 
     /// Takes the response to one of its calls, or `None` if the call failed. Gives the time that
@@ -202,7 +245,7 @@ impl View {
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {
             (Some(need @ Need::Time(_)), response) => {
                 self.errands.finish(need, io);
-                let reading = self.read_time(response, checks);
+                let reading = self.read_time(response, checks, io.now.steady);
                 return self.note_time(reading, io).then_some(self.time.path);
             }
             (Some(Need::Directory), Some(response)) => {
@@ -216,6 +259,7 @@ impl View {
                 // The next fetch asks another server, so only a phone with no keys goes on now.
                 if !self.reachable().is_empty() {
                     self.errands.finish(Need::Keys, io);
+                    self.currency.note_fetch();
                 }
             }
             _ => {}
@@ -228,6 +272,7 @@ impl View {
         &mut self,
         response: Option<Response>,
         checks: &mut Checks,
+        now: Steady,
     ) -> (Option<u64>, Option<u64>) {
         let mut reading = (None, None);
         if let Some(Response::Time(status, shown)) = response {
@@ -238,6 +283,7 @@ impl View {
             let epoch = news.map(|news| news.epoch()).or(said);
             self.directory.wanted |= epoch > Some(self.newest().epoch);
             self.hear_of_keys(&status);
+            self.currency.hear(status.keys, self.longest_silence(), now);
         }
         reading
     }
@@ -263,7 +309,7 @@ impl View {
         let before = self.newest().epoch;
         let held = self.directories.take(response, phone, &self.network, io.disk);
         if self.newest().epoch > before {
-            (self.reachable.0, self.directory_taken) = (None, io.now.steady);
+            (self.reachable.0, self.directory_taken) = (None, io.now.awake);
             (self.directory.wanted, self.directory.misses) = (false, 0);
             self.errands.finish(Need::Directory, io);
         }
@@ -275,7 +321,7 @@ impl View {
         let roster = self.newest().clone();
         let changed = self.keys.merge(bundle, &roster, round);
         if changed {
-            (self.keys_pace.misses, self.other_keys) = (0, 0);
+            (self.keys_pace.misses, self.other_keys, self.false_alarms) = (0, 0, 0);
         }
         self.keys_digest.copy_from_slice(&self.keys.digest().0[..8]);
         let period = roster.params.key_period(round);
@@ -294,8 +340,9 @@ impl View {
     pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
         let params = *self.params();
         let now = io.now.steady;
-        let since = (now - self.directory_taken).as_millis() as u64 / params.round_ms;
+        let since = (io.now.awake - self.directory_taken).as_millis() as u64 / params.round_ms;
         self.confirmed = Confirmed::by_directory(self.newest()).later(since);
+        self.currency.doubt_after(self.longest_silence(), now);
         self.survey_time(io);
         self.directory.wanted |= self.newest().cascades.is_empty();
         self.fetch_directory(io);
@@ -326,6 +373,9 @@ impl View {
         if asked == Asked::SomeWitnesses {
             servers.truncate(2 * self.network.liars() + 1);
         }
+        if self.time.trusted.is_none() {
+            self.currency.doubt();
+        }
         self.time.begin(asked, servers.len(), &params, io);
         for (index, server) in servers.into_iter().enumerate() {
             self.errands.start(Need::Time(index), &Request::Time, vec![server], self.patience());
@@ -343,17 +393,18 @@ impl View {
 
     fn fetch_keys(&mut self, io: &mut Io) {
         let (misses, round) = (self.keys_pace.misses, self.params().round());
-        // Each fetch that brings nothing doubles the run of statuses that the next one takes. Liars
-        // can't keep up a long run, and can't hold up the fetch after a real change either.
-        let told = self.other_keys >= 3 << misses.min(10);
+        // Each false alarm doubles the run of statuses that the next fetch takes. Liars can't keep up
+        // a long run, and can't hold up the fetch after a real change either.
+        let told = self.other_keys >= 3 << self.false_alarms.min(10);
+        let is_behind = !self.time.is_surveying() && self.currency.judge(self.keys_digest);
         // A network that is just starting is asked a few times unprompted.
         let starting = misses < 8 && !self.has_every_key();
         let keyless = self.reachable().is_empty();
-        self.keys_pace.wanted = told || starting || keyless;
+        self.keys_pace.wanted = told || is_behind || starting || keyless;
         let (gap, doublings) = if keyless { (round / 2, 2) } else { (round, 5) };
         if !self.errands.is_open(Need::Keys) && self.keys_pace.start(gap, doublings, io.now.steady)
         {
-            self.other_keys = 0;
+            (self.other_keys, self.false_alarms) = (0, self.false_alarms + u32::from(told));
             let servers = self.sources(io.rng);
             // If that doesn't bring it level with the doors, the next fetch is of the whole ring.
             let request = self.keys_until.take().map_or(Request::Keys, Request::KeysSince);

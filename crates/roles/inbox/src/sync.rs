@@ -89,16 +89,24 @@ impl Inbox {
         self.events.extend(has_rivals.then_some(Event::LettersLost));
     }
 
-    fn take_tip(&mut self, id: MessageId, sealed: &[u8]) {
+    fn take_tip(&mut self, name: MessageId, sealed: &[u8]) {
         let config = &self.config;
         let (network, mailbox) = (config.network.id(), config.mailbox);
-        let marked = |mark| self.register.has(Name::Mark(config.keys.mark(mark, id)));
         // A tip expires here a little before its mark does on any replica.
         let soon = Era::of(&config.network.params, self.confirmed.round() + Schedule::SLICE_ROUNDS);
         let Some((tip, asked)) = config.keys.open(&network, mailbox, sealed) else {
             self.status.tips_unreadable += 1;
-            return self.register.add(Name::Shut(id), self.era());
+            return self.register.add(Name::Shut(name), self.era());
         };
+        // A phone seals a tip afresh when its key is replaced, and both sealings may open here.
+        let id = tip.id(name);
+        if id != name {
+            self.register.add(Name::Taken(name), self.era());
+            if self.has(id) {
+                return;
+            }
+        }
+        let marked = |mark| self.register.has(Name::Mark(config.keys.mark(mark, id)));
         let expired = tip.written.has_expired(soon);
         self.status.tips_unreadable += u64::from(expired);
         if expired || marked(Mark::Deleted) {

@@ -2,9 +2,9 @@
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
-use lanternwire_message::{Answer, Era, Payload, Poll, period};
+use lanternwire_message::{Answer, Era, Payload, Poll};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Params};
+use lanternwire_protocol::{BatchId, Params, Round};
 use rand::Rng as _;
 
 use crate::backlog::Waiting;
@@ -43,7 +43,7 @@ impl Replica {
             let Some(next) = self.backlog.next(io.now.awake, openable) else { break };
             opened += next.cost(&params);
             let Waiting { from: to, slice, .. } = next;
-            let period = period(slice.receipt.body.batch.round);
+            let round = slice.receipt.body.batch.round;
             let answer = |payload, io: &mut Io| match payload {
                 Payload::Tip(fragment) => {
                     let record = Record { era, body: Body::Fragment(fragment) };
@@ -57,7 +57,7 @@ impl Replica {
                     Answer::Stored
                 }
                 Payload::Poll(poll) => {
-                    let found = parcel(&mut self.depot, &params, period, &poll, io);
+                    let found = parcel(&mut self.depot, &params, round, &poll, io);
                     unread |= found.is_err();
                     found.ok().flatten().unwrap_or(Answer::Nothing)
                 }
@@ -104,13 +104,13 @@ impl Replica {
 fn parcel(
     depot: &mut Depot,
     params: &Params,
-    period: u64,
+    round: Round,
     poll: &Poll,
     io: &mut Io,
 ) -> Result<Option<Answer>, Unread> {
-    let found = poll
-        .wants()
-        .find_map(|(which, tag, index)| Some((which, depot.tags().find(period, tag)?, index)));
+    let found = poll.wants().find_map(|(which, tag, index)| {
+        Some((which, depot.tags().find(params, round, tag)?, index))
+    });
     let Some((which, key, index)) = found else { return Ok(None) };
     let Some(Record { body: Body::Parcel { parcel, .. }, .. }) = depot.read(io.disk, &key)? else {
         return Ok(None);

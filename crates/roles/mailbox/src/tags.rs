@@ -1,43 +1,45 @@
-//! Finding a parcel by the tag that it has in a given period.
+//! Finding a parcel by the tag that it has in a given round.
 
 use std::collections::{BTreeMap, HashMap};
 
-use lanternwire_message::{Tag, TagRatchet};
+use lanternwire_message::{Tag, TagRatchet, period, tag_round};
+use lanternwire_protocol::{Params, Round, Schedule};
 
 use crate::record::Key;
 
 #[derive(Default)]
 pub(crate) struct Tags {
     ratchets: BTreeMap<Key, TagRatchet>,
-    /// Built when a period's first poll comes.
-    periods: BTreeMap<u64, HashMap<Tag, Key>>,
+    /// One for each [`tag_round`], built when its first poll comes.
+    indexes: BTreeMap<Round, HashMap<Tag, Key>>,
 }
 
 impl Tags {
     pub(crate) fn add(&mut self, key: Key, ratchet: TagRatchet) {
-        for (period, index) in &mut self.periods {
-            enter(index, *period, key, &ratchet);
+        for (round, index) in &mut self.indexes {
+            enter(index, *round, key, &ratchet);
         }
         self.ratchets.insert(key, ratchet);
     }
 
     pub(crate) fn retain(&mut self, keep: impl Fn(&Key) -> bool) {
         self.ratchets.retain(|key, _| keep(key));
-        self.periods.clear();
+        self.indexes.clear();
     }
 
     /// Gives up the periods before `oldest`, which keeps each later step to a few hashes a parcel.
     pub(crate) fn advance(&mut self, oldest: u64) {
         self.ratchets.values_mut().for_each(|ratchet| ratchet.advance(oldest));
-        self.periods.retain(|period, _| *period >= oldest);
+        self.indexes.retain(|round, _| period(*round) >= oldest);
     }
 
-    pub(crate) fn find(&mut self, period: u64, tag: &Tag) -> Option<Key> {
-        let index = self.periods.entry(period).or_insert_with(|| {
+    pub(crate) fn find(&mut self, params: &Params, round: Round, tag: &Tag) -> Option<Key> {
+        let oldest = tag_round(params, round - Schedule::SLICE_ROUNDS);
+        self.indexes.retain(|held, _| *held >= oldest);
+        let round = tag_round(params, round);
+        let index = self.indexes.entry(round).or_insert_with(|| {
             let mut index = HashMap::with_capacity(self.ratchets.len());
-            self.ratchets
-                .iter()
-                .for_each(|(key, ratchet)| enter(&mut index, period, *key, ratchet));
+            self.ratchets.iter().for_each(|(key, ratchet)| enter(&mut index, round, *key, ratchet));
             index
         });
         index.get(tag).copied()
@@ -45,11 +47,11 @@ impl Tags {
 }
 
 /// Of two parcels in one niche, every replica serves the same.
-fn enter(index: &mut HashMap<Tag, Key>, period: u64, key: Key, ratchet: &TagRatchet) {
-    if ratchet.period() <= period {
+fn enter(index: &mut HashMap<Tag, Key>, round: Round, key: Key, ratchet: &TagRatchet) {
+    if ratchet.period() <= period(round) {
         let mut ratchet = ratchet.clone();
-        ratchet.advance(period);
-        let held = index.entry(ratchet.tag()).or_insert(key);
+        ratchet.advance(period(round));
+        let held = index.entry(ratchet.tag(round)).or_insert(key);
         *held = key.min(*held);
     }
 }

@@ -13,9 +13,12 @@ use rand::Rng as _;
 
 use crate::parcel::era_in;
 use crate::{
-    Answer, Assembly, BadText, Era, Letter, MAX_WORK_BITS, MessageId, Niche, Payload, Poll,
-    SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text,
+    Answer, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, Niche, Payload,
+    Poll, SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text, tag_round,
 };
+
+/// Work for another network passes for this one's about once in so many times.
+const COMPARED_NONCES: u64 = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Conversation {
@@ -59,6 +62,12 @@ impl Conversation {
         }
     }
 
+    /// For a conversation that another phone began. The desk doesn't sort one phone's tips among
+    /// another's.
+    pub fn restored(self, rng: &mut impl rand::Rng) -> Self {
+        Self { tips: u32::from(rng.random_range(1..u16::MAX)) << Tip::COUNT_BITS, ..self }
+    }
+
     pub fn mailbox(&self) -> MailboxId {
         self.mailbox
     }
@@ -78,7 +87,21 @@ impl Conversation {
         found.is_some()
     }
 
-    /// Seals a first tip or a follow-up. `now` is the network's round.
+    /// Takes over the work that a copy of it has done.
+    pub fn take_work(&mut self, copy: &Self) {
+        if copy.key == self.key {
+            self.nonce = self.nonce.max(copy.nonce);
+        }
+    }
+
+    /// Whether its work can have been done for this network: no early nonce beats the one found.
+    pub fn has_worked_for(&self, network: &Digest) -> bool {
+        let puzzle = self.key.puzzle(network, self.mailbox);
+        let found = puzzle.bits(self.nonce);
+        (0..self.nonce.min(COMPARED_NONCES)).all(|nonce| puzzle.bits(nonce) < found)
+    }
+
+    /// Seals a first tip or a follow-up, once and for all. `now` is the network's round.
     ///
     /// # Panics
     /// If the card is another newsroom's.
@@ -90,40 +113,76 @@ impl Conversation {
         text: &str,
         rng: &mut Rng,
     ) -> Result<SealedTip, BadText> {
-        assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
         check_text(text)?;
         self.work(card, u64::MAX);
-        let tip = Tip {
-            thread: self.key.clone(),
-            nonce: self.nonce,
-            written: Era::of(params, now),
-            number: self.tips,
-            seen: self.seen(),
-            text: text.to_owned(),
-        };
-        self.tips = self.tips.saturating_add(1);
-        Ok(tip.seal(params, card, rng))
+        let heading = self.next_heading(Era::of(params, now), 0);
+        Ok(self.seal(params, card, heading, text, rng))
     }
 
-    /// The poll for a packet of round `now`. Two polls in one [`period`](crate::period) can be
-    /// linked by the mailbox, unless a parcel came between them.
+    /// Begins a tip that may be sealed any number of times, and is shown once.
+    pub fn begin(&mut self, written: Era, rng: &mut Rng) -> Heading {
+        self.next_heading(written, rng.random_range(1..=u64::MAX))
+    }
+
+    fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {
+        let number = self.tips;
+        self.tips = number.saturating_add(1);
+        Heading { written, number, stamp }
+    }
+
+    /// Seals a checked text with the work that has been done so far.
+    ///
+    /// # Panics
+    /// If the card is another newsroom's.
+    pub fn seal(
+        &self,
+        params: &Params,
+        card: &NewsroomCard,
+        Heading { written, number, stamp }: Heading,
+        text: &str,
+        rng: &mut Rng,
+    ) -> SealedTip {
+        assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
+        let (thread, nonce, seen) = (self.key.clone(), self.nonce, self.seen());
+        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp }
+            .seal(params, card, rng)
+    }
+
+    /// The poll for a packet of round `now`. The oldest era's tag comes first, since a mailbox
+    /// serves the first that it finds.
     pub fn poll(&self, params: &Params, now: Round, rng: &mut Rng) -> Payload {
         let mut tags: [Tag; Poll::TAGS] = std::array::from_fn(|_| Tag(rng.random()));
         let newest = Era::of(params, now).0;
         // A tag that repeated from one poll to the next would link them, so an era that hasn't
         // begun keeps its random tag.
-        for era in (newest.saturating_sub(Era::LIFE - 1)..=newest).map(Era) {
+        let eras = newest.saturating_sub(Era::LIFE - 1)..=newest;
+        for (tag, era) in tags.iter_mut().zip(eras.clone().map(Era)) {
             let niche = Niche { era, number: self.next_in(era) };
-            tags[era.0 as usize % Poll::TAGS] = self.key.ratchet(params, niche, now).tag();
+            *tag = self.key.ratchet(params, niche, now).tag(tag_round(params, now));
         }
         // Cover asks for piece 0 of tag 0, so the rest of a parcel that has expired is not asked for.
         let (which, piece) = match &self.partial {
-            Some((name, assembly)) if !era_in(*name).has_expired(Era(newest)) => {
-                ((era_in(*name).0 % Era::LIFE) as u8, assembly.missing().unwrap_or(0))
+            Some((name, assembly)) if eras.contains(&era_in(*name).0) => {
+                ((era_in(*name).0 - eras.start()) as u8, assembly.missing().unwrap_or(0))
             }
             _ => (0, 0),
         };
         Payload::Poll(Poll { tags, which, piece })
+    }
+
+    /// The bytes that it holds of a parcel that is part fetched.
+    pub fn pieces_held(&self) -> usize {
+        self.partial.as_ref().map_or(0, |(_, assembly)| assembly.len())
+    }
+
+    /// Gives them up. The parcel is fetched again from its start.
+    pub fn drop_pieces(&mut self) {
+        self.partial = None;
+    }
+
+    /// Gives them up if their parcel has expired.
+    pub fn drop_expired_pieces(&mut self, now: Era) {
+        self.partial.take_if(|(name, _)| era_in(*name).has_expired(now));
     }
 
     /// Takes a poll's answer. A late, repeated or forged one counts as nothing.

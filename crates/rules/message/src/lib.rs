@@ -23,6 +23,6 @@ pub use era::Era;
 pub use parcel::{Letter, Niche, Parcel, Reply};
 pub use payload::{Answer, Fragment, MessageId, Payload, Poll, unpad};
 pub use pieces::{Assembly, MAX_WHOLE, Piece};
-pub use tag::{PERIOD, Tag, TagRatchet, period};
+pub use tag::{PERIOD, Tag, TagRatchet, period, tag_round};
 pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
-pub use tip::{BadText, MAX_TEXT, SealedTip, Seen, Tip, check_text};
+pub use tip::{BadText, Heading, MAX_TEXT, SealedTip, Seen, Tip, check_text};

@@ -71,7 +71,7 @@ impl Assembly {
         (0..self.count.max(1)).find(|index| !self.pieces.contains_key(index))
     }
 
-    fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.pieces.values().map(Vec::len).sum()
     }
 

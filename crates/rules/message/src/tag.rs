@@ -1,17 +1,18 @@
 //! The tags under which a desk's parcels wait, and the ratchet that makes them.
 //!
-//! A parcel's tag changes every [`PERIOD`] rounds. The desk gives the mailbox the ratchet as it
-//! stands when the parcel is made, from which later tags follow and earlier ones don't. So even a
-//! mailbox that records every poll can't tell those that came too early from cover, which polls
-//! a random tag.
+//! A parcel's tag changes with each slot, so no two of a phone's polls share one. The tags of one
+//! [`PERIOD`] come from one step of a ratchet. The desk gives the mailbox the ratchet as it stands
+//! when the parcel is made, from which later tags follow and earlier ones don't. So even a mailbox
+//! that records every poll can't tell those that came too early from cover, which polls a random
+//! tag.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
-use lanternwire_protocol::Round;
+use lanternwire_protocol::{Params, Round};
 
 use crate::payload::short;
 
-/// The rounds for which a tag holds. Two polls for one parcel in one period can be linked.
+/// The rounds between two steps of a ratchet.
 pub const PERIOD: u64 = 64;
 
 /// The periods in one run of the inner chain. Two chains keep a month's ratcheting to about
@@ -34,6 +35,11 @@ pub struct TagRatchet {
 /// The period that `round` is in.
 pub fn period(round: Round) -> u64 {
     round.0 / PERIOD
+}
+
+/// The first of the rounds that share their tags with `round`. A phone has one slot in them at most.
+pub fn tag_round(params: &Params, round: Round) -> Round {
+    round - round.0 % PERIOD % params.slot_rounds
 }
 
 impl TagRatchet {
@@ -61,7 +67,8 @@ impl TagRatchet {
         }
     }
 
-    pub fn tag(&self) -> Tag {
-        Tag(short("lanternwire/1/tag", &[&self.inner.0]))
+    /// The tag for a [`tag_round`] of its period.
+    pub fn tag(&self, round: Round) -> Tag {
+        Tag(short("lanternwire/1/tag", &[&self.inner.0, &round.0.to_le_bytes()]))
     }
 }

@@ -1,12 +1,13 @@
 //! A message from a source to a desk: sealed to the newsroom's reading key, padded to whole
-//! fragments, and named by its ciphertext. Sealing the same text twice makes two messages.
+//! fragments, and named by its ciphertext. Sealing the same text twice makes two messages, unless
+//! both sealings have one stamp.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, HybridSecret, MixSecret, Rng, hpke};
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use zeroize::Zeroizing;
 
-use crate::payload::{pad, unpad};
+use crate::payload::{pad, short, unpad};
 use crate::{Era, Fragment, MessageId, Payload, Piece, ThreadKey};
 
 /// The longest tip or reply, in bytes of UTF-8.
@@ -26,6 +27,16 @@ pub struct Tip {
     pub number: u32,
     pub seen: Seen,
     pub text: String,
+    /// 0, which is what padding reads as, if it is only ever sealed once.
+    pub stamp: u64,
+}
+
+/// What a tip keeps when it is sealed afresh, to a key that has replaced another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heading {
+    pub written: Era,
+    pub(crate) number: u32,
+    pub(crate) stamp: u64,
 }
 
 /// Replies that the source had received, each named by the start of its id. It says nothing of
@@ -36,6 +47,7 @@ pub struct Seen(Vec<[u8; 4]>);
 /// A tip as the phone keeps it until the desk has read it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedTip {
+    /// What the desk knows it by. See [`Tip::id`].
     pub id: MessageId,
     /// From this round on, the tip has failed and must not be sent.
     pub send_by: Round,
@@ -60,7 +72,10 @@ pub fn check_text(text: &str) -> Result<(), BadText> {
 
 impl Seen {
     /// The most replies that a phone names.
-    pub const MOST: usize = 32;
+    pub const MOST: usize = 1024;
+
+    /// The most that a phone of an earlier release named.
+    const FORMER_MOST: usize = 32;
 
     pub(crate) fn of(newest_first: impl IntoIterator<Item = MessageId>) -> Self {
         let start = |id: MessageId| *id.0.first_chunk().expect("4 of 16");
@@ -69,7 +84,7 @@ impl Seen {
 
     /// Whether the phone had room to name every reply that it meant to.
     pub fn is_whole(&self) -> bool {
-        self.0.len() < Self::MOST
+        self.0.len() < Self::MOST && self.0.len() != Self::FORMER_MOST
     }
 
     pub fn has(&self, reply: MessageId) -> bool {
@@ -77,13 +92,31 @@ impl Seen {
     }
 }
 
+impl Heading {
+    /// From this round on, the tip has failed and must not be sent.
+    pub fn send_by(&self, params: &Params) -> Round {
+        self.written.plus(SENDING_ERAS).start(params)
+    }
+}
+
 impl Tip {
+    /// The bits of a [`Tip::number`] that count. Those above them tell one phone from another.
+    pub const COUNT_BITS: u32 = 16;
+
+    /// What a desk knows it by, given the `name` of its sealed bytes. All sealings of one tip share
+    /// it, and nobody without the thread's key can make another tip that has it.
+    pub fn id(&self, name: MessageId) -> MessageId {
+        let parts: [&[u8]; 2] = [&self.thread.0.0, &self.stamp.to_le_bytes()];
+        if self.stamp == 0 { name } else { MessageId(short("lanternwire/1/tip-id", &parts)) }
+    }
+
     pub(crate) fn seal(&self, params: &Params, card: &NewsroomCard, rng: &mut Rng) -> SealedTip {
         let plain = Zeroizing::new(pad(self, hpke::HYBRID_OVERHEAD, Fragment::room_in(params)));
         let bytes =
             hpke::seal_hybrid(&card.reading_key, &info(&card.network, card.mailbox), &plain, rng);
-        let send_by = self.written.plus(SENDING_ERAS).start(params);
-        SealedTip { id: MessageId::of(&bytes), send_by, bytes }
+        let Self { written, number, stamp, .. } = *self;
+        let send_by = Heading { written, number, stamp }.send_by(params);
+        SealedTip { id: self.id(MessageId::of(&bytes)), send_by, bytes }
     }
 
     /// The desk's end. The caller checks [`Tip::written`] and [`Tip::work_bits`].
@@ -94,6 +127,8 @@ impl Tip {
         sealed: &[u8],
     ) -> Option<Self> {
         let plain = Zeroizing::new(hpke::open_hybrid(key, &info(network, mailbox), sealed)?);
+        // A tip with no stamp may have too little padding to stand for one.
+        let plain = Zeroizing::new([&plain[..], &[0; size_of::<u64>()]].concat());
         unpad(&plain).filter(|tip: &Self| check_text(&tip.text).is_ok())
     }
 
@@ -108,7 +143,7 @@ impl Tip {
         let (thread, nonce, written, number, last, text): (_, _, _, _, Option<_>, String) =
             unpad(&plain)?;
         check_text(&text).ok()?;
-        Some(Self { thread, nonce, written, number, seen: Seen::of(last), text })
+        Some(Self { thread, nonce, written, number, seen: Seen::of(last), text, stamp: 0 })
     }
 
     /// The work done for this tip's thread.
@@ -119,7 +154,12 @@ impl Tip {
 
 impl SealedTip {
     /// What sealing adds to a text, besides padding and 4 bytes for each reply that it names.
-    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + hpke::HYBRID_OVERHEAD;
+    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + 8 + hpke::HYBRID_OVERHEAD;
+
+    /// The round from which no desk takes it.
+    pub fn expires(&self, params: &Params) -> Round {
+        Era::of(params, self.send_by).plus(Era::LIFE - SENDING_ERAS).start(params)
+    }
 
     /// How many packets it takes.
     pub fn fragments(&self, params: &Params) -> u16 {
@@ -129,7 +169,7 @@ impl SealedTip {
     /// The payload for one fragment, to be sent until its answer is `Stored`.
     pub fn fragment(&self, params: &Params, index: u16) -> Option<Payload> {
         let piece = Piece::of(&self.bytes, Fragment::room_in(params), index)?;
-        Some(Payload::Tip(Fragment { name: self.id, piece }))
+        Some(Payload::Tip(Fragment { name: MessageId::of(&self.bytes), piece }))
     }
 
     /// The packets that a text of `len` bytes takes before any reply has come.

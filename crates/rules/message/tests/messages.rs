@@ -152,8 +152,47 @@ fn a_parcel_matches_later_polls_and_links_no_earlier_one() {
     for later in [0, PERIOD, 300 * PERIOD, pair.params.keep_rounds] {
         ratchet.advance(period(NOW + later));
         let tags = pair.tags(NOW + later);
-        assert!(tags.contains(&ratchet.tag()) && tags.iter().all(|tag| !earlier.contains(tag)));
+        assert!(
+            tags.contains(&ratchet.tag(tag_round(&pair.params, NOW + later)))
+                && tags.iter().all(|tag| !earlier.contains(tag))
+        );
     }
+}
+
+#[test]
+fn no_two_slots_of_a_phone_poll_with_one_tag() {
+    let mut pair = pair();
+    let slots = (0..40).map(|slot| NOW + slot * Params::default().slot_rounds);
+    let tags: std::collections::HashSet<Tag> = slots.flat_map(|now| pair.tags(now)).collect();
+    assert_eq!(tags.len(), 40 * Poll::TAGS);
+}
+
+#[test]
+fn a_tip_names_each_of_seventy_replies() {
+    let mut pair = pair();
+    let tip = pair.write(TEXT).unwrap();
+    let (thread, era) = (pair.open(&tip).thread, Era::of(&pair.params, NOW));
+    let ids = Vec::from_iter((0..70).map(|_| MessageId::random(&mut pair.rng)));
+    for (number, id) in (0..).zip(&ids) {
+        let letter = Letter { read: Vec::new(), reply: Some(Reply { id: *id, text: "x".into() }) };
+        let parcel = thread.seal(&pair.params, Niche { era, number }, &letter, NOW, &mut pair.rng);
+        assert_eq!(pair.phone.take(pair.answer(&parcel)), Polled::Letter(letter));
+    }
+    let next = pair.write(TEXT).unwrap();
+    assert!(ids.iter().all(|id| pair.open(&next).seen.has(*id)));
+}
+
+#[test]
+fn all_sealings_of_a_tip_have_one_id_which_no_other_thread_can_take() {
+    let Pair { params, card, mut phone, mut rng, .. } = pair();
+    let heading = phone.begin(Era::of(&params, NOW), &mut rng);
+    let stranger = Conversation::new(&Secret([4; 32]), card.mailbox, 0);
+    let [first, second, forged] = [&phone, &phone, &stranger].map(|one| {
+        let sealed = one.seal(&params, &card, heading, TEXT, &mut rng);
+        assert_eq!(pair().open(&sealed).id(MessageId::of(&sealed.bytes)), sealed.id);
+        sealed
+    });
+    assert!(first.bytes != second.bytes && first.id == second.id && first.id != forged.id);
 }
 
 #[test]
@@ -244,10 +283,11 @@ fn the_stored_vectors_are_what_this_code_makes() {
         .collect();
     let rejected = ["05", "0001", &format!("01{}00000100ffff0000", "00".repeat(16))];
     assert!(rejected.iter().all(|bad| Payload::decode(&hex::decode(bad).unwrap()).is_none()));
-    let Params { room_in, room_out, keep_rounds, .. } = pair.params;
+    let Params { room_in, room_out, keep_rounds, slot_rounds, .. } = pair.params;
     let made = json!({
         "network": pair.card.network, "mailbox": 9, "round": NOW,
-        "room_in": room_in, "room_out": room_out, "keep_rounds": keep_rounds, "work_bits": 12,
+        "room_in": room_in, "room_out": room_out, "keep_rounds": keep_rounds,
+        "slot_rounds": slot_rounds, "work_bits": 12,
         "reading_secret": hex::encode([2; 32]),
         "restore_secret": hex::encode([3; 32]),
         "thread_key": hex::encode(opened.thread.0.0),

@@ -7,6 +7,7 @@
 
 use std::sync::mpsc;
 
+use borsh::BorshSerialize;
 use lanternwire_machine::{Duration, Io};
 
 use super::{Handset, ME, Unlocked};
@@ -45,15 +46,24 @@ impl Handset {
     }
 
     pub(super) fn seal(&mut self, io: &mut Io) -> Result<(), SourceError> {
+        if let Some(postscript) = &mut self.postscript {
+            postscript.seal_into(&mut self.vault, io.rng);
+        }
         let (Some(contents), Some(open)) = (self.contents(), &self.unlocked) else { return Ok(()) };
         self.vault = Vault::seal(&open.key, &contents, io.rng).ok_or(SourceError::Full)?;
         Ok(())
     }
 
     /// What the vault holds now, if it is open.
-    fn contents(&mut self) -> Option<Contents> {
-        let Unlocked { history, notes, .. } = self.unlocked.as_ref()?;
-        borsh::to_vec(&(&*self.phones.mail(ME), history, notes)).ok().map(Contents::new)
+    fn contents(&self) -> Option<Contents> {
+        borsh::to_vec(&self.stored()?).ok().map(Contents::new)
+    }
+
+    /// It encodes as a [`Stored`](super::Stored).
+    pub(super) fn stored(&self) -> Option<impl BorshSerialize> {
+        let (Unlocked { history, notes, .. }, mail) =
+            (self.unlocked.as_ref()?, self.phones.mail_of(ME));
+        Some((mail, history, notes, Some(self.network.id()), mail.sealings()))
     }
 
     /// What it held when it was locked or the program stopped, if this is its key.

@@ -1,6 +1,7 @@
 //! One real phone with its vault, as a machine.
 
 mod keeping;
+mod news;
 mod room;
 mod writing;
 
@@ -10,27 +11,34 @@ use std::sync::{Arc, mpsc};
 
 use borsh::BorshDeserialize;
 use lanternwire_client::{
-    Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
+    Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Sealings, Slot, ThreadId,
 };
+use lanternwire_crypto::Digest;
 use lanternwire_machine::{Awake, CallId, Duration, Input, Io, Machine, Rng, Steady};
 use lanternwire_node::Reach;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Schedule};
+use lanternwire_protocol::{MailboxId, Network, Roster, Schedule};
 use lanternwire_store::Error;
 use rand::SeedableRng;
 
 use self::keeping::Waiter;
-use self::room::MESSAGE_COST;
+use self::news::Postscript;
 pub use self::writing::check_message;
 use crate::connection::Signs;
 use crate::drafts::Waiting;
-use crate::history::{self, History, Notes, Record};
+use crate::history::{History, Notes, Record};
 use crate::recent::Recent;
 use crate::vault::{Contents, Key, Salt, Vault};
-use crate::{Connection, Message, Progress, SourceError, Thread, Trace, trace, wipe};
+use crate::{Connection, Message, SourceError, Thread, Trace, wipe};
 
 /// A slot has ended within this many rounds, however many repairs came meanwhile.
 const SLOT_LIFE_ROUNDS: u64 = 64;
+
+/// The pause between two steps of a newsroom's work.
+const BREATH: Duration = Duration::from_millis(1);
+
+const UNSEALED: &str =
+    "It waits for the newsroom's current key, and can be sealed to that only while unlocked.";
 
 const ME: PhoneId = PhoneId(0);
 
@@ -41,6 +49,8 @@ pub struct Handset {
     /// The vault's file is, and is not written over until the source asks for that.
     damaged: bool,
     unlocked: Option<Unlocked>,
+    /// From a lock until the next unlock.
+    postscript: Option<Postscript>,
     /// `None` until the vault has been open.
     waiting: Option<Waiting>,
     full: bool,
@@ -59,6 +69,9 @@ pub struct Handset {
     answered: u64,
     last_answer: Awake,
 }
+
+/// What a vault holds. Zeros follow it, so an older one reads as having none of the last fields.
+type Stored = (Mail, History, Notes, Option<Digest>, Sealings);
 
 struct Unlocked {
     key: Key,
@@ -126,6 +139,7 @@ impl Handset {
             vault,
             damaged,
             unlocked: None,
+            postscript: None,
             waiting: None,
             full: false,
             beat_at: io.now.steady,
@@ -151,6 +165,7 @@ impl Handset {
     pub(crate) fn create(&mut self, key: Key, io: &mut Io) {
         self.phones.forget(ME);
         self.carrying.clear();
+        self.postscript = None;
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
         let (history, notes, noted) = Default::default();
@@ -171,22 +186,24 @@ impl Handset {
         }
         let mut noted = self.recover(&key).ok_or(SourceError::WrongPassphrase)?;
         let contents = &mut noted.chain(std::io::repeat(0));
-        let (stored, mut history, notes) = <(Mail, History, Notes)>::deserialize_reader(contents)
-            .map_err(|_| {
-            SourceError::system("this vault is from a newer Lanternwire; upgrade")
-        })?;
+        let (mut stored, history, notes, network, sealings) = Stored::deserialize_reader(contents)
+            .map_err(|_| SourceError::system("this vault is from a newer Lanternwire; upgrade"))?;
+        // A mailbox's number stands for another newsroom in another network. An older vault names
+        // no network, but each of its conversations has done work for one.
+        let own = self.network.id();
+        let has_worked =
+            |id: &_| stored.conversation(*id).is_none_or(|one| one.has_worked_for(&own));
+        if !network.map_or_else(|| history.keys().all(has_worked), |network| network == own) {
+            return Err(SourceError::OtherNetwork);
+        }
         // A change must not refer to the zeros that fill the vault, since changes leave them out.
         let used = noted.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         noted.truncate(used);
-        let mail = self.phones.mail(ME);
-        mail.unlock(stored);
-        for (id, record) in &mut history {
-            for (number, message) in (0..).zip(record.written()) {
-                mail.state(*id, number).into_iter().for_each(|state| message.reach(state));
-            }
-        }
+        self.phones.mail(ME).unlock(stored.with_sealings(sealings));
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
-        self.unlocked = Some(Unlocked { key, history, notes, noted });
+        let news = Postscript::read(&self.vault, &key);
+        (self.unlocked, self.postscript) = (Some(Unlocked { key, history, notes, noted }), None);
+        self.catch_up(news);
         self.file_drafts();
         self.phones.poll_now(ME);
         Ok(())
@@ -195,6 +212,10 @@ impl Handset {
     pub(crate) fn lock(&mut self, io: &mut Io) -> Result<(), SourceError> {
         self.note_change(io);
         let sealed = self.seal(io);
+        // The key is wiped where it lies, since a move would leave a copy there.
+        if let Some(open) = &self.unlocked {
+            self.postscript = Some(Postscript::new(&open.key));
+        }
         self.unlocked = None;
         let mail = self.phones.mail(ME);
         mail.lock();
@@ -206,6 +227,7 @@ impl Handset {
     /// Starts again as a new phone, with another lane and phase.
     pub(crate) fn wipe(&mut self, io: &mut Io) -> Result<(), SourceError> {
         (self.unlocked, self.waiting, self.vault) = (None, None, Vault::blank(io.rng));
+        self.postscript = None;
         self.phones.forget(ME);
         if let Err(cause) = wipe::erase(io.disk, io.rng) {
             self.damaged = false;
@@ -238,8 +260,8 @@ impl Handset {
         self.rosters.back().expect("the founding roster is held until others push it out")
     }
 
-    pub(crate) fn card(&self, mailbox: MailboxId) -> Result<NewsroomCard, SourceError> {
-        Ok(self.phones.card(mailbox)?.clone())
+    pub(crate) fn check_newsroom(&self, mailbox: MailboxId) -> Result<(), SourceError> {
+        Ok(self.roster().newsroom(mailbox).map(drop).ok_or(Refused::UnknownNewsroom)?)
     }
 
     pub(crate) fn newsrooms(&self) -> Vec<Newsroom> {
@@ -256,6 +278,15 @@ impl Handset {
 
     pub(crate) fn threads(&self) -> Result<Vec<Thread>, SourceError> {
         let Unlocked { history, notes, .. } = self.unlocked.as_ref().ok_or(SourceError::Locked)?;
+        let mail = self.phones.mail_of(ME);
+        let shown = |id: ThreadId, record: &Record| {
+            let mut messages = record.messages.clone();
+            let own = messages.iter_mut().filter(|one| one.is_own());
+            for (_, one) in (0..).zip(own).filter(|(number, _)| mail.is_unsealed(id, *number)) {
+                one.hindrance = Some(UNSEALED.to_owned());
+            }
+            messages.into_iter().filter(|one: &Message| !one.is_cleared()).collect()
+        };
         let thread = |(id, record): (&ThreadId, &Record)| Thread {
             id: id.0 + 1,
             newsroom: self
@@ -263,10 +294,12 @@ impl Handset {
                 .newsroom(record.seed.mailbox)
                 .map(|one| one.name.clone())
                 .unwrap_or_default(),
-            messages: record.messages.iter().filter(|one| !one.is_cleared()).cloned().collect(),
+            messages: shown(*id, record),
             cleared_replies: record.cleared_replies(),
             unseen: record.replies().skip(notes.seen(*id)).count() as u32,
             mailbox_down: self.phones.mailboxes_down(ME).contains(&record.seed.mailbox),
+            busy: !self.full && mail.is_busy_with(*id),
+            looked: mail.has_looked(*id),
         };
         Ok(history.iter().map(thread).collect())
     }
@@ -359,31 +392,6 @@ impl Handset {
             self.save(io).ok();
         }
     }
-
-    /// Enters an event in the history, if that is open and holds what the event is about.
-    fn note(&mut self, event: Event) -> Option<()> {
-        // A packet to trace and the reason for a delay can be done without.
-        let roomy = self.spare() > MESSAGE_COST;
-        let history = &mut self.unlocked.as_mut()?.history;
-        match event {
-            Event::Message { id, state } => history::find(history, id)?.reach(state),
-            Event::Reply { thread, text, .. } => {
-                history.get_mut(&thread)?.messages.push(Message::new(text, Progress::Received));
-            }
-            Event::Accepted { slot, sent, .. } if roomy => {
-                history.get_mut(&self.carrying.get(&slot)?.thread)?.last_packet = Some(sent);
-            }
-            Event::Ended { slot, sent, ending, .. } if roomy => {
-                let message = history::find(history, *self.carrying.get(&slot)?)?;
-                let roster = self.rosters.iter().find(|held| held.epoch == sent.batch.epoch)?;
-                if message.is_leaving() {
-                    message.hindrance = Some(trace::hindrance(&self.network, roster, &ending)?);
-                }
-            }
-            _ => {}
-        }
-        Some(())
-    }
 }
 
 /// Clears what a lock leaves on the phone's thread. The generator could be run backwards to the
@@ -426,6 +434,7 @@ impl Machine for Handset {
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.heed_wipe(io);
         let wait = self.phones.poll(io);
+        let wait = if self.seal_next(io) { wait.min(BREATH) } else { wait };
         self.take_events(io);
         wait.min(self.keep_beat(io))
     }
@@ -436,6 +445,6 @@ impl Machine for Handset {
 }
 
 #[cfg(test)]
-mod calls;
+mod online;
 #[cfg(test)]
 mod tests;

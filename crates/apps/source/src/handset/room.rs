@@ -2,7 +2,8 @@
 //!
 //! A source's own writing stops early enough to leave room for the longest reply. Replies may then
 //! use all that is left: a reply's pieces take no less room than its text will, so polls go on
-//! until the next pieces themselves might not fit.
+//! until the next pieces themselves might not fit. If several replies' pieces fill the vault before
+//! one is whole, the others give way to it.
 
 use lanternwire_message::MAX_TEXT;
 
@@ -20,20 +21,21 @@ pub const MESSAGE_COST: usize = 6 * 1024;
 
 impl Handset {
     /// The bytes left once every conversation has had an answer to the poll that it may have out.
-    pub(super) fn spare(&mut self) -> usize {
+    pub(super) fn spare(&self) -> usize {
         let piece = usize::from(self.roster().params.room_out) + SLACK;
-        let Some(open) = &self.unlocked else { return 0 };
-        let used = borsh::object_length(&(&*self.phones.mail(ME), &open.history, &open.notes));
+        let (Some(open), Some(stored)) = (&self.unlocked, self.stored()) else { return 0 };
+        let used = borsh::object_length(&stored);
         CAPACITY.saturating_sub(used.unwrap_or(CAPACITY) + open.history.len() * piece)
     }
 
     /// The room for the source's own writing, were `freed` bytes given up for it.
-    pub(super) fn room_to_write(&mut self, freed: usize) -> usize {
+    pub(super) fn room_to_write(&self, freed: usize) -> usize {
         (self.spare() + freed).saturating_sub(LONGEST_REPLY)
     }
 
     /// Call it after anything that changes what the vault holds.
     pub(super) fn share_room(&mut self) {
+        while self.spare() == 0 && self.phones.mail(ME).drop_some_pieces().is_some() {}
         self.full = self.unlocked.is_some() && self.spare() == 0;
         self.phones.mail(ME).hold_polls = self.full;
     }

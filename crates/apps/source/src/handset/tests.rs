@@ -1,16 +1,18 @@
 //! What a phone's disk shows, with no network.
 
+use lanternwire_crypto::Secret;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Disk, DiskChange, Now, Rng, WatchedDisk};
-use lanternwire_protocol::Params;
+use lanternwire_message::Conversation;
+use lanternwire_protocol::{NewsroomCard, Params, codec};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::*;
-use crate::Draft;
 use crate::drafts::Place;
 use crate::phrase::{Seed, normalised};
+use crate::{Draft, Progress};
 
 /// A disk that notes each write's time, file, offset and length.
 #[derive(Default)]
@@ -33,8 +35,12 @@ impl Watched {
     }
 
     fn start(&mut self) -> Handset {
+        self.start_in(1)
+    }
+
+    fn start_in(&mut self, network: u64) -> Handset {
         let spec = Spec::named(Params::default(), 1, 5, 1);
-        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(network)).unwrap();
         self.lend(|io| Handset::open(coalition.network, io)).unwrap()
     }
 
@@ -98,6 +104,37 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     let mut phone = disk.start();
     disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
     assert_eq!(phone.threads().unwrap().len(), 1);
+}
+
+#[test]
+fn a_vault_opens_only_under_the_genesis_that_it_was_made_with() {
+    for names_it in [true, false] {
+        let mut disk = Watched::default();
+        let mut phone = disk.start();
+        begin_conversation(&mut disk, &mut phone);
+        let (key, network) =
+            (|salt| Key::derive(&normalised("six words"), salt), phone.network.id());
+        let reading_key = lanternwire_crypto::HybridSecret::from_seed([2; 32]).public();
+        let (mailbox, lapses, desks) = (MailboxId(1), Default::default(), Vec::new());
+        let card =
+            NewsroomCard { network, mailbox, serial: 0, reading_key, lapses, work_bits: 12, desks };
+        if names_it {
+            disk.lend(|io| phone.save(io)).unwrap();
+        } else {
+            let mut conversation = Conversation::new(&Secret([3; 32]), mailbox, 0);
+            conversation.work(&card, u64::MAX);
+            *phone.conversation(ThreadId(0)).unwrap() = conversation;
+            let released =
+                codec::bare(&(phone.phones.mail_of(ME), &phone.unlocked.as_ref().unwrap().history));
+            let key = key(phone.salt());
+            disk.lend(|io| Vault::seal(&key, &released, io.rng).unwrap().write(io.disk)).unwrap();
+        }
+        let opened = [2, 1].map(|network| {
+            let mut phone = disk.start_in(network);
+            disk.lend(|io| phone.unlock(key(phone.salt()), io))
+        });
+        assert!(matches!(opened, [Err(SourceError::OtherNetwork), Ok(())]), "{opened:?}");
+    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! What a source does to conversations and drafts.
 
-use lanternwire_client::{Refused, ThreadId};
+use lanternwire_client::{MessageId, Refused, ThreadId};
 use lanternwire_machine::Io;
 use lanternwire_message::{BadText, Conversation, check_text};
-use lanternwire_protocol::fold;
+use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
 use rand::Rng as _;
 
 use super::room::MESSAGE_COST;
@@ -67,6 +67,19 @@ impl Handset {
         Ok(id)
     }
 
+    /// The card whose work a message to this newsroom is likely to need.
+    pub(crate) fn likely_card(
+        &self,
+        mailbox: MailboxId,
+    ) -> Result<Option<NewsroomCard>, SourceError> {
+        Ok(self.phones.likely_card(mailbox)?.cloned())
+    }
+
+    pub(crate) fn conversation(&mut self, id: ThreadId) -> Result<&mut Conversation, SourceError> {
+        self.open_vault()?;
+        Ok(self.phones.mail(ME).conversation(id).ok_or(Refused::UnknownThread)?)
+    }
+
     pub(crate) fn write(
         &mut self,
         id: ThreadId,
@@ -75,11 +88,23 @@ impl Handset {
         io: &mut Io,
     ) -> Result<(), SourceError> {
         self.check_room(place, &text)?;
-        self.phones.follow_up(ME, id, &text, io)?;
+        self.phones.queue(ME, id, &text, io)?;
         let draft = self.draft_of(place, &text)?;
         self.record(id)?.messages.push(Message::new(text, Progress::Queued));
         self.discard_drafts(draft);
+        self.seal_next(io);
         Ok(())
+    }
+
+    /// A fresh sealing may be a little longer than the last. Returns whether there was a step to take.
+    pub(super) fn seal_next(&mut self, io: &mut Io) -> bool {
+        let has_room = self.spare() > MESSAGE_COST;
+        let Some(open) = self.unlocked.as_ref().filter(|_| has_room) else { return false };
+        let text_of = |MessageId { thread, number, .. }| {
+            let mut own = open.history.get(&thread)?.messages.iter().filter(|one| one.is_own());
+            own.nth(number as usize).filter(|one| !one.is_cleared()).map(|one| &*one.text)
+        };
+        self.phones.seal_next(ME, text_of, io)
     }
 
     /// Notes that a conversation's first `seen` replies have been shown, counting cleared ones.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng};
-use lanternwire_message::{Conversation, check_text};
+use lanternwire_message::{Conversation, Era, check_text};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Round, codec};
@@ -12,10 +12,11 @@ use lanternwire_store::snapshot;
 use rand::Rng as _;
 
 use crate::calendar::Calendar;
+use crate::cargo::Purpose;
 use crate::exits::ExitChecks;
 use crate::flight::Flights;
 use crate::inquiry::Inquiries;
-use crate::mail::Context;
+use crate::mail::{Context, QUICK};
 use crate::outage::Outages;
 use crate::post::Post;
 use crate::search::{Omitted, Searches};
@@ -184,6 +185,15 @@ impl Phones {
         self.view.card(mailbox, self.round)
     }
 
+    /// The card that [`Phones::seal_next`] would seal a new message to, if there is one. It fails
+    /// only if the newsroom is known to have none.
+    pub fn likely_card(&self, mailbox: MailboxId) -> Result<Option<&NewsroomCard>, Refused> {
+        match self.view.is_current() {
+            true => self.card(mailbox).map(Some),
+            false => Ok(self.view.keys.card(mailbox)),
+        }
+    }
+
     /// Changes whenever a fetch has brought a new key or card.
     pub fn keys_digest(&self) -> [u8; 8] {
         self.view.keys_digest
@@ -213,11 +223,15 @@ impl Phones {
         self.post.mail.entry(phone).or_default()
     }
 
+    pub fn mail_of(&self, phone: PhoneId) -> &Mail {
+        self.post.mail.get(&phone).unwrap_or(const { &Mail::NONE })
+    }
+
     /// Forgets every conversation of a phone. Their ids will be used again, so packets that are
     /// still on their way no longer speak for them.
     pub fn forget(&mut self, phone: PhoneId) {
         self.post.mail.remove(&phone);
-        self.flights.disown(phone);
+        self.flights.disown(phone, |purpose| purpose != Purpose::Complaint);
     }
 
     /// Erases every complaint, on the disk too.
@@ -255,6 +269,8 @@ impl Phones {
         Ok(mail.open(conversation))
     }
 
+    /// Seals a text for good, to the card that is held. A host that keeps its texts uses
+    /// [`Phones::queue`] instead.
     pub fn follow_up(
         &mut self,
         phone: PhoneId,
@@ -267,6 +283,44 @@ impl Phones {
         mail.write(thread, text, context!(self, phone, io.rng))
     }
 
+    /// Takes a message, with or without a network. Nothing of it leaves until it has been sealed
+    /// to a card that is known to be current, so the host goes on calling [`Phones::seal_next`].
+    pub fn queue(
+        &mut self,
+        phone: PhoneId,
+        thread: ThreadId,
+        text: &str,
+        io: &mut Io,
+    ) -> Result<MessageId, Refused> {
+        self.check_room(phone, text)?;
+        let mailbox =
+            self.mail(phone).conversation(thread).ok_or(Refused::UnknownThread)?.mailbox();
+        self.likely_card(mailbox)?;
+        let written = Era::of(self.view.params(), self.view.guess_round(io.now));
+        let mail = self.post.mail.entry(phone).or_default();
+        mail.queue(thread, text.len(), written, context!(self, phone, io.rng))
+    }
+
+    /// Takes one short step towards sealing the queued messages that are unsealed, or unread and
+    /// sealed to a key that has been replaced. Returns false if there was none to take.
+    pub fn seal_next<'a>(
+        &mut self,
+        phone: PhoneId,
+        text_of: impl FnOnce(MessageId) -> Option<&'a str>,
+        io: &mut Io,
+    ) -> bool {
+        let Some(mail) = self.post.mail.get_mut(&phone) else { return false };
+        let Some(id) = mail.next_to_seal(context!(self, phone, io.rng)) else { return false };
+        if mail.seal(id, text_of(id), context!(self, phone, io.rng)).is_some() {
+            // What the mailbox says of the old fragments is not true of the new.
+            self.flights.disown(phone, |purpose| {
+                matches!(purpose, Purpose::Fragment { thread, number, .. }
+                    if (thread, number) == (id.thread, id.number))
+            });
+        }
+        true
+    }
+
     fn check_room(&self, phone: PhoneId, text: &str) -> Result<(), Refused> {
         check_text(text)?;
         match self.post.mail.get(&phone).map_or(0, Mail::unstored) {
@@ -276,9 +330,9 @@ impl Phones {
     }
 
     /// Has a phone's next slots resend what is unconfirmed, and poll each conversation until a poll
-    /// finds nothing. It gets no extra slot, and backs off again after a second miss.
+    /// finds nothing. It gets no extra slot, and backs off again after two misses in a row.
     pub fn poll_now(&mut self, phone: PhoneId) {
-        self.post.hurry(phone, self.round, 2);
+        self.post.hurry(phone, self.round, QUICK);
     }
 
     /// For the end of a test: [`Phones::poll_now`] without backing off, and a slot in every round

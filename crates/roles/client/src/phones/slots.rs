@@ -27,7 +27,9 @@ impl Phones {
             let Some(roster) = running.filter(|_| self.flights.get(slot).is_none()) else {
                 continue;
             };
-            let Some(cargo) = self.post.load(context!(self, phone, io.rng)) else { continue };
+            let Some(cargo) = self.post.load(round, context!(self, phone, io.rng)) else {
+                continue;
+            };
             self.totals.offered += 1;
             self.unsaved = true;
             self.events.push(Event::Offered(slot));

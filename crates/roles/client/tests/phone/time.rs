@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
-use lanternwire_machine::{Duration, NodeId};
+use lanternwire_machine::{CallId, Duration, Machine as _, NodeId};
 use lanternwire_protocol::wire::{Decline, Request, Response, Status};
 use lanternwire_protocol::{Bulletin, Params, Signed, codec};
 use lanternwire_world::{Fate, Handle, Via};
@@ -180,4 +180,25 @@ fn an_awake_phone_keeps_a_drifting_clock_right_with_no_survey() {
         assert_eq!(seen.asked.each_ref().map(Cell::get), [0, 0]);
         assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 0);
     }
+}
+
+#[test]
+fn a_relay_that_trickles_its_answer_does_not_hold_a_survey() {
+    let (mut rig, phone, _) = started(5);
+    let slow = rig.node(rig.relays[0]);
+    rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Request(_), Ok(Request::Time)) if passing.to == slow => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    restart(&mut rig, phone);
+    let mut first = None;
+    for tenth in 1..=12 {
+        rig.world.run_for(Duration::from_millis(100));
+        // The survey's five calls are numbered together, and four have been answered.
+        let answered = *first.get_or_insert(rig.phone(phone).heard_on.unwrap().0);
+        for call in (answered - 4..=answered + 4).map(CallId) {
+            rig.world.with(phone, |one, io| one.phones.arriving(call, 250 * tenth, io));
+        }
+    }
+    assert!(rig.phone(phone).phones.ready());
 }

@@ -273,3 +273,13 @@ fn a_new_tip_does_not_wait_for_the_polls_of_other_conversations() {
         rig.until(16, "the tip is shown", |rig| rig.texts().len() == count);
     }
 }
+
+#[test]
+fn a_phone_that_has_long_lacked_a_newsrooms_key_gets_it_soon_after_its_desk_starts() {
+    let mut rig = Rig::new(params(), 5);
+    rig.world.kill(rig.desks[0]);
+    let phone = rig.add_phones(1);
+    rig.run(200);
+    rig.world.start(rig.desks[0]).unwrap();
+    rig.connect(phone);
+}

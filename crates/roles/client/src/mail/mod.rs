@@ -4,6 +4,8 @@
 //! it. A mailbox can link a resend to the first copy, so after a miss the whole
 //! conversation waits a long random time, and then sends one fragment.
 
+mod sealing;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +14,8 @@ use lanternwire_message::{Answer, Conversation, Era, Polled, SealedTip};
 use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
 use rand::Rng as _;
 
+use self::sealing::Sealing;
+pub use self::sealing::Sealings;
 use crate::cargo::{Cargo, Purpose};
 use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
@@ -20,6 +24,14 @@ use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
 /// between two fragments would show a broken mailbox that the source was asleep then. Complaints
 /// have as large a share, of the other slots.
 pub const PACE: f64 = 0.5;
+
+/// When the source asks, this many packets in a row may bring nothing before there is a delay.
+pub(crate) const QUICK: u8 = 2;
+
+/// A parcel of which this many polls in a row have brought no piece has stalled.
+const STALLED: u8 = 3;
+
+const NEVER: Round = Round(u64::MAX);
 
 /// A delay doubles at most this often.
 const DOUBLINGS: u8 = 6;
@@ -48,6 +60,9 @@ struct Thread {
     resend: Turn,
     /// `None` until the newsroom has something to answer.
     poll: Option<Turn>,
+    /// Since the source last asked, the mailbox has said that nothing more waits.
+    #[borsh(skip)]
+    has_looked: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -60,6 +75,9 @@ struct Kept {
     left: bool,
     /// When an unread tip is sent again, in case the mailbox has lost it.
     again: Round,
+    /// `None` if it is sealed for good.
+    #[borsh(skip)]
+    sealing: Option<Sealing>,
 }
 
 /// A fragment that relays keep from its mailbox costs one slot, this many times in a row. After that
@@ -125,7 +143,16 @@ impl Turn {
 impl Kept {
     fn queue(&mut self, params: &Params, round: Round) {
         self.unconfirmed = (0..self.tip.fragments(params)).map(|index| (index, round)).collect();
-        self.again = Round(u64::MAX);
+        self.again = NEVER;
+    }
+
+    fn rest(&mut self, cx: &mut Context) {
+        let era = Era(1).start(cx.view.params()).0;
+        self.again = cx.round + cx.rng.random_range(era..=2 * era);
+    }
+
+    fn is_dated(&self) -> bool {
+        self.sealing.as_ref().is_none_or(|sealing| sealing.is_dated)
     }
 
     fn reach(&mut self, state: State, thread: ThreadId, number: u32, cx: &mut Context) {
@@ -138,6 +165,8 @@ impl Kept {
 }
 
 impl Mail {
+    pub(crate) const NONE: Self = Self { threads: BTreeMap::new(), opened: 0, hold_polls: false };
+
     pub(crate) fn threads(&self) -> usize {
         self.threads.len()
     }
@@ -148,8 +177,38 @@ impl Mail {
     }
 
     pub(crate) fn is_busy(&self) -> bool {
-        self.kept().any(|kept| !kept.unconfirmed.is_empty())
-            || self.threads.values().any(|thread| thread.poll.is_some_and(|poll| poll.quick > 0))
+        self.threads.values().any(Thread::is_busy)
+    }
+
+    /// Whether a conversation has an unconfirmed fragment, or a poll that was asked for.
+    pub fn is_busy_with(&self, thread: ThreadId) -> bool {
+        self.threads.get(&thread).is_some_and(Thread::is_busy)
+    }
+
+    /// Whether, since the source last asked, the mailbox has said that no more replies wait.
+    pub fn has_looked(&self, thread: ThreadId) -> bool {
+        self.threads.get(&thread).is_some_and(|thread| thread.has_looked)
+    }
+
+    /// `None` while the phone is locked.
+    pub fn conversation(&mut self, thread: ThreadId) -> Option<&mut Conversation> {
+        self.threads.get_mut(&thread)?.conversation.as_mut()
+    }
+
+    /// Makes room by giving up one of several part-fetched replies: one that has stalled, or else
+    /// the smallest. The last is never given up, so some reply always becomes whole.
+    pub fn drop_some_pieces(&mut self) -> Option<()> {
+        let held = self.threads.values_mut().filter_map(|thread| {
+            let is_coming = thread.poll.is_none_or(|poll| poll.misses < STALLED);
+            Some((is_coming, thread.conversation.as_mut().filter(|one| one.pieces_held() > 0)?))
+        });
+        let held = Some(Vec::from_iter(held)).filter(|held| held.len() > 1)?;
+        let least = held.into_iter().min_by_key(|(is_coming, one)| (*is_coming, one.pieces_held()));
+        least.map(|(_, conversation)| conversation.drop_pieces())
+    }
+
+    fn kept_mut(&mut self, thread: ThreadId, number: u32) -> Option<&mut Kept> {
+        self.threads.get_mut(&thread)?.kept.get_mut(&number)
     }
 
     fn kept(&self) -> impl Iterator<Item = &Kept> {
@@ -168,6 +227,7 @@ impl Mail {
             kept: BTreeMap::new(),
             resend: Turn::default(),
             poll: None,
+            has_looked: false,
         };
         self.threads.insert(id, thread);
         id
@@ -212,25 +272,14 @@ impl Mail {
         let conversation = thread.conversation.as_mut().ok_or(Refused::UnknownThread)?;
         let card = cx.view.card(thread.mailbox, cx.round)?;
         let tip = conversation.write(cx.view.params(), card, cx.round, text, cx.rng)?;
-        let mut kept = Kept {
-            tip,
-            state: State::Queued,
-            unconfirmed: BTreeMap::new(),
-            left: false,
-            again: cx.round,
-        };
-        kept.queue(cx.view.params(), cx.round);
-        let id = MessageId { phone: cx.phone, thread: id, number: thread.written };
-        thread.kept.insert(id.number, kept);
-        thread.written += 1;
-        cx.events.push(Event::Message { id, state: State::Queued });
-        Ok(id)
+        Ok(thread.keep(id, tip, None, cx))
     }
 
     /// Lets each conversation send `quick` unanswered polls, and as many fragments, without delay.
     pub(crate) fn hurry(&mut self, round: Round, quick: u8) {
         for thread in self.threads.values_mut() {
             thread.resend.hurry(round, quick);
+            thread.has_looked = false;
             if thread.conversation.is_some() {
                 thread
                     .poll
@@ -242,8 +291,8 @@ impl Mail {
 
     /// The fragment, or else the poll, that has been due longest and whose mailbox is within reach.
     /// A conversation's first fragment goes ahead of them all. Only that, or what is owed a slot,
-    /// takes one that the mail hasn't `won`.
-    pub(crate) fn load(&mut self, won: bool, cx: &mut Context) -> Option<Cargo> {
+    /// takes one that the mail hasn't `won`. A phone on a slow path fills a slot before its `round`.
+    pub(crate) fn load(&mut self, round: Round, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
         let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, cx.round));
@@ -273,24 +322,35 @@ impl Mail {
             kept.tip.fragment(params, index)?
         } else {
             thread.poll.as_mut()?.leave(cx.round);
-            thread.conversation.as_ref()?.poll(params, cx.round, cx.rng)
+            let conversation = thread.conversation.as_mut()?;
+            conversation.drop_expired_pieces(Era::of(params, round));
+            conversation.poll(params, round, cx.rng)
         };
         Some(Cargo::new(thread.mailbox, purpose, &payload))
     }
 
     /// Gives up on tips that have expired, and queues again those left unread for an era.
     fn age(&mut self, cx: &mut Context) {
-        let confirmed = cx.view.confirmed.round();
+        let (confirmed, params) = (cx.view.confirmed.round(), cx.view.params());
         for (id, thread) in &mut self.threads {
+            let card = cx.view.card(thread.mailbox, cx.round).ok();
             for (number, kept) in &mut thread.kept {
-                if confirmed >= kept.tip.send_by {
+                if cx.view.is_current() {
+                    kept.check(params, Era::of(params, cx.round), card);
+                }
+                if confirmed >= kept.tip.send_by && kept.is_dated() {
                     kept.unconfirmed.clear();
-                    kept.tip.bytes = Vec::new();
+                    (kept.tip.bytes, kept.sealing) = (Vec::new(), None);
                     if kept.state < State::Stored {
                         kept.reach(State::Failed, *id, *number, cx);
+                    } else if kept.state == State::Stored && confirmed >= kept.tip.expires(params) {
+                        kept.reach(State::Expired, *id, *number, cx);
                     }
                 } else if cx.round >= kept.again {
-                    kept.queue(cx.view.params(), cx.round);
+                    kept.queue(params, cx.round);
+                } else if kept.again == NEVER && kept.unconfirmed.is_empty() && cx.view.is_current()
+                {
+                    kept.rest(cx);
                 }
             }
         }
@@ -339,6 +399,28 @@ impl Mail {
 }
 
 impl Thread {
+    fn is_busy(&self) -> bool {
+        self.kept.values().any(|kept| !kept.unconfirmed.is_empty())
+            || self.poll.is_some_and(|poll| poll.quick > 0)
+    }
+
+    fn keep(
+        &mut self,
+        thread: ThreadId,
+        tip: SealedTip,
+        sealing: Option<Sealing>,
+        cx: &mut Context,
+    ) -> MessageId {
+        let (state, unconfirmed) = (State::Queued, BTreeMap::new());
+        let mut kept = Kept { tip, state, unconfirmed, left: false, again: NEVER, sealing };
+        kept.queue(cx.view.params(), cx.round);
+        let id = MessageId { phone: cx.phone, thread, number: self.written };
+        self.kept.insert(id.number, kept);
+        self.written += 1;
+        cx.events.push(Event::Message { id, state });
+        id
+    }
+
     fn turn(&mut self, purpose: Purpose) -> Option<&mut Turn> {
         if let Purpose::Poll(_) = purpose { self.poll.as_mut() } else { Some(&mut self.resend) }
     }
@@ -350,8 +432,9 @@ impl Thread {
         polling: bool,
         now: Round,
     ) -> impl Iterator<Item = (Round, ThreadId, Purpose)> {
-        let in_time = self.kept.iter().filter(move |(_, kept)| now < kept.tip.send_by);
-        let fragments = in_time.flat_map(move |(&number, kept)| {
+        let free =
+            self.kept.iter().filter(move |(_, kept)| now < kept.tip.send_by && kept.may_leave());
+        let fragments = free.flat_map(move |(&number, kept)| {
             kept.unconfirmed.iter().map(move |(&index, &due)| {
                 (due.max(self.resend.due), id, Purpose::Fragment { thread: id, number, index })
             })
@@ -385,8 +468,7 @@ impl Thread {
         if kept.unconfirmed.remove(&index).is_none() || !kept.unconfirmed.is_empty() {
             return;
         }
-        let era = Era(1).start(cx.view.params()).0;
-        kept.again = cx.round + cx.rng.random_range(era..=2 * era);
+        kept.rest(cx);
         kept.reach(State::Stored, id, number, cx);
         if self.conversation.is_some() && self.poll.is_none_or(|poll| poll.quick == 0 && !poll.out)
         {
@@ -398,21 +480,28 @@ impl Thread {
         let (Some(conversation), Some(turn)) = (&mut self.conversation, &mut self.poll) else {
             return;
         };
+        // Any other answer that brings nothing is a miss, since something may still wait.
+        self.has_looked = answer == Some(Answer::Nothing) && conversation.pieces_held() == 0;
+        if self.has_looked {
+            turn.quick = 0;
+        }
         let letter = match answer.map(|answer| conversation.take(answer)) {
-            None => return turn.back_off(cx),
-            Some(Polled::Nothing) => {
-                turn.quick = 0;
-                return turn.back_off(cx);
-            }
+            None | Some(Polled::Nothing) => return turn.back_off(cx),
             Some(Polled::Piece) => None,
             Some(Polled::Letter(letter)) => Some(letter),
         };
-        (turn.due, turn.out) = (cx.round, false);
+        (turn.due, turn.out, turn.misses) = (cx.round, false, 0);
+        if turn.quick > 0 {
+            turn.quick = turn.quick.max(QUICK);
+        }
         let Some(letter) = letter else { return };
-        turn.misses = 0;
         for (number, mut kept) in self.kept.extract_if(.., |_, k| letter.read.contains(&k.tip.id)) {
             // The desk has it, so it was stored even if that answer never came.
-            kept.state = if kept.state == State::Failed { State::Accepted } else { kept.state };
+            kept.state = match kept.state {
+                State::Failed => State::Accepted,
+                State::Expired => State::Stored,
+                state => state,
+            };
             kept.reach(State::Stored, id, number, cx);
             kept.reach(State::Read, id, number, cx);
         }

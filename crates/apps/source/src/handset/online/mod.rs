@@ -1,0 +1,164 @@
+//! A phone with its vault, on a simulated network with one newsroom.
+
+mod reading;
+mod sending;
+
+use lanternwire_directory::Authority;
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_mailbox::Mailbox;
+use lanternwire_protocol::{Params, codec};
+use lanternwire_relay::Relay;
+use lanternwire_rig::{
+    Desk, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
+};
+use lanternwire_witness::Witness;
+use lanternwire_world::{Fate, Handle, Place, World};
+use rand::Rng as _;
+
+use super::*;
+use crate::Progress;
+use crate::phrase::Seed;
+
+const NEWSROOM: MailboxId = MailboxId(1);
+
+/// The rounds in an era.
+const ERA: u64 = 100;
+
+struct Rig {
+    world: World,
+    coalition: Coalition,
+    params: Params,
+    desk: Handle<Desk>,
+    shown: Tips,
+    phone: Handle<Handset>,
+}
+
+fn params() -> Params {
+    let short = Params { round_ms: 400, slot_rounds: 1, list_rounds: 30, ..Params::default() };
+    Params { keep_rounds: 6 * ERA, lanes: 1, relay_loops: 0, witness_loops: 0, ..short }
+}
+
+impl Rig {
+    /// The phone is connected, and its vault is open and empty.
+    fn new(params: Params) -> Self {
+        let (mut world, coalition) = found(Spec::named(params, 1, 5, 1), 1);
+        let (network, shown) = (coalition.network.clone(), Tips::default());
+        (0..5).for_each(|n| _ = add_relay(&mut world, &coalition, n, Relay::open));
+        add_witness(&mut world, &coalition, 0, Witness::open);
+        add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
+        let keys = &coalition.newsrooms[0];
+        keys.replicas
+            .iter()
+            .for_each(|one| _ = add_replica(&mut world, &network, one, Mailbox::open));
+        let desk = add_desk(&mut world, &network, &keys.root, 8, &shown);
+        let phone = world.add(Place::default(), move |io| Handset::open(network.clone(), io));
+        let mut rig = Self { world, coalition, params, desk, shown, phone };
+        rig.until(200, "the phone connects", |rig| {
+            rig.phone().answered >= 3 && rig.phone().phones.card(NEWSROOM).is_ok()
+        });
+        rig.with(|phone, io| phone.create(Key::quick(phone.salt()), io));
+        rig
+    }
+
+    fn phone(&self) -> &Handset {
+        self.world.get(self.phone).unwrap()
+    }
+
+    fn with<T>(&mut self, work: impl FnOnce(&mut Handset, &mut Io) -> T) -> T {
+        self.world.with(self.phone, work).unwrap()
+    }
+
+    fn run(&mut self, rounds: u64) {
+        self.world.run_for(self.params.rounds(rounds));
+    }
+
+    #[track_caller]
+    fn until(&mut self, rounds: u64, what: &str, done: impl Fn(&Self) -> bool) {
+        let step = |rig: &mut Self| rig.world.run_for(rig.params.round() / 4);
+        assert!(until(self, 4 * rounds, step, done), "not within {rounds} rounds: {what}");
+    }
+
+    fn set_offline(&mut self, is_offline: bool) {
+        let phone = self.phone.0;
+        self.world.watch(move |passing| {
+            if is_offline && [passing.from, passing.to].contains(&phone) {
+                Fate::Lose
+            } else {
+                Fate::Pass
+            }
+        });
+    }
+
+    fn lock(&mut self) {
+        self.with(Handset::lock).unwrap();
+    }
+
+    fn unlock(&mut self) {
+        self.with(|phone, io| phone.unlock(Key::quick(phone.salt()), io)).unwrap();
+    }
+
+    fn stop(&mut self) {
+        self.with(Handset::save).unwrap();
+        self.world.kill(self.phone);
+    }
+
+    fn start(&mut self) {
+        self.world.start(self.phone).unwrap();
+        self.unlock();
+    }
+
+    fn send(&mut self, text: &str) -> ThreadId {
+        self.with(|phone, io| {
+            let seed: Seed =
+                borsh::from_slice(&codec::bare(&(io.rng.random::<u128>(), NEWSROOM))).unwrap();
+            let mut conversation = seed.conversation();
+            if let Some(card) = phone.likely_card(NEWSROOM).unwrap() {
+                conversation.work(&card, u64::MAX);
+            }
+            let id = phone.start(seed, conversation).unwrap();
+            phone.write(id, crate::drafts::Place::Thread(id.0 + 1), text.into(), io).unwrap();
+            id
+        })
+    }
+
+    /// Sends a tip, and waits until the desk has it and the phone knows that it is stored.
+    fn deliver(&mut self, text: &str) {
+        let thread = self.send(text).0 as usize;
+        self.until(60, "the tip is stored and shown", |rig| {
+            rig.thread(thread).messages[0].state == Progress::Stored
+                && rig.tips().contains(&text.into())
+        });
+    }
+
+    /// Replies to the desk's tip number `tip`.
+    fn answer(&mut self, tip: usize, text: &str) {
+        let thread = self.shown.borrow()[tip].thread.clone();
+        self.world.with(self.desk, |desk, io| {
+            desk.0.reply(&thread, lanternwire_message::MessageId::random(io.rng), text).unwrap();
+        });
+        self.run(4);
+    }
+
+    fn tips(&self) -> Vec<String> {
+        self.shown.borrow().iter().map(|tip| tip.text.clone()).collect()
+    }
+
+    fn thread(&self, number: usize) -> Thread {
+        self.phone().threads().unwrap().remove(number)
+    }
+
+    fn state(&self) -> Progress {
+        self.thread(0).messages[0].state
+    }
+}
+
+#[test]
+fn a_lock_leaves_the_kept_call_as_it_is_and_a_wipe_hangs_it_up() {
+    let mut rig = Rig::new(Params { slot_rounds: 12, ..params() });
+    let answered = rig.phone().answered;
+    rig.until(30, "an answer comes", |rig| rig.phone().answered > answered);
+    rig.lock();
+    assert_eq!(rig.world.open_calls(rig.phone), 1);
+    rig.with(Handset::wipe).unwrap();
+    assert_eq!(rig.world.open_calls(rig.phone), 0);
+}

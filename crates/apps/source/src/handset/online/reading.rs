@@ -1,0 +1,130 @@
+//! Looking for replies, and when a look is over.
+
+use lanternwire_protocol::wire::Response;
+
+use super::*;
+
+impl Rig {
+    /// Asks for replies, and returns the first conversation's once that look is over.
+    fn look(&mut self) -> Vec<String> {
+        self.with(|phone, _| phone.check_now());
+        self.until(1000, "the look ends", |rig| !rig.thread(0).busy);
+        let replies =
+            self.thread(0).messages.into_iter().filter(|one| one.state == Progress::Received);
+        replies.map(|one| one.text).collect()
+    }
+
+    fn lose_answers(&mut self) {
+        let phone = self.phone.0;
+        self.world.watch(move |passing| {
+            let is_answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
+            if passing.to == phone && is_answer { Fate::Lose } else { Fate::Pass }
+        });
+    }
+
+    fn run_to(&mut self, round: u64) {
+        self.world.run_for(self.params.rounds(round) - self.world.elapsed());
+    }
+
+    fn pieces(&mut self) -> usize {
+        self.with(|phone, _| phone.conversation(ThreadId(0)).unwrap().pieces_held())
+    }
+}
+
+#[test]
+fn five_long_replies_all_arrive_though_the_vault_holds_only_three() {
+    let mut rig = Rig::new(Params { room_out: 4000, ..params() });
+    (0..5).for_each(|tip| rig.deliver(&format!("tip {tip}")));
+    rig.lock();
+    (0..5).for_each(|tip| rig.answer(tip, &"x".repeat(64_000)));
+    rig.unlock();
+    for _ in 0..400 {
+        rig.run(1);
+        for thread in (0..5).map(ThreadId).filter(|_| rig.phone().full).collect::<Vec<_>>() {
+            rig.with(|phone, _| phone.mark_seen(thread, 1).and(phone.clear(thread))).unwrap();
+        }
+    }
+    let threads = rig.phone().threads().unwrap();
+    assert_eq!(
+        Vec::from_iter(threads.iter().map(|one| one.replies() + one.cleared_replies)),
+        [1; 5]
+    );
+}
+
+#[test]
+fn a_look_outlasts_any_number_of_lost_polls_that_have_pieces_between_them() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.lock();
+    let long = "x".repeat(10_000);
+    rig.answer(0, &long);
+    rig.unlock();
+    for _ in 0..3 {
+        let held = rig.pieces();
+        while rig.pieces() < held + 1000 {
+            assert!(rig.thread(0).busy, "the look was given up");
+            rig.run(1);
+        }
+        rig.lose_answers();
+        rig.run(7);
+        rig.set_offline(false);
+    }
+    rig.until(200, "the look ends", |rig| !rig.thread(0).busy);
+    assert!(rig.thread(0).looked && rig.thread(0).messages[1].text == long);
+}
+
+#[test]
+fn a_look_whose_polls_were_all_lost_does_not_count() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    assert!(rig.look().is_empty() && rig.thread(0).looked);
+    rig.lose_answers();
+    assert!(rig.look().is_empty() && !rig.thread(0).looked);
+}
+
+#[test]
+fn a_phone_that_calls_before_its_round_polls_with_that_rounds_tags() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    let (phone, one_way) = (rig.phone.0, rig.params.round() / 4);
+    rig.world.watch(move |passing| {
+        if [passing.from, passing.to].contains(&phone) { Fate::Delay(one_way) } else { Fate::Pass }
+    });
+    rig.lock();
+    rig.run(20);
+    let long = "x".repeat(20_000);
+    rig.answer(0, &long);
+    rig.unlock();
+    assert!(rig.look() == [long]);
+}
+
+#[test]
+fn the_pieces_of_an_expired_reply_hide_no_later_one() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.answer(0, &"old ".repeat(2000));
+    rig.with(|phone, _| phone.check_now());
+    while rig.pieces() == 0 {
+        rig.run(1);
+    }
+    rig.stop();
+    rig.run(8 * ERA);
+    rig.start();
+    assert!(rig.look().is_empty() && rig.thread(0).looked);
+    let new = "new ".repeat(400);
+    rig.answer(0, &new);
+    assert!(rig.look() == [new]);
+}
+
+#[test]
+fn replies_from_either_side_of_a_seventh_era_come_in_the_order_written() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.stop();
+    for (era, text) in [(6, "come"), (7, "do not come")] {
+        rig.run_to(era * ERA + 10);
+        rig.answer(0, text);
+    }
+    rig.start();
+    assert_eq!(rig.look(), ["come", "do not come"]);
+}

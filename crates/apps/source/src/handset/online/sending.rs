@@ -1,0 +1,161 @@
+//! Tips through replaced keys, lost networks and locks.
+
+use lanternwire_inbox::DeskKeys;
+
+use super::*;
+
+impl Rig {
+    fn card(&self) -> lanternwire_protocol::NewsroomCard {
+        self.phone().phones.card(NEWSROOM).unwrap().clone()
+    }
+
+    fn rotate(&mut self) {
+        self.world.with(self.desk, |desk, _| desk.0.rotate());
+        self.run(20);
+    }
+
+    /// The fragments that have lately left, once so many more rounds have passed.
+    fn fragments_in(&mut self, rounds: u64) -> usize {
+        let mut slots = std::collections::BTreeSet::new();
+        for _ in 0..rounds {
+            self.run(1);
+            slots.extend(self.phone().carrying.keys().copied());
+        }
+        slots.len()
+    }
+}
+
+#[test]
+fn nothing_leaves_under_a_key_that_was_replaced_while_the_phone_was_off() {
+    let mut rig = Rig::new(params());
+    rig.stop();
+    rig.rotate();
+    rig.start();
+    rig.send("after the change");
+    rig.lock();
+    assert_eq!(rig.fragments_in(20), 0);
+    rig.unlock();
+    rig.until(30, "it arrives", |rig| rig.tips() == ["after the change"]);
+}
+
+#[test]
+fn an_unread_tip_is_sealed_afresh_to_a_new_key_and_is_shown_once() {
+    let mut rig = Rig::new(params());
+    rig.deliver("once");
+    rig.stop();
+    rig.rotate();
+    rig.start();
+    assert_eq!(rig.fragments_in(30), 2);
+    assert_eq!(rig.tips(), ["once"]);
+
+    let tip = rig.shown.borrow()[0].clone();
+    rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+    rig.run(4);
+    rig.with(|phone, _| phone.check_now());
+    rig.until(20, "its receipt counts", |rig| rig.state() == Progress::Read);
+}
+
+#[test]
+fn a_tip_that_only_a_lost_desk_could_open_reaches_its_successor() {
+    let mut rig = Rig::new(params());
+    let root = rig.coalition.newsrooms[0].root.clone();
+    rig.world.kill(rig.desk);
+    rig.send("stranded");
+    rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+    rig.desk = add_desk(&mut rig.world, &rig.coalition.network, &root, 8, &rig.shown);
+    rig.world.with(rig.desk, |desk, io| *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng));
+    rig.run(10);
+    assert!(rig.tips().is_empty());
+    rig.world.with(rig.desk, |desk, _| desk.0.keys_mut().take_over());
+    rig.until(60, "it arrives", |rig| rig.tips() == ["stranded"]);
+}
+
+#[test]
+fn a_tip_written_with_no_network_leaves_when_there_is_one_even_if_locked() {
+    let mut rig = Rig::new(params());
+    rig.stop();
+    rig.set_offline(true);
+    rig.start();
+    rig.send("offline");
+    rig.lock();
+    rig.run(10);
+    rig.set_offline(false);
+    rig.until(40, "it arrives", |rig| rig.tips() == ["offline"]);
+}
+
+#[test]
+fn a_tip_written_with_no_card_and_a_wrong_date_is_sealed_once_the_phone_knows_both() {
+    for eras in [-5, 5] {
+        let mut rig = Rig::new(params());
+        rig.stop();
+        rig.run(5 * ERA);
+        lanternwire_machine::Disk::remove(rig.world.disk(rig.phone), "keys").unwrap();
+        rig.world.skew(rig.phone, eras * (ERA * rig.params.round_ms) as i64);
+        rig.set_offline(true);
+        rig.start();
+        rig.send("blind");
+        assert_eq!(rig.thread(0).messages[0].hindrance.as_deref(), Some(UNSEALED));
+        rig.stop();
+        rig.set_offline(false);
+        rig.start();
+        rig.until(40, "it is stored", |rig| {
+            rig.state() == Progress::Stored && !rig.tips().is_empty()
+        });
+        let tip = &rig.shown.borrow()[0];
+        assert_eq!((&*tip.text, tip.written.0, tip.worked), ("blind", 5, true));
+    }
+}
+
+#[test]
+fn no_call_on_the_phones_thread_does_the_whole_of_a_newsrooms_work() {
+    let mut rig = Rig::new(params());
+    rig.deliver("first");
+    rig.world.with(rig.desk, |desk, _| desk.0.set_work_bits(lanternwire_message::MAX_WORK_BITS));
+    rig.until(40, "the card changes", |rig| rig.card().work_bits > 8);
+    let card = rig.card();
+    rig.with(|phone, io| {
+        phone.write(ThreadId(0), crate::drafts::Place::Thread(1), "more".into(), io).unwrap();
+        assert!(!phone.conversation(ThreadId(0)).unwrap().work(&card, 0));
+    });
+}
+
+#[test]
+fn what_happens_while_the_vault_is_locked_outlasts_a_stop() {
+    let mut rig = Rig::new(params());
+    rig.send("locked");
+    rig.lock();
+    rig.until(30, "it arrives", |rig| rig.tips() == ["locked"]);
+    rig.run(5);
+    rig.stop();
+    rig.run(5 * ERA);
+    rig.start();
+    assert!(rig.with(|phone, _| phone.record(ThreadId(0)).unwrap().last_packet.is_some()));
+    rig.run(20);
+    assert_eq!(rig.state(), Progress::Stored);
+}
+
+#[test]
+fn a_locked_vault_with_nothing_on_its_way_is_rewritten_unchanged() {
+    let mut rig = Rig::new(params());
+    rig.deliver("done");
+    rig.lock();
+    let before = codec::bare(&rig.phone().vault);
+    rig.run(20);
+    assert!(codec::bare(&rig.phone().vault) == before);
+}
+
+#[test]
+fn a_sleep_of_any_length_by_the_devices_clock_fails_no_tip() {
+    let mut rig = Rig::new(params());
+    rig.send("before the sleep");
+    rig.until(5, "it sets out", |rig| !rig.phone().carrying.is_empty());
+    let params = rig.params;
+    rig.with(|phone, io| {
+        for step in [5 * ERA, 1, 1, 1] {
+            io.now.steady = io.now.steady + params.rounds(step);
+            io.now.wall.0 += params.rounds(step);
+            phone.poll(io);
+        }
+    });
+    assert!(rig.thread(0).messages[0].is_leaving());
+}
