@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Disk;
+use zeroize::Zeroizing;
 
 use crate::{Error, check_preamble, preamble, replace};
 
@@ -32,14 +33,17 @@ pub fn overwrite<T: BorshSerialize + ?Sized>(
     written.and_then(|()| disk.sync(file)).map_err(Error::disk(file))
 }
 
+/// The value may hold keys, so its bytes are made in one place, and wiped.
 fn encode<T: BorshSerialize + ?Sized>(
     file: &str,
     version: u16,
     value: &T,
-) -> Result<Vec<u8>, Error> {
-    let mut bytes = preamble(MAGIC, version);
-    value.serialize(&mut bytes).map_err(Error::disk(file))?;
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+) -> Result<Zeroizing<Vec<u8>>, Error> {
+    let mut bytes = Zeroizing::new(preamble(MAGIC, version));
+    bytes.reserve_exact(borsh::object_length(value).map_err(Error::disk(file))? + size_of::<u32>());
+    value.serialize(&mut *bytes).map_err(Error::disk(file))?;
+    let sum = crc32fast::hash(&bytes);
+    bytes.extend(sum.to_le_bytes());
     Ok(bytes)
 }
 
@@ -50,13 +54,13 @@ pub fn load<T: BorshDeserialize>(
     version: u16,
 ) -> Result<Option<T>, Error> {
     let Some(len) = disk.size(file).map_err(Error::disk(file))? else { return Ok(None) };
-    let bytes = disk.read(file, 0, len as usize).map_err(Error::disk(file))?;
-    check_preamble(file, &bytes, MAGIC, version)?;
+    let bytes = Zeroizing::new(disk.read(file, 0, len as usize).map_err(Error::disk(file))?);
     let value = bytes
         .split_last_chunk()
         .filter(|(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(**sum))
         .and_then(|(body, _)| body.get(PREAMBLE..))
         .ok_or_else(|| Error::damaged(file, 0, "its checksum is wrong"))?;
+    check_preamble(file, &bytes, MAGIC, version)?;
     borsh::from_slice(value)
         .map(Some)
         .map_err(|_| Error::damaged(file, PREAMBLE as u64, "its value doesn't decode"))

@@ -17,6 +17,10 @@ fn a_file_names_its_release_and_a_later_ones_asks_for_an_upgrade() {
     snapshot::save(disk, "value", 1, &7_u8).unwrap();
     assert_eq!(releases(disk), [RELEASE]);
     disk.write("value", RELEASE_AT, &[RELEASE + 1]).unwrap();
+    let flipped = snapshot::load::<u8>(disk, "value", 1);
+    assert!(matches!(flipped, Err(Error::Damaged { .. })), "one changed byte is damage");
+    let sum = crc32fast::hash(&disk.read("value", 0, 9).unwrap());
+    disk.write("value", 9, &sum.to_le_bytes()).unwrap();
     let error = snapshot::load::<u8>(disk, "value", 1).unwrap_err();
     assert!(matches!(error, Error::Newer { .. }) && error.to_string().contains("upgrade"));
 }
