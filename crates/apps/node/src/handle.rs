@@ -101,8 +101,8 @@ impl<M: Machine + 'static> Handle<M> {
         self.send(Job::Stop).ok();
     }
 
-    /// On SIGINT or SIGTERM, runs `prepare` on another thread and then stops the node. A second
-    /// signal stops it without waiting for that.
+    /// On SIGINT or SIGTERM, runs `prepare` on another thread and then stops the node. A further
+    /// SIGINT stops it without waiting for that. A further SIGTERM is only the same request again.
     pub fn stop_on_signal(
         &self,
         prepare: impl FnOnce(&Self) + Send + 'static,
@@ -116,7 +116,7 @@ impl<M: Machine + 'static> Handle<M> {
                 prepare(&patient);
                 patient.stop();
             });
-            signals.next();
+            signals.find(|signal| *signal == SIGINT);
             hasty.stop();
         })?;
         Ok(())

@@ -22,8 +22,8 @@ pub enum Command {
     Init(init::Init),
     /// Run a relay, mailbox, authority or witness until it is told to stop
     ///
-    /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link. A second signal
-    /// stops it at once.
+    /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link. Ctrl-C (SIGINT)
+    /// during the drain stops it at once.
     Run(At),
     /// Check a server's files, ports, line, clock, disk, limits and kernel settings
     ///

@@ -112,7 +112,7 @@ fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
         });
     }
     Ok(relay.stop_on_signal(move |relay| {
-        tracing::info!("draining; signal again to stop at once");
+        tracing::info!("draining; press Ctrl-C to stop at once");
         leaving.store(true, Ordering::SeqCst);
         let deadline = Instant::now() + params.rounds(DRAIN_ROUNDS);
         relay.post(|relay, _| relay.drain()).ok();
