@@ -19,6 +19,7 @@ mod freight;
 mod listings;
 mod loops;
 mod mailbox;
+mod outstanding;
 mod port;
 mod routing;
 mod service;
@@ -97,7 +98,7 @@ impl Witness {
             accounts: Accounts::new(),
             port: Port::new(),
             mailbox: Mailbox::new(network.params, identity),
-            loops: Loops::new(network.clone()),
+            loops: Loops::new(network.clone(), io.disk),
             examiner: Examiner::new(&network.params),
             cases: Cases::open(&network.params, io.disk)?,
             charges: Charges::open(&network, io.disk)?,

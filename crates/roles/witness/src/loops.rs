@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lanternwire_caller::{Accepted, Caller, End, Plan, Report, Sender, TryId};
 use lanternwire_follower::Follower;
-use lanternwire_machine::{CallId, Duration, Io, NodeId};
+use lanternwire_machine::{CallId, Disk, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{
@@ -20,6 +20,7 @@ use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 
 use crate::freight::transit_rounds;
 use crate::listings::Listings;
+use crate::outstanding::Outstanding;
 use crate::service::{Service, Stage};
 
 /// The network is crowded once this percentage of cascades have turned loops away. A third of the
@@ -43,6 +44,9 @@ pub struct Loops {
     /// This round's cascades that are still to be sent to, the latest first.
     plan: Vec<Planned>,
     invited: Vec<(TryId, BatchId, Roster)>,
+    /// When it may next build those. Each time costs a write to the disk.
+    next_send: Steady,
+    outstanding: Outstanding,
     /// The loops that an entry has signed for.
     flying: BTreeMap<TryId, Loop>,
     /// The entries that have turned a loop away in this round, and in the last.
@@ -78,10 +82,12 @@ pub enum Sign {
     Damaged(Box<Sent>, Box<Answered>),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
+    /// It was out when the witness last stopped.
+    Inherited(Box<Sent>),
 }
 
 impl Loops {
-    pub fn new(network: Network) -> Self {
+    pub fn new(network: Network, disk: &mut dyn Disk) -> Self {
         let (round, plan, invited, flying, full, largest, shunned) = Default::default();
         let (caller, is_crowded, [sent, intact, damaged]) = (Caller::new(network), false, [0; 3]);
         Self {
@@ -90,6 +96,8 @@ impl Loops {
             round,
             plan,
             invited,
+            next_send: Steady::default(),
+            outstanding: Outstanding::open(disk),
             flying,
             full,
             is_crowded,
@@ -144,7 +152,9 @@ impl Loops {
         self.send(follower, io);
         signs.extend(self.take_reports());
         let planned = self.plan.last().map(|one| one.time.saturating_sub(time));
-        let waits = planned.into_iter().chain(self.caller.wake().map(|at| at - io.now.steady));
+        let wakes = self.caller.wake().into_iter();
+        let wakes = wakes.chain((!self.invited.is_empty()).then_some(self.next_send));
+        let waits = planned.into_iter().chain(wakes.map(|at| at - io.now.steady));
         (waits.min().unwrap_or(Duration::MAX), signs)
     }
 
@@ -185,6 +195,10 @@ impl Loops {
 
     /// Builds the loops that doors are waiting for.
     fn send(&mut self, follower: &Follower, io: &mut Io) {
+        if self.invited.is_empty() || io.now.steady < self.next_send {
+            return;
+        }
+        self.next_send = io.now.steady + follower.network().params.schedule().step();
         let invited = std::mem::take(&mut self.invited);
         let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
         for (id, batch, roster) in &invited {
@@ -200,12 +214,14 @@ impl Loops {
             }
         }
         let built = build_all(&follower.network().params, &routes, io.rng);
+        self.outstanding.keep(&leaving, &built, io.disk);
         leaving.into_iter().zip(built).for_each(|(id, sent)| self.caller.upload(id, sent, io));
     }
 
     /// Once a round: names what is overdue, and gives up on what is past hope.
     fn review(&mut self, io: &mut Io) -> Vec<Sign> {
-        let mut signs = Vec::new();
+        let inherited = self.outstanding.review(self.round, io.disk).into_iter();
+        let mut signs = Vec::from_iter(inherited.map(Box::new).map(Sign::Inherited));
         for (id, one) in &mut self.flying {
             if one.due.take_if(|due| *due <= self.round).is_some() {
                 signs.push(Sign::Missing(
@@ -230,6 +246,10 @@ impl Loops {
     fn take_reports(&mut self) -> Vec<Sign> {
         let mut signs = Vec::new();
         while let Some((id, entry, report)) = self.caller.report() {
+            if let Report::Over(_) = report {
+                self.invited.retain(|(invited, ..)| *invited != id);
+                self.outstanding.end(id);
+            }
             match report {
                 Report::Invited(batch, roster, _) => self.invited.push((id, batch, roster)),
                 Report::Accepted(Accepted { sent, roster, receipt }, _) => {

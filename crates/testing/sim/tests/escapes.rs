@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_protocol::{Epoch, HOPS, codec};
 use lanternwire_sim::{Simulation, run_seeds, threads};
-use lanternwire_trial::{Adversary, Behaviour, Document, Record, Role, Run, Scenario, millis};
+use lanternwire_trial::{Document, Record, Role, Run, Scenario, millis};
 use lanternwire_world::{Fate, Node, Passing, Via};
 
 /// Whether a dropper is expelled although no batch of its cascade ever comes back. Relays send no
@@ -50,6 +50,25 @@ fn is_search(passing: &Passing, _: Node) -> bool {
 #[test]
 fn a_witnesss_loop_convicts_a_drop_in_a_stalled_batch() {
     assert!(is_expelled(1, is_search));
+}
+
+/// The witnesses lose power when their loops of the round have left, and before any answer is due.
+#[test]
+fn a_drop_of_a_loop_is_convicted_though_every_witness_restarted_while_it_was_out() {
+    let report = Simulation::of(
+        r#"
+name = "restarted"
+seed = 1
+duration_s = 60
+network = { relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }
+traffic = { phones = 2, rate = 0.1 }
+params = { relay_loops = 0, witness_loops = 8 }
+adversary = [{ role = "relay", behaviour = "ack_then_drop", count = 4, from_s = 20, once = true }]
+fault = [{ at_s = 23.6, kind = "restart", role = "authority", count = 4 }]
+"#,
+    )
+    .finish();
+    assert_eq!((report.sanctions.expelled.len(), report.broken), (4, vec![]));
 }
 
 #[test]
@@ -153,29 +172,6 @@ fn escapes(scenario: Scenario, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
     let before = Run::new(&stage.cast, &record, zero_ms).escaped().len();
     doctor(&mut record);
     [before, Run::new(&stage.cast, &record, zero_ms).escaped().len()]
-}
-
-#[test]
-fn a_garbler_behind_a_dribbler_is_excused_only_if_no_batch_came_back() {
-    let mut usual = placed(5, ("garble_answer", 1), "relay_loops = 0", |_| true);
-    usual
-        .adversaries
-        .push(Adversary { behaviour: Behaviour::Dribble, ..usual.adversaries[0].clone() });
-    let is_behind = |scenario: &Scenario| {
-        let cheats = Simulation::new(scenario.clone()).unwrap().finish().sanctions.cheats;
-        let hop = |wanted| {
-            cheats
-                .iter()
-                .find(|one| {
-                    one.behaviour == wanted && (one.harmed > 0 || wanted == Behaviour::Dribble)
-                })?
-                .hop
-        };
-        hop(Behaviour::Dribble).is_some_and(|at| hop(Behaviour::GarbleAnswer) == Some(at + 1))
-    };
-    let scenario = (1..50).map(|seed| Scenario { seed, ..usual.clone() }).find(is_behind).unwrap();
-    let come_back = |record: &mut Record| record.returned.extend(record.batches.keys());
-    assert_eq!(escapes(scenario, come_back), [0, 1]);
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub struct Case {
     postponed: u32,
     /// The ticks for which patience has stood still since the batch last moved.
     stayed: u32,
+    /// The ticks in which it has asked and was not behind, however often the batch has moved.
+    asked: u32,
     /// The relays that have answered since the batch last moved.
     heard: [bool; HOPS],
     errands: BTreeMap<MailboxId, Errand>,
@@ -97,6 +99,7 @@ impl Case {
             idle: 0,
             postponed: 0,
             stayed: 0,
+            asked: 0,
             heard: [false; HOPS],
             errands: BTreeMap::new(),
             cleared: BTreeSet::new(),
@@ -205,6 +208,7 @@ impl Case {
             self.ask(outlook, io);
             self.run_errands(outlook, stay, freight, io);
             self.age += 1;
+            self.asked += u32::from(!stay);
             *if stay { &mut self.stayed } else { &mut self.waited } += 1;
         } else if self.was_cut_short() {
             self.postponed += 1;

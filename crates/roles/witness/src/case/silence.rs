@@ -65,7 +65,7 @@ impl Case {
         let batch = self.dossier.batch;
         let is_due = self.lacks_account()
             && self.last_calls >= LAST_CALLS
-            && self.age >= PATIENCE + self.stayed
+            && self.asked >= PATIENCE
             && self.has_had_its_say(Hop::ENTRY, outlook);
         let report = is_due.then(|| Signed::new(Unaccounted { batch }, outlook.identity))?;
         self.add_unaccounted(report.clone()).ok().map(|()| report)

@@ -72,6 +72,9 @@ impl Cases {
             Sign::Damaged(sent, answer) => {
                 events.push_back(Event::Wanted(sent.batch, Job::Loop(sent, answer)));
             }
+            Sign::Inherited(sent) => {
+                events.push_back(Event::Wanted(sent.batch, Job::Missing(sent)));
+            }
             Sign::Missing(sent, receipt) => {
                 if !self.verdicts.has_returned(&sent.batch)
                     && let Some(case) = self.file(&Evidence::Receipt(receipt), station, io.now)
