@@ -169,9 +169,7 @@ impl Pool {
             (Item::Dispute(new), Item::Dispute(held)) => {
                 new.body.batch.round > held.body.batch.round
             }
-            (Item::Setback(new), Item::Setback(held)) => {
-                new.body.batch.round > held.body.batch.round
-            }
+            (Item::Setback(new), Item::Setback(held)) => new.body.follows(&held.body),
             _ => {
                 let is_graver = matches!((new, held), (Item::Snub(_), Item::Evidence(_)));
                 (is_graver || self.voiders.contains_key(&subject))

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use lanternwire_protocol::{
-    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Round, Rules, Seat, Signed, Silence, fold,
+    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Owed, Round, Rules, Seat, Signed,
+    Silence, fold,
 };
 
 use crate::build::{Grounds, Judge, charge, draw, notice_rounds, repair};
@@ -56,10 +57,10 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         }
     }
 
-    /// Whether a statement shows that a relay was not silent after all. A refusal that comes in
-    /// time stops a witness from reporting, and one that comes later is no answer.
+    /// Whether a statement shows that a relay was not silent after all. Its own late refusal
+    /// stands in for the receipt that it is then too late to sign, and is no answer for what it has kept.
     fn voids(&self, answer: &Evidence, silence: &Silence) -> bool {
-        !matches!(answer, Evidence::Refusal(one) if one.body.hop == silence.hop)
+        (silence.owed == Owed::Receipt || !is_own_refusal(answer, silence))
             && lanternwire_evidence::voids(answer, silence)
     }
 
@@ -123,6 +124,10 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         last.relays().for_each(|(listed, _)| _ = arrivals.remove(&listed));
         repair(running, ledger.most_cascades(), from, &arrivals, &record.cuts, seed)
     }
+}
+
+pub(crate) fn is_own_refusal(answer: &Evidence, silence: &Silence) -> bool {
+    matches!(answer, Evidence::Refusal(one) if one.body.hop == silence.hop)
 }
 
 /// For rules that a checked directory names.

@@ -138,13 +138,15 @@ impl Tolls {
 }
 
 impl Placement {
-    /// Passes on a mate's message for its neighbour, unread. A relay that is late with a batch of its
-    /// own bridges none: its line would only fall further behind, and hold up its receipts too.
-    /// For the same reason it bridges one round's batches at a time.
+    /// Passes on a mate's message for its neighbour, unread. It bridges a batch only while no other
+    /// round's is on its line, its own or a mate's: a queue there would hold up its receipts too.
     pub fn bridge(&mut self, (from, to): (Hop, Hop), bytes: Bytes, cx: &mut Cx) {
         let batch = bulk::batch_of(&bytes);
-        let is_behind = self.batches.values().any(|held| held.is_late(self.place.hop, cx));
-        if batch.is_some_and(|batch| is_behind || self.bridges.is_taken(from, batch, cx))
+        let is_behind = |batch: BatchId| {
+            let mut others = self.batches.iter().filter(|(own, _)| own.round != batch.round);
+            others.any(|(_, held)| held.is_crossing(self.place.hop))
+        };
+        if batch.is_some_and(|batch| is_behind(batch) || self.bridges.is_taken(from, batch, cx))
             || !self.tolls.take(from, bytes.len())
         {
             return;

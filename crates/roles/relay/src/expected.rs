@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Awake, Duration};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Hop, Owed, Params, Placard, Receipt, Says, Signed};
+use lanternwire_protocol::{BatchId, Hop, Owed, Params, Placard, Receipt, Says, Schedule, Signed};
 
 use crate::forward::is_current;
 use crate::node::Cx;
@@ -64,9 +64,14 @@ impl Placement {
     pub fn mind_expected(&mut self, cx: &mut Cx) -> Duration {
         let Position::Second(expected) = &mut self.position else { return Duration::MAX };
         let (params, now, hop) = (cx.params(), cx.round, self.place.hop);
-        let runs = |batch: &BatchId| self.ends.is_none_or(|ends| batch.round < ends);
+        // Only a hop that has slept still waits so late, and by then no placard can call the batch off.
+        let is_promised = |batch: &BatchId| {
+            self.ends.is_none_or(|ends| batch.round < ends)
+                && now < batch.round + Schedule::DELIVERY_ROUNDS
+        };
         expected.0.retain(|batch, one| {
-            batch.round >= now || (one.proven || runs(batch)) && is_unanswered(batch, hop, cx)
+            batch.round >= now
+                || (one.proven || is_promised(batch)) && is_unanswered(batch, hop, cx)
         });
         let (gap, patience) = (params.round() / 2, params.schedule().patience(1));
         let due = expected.0.iter_mut().filter(|(batch, _)| batch.round < now);

@@ -171,7 +171,7 @@ impl Placement {
         let count = input.leaves().len() as u64;
         let order = (*cx.node.totals.at(hop).batches, self.transit(&chain));
         let can_seal = pending.is_some();
-        let mut held = HeldBatch::new(chain, pending, loops, order, cx.io.now.awake);
+        let mut held = HeldBatch::new(chain, pending, loops, order);
         let way = |to| self.bridges.way(place, batch, to);
         if let Some(previous) = hop.previous() {
             let progress = Message::Progress(held.chain.progress_from(hop));

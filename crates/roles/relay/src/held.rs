@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
-use lanternwire_machine::{Awake, Bytes, Duration, NodeId, Steady};
+use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::{Hop, MailboxId, Owed, Round, Schedule, Verdict, codec};
 use lanternwire_signer::Pending;
 
@@ -31,7 +31,6 @@ pub struct HeldBatch {
     pub passed: BTreeMap<MailboxId, bool>,
     /// Its place in the order in which this relay sent batches on.
     pub sent: u64,
-    sent_at: Awake,
     pub state: BatchState,
     /// When the trail is next to be written.
     save_at: Option<Steady>,
@@ -67,7 +66,6 @@ impl HeldBatch {
         pending: Option<Pending>,
         loops: Loops,
         (sent, transit): (u64, Duration),
-        sent_at: Awake,
     ) -> Self {
         Self {
             chain,
@@ -77,7 +75,6 @@ impl HeldBatch {
             parcels: Vec::new(),
             passed: BTreeMap::new(),
             sent,
-            sent_at,
             state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),
             save_at: None,
             resent: BTreeMap::new(),
@@ -88,11 +85,9 @@ impl HeldBatch {
         matches!(self.state, BatchState::Forwarded(_))
     }
 
-    /// Whether it left this relay, at `hop`, over a round ago, and has yet to be signed for.
-    pub fn is_late(&self, hop: Hop, cx: &Cx) -> bool {
-        self.is_waiting()
-            && self.chain.receipts().len() == hop.index() + 1
-            && cx.io.now.awake - self.sent_at > cx.params().round()
+    /// Whether it left this relay, at `hop`, and has yet to be signed for.
+    pub fn is_crossing(&self, hop: Hop) -> bool {
+        self.is_waiting() && self.chain.receipts().len() == hop.index() + 1
     }
 
     pub fn wait(&mut self) -> Option<&mut Wait> {

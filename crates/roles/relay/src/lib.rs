@@ -63,6 +63,8 @@ use crate::timers::SOON;
 const LEAST_MESSAGES: u64 = 512;
 /// This many bad messages use up a server's whole share of a round.
 const BAD_MESSAGES: u64 = 16;
+/// Authorities hear within a second that an offer is taken back, and agree in about as long.
+const WITHDRAWAL: Duration = Duration::from_secs(2);
 
 /// What a relay is started with.
 #[derive(Clone, Debug)]
@@ -93,6 +95,8 @@ pub struct Relay<M = Honest> {
     allowance: Allowance<(NodeId, Option<Hop>)>,
     /// The epoch for which a descriptor is on offer, and whether a repair could then still come.
     offered: Option<(Epoch, bool)>,
+    /// When it last took an offer back, or since heard too few witnesses to know what came of it.
+    withdrew: Option<Steady>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
     /// When all but the door next has work. Most wakings are the door's alone.
@@ -115,6 +119,7 @@ impl<M: Mixer + 'static> Relay<M> {
             door: Door::default(),
             placements: BTreeMap::new(),
             offered: None,
+            withdrew: None,
             tidied: None,
             rest_at: Steady::default(),
             now: io.now,
@@ -162,8 +167,11 @@ impl<M: Mixer + 'static> Relay<M> {
         let newest = self.node.follower.newest();
         // Authorities may have reported its last offer already, and then it has a place to decline.
         let reporting = newest.due() - (newest.params.lead_rounds + 2)..newest.due() + 2;
+        // So may they for a repair, in any round.
+        let notice = newest.params.rounds(Schedule::DRAIN_ROUNDS) + WITHDRAWAL;
         self.node.draining
             && self.offered.is_none()
+            && self.withdrew.is_none_or(|then| self.now.steady >= then + notice)
             && !reporting.contains(&round)
             && self.door.is_idle()
             && self.placements.values().all(|placement| placement.is_drained(round))
@@ -346,6 +354,10 @@ impl<M: Mixer + 'static> Relay<M> {
         let epoch = newest.epoch + 1;
         let may_repair = node.follower.round(io.now) + 1 < newest.last_repair();
         let wanted = (!leaves).then_some((epoch, may_repair));
+        // Agreement that has lost its quorum may yet finish, on reports that hold the offer.
+        if node.follower.pongs(io.now).count() > 0 && !node.follower.hears_most_witnesses(io.now) {
+            self.withdrew = self.withdrew.map(|_| io.now.steady);
+        }
         if self.offered == wanted {
             return;
         }
@@ -361,6 +373,9 @@ impl<M: Mixer + 'static> Relay<M> {
             let offered = node.signer.offer((network, epoch, round), endpoint, serves, io);
             node.stored(offered)
         });
+        if self.offered.is_some() && descriptor.is_none() {
+            self.withdrew = Some(io.now.steady);
+        }
         self.offered = descriptor.as_ref().and(wanted);
         node.follower.offer(descriptor, io);
     }

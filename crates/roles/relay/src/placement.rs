@@ -91,7 +91,12 @@ impl Placement {
         }
         if !placement.has_key {
             tracing::warn!("the mix key of epoch {epoch} is lost; the relay is back in the next");
-            placement.refuse(placement.place.batch(first), Reason::NoMixKey, cx);
+            if placement.place.hop == Hop::ENTRY {
+                placement.refuse(placement.place.batch(first), Reason::NoMixKey, cx);
+            } else {
+                // A refusal would cut the link to a hop that has sent it nothing.
+                placement.begin_drain(first, cx);
+            }
         } else if placement.place.hop != Hop::ENTRY && cx.node.began_before_start(first) {
             // It must refuse the round in which it started. If the entry hears of that before it
             // closes the batch, a quick restart costs no link.
@@ -103,6 +108,13 @@ impl Placement {
 
     fn sign_drain(&self, from: Round, cx: &Cx) -> Signed<Drain> {
         cx.node.signer.sign(Drain { batch: self.place.batch(from), hop: self.place.hop })
+    }
+
+    fn begin_drain(&mut self, from: Round, cx: &mut Cx) {
+        let drain = self.sign_drain(from, cx);
+        self.drain = Some(drain.clone());
+        self.repeat(cx);
+        self.take_drain(drain.signer, drain, cx);
     }
 
     /// Takes a message about one of this cascade's batches.
@@ -295,13 +307,9 @@ impl Placement {
 
     fn mind_drain(&mut self, cx: &mut Cx) {
         if !cx.node.draining {
-            self.drain = None;
+            self.drain.take_if(|_| self.has_key);
         } else if self.drain.is_none() {
-            let drain = self
-                .sign_drain(self.place.roster.starts.max(cx.round + Schedule::DRAIN_ROUNDS), cx);
-            self.drain = Some(drain.clone());
-            self.repeat(cx);
-            self.take_drain(drain.signer, drain, cx);
+            self.begin_drain(self.place.roster.starts.max(cx.round + Schedule::DRAIN_ROUNDS), cx);
         }
         if let (Position::Entry(entry), None) = (&mut self.position, &self.drain) {
             entry.opening.ready(Hop::ENTRY, cx.round);

@@ -35,6 +35,13 @@ pub struct Setback {
     pub cause: Mishap,
 }
 
+impl Setback {
+    /// Whether it takes the place of another by the same relay.
+    pub fn follows(&self, other: &Self) -> bool {
+        (self.batch.round, self.batch.epoch) > (other.batch.round, other.batch.epoch)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Mishap {
     /// More came down its line than the line could carry.

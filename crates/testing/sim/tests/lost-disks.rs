@@ -22,10 +22,10 @@ fault = [{{ at_s = 2, kind = "wipe_disk", role = "{role}", count = {count} }}]
 }
 
 #[test]
-fn a_relay_that_lost_its_mix_key_loses_a_link_and_is_not_expelled() {
+fn a_relay_that_lost_its_mix_key_loses_no_link_and_is_not_expelled() {
     let report = wipe("relay", 5);
     assert!(report.sanctions.expelled.is_empty());
-    assert!(!report.sanctions.cuts.is_empty());
+    assert!(report.sanctions.cuts.is_empty() && report.sanctions.epochs > 2);
 }
 
 #[test]

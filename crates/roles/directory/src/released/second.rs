@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{
-    BatchId, Cascade, Descriptor, Digest, Epoch, Hop, NodeId, Round, Rules,
+    BatchId, Cascade, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Round, Rules, Silence,
 };
 
-use super::{LISTED_TERMS, rationed};
+use super::{LISTED_TERMS, Third, rationed};
 use crate::build::{Grounds, LONGEST, charge, place, repair};
 use crate::item::Subject;
 use crate::rulebook::{Current, Rulebook};
@@ -40,6 +40,10 @@ impl Rulebook for Second {
 
     fn stands(&self, _: &Ledger, _: NodeId, _: &Descriptor) -> bool {
         false
+    }
+
+    fn voids(&self, answer: &Evidence, silence: &Silence) -> bool {
+        Third.voids(answer, silence)
     }
 
     fn is_due(&self, item: &Item, now: Round) -> bool {

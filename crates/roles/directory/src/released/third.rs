@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Cascade, Digest, Epoch, NodeId, Round, Rules};
+use lanternwire_protocol::{Cascade, Digest, Epoch, Evidence, NodeId, Round, Rules, Silence};
 
 use crate::build::{Judge, deal, spread};
-use crate::rulebook::Rulebook;
+use crate::rulebook::{Rulebook, is_own_refusal};
 use crate::{Candidate, Conduct, Cut, Ledger, Record, Rest, Rests, Settled};
 
 #[derive(Debug)]
@@ -19,6 +19,10 @@ pub(crate) struct ThirdRests(Vec<Rest>, Vec<(NodeId, Epoch, Round, Round)>);
 impl Rulebook for Third {
     fn rules(&self) -> Rules {
         Rules::THIRD
+    }
+
+    fn voids(&self, answer: &Evidence, silence: &Silence) -> bool {
+        !is_own_refusal(answer, silence) && lanternwire_evidence::voids(answer, silence)
     }
 
     /// A relay's disputes before the round `watched` were taken for the one that it had answered for.

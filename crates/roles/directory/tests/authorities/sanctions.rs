@@ -1,5 +1,7 @@
 //! What evidence does to the next document. Each sanction has a twin that looks alike and goes free.
 
+use std::collections::BTreeSet;
+
 use lanternwire_directory::Cut;
 use lanternwire_protocol::*;
 
@@ -60,14 +62,20 @@ fn an_answer_shown_by_any_witness_voids_silence_whichever_comes_first() {
 }
 
 #[test]
-fn a_refusal_after_the_reports_wipes_out_none_of_them() {
+fn a_late_refusal_answers_for_a_receipt_and_not_for_what_its_relay_has_kept() {
     for reason in [Reason::TooLate, Reason::Restarted] {
         let mut rig = started(2, 20);
-        let silent = report_silence(&mut rig, 2, 3);
-        let (batch, hop, key) = rig.place(2);
-        let late = Evidence::Refusal(Signed::new(Refusal { batch, hop, reason }, &key));
-        (0..4).for_each(|seat| rig.submit(seat, late.clone()));
-        assert_eq!(rig.next().record.suspended().collect::<Vec<_>>(), [silent]);
+        let debts = [(1, Owed::Receipt), (2, Owed::Return), (3, Owed::Batch)];
+        let [_, kept_answers, kept_batch] = debts.map(|(hop, owed)| {
+            let (batch, hop, key) = rig.place(hop);
+            rig.run_to(batch.round);
+            (0..3).for_each(|seat| rig.report(seat, Silence { batch, hop, owed }));
+            let late = Evidence::Refusal(Signed::new(Refusal { batch, hop, reason }, &key));
+            (0..4).for_each(|seat| rig.submit(seat, late.clone()));
+            key.id()
+        });
+        let suspended = BTreeSet::from_iter(rig.next().record.suspended());
+        assert_eq!(suspended, [kept_batch, kept_answers].into());
     }
 }
 

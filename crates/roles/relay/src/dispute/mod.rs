@@ -327,8 +327,10 @@ fn plead(cx: &mut Cx) {
     let wanted = wanted.or_else(|| setback(start.filter(is_fresh)?, 0));
     let Pleas { dispute, setback } = &mut disputes.pleas;
     let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
-    let held = setback.as_ref().map(|held| held.body.batch.round);
-    if let Some(new) = wanted.filter(|new| Some(new.batch.round) > held) {
+    // After a start it knows the time before it knows its newest place, and an older one's may be spent.
+    if let Some(new) =
+        wanted.filter(|new| setback.as_ref().is_none_or(|held| new.follows(&held.body)))
+    {
         *setback = Some(signer.sign(new));
     }
     dispute.take_if(|one| !lasts(&one.body.batch, Schedule::RECENT_ROUNDS));

@@ -17,7 +17,7 @@ use super::crossings::{Sighting, allowance};
 /// were answered that would have been elsewhere. If a third of the doors pick on one entry, it loses
 /// a ninth for good, and a third until they have been collected through other doors. A cut too short
 /// for its pings to show costs it two rounds, if it takes the next placard with it.
-const LIMITS: [(usize, f64); 3] = [(3, 1.0 / 16.0), (8, 1.0 / 3.0), (24, 2.0 / 3.0)];
+const LIMITS: [(usize, f64); 3] = [(3, 1.0 / 16.0), (6, 1.0 / 3.0), (24, 2.0 / 3.0)];
 /// The other entries may be as bad, or there may be none. A round with room to spare should have this
 /// share of its accepted loops answered all the same.
 const LEAST_ANSWERED: f64 = 0.75;

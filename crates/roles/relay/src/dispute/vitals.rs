@@ -14,6 +14,8 @@ use super::tally::Tally;
 /// A pong that takes this much longer than its witness's usual has waited in a full line. A pause
 /// that is this long may make a link look slow.
 const FALTER: Duration = Duration::from_millis(100);
+/// A pong that takes this much longer may have been sent twice: TCP waits at least so long for that.
+const RESENT: Duration = Duration::from_millis(200);
 /// What a witness's usual round trip rises by for each slow pong, so that a flood is long taken for one.
 const CREEP: Duration = Duration::from_millis(1);
 
@@ -27,6 +29,8 @@ pub struct Vitals {
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
+    /// The pongs that may have been sent twice, each by its round and its witness.
+    resent: BTreeSet<(Round, NodeId)>,
     /// [`Now::hindered`] as this round began, and the last round of which that took a quarter.
     hindered: (Round, Duration),
     strained: Option<Round>,
@@ -88,6 +92,7 @@ impl Vitals {
             if echo.sent != sent {
                 (echo.sent, echo.came, echo.is_slow) = (sent, came, false);
                 if sent >= self.woke {
+                    self.resent.extend((trip > echo.usual + RESENT).then_some((round, witness)));
                     echo.learn(trip);
                 }
             }
@@ -98,8 +103,17 @@ impl Vitals {
         match () {
             () if is_paused => Some(Mishap::Paused),
             () if is_cut_off && self.was_swamped(round - 1) => Some(Mishap::Swamped),
-            () => is_cut_off.then_some(Mishap::CutOff),
+            () if is_cut_off => Some(Mishap::CutOff),
+            () => self.is_lossy(most).then_some(Mishap::Swamped),
         }
+    }
+
+    /// Whether its line loses packets, which slows every long message and few short ones. The pongs
+    /// of `most` witnesses then come late, in as many different rounds.
+    fn is_lossy(&self, most: usize) -> bool {
+        let apart = self.resent.iter().filter(|(round, _)| !self.swamped.contains(round));
+        let (rounds, witnesses): (BTreeSet<_>, BTreeSet<_>) = apart.copied().unzip();
+        rounds.len().min(witnesses.len()) >= most
     }
 
     pub fn swamp(&mut self, round: Round) {
@@ -109,6 +123,7 @@ impl Vitals {
     pub fn forget_old(&mut self, follower: &Follower, now: Round) {
         self.naps.retain(|round, _| *round + Tally::ROUNDS > now);
         self.swamped.retain(|round| *round + Tally::ROUNDS > now);
+        self.resent.retain(|(round, _)| *round + Tally::ROUNDS > now);
         self.echoes.retain(|witness, _| follower.newest().is_witness(*witness));
     }
 

@@ -225,3 +225,38 @@ fn pauses_of_half_a_round_bring_no_dispute_and_no_setback() {
     }
     assert_eq!((disputes(&rig), rig.tap().setbacks.len()), (vec![], 0));
 }
+
+/// One short message in seventeen waits for a lost segment to be sent again, and every long one does.
+#[test]
+fn a_relay_whose_line_loses_packets_pleads_that_before_it_is_disputed_and_disputes_nobody() {
+    at_each([0, 2, 4], |hop| {
+        let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 5, 4);
+        let (lossy, mut short) = (Node::from(rig.at(hop)), 0);
+        rig.meddle(move |passing, message| match message {
+            _ if ![passing.from, passing.to].contains(&lossy) => Fate::Pass,
+            Message::Batch(_) => Fate::Delay(ROUND / 4),
+            Message::Pong(_) => {
+                short += 1;
+                if short % 17 == 0 { Fate::Delay(ROUND / 12) } else { Fate::Pass }
+            }
+            _ => Fate::Pass,
+        });
+        rig.run(60);
+        assert_eq!(rig.tap().setbacks, [(rig.id(hop), Mishap::Swamped)].into());
+        assert!(!rig.tap().disputes.contains_key(&rig.id(hop)));
+        assert_eq!(rig.document().record.rests.pairs().count(), 0);
+    });
+}
+
+#[test]
+fn one_witness_whose_pongs_are_often_late_brings_no_setback() {
+    let mut rig = lone();
+    let (witness, mut pongs) = (Node::from(rig.witnesses[0]), 0);
+    rig.meddle(move |passing, message| {
+        pongs += u32::from(passing.from == witness && matches!(message, Message::Pong(_)));
+        let is_late = passing.from == witness && pongs % 3 == 0;
+        if is_late { Fate::Delay(ROUND / 12) } else { Fate::Pass }
+    });
+    rig.run(30);
+    assert_eq!(rig.tap().setbacks, [].into());
+}

@@ -11,4 +11,5 @@ mod ledger;
 mod lies;
 mod rig;
 mod silence;
+mod stops;
 mod tap;

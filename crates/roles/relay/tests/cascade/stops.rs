@@ -1,0 +1,76 @@
+//! Stops that are nobody's fault cost no link.
+
+use lanternwire_machine::Duration;
+use lanternwire_protocol::Params;
+use lanternwire_world::{Fate, Node};
+
+use crate::rig::{ROUND, Rig, at_each, params};
+
+fn long_term(relays: usize) -> Rig {
+    Rig::with(1, Params { epoch_rounds: 200, ..params() }, relays, 4)
+}
+
+#[test]
+fn a_relay_that_drains_and_comes_back_on_a_new_disk_costs_no_link() {
+    let mut rig = long_term(5);
+    let moved = rig.at(2);
+    rig.world.with(moved, |relay, _| relay.drain());
+    rig.run_until(20, |rig| rig.status(2)["drained"] == true);
+    rig.world.kill(moved);
+    *rig.world.disk(moved) = Default::default();
+    rig.run(10);
+    rig.world.start(moved).unwrap();
+    rig.run(20);
+    assert_eq!(rig.document().record.cuts, []);
+    rig.assert_only_closed_for(30);
+}
+
+/// A placed relay leaves, and the spare does at some moment before the repair that would place it.
+#[test]
+fn a_spare_that_drains_stays_until_no_repair_can_place_it() {
+    for eighths in 6..18 {
+        let mut rig = long_term(6);
+        let is_spare = |id: &&_| rig.roster.place_of(**id).is_none();
+        let spare = rig.relays[rig.relays.keys().find(is_spare).unwrap()];
+        rig.meddle(move |passing, _| match passing.from == spare.into() {
+            true => Fate::Delay(ROUND / 8),
+            false => Fate::Pass,
+        });
+        rig.run_into_round(Duration::from_millis(400));
+        rig.world.with(rig.at(2), |relay, _| relay.drain());
+        rig.run_for(ROUND * eighths / 8);
+        rig.world.with(spare, |relay, _| relay.drain());
+        while rig.world.status(spare)["drained"] != true {
+            rig.run_for(ROUND / 64);
+        }
+        rig.world.kill(spare);
+        rig.run(12);
+        assert_eq!(rig.tap().cuts(), [].into(), "after {eighths} eighths of a round");
+    }
+}
+
+#[test]
+fn a_freeze_of_every_server_between_two_batches_costs_no_link() {
+    at_each([7, 15, 40], |rounds| {
+        let mut rig = long_term(5);
+        rig.run_into_round(ROUND * 7 / 8);
+        let relays = rig.relays.values().map(|one| Node::from(*one));
+        let witnesses = rig.witnesses.iter().map(|one| Node::from(*one));
+        let authorities = rig.authorities.iter().map(|one| Node::from(*one));
+        for server in Vec::from_iter(relays.chain(witnesses).chain(authorities)) {
+            rig.world.pause(server, ROUND * rounds as u32);
+        }
+        rig.run(rounds as u32 + 12);
+        rig.assert_blame_stops_at(&[]);
+    });
+}
+
+/// No spare could take its place, so no repair finds it absent.
+#[test]
+fn a_relay_that_wakes_too_late_for_its_batch_clears_itself_by_refusing_it() {
+    let mut rig = Rig::new(1);
+    rig.run_into_round(ROUND / 2);
+    rig.world.pause(rig.at(2), ROUND * 14);
+    rig.run(20);
+    assert_eq!(rig.next_document().record.conduct, []);
+}
