@@ -45,7 +45,7 @@ pub use node::Node;
 pub use options::{Options, Origins};
 pub use ports::free_ports;
 pub use proxy::{BadProxy, BadVariable, Proxy};
-pub use reach::{Failure, OtherReleases, Reach};
+pub use reach::{Failure, OtherReleases, Reach, Regained};
 pub use strain::Strain;
 
 use std::net::SocketAddr;

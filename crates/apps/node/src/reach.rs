@@ -15,15 +15,25 @@ pub struct Reach {
     pub quiet: Duration,
     /// The calls that have failed in that time.
     pub failures: BTreeMap<Failure, u32>,
-    /// The time awake since an answer last ended a [run](Reach::RUN) of failures.
-    pub regained: Option<Duration>,
+    pub regained: Option<Regained>,
+}
+
+/// The last [run](Reach::RUN) of failures that an answer ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Regained {
+    /// The time awake since that answer.
+    pub since: Duration,
+    /// The time awake between it and the one before.
+    pub quiet: Duration,
+    /// The commonest in the run.
+    pub failure: Failure,
 }
 
 /// What a [`Reach`] is read from.
 #[derive(Default)]
 pub(crate) struct Contact {
     answered: Option<Awake>,
-    regained: Option<Awake>,
+    regained: Option<(Awake, Duration, Failure)>,
     failures: BTreeMap<Failure, u32>,
 }
 
@@ -84,12 +94,16 @@ impl Reach {
 
     /// With how often it has happened. Of two that are as common, the one that got further.
     pub fn commonest_failure(&self) -> Option<(Failure, u32)> {
-        self.failures.iter().map(|(failure, count)| (*failure, *count)).max_by_key(|one| one.1)
+        commonest(&self.failures)
     }
 
     pub fn is_failing(&self) -> bool {
         is_run(&self.failures)
     }
+}
+
+fn commonest(failures: &BTreeMap<Failure, u32>) -> Option<(Failure, u32)> {
+    failures.iter().map(|(failure, count)| (*failure, *count)).max_by_key(|one| one.1)
 }
 
 fn is_run(failures: &BTreeMap<Failure, u32>) -> bool {
@@ -102,13 +116,18 @@ impl Contact {
             answered: self.answered.is_some(),
             quiet: now - self.answered.unwrap_or_default(),
             failures: self.failures.clone(),
-            regained: self.regained.map(|at| now - at),
+            regained: self.regained.map(|(at, quiet, failure)| Regained {
+                since: now - at,
+                quiet,
+                failure,
+            }),
         }
     }
 
     pub fn answered(&mut self, now: Awake) {
-        if is_run(&std::mem::take(&mut self.failures)) {
-            self.regained = Some(now);
+        let failures = std::mem::take(&mut self.failures);
+        if let Some((failure, _)) = commonest(&failures).filter(|_| is_run(&failures)) {
+            self.regained = Some((now, now - self.answered.unwrap_or_default(), failure));
         }
         self.answered = Some(now);
     }

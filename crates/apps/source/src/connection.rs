@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lanternwire_node::{Failure, Reach};
+use lanternwire_node::{Failure, Reach, Regained};
 
 /// How long a phone that has just started waits for its first answer before it blames anything.
 const FIRST_ANSWER: Duration = Duration::from_secs(3);
@@ -57,8 +57,15 @@ impl Connection {
         let patience = if reach.answered { signs.slot + signs.delivery } else { FIRST_ANSWER };
         let cut_off = reach.quiet > patience;
         let is_stuck = signs.unanswered > 2 * signs.slot + signs.delivery;
-        // Packets that failed while the phone's own network was in the way show no outage.
-        let is_back = reach.regained.is_some_and(|since| since <= patience) && !reach.is_failing();
+        // Packets that failed while the phone's own network was in the way show no outage. But
+        // dead servers, too, fail a few calls in a row between the answers of the living.
+        let was_cut_off = |run: &Regained| {
+            use Failure::{NoAnswer, NoConnection, NoName, NoTunnel};
+            run.quiet > patience
+                || !matches!(run.failure, NoAnswer | NoConnection | NoName | NoTunnel)
+        };
+        let is_back = reach.regained.filter(was_cut_off).is_some_and(|run| run.since <= patience)
+            && !reach.is_failing();
         match reach.commonest_failure() {
             Some((Failure::NoRoute, run)) if cut_off || run >= Reach::RUN => Self::Offline,
             Some((Failure::Foreign, run)) if cut_off || run >= Reach::RUN => Self::Portal,
@@ -141,7 +148,8 @@ mod tests {
             let [unanswered, quiet, slot, delivery] =
                 [unanswered, quiet, 48, 40].map(Duration::from_secs);
             let failures = [(Failure::NoAnswer, 9)].into();
-            let reach = Reach { answered: true, quiet, failures, regained: Some(quiet) };
+            let regained = Some(Regained { since: quiet, quiet, failure: Failure::NoRoute });
+            let reach = Reach { answered: true, quiet, failures, regained };
             Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
         };
         assert_eq!(judge(60, 60), Connection::Working);
@@ -149,15 +157,28 @@ mod tests {
         assert_eq!(judge(200, 200), Connection::Silent);
     }
 
+    /// No packet has come back for ten minutes, and `since` seconds ago a run of failures ended.
+    fn after_a_run(failure: Failure, quiet: u64, since: u64) -> Connection {
+        let [unanswered, quiet, since, slot, delivery] =
+            [600, quiet, since, 48, 40].map(Duration::from_secs);
+        let regained = Some(Regained { since, quiet, failure });
+        let reach = Reach { answered: true, regained, ..Reach::default() };
+        Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
+    }
+
     #[test]
     fn the_time_behind_a_sign_in_page_is_not_called_an_outage() {
-        let back_for = |seconds| {
-            let [unanswered, regained, slot, delivery] =
-                [600, seconds, 48, 40].map(Duration::from_secs);
-            let reach = Reach { answered: true, regained: Some(regained), ..Reach::default() };
-            Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
-        };
-        assert_eq!(back_for(50), Connection::Starting);
-        assert_eq!(back_for(100), Connection::Outage);
+        assert_eq!(after_a_run(Failure::Foreign, 10, 50), Connection::Starting);
+        assert_eq!(after_a_run(Failure::Foreign, 10, 100), Connection::Outage);
+    }
+
+    #[test]
+    fn calls_to_dead_relays_do_not_interrupt_the_notice_of_an_outage() {
+        assert_eq!(after_a_run(Failure::NoConnection, 48, 1), Connection::Outage);
+        assert_eq!(
+            after_a_run(Failure::NoConnection, 500, 1),
+            Connection::Starting,
+            "it was blocked"
+        );
     }
 }
