@@ -15,3 +15,9 @@ def test_every_state_is_on_screen(visit: Visit, demo: dict[str, str], width: int
     )
     assert max(edges) <= width
     assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_a_narrow_screen_numbers_the_hops(visit: Visit, demo: dict[str, str]) -> None:
+    page = visit(demo["status_url"], viewport={"width": 390, "height": 780})
+    cell = page.locator(".cascades td").nth(3)
+    assert "2" in cell.evaluate("td => getComputedStyle(td, '::before').content")

@@ -95,7 +95,7 @@ fn cascades(view: &View) -> Markup {
                             td.muted { (number) }
                             td { span.badge.(class) { (words) } }
                             @for (hop, one) in Hop::all().zip(relays) {
-                                td class=[marked.contains(&hop).then_some(class)] { (relay(view, one.id)) }
+                                td data-hop=(hop) class=[marked.contains(&hop).then_some(class)] { (relay(view, one.id)) }
                             }
                         }
                     }
