@@ -93,14 +93,10 @@ impl Desk {
         let by = self.member(login)?.name.clone();
         let thread = self.store.get(typed.thread).ok_or(Error::NoThread)?;
         // A page that only shows another's draft makes no copy, which could outlast the original.
-        if typed.mark() == typed.began && thread.drafts.iter().all(|one| one.page != typed.page) {
+        if typed.is_untouched(thread) {
             return if typed.shown.is_empty() { Ok(()) } else { self.save(io) };
         }
-        let edited = ![typed.base, mark(&thread.notes)].contains(&mark(&typed.notes));
-        let notes = edited.then(|| (typed.base, typed.notes.clone()));
-        let sent = typed.sent_since(thread, &by).any(|text| text.starts_with(&typed.reply));
-        let reply = if sent { String::new() } else { typed.reply.clone() };
-        let draft = Draft { by, page: typed.page, reply, notes };
+        let draft = typed.draft(thread, by);
         let replaced = |old: &Draft| old.by == draft.by && typed.holds(old);
         let others = thread.drafts.iter().filter(|old| old.by == draft.by && !replaced(old));
         if typed.reply.len().max(typed.notes.len()) > MAX_DRAFT || others.count() >= MAX_DRAFTS {
@@ -112,6 +108,20 @@ impl Desk {
         drafts.retain(|old| !replaced(old));
         drafts.extend((!draft.is_empty()).then_some(draft));
         self.save(io)
+    }
+
+    /// Whether all that was typed in a page is still in some draft, or has been sent or saved.
+    /// Another page that was shown it may have replaced it.
+    pub(crate) fn is_kept(&self, login: &Login, typed: &Typed) -> Result<bool, Error> {
+        let thread = self.store.get(typed.thread).ok_or(Error::NoThread)?;
+        let Draft { by, reply, notes, .. } = typed.draft(thread, self.member(login)?.name.clone());
+        let mine = || thread.drafts.iter().filter(|one| one.by == by);
+        let has_reply = reply.trim().is_empty() || mine().any(|one| one.reply.contains(&reply));
+        let has_notes = notes.is_none_or(|(_, text)| {
+            let edits = mine().filter_map(|one| Some(&one.notes.as_ref()?.1));
+            edits.chain([&thread.notes]).any(|other| other.contains(&text))
+        });
+        Ok(typed.is_untouched(thread) || (has_reply && has_notes))
     }
 
     /// A text goes once, however often its form arrives and however many tabs hold it.
@@ -179,6 +189,19 @@ impl Typed {
         mark_of(&codec::bare(&(mark(&self.reply), mark(&self.notes))))
     }
 
+    fn is_untouched(&self, thread: &Thread) -> bool {
+        self.mark() == self.began && thread.drafts.iter().all(|one| one.page != self.page)
+    }
+
+    /// What of it is neither sent nor saved.
+    fn draft(&self, thread: &Thread, by: String) -> Draft {
+        let edited = ![self.base, mark(&thread.notes)].contains(&mark(&self.notes));
+        let notes = edited.then(|| (self.base, self.notes.clone()));
+        let sent = self.sent_since(thread, &by).any(|text| text.starts_with(&self.reply));
+        let reply = if sent { String::new() } else { self.reply.clone() };
+        Draft { by, page: self.page, reply, notes }
+    }
+
     /// Whether this page stands for that draft.
     fn holds(&self, draft: &Draft) -> bool {
         draft.page == self.page || self.shown.contains(&draft.mark())
@@ -233,12 +256,20 @@ fn clear(thread: &mut Thread, me: &str, part: impl Fn(&mut Draft)) {
     thread.drafts.retain(|one| !one.is_empty());
 }
 
-/// Theirs, then mine. If both grew from earlier notes, the lines that both begin with stand once.
-/// Any later line may mean something else under another heading, and so stays in each.
+/// Theirs, then mine. If both grew from earlier notes, those and the lines that both begin with stand
+/// once. Any later line may mean something else under another heading, and so stays in each.
 fn both(theirs: &str, mine: &Typed) -> String {
     let pairs = theirs.lines().zip(mine.notes.lines());
     let shared = pairs.take_while(|(one, other)| one == other && mine.base != mark("")).count();
-    theirs.lines().chain(mine.notes.lines().skip(shared)).collect::<Vec<_>>().join("\n")
+    let lines: usize = mine.notes.split_inclusive('\n').take(shared).map(str::len).sum();
+    // Only the earlier notes' mark is known. They end at most a few words before the two texts part.
+    let alike = theirs.bytes().zip(mine.notes.bytes()).take_while(|(a, b)| a == b).count();
+    let is_base = |end: &usize| mine.notes.get(..*end).is_some_and(|text| mark(text) == mine.base);
+    let rest = match (lines + 1..=alike).rev().take(256).find(is_base) {
+        Some(end) => mine.notes[end..].trim_start(),
+        None => &mine.notes[lines..],
+    };
+    theirs.lines().chain(rest.lines()).collect::<Vec<_>>().join("\n")
 }
 
 /// One after another, but for any that another only carries on from.

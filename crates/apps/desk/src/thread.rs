@@ -183,6 +183,7 @@ impl Thread {
         self.drafts.extend(older.drafts);
         self.assignee = self.assignee.take().or(older.assignee);
         self.starred |= older.starred;
+        self.muted |= older.muted;
         self.junk &= older.junk;
     }
 

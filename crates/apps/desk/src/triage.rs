@@ -102,7 +102,7 @@ impl Desk {
         let mut new = Vec::new();
         for &(id, thread, text) in replies {
             check_text(text)?;
-            if fold(text).is_empty() {
+            if fold(text).chars().all(|c| c.is_control() || c == ' ') {
                 return Err(BadText::Empty.into());
             } else if !self.undeleted(thread)?.has(id) {
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned());

@@ -279,3 +279,71 @@ fn every_format_of_export_has_the_notes() {
     assert!(export("txt").contains("=Ask the clerk") && export("json").contains("=Ask the clerk"));
     assert!(export("csv").contains(r#""notes","Ada","","'=Ask the clerk""#));
 }
+
+#[test]
+fn keep_both_does_not_repeat_a_last_line_that_both_added_to() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    let stale = ada.act("notes", "To check:");
+    ada.act("notes", "To check: the date");
+    let notes = ("notes", "To check: the sum");
+    let choice = ada.submit(&stale, "reader", &[("verb", "notes"), notes]);
+    let page = ada.submit(&choice, "reader", &[("verb", "both-notes"), notes]);
+    assert!(page.contains(">\nTo check: the date\nthe sum</textarea>"));
+}
+
+#[test]
+fn undeleting_leads_to_the_joined_thread_which_is_still_muted() {
+    let site = site_with(&["first words"]);
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    ada.act("mute", "");
+    let question = ada.act("delete", "");
+    ada.submit(&question, "question", &[]);
+    site.follow_up(1, "second words");
+    let deleted = ada.get("/?folder=deleted");
+    let id = deleted.split("id=\"row-").nth(1).unwrap().split('"').next().unwrap();
+    let page = ada.get(&format!("/?folder=deleted&thread={id}"));
+    let page = ada.submit(&page, "reader", &[("verb", "undelete")]);
+    assert!(page.contains("first words</div>") && page.contains("second words</div>"));
+    assert!(page.contains("id=\"mute\" name=\"verb\" value=\"unmute\""));
+}
+
+#[test]
+fn a_page_past_the_end_of_a_list_shows_the_last() {
+    let site = site_with(&["spam offer"; 51]);
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    for offset in [100, usize::MAX] {
+        assert!(ada.get(&format!("/?offset={offset}")).contains("51–51 of 51"), "{offset}");
+    }
+}
+
+#[test]
+fn undo_does_not_reverse_a_colleagues_deletion() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    ada.add("Bo");
+    let (mut bo, _) = site.sign_in("Bo", PASSPHRASE);
+    let (hers, his) = (ada.act("delete", ""), bo.act("delete", ""));
+    bo.submit(&his, "question", &[]);
+    let done = ada.submit(&hers, "question", &[]);
+    assert!(ada.submit(&done, "flash", &[("verb", "undo")]).contains("Nothing came back"));
+    assert!(ada.act("delete", "").contains("nothing to delete"));
+}
+
+#[test]
+fn a_removed_colleagues_page_is_covered_without_scripts() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("", PASSPHRASE);
+    ada.add("Bo");
+    let (mut bo, _) = site.sign_in("Bo", PASSPHRASE);
+    assert!(!bo.get("/curtain").contains("Locked"));
+    ada.set(&[("verb", "remove"), ("name", "Bo")]);
+    assert!(bo.get("/curtain").contains("Locked") && !ada.get("/curtain").contains("Locked"));
+}
+
+#[test]
+fn a_reply_of_control_characters_is_empty() {
+    let site = site();
+    let page = site.sign_in("", PASSPHRASE).0.act("reply", "\u{1} \u{7}\u{1b}");
+    assert!(page.contains("empty") && !page.contains("article class=\"newsroom\""));
+}

@@ -10,7 +10,7 @@ mod private;
 mod server;
 mod session;
 
-pub use page::{asset, locked_page, page, signed_in_page, text};
+pub use page::{asset, locked_page, page, signed_in_page, text, unrecorded};
 pub use private::Private;
 pub use server::{Error, Server, harden};
 pub use session::Sessions;

@@ -6,7 +6,7 @@
   let typedAt = Date.now();
 
   function wipe() {
-    for (const field of document.querySelectorAll("textarea, input:not([type=hidden])")) {
+    for (const field of document.querySelectorAll("textarea, input:not([type=hidden], [hidden])")) {
       field.value = field.defaultValue = "";
     }
   }

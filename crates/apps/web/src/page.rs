@@ -61,6 +61,15 @@ pub fn signed_in_page(title: &str, assets: &[&str], body: Markup) -> Markup {
     page(title, &[&["./session.js"], assets].concat(), body)
 }
 
+/// Belongs in every form that carries what someone typed.
+///
+/// A form whose answer is no redirect, as when the program has stopped, stays in the tab's history
+/// with all its fields. Chromium writes that to disk, unless one of them is a password that is filled
+/// in. This one has no name, so it isn't sent, and is of a kind that nobody is asked to save.
+pub fn unrecorded() -> Markup {
+    html! { input type="password" value="-" autocomplete="one-time-code" readonly hidden; }
+}
+
 /// A person's text: escaped, with its line breaks, and with its direction kept to itself.
 ///
 /// A character that would reorder its neighbours is shut in a box that names it.

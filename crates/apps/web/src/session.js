@@ -1,24 +1,40 @@
 // Ties an open page to its session. Use keeps the session alive, drafts go to the program as they
 // are typed, and the page empties itself when the session ends.
 //
-// A field with `data-draft="./route"` has its form posted there, and 204 means that it is kept.
+// A field with `data-draft="./route"` has its form posted there, and 204 means that it is kept. The
+// same form at `./kept` only asks, and 409 means that another tab has replaced its text. A button
+// with `data-lock="./route"` ends the session there. None of these requests counts as use.
 // The browser's own storage is never used, since it is not encrypted.
 "use strict";
 
 const session = (() => {
-  const PULSE_MS = 1000;
-  const CUT_OFF = "Lanternwire isn't answering, so nothing can be sent or saved. Copy any text " +
-    "that you need: left idle, this page empties. If the program was restarted, open its new address.";
+  const [PULSE_MS, LAST_TURN_MS] = [1000, 10_000];
+  const CUT_OFF = "Lanternwire isn't answering, so nothing can be sent or saved. Copy any text that " +
+    "you need: locked or left idle, this page empties. If the program was restarted, open its new address.";
   const NOT_KEPT = "Your draft could not be saved. Send it or copy it before you leave this page.";
+  const REPLACED = "Another tab has replaced this draft, so the text here is no longer kept. Type in " +
+    "it to keep it again.";
 
-  const unsaved = new Set();
-  let launch, number, idleMs = Infinity, lastUse = Date.now(), used = false;
+  // Fields whose text the program lacks: because it is new, or because another tab has replaced it.
+  const [unsaved, replaced] = [new Set(), new Set()];
+  // A page's arrival is use, however long it was on its way.
+  let launch, number, idleMs = Infinity, lastUse = Date.now(), lastPulse = lastUse, used = true;
   let reachable = true, refused = false, ended = false, leaving = false, saving = null;
+  let finishTurns = null;
+
+  const onPage = (fields) => [...fields].filter((field) => field.isConnected);
+  const atRisk = () => onPage(new Set([...unsaved, ...replaced]));
+  const posting = (field) => ({ method: "POST", body: new URLSearchParams(new FormData(field.form)) });
+  const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
+  function warning() {
+    if (!reachable) return CUT_OFF;
+    return refused && onPage(unsaved).length ? NOT_KEPT : onPage(replaced).length ? REPLACED : "";
+  }
 
   function showTrouble() {
-    const trouble = document.getElementById("trouble");
+    const [trouble, words] = [document.getElementById("trouble"), warning()];
     if (!trouble) return;
-    const words = !reachable ? CUT_OFF : refused ? NOT_KEPT : "";
     if (trouble.textContent !== words) trouble.textContent = words;
     trouble.hidden = !words;
   }
@@ -39,42 +55,117 @@ const session = (() => {
     }
   }
 
+  // Tabs tell each other only that something has changed, and each then asks the program.
+  const tabs = new BroadcastChannel("drafts");
+  let doubts = 0, settled = 0, checking = false;
+
+  async function checkKept() {
+    if (checking || ended || !reachable) return;
+    checking = true;
+    const asOf = doubts;
+    await saving;
+    for (const field of document.querySelectorAll("[data-draft]")) {
+      const request = posting(field);
+      const response = await ask("./kept", request).catch(() => null);
+      if (!response || unsaved.has(field) || `${posting(field).body}` !== `${request.body}`) continue;
+      response.status === 409 ? replaced.add(field) : replaced.delete(field);
+    }
+    [settled, checking] = [asOf, false];
+    showTrouble();
+    if (settled !== doubts) checkKept();
+  }
+
+  const isTypedIn = () => [...document.querySelectorAll("[data-draft]")].some(({ value }) => value);
+  tabs.onmessage = () => ((doubts += 1), checkKept());
+  // For a tab in another browser, or a browser without scripts.
+  addEventListener("focus", checkKept);
+  setInterval(checkKept, 10 * PULSE_MS);
+
   async function saveEach() {
     for (const field of unsaved) {
       unsaved.delete(field);
       if (!field.isConnected) continue;
-      const body = new URLSearchParams(new FormData(field.form));
-      const response = await ask(field.dataset.draft, { method: "POST", body }).catch(() => null);
+      const response = await ask(field.dataset.draft, posting(field)).catch(() => null);
+      response?.status === 204 ? replaced.delete(field) : unsaved.add(field);
       refused = response !== null && response.status !== 204;
       showTrouble();
-      if (response?.status !== 204) return void unsaved.add(field);
+      if (response?.status !== 204) return;
+      tabs.postMessage(null);
     }
   }
 
   // One request at a time, so that an older draft never overtakes a newer one or its sending.
   function save() {
-    if (reachable && unsaved.size) saving ??= saveEach().finally(() => (saving = null));
+    if (reachable && unsaved.size && !ended) saving ??= saveEach().finally(() => (saving = null));
     return saving;
   }
 
-  async function end() {
+  const cover = Object.assign(document.createElement("div"), { id: "cover", className: "curtain" });
+  function showCover(heading, words) {
+    const line = (tag, textContent) => Object.assign(document.createElement(tag), { textContent });
+    cover.replaceChildren(line("h1", heading), line("p", words));
+    document.body.append(cover);
+  }
+
+  // What is left to hand in once the page is empty, and where the session is still to be ended.
+  let parting = [], toLock = null;
+
+  // The program must be known to answer before a text goes to its port.
+  async function handIn() {
+    await ask("./session");
+    for (const draft of [...parting]) {
+      const { status } = await ask(draft.route, draft.request);
+      if (status === 204) parting = parting.filter((other) => other !== draft);
+    }
+  }
+
+  // A text that an open program refuses, a locked one seals, or says why it can't.
+  async function part() {
+    await handIn();
+    if (!toLock) return;
+    await fetch(toLock, { method: "POST", redirect: "manual", keepalive: true });
+    toLock = null;
+    await handIn();
+  }
+
+  // Takes everything off the screen at once, whether or not the program answers. Text that is not
+  // saved waits out of sight for one more idle limit, unless its writer was warned that it wouldn't.
+  async function end(lockAt = null) {
     if (ended) return;
-    ended = true;
-    document.body.hidden = true;
-    await save();
-    document.body.replaceChildren();
-    unsaved.clear();
+    [ended, toLock] = [true, lockAt];
+    const [wasWarned, since] = [!reachable, Date.now()];
+    showCover(lockAt ? "Locking…" : "Locked", "");
+    if (lockAt) await Promise.race([finishTurns?.(), pause(LAST_TURN_MS)]);
+    // A save that is on its way may yet fail, and may never end, so the texts are copied first.
+    const fields = [...document.querySelectorAll("[data-draft]")];
+    const all = new Map(fields.map((field) => [field, { route: field.dataset.draft, request: posting(field) }]));
+    const risked = atRisk();
+    document.body.replaceChildren(cover);
+    await saving;
+    parting = [...all].filter(([field]) => risked.includes(field) || unsaved.has(field)).map(([, draft]) => draft);
+    [all, unsaved, replaced].forEach((held) => held.clear());
+    fields.forEach((field) => (field.value = field.defaultValue = ""));
+    let lost = false;
+    while (!(await part().then(() => true, () => false))) {
+      if (parting.length && (wasWarned || Math.abs(Date.now() - since) > idleMs)) [parting, lost] = [[], true];
+      const text = parting.length ? " Your latest text is not saved yet: keep this tab open." :
+        lost ? " Your latest text was not saved." : "";
+      showCover("Locked", `Lanternwire isn't answering.${text} If it was restarted, open its new address.`);
+      await pause(PULSE_MS);
+    }
+    parting = [];
     location.replace("./");
   }
 
   async function pulse() {
+    if (ended) return;
     const method = used ? "POST" : "GET";
     used = false;
     try {
       const response = await ask("./session", { method });
       const [current, limit] = (await response.text()).split(" ");
       if (response.status === 401 || current !== (number ??= current)) return end();
-      idleMs = Number(limit);
+      [idleMs, lastPulse] = [Number(limit), Date.now()];
       save();
     } catch {
       used ||= method === "POST";
@@ -82,25 +173,49 @@ const session = (() => {
     setTimeout(pulse, PULSE_MS);
   }
 
-  // Cut off from the program, the page keeps the idle limit by itself.
-  setInterval(() => reachable || Date.now() - lastUse < idleMs || end(), PULSE_MS);
+  // If the program is gone or hangs, the page keeps the idle limit by itself.
+  const isOver = (since) => Date.now() - since >= idleMs;
+  const hasLapsed = () => isOver(lastUse) && (!reachable || isOver(lastPulse));
+  setInterval(() => hasLapsed() && end(), PULSE_MS);
 
-  for (const kind of ["input", "keydown", "pointerdown", "wheel"]) {
-    addEventListener(kind, () => {
-      if (reachable || Date.now() - lastUse < idleMs) [used, lastUse] = [true, Date.now()];
-    }, { capture: true, passive: true });
+  function use() {
+    if (!hasLapsed()) [used, lastUse] = [true, Date.now()];
   }
+  for (const kind of ["input", "keydown", "pointerdown", "wheel"]) {
+    addEventListener(kind, use, { capture: true, passive: true });
+  }
+
+  // The rest of a sentence that a lock has cut short must not run as shortcuts.
+  addEventListener("keydown", (event) => {
+    if (!ended) return;
+    event.stopImmediatePropagation();
+    if (!event.ctrlKey && !event.metaKey) event.preventDefault();
+  }, { capture: true });
 
   addEventListener("input", ({ target }) => {
     target.form?.querySelectorAll("[data-draft]").forEach((field) => unsaved.add(field));
     save();
   });
 
+  addEventListener("submit", (event) => {
+    const route = event.submitter?.dataset.lock;
+    if (!route) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+    end(route);
+  }, { capture: true });
+
   // For a page that follows its own links and forms. `form` is the one that it is about to send.
   async function mayLeave(form) {
     await saving;
-    const lost = [...unsaved].some((field) => field.isConnected && field.form !== form);
-    return reachable && (!lost || confirm(`${NOT_KEPT} Leave all the same?`));
+    const lost = atRisk().some((field) => field.form !== form);
+    return reachable && (!lost || confirm(`${warning() || NOT_KEPT} Leave all the same?`));
+  }
+
+  function arrived() {
+    use();
+    showTrouble();
+    tabs.postMessage(null);
   }
 
   // A form or a link waits for the drafts, and goes nowhere while it would only reach an error.
@@ -113,7 +228,7 @@ const session = (() => {
   }
   addEventListener("submit", (event) => {
     holdBack(event, () => event.target.requestSubmit(event.submitter));
-    leaving = !event.defaultPrevented && [...unsaved].every(({ form }) => form === event.target);
+    leaving = !event.defaultPrevented && atRisk().every(({ form }) => form === event.target);
   }, { capture: true, signal: byBrowser.signal });
   addEventListener("click", (event) => {
     const link = event.target.closest("a[href]");
@@ -121,15 +236,29 @@ const session = (() => {
   }, { capture: true, signal: byBrowser.signal });
 
   addEventListener("beforeunload", (event) => {
-    if (!ended && !leaving && (saving || unsaved.size)) event.preventDefault();
+    const inDoubt = settled !== doubts && isTypedIn();
+    if (ended ? parting.length : !leaving && (saving || inDoubt || atRisk().length)) event.preventDefault();
     leaving = false;
   });
 
   // A browser may keep a whole page for Back. It keeps an empty one, which is then fetched afresh.
-  addEventListener("pagehide", () => document.body.replaceChildren());
+  addEventListener("pagehide", () => {
+    document.body.replaceChildren();
+    if (toLock && reachable) navigator.sendBeacon(toLock);
+  });
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
+  arrived();
   pulse();
-  const leaveInPlace = () => byBrowser.abort();
-  return { ask, save, end, mayLeave, leaveInPlace, get reachable() { return reachable; } };
+
+  // `finish` returns once what was pressed before a lock has been done.
+  function leaveInPlace(finish) {
+    byBrowser.abort();
+    finishTurns = finish;
+  }
+  return {
+    ask, save, end, mayLeave, arrived, leaveInPlace,
+    get reachable() { return reachable; },
+    get ended() { return ended; },
+  };
 })();

@@ -5,6 +5,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use lanternwire_crypto::MixKey;
+use lanternwire_machine::Io;
 use lanternwire_message::MessageId;
 use lanternwire_protocol::codec;
 
@@ -14,7 +15,7 @@ use super::visit::{Fields, Flash, Outcome, Visit};
 use super::{App, Shared, blocking, parts};
 use crate::draft::{Save, Typed};
 use crate::service::hold;
-use crate::{Change, Error, Folder, Format, ThreadId};
+use crate::{Change, Desk, Error, Folder, Format, Login, ThreadId};
 
 pub(super) async fn act(
     State(app): State<App>,
@@ -46,11 +47,26 @@ pub(super) async fn draft(
     Form(form): Form<Fields>,
 ) -> Result<StatusCode, Error> {
     blocking(move || {
-        match Visit::of(&app, &headers).and_then(|visit| keep(&visit, &form)) {
+        match Visit::unattended(&app, &headers).and_then(|visit| keep(&visit, &form)) {
             Err(Error::Locked) => keep_late(&app, &form),
             kept => kept?,
         }
         Ok(StatusCode::NO_CONTENT)
+    })
+    .await
+}
+
+/// Where a page asks whether its text is still kept.
+pub(super) async fn kept(
+    State(app): State<App>,
+    headers: HeaderMap,
+    Form(form): Form<Fields>,
+) -> Result<StatusCode, Error> {
+    blocking(move || {
+        let (visit, (typed, _)) =
+            (Visit::unattended(&app, &headers)?, typed(&form).ok_or(Error::Stale)?);
+        let kept = visit.with(move |desk, login, _| desk.is_kept(login, &typed))?;
+        Ok(if kept { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT })
     })
     .await
 }
@@ -132,7 +148,9 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         ("draft", ..) => here.saying("Draft kept."),
         ("delete" | "erase", ..) if threads.is_empty() => return Err(Error::NoneChosen),
         ("delete", ..) => {
-            let deletion = visit.with(move |desk, login, _| desk.plan_deletion(login, &threads))?;
+            let deletion = visit.with(move |desk, login, _| {
+                desk.plan_deletion(login, &desk.those(&threads, |one| !one.deleted))
+            })?;
             Question::ask(visit, deletion, Then::Delete, place)
         }
         ("erase", ..) => {
@@ -152,11 +170,11 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
             let undo =
                 form.parse("deletion").and_then(|it| visit.memory().deletions.get(it).cloned());
             let undo = undo.ok_or(Error::Stale)?;
-            here.with(brought_back(visit.with(move |desk, login, io| desk.undo(login, &undo, io))?))
+            bring_back(visit, place, move |desk, login, io| desk.undo(login, &undo, io))?
         }
-        ("undelete", ..) => here.with(brought_back(visit.with(move |desk, login, io| {
+        ("undelete", ..) => bring_back(visit, place, move |desk, login, io| {
             desk.undelete(login, &desk.among_deleted(&threads), io)
-        })?)),
+        })?,
         _ => {
             let change = change(verb).ok_or(Error::Stale)?;
             visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
@@ -177,11 +195,22 @@ fn change(verb: &str) -> Option<Change> {
     })
 }
 
-fn brought_back(count: usize) -> Flash {
-    match count {
+/// An open thread may join a newer one as it comes back, and the page follows it there.
+fn bring_back(
+    visit: &Visit,
+    place: Place,
+    undelete: impl FnOnce(&mut Desk, &Login, &mut Io) -> Result<usize, Error> + Send + 'static,
+) -> Result<Outcome, Error> {
+    let (count, joined) = visit.with(move |desk, login, io| {
+        let last = place.thread.and_then(|id| desk.store.get(id)).map(|open| open.last().id);
+        let count = undelete(desk, login, io)?;
+        Ok((count, last.and_then(|id| desk.store.all().find(|one| one.has(id))).map(|one| one.id)))
+    })?;
+    let next = Place { thread: joined.or(place.thread), ..place };
+    Ok(Outcome::to(next.link("./")).with(match count {
         0 => Flash::Bad("Nothing came back: it is back already, or has been erased.".into()),
         _ => Flash::Good(format!("Brought back {}.", parts::threads(count))),
-    }
+    }))
 }
 
 /// The page stays as it is, with whatever is typed in it.

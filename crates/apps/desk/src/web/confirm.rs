@@ -123,7 +123,10 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
     let question = visit.memory().questions.get(number).cloned().ok_or(Error::Stale)?;
     let (asked, erase) = (question.clone(), erase || question.then == Then::Erase);
     let (undo, count) = visit.with(move |desk, login, io| {
-        let threads = desk.unchanged(&asked.deletion);
+        // What a colleague has deleted meanwhile is theirs to undo.
+        let threads = desk.those(&desk.unchanged(&asked.deletion), |one| {
+            !one.deleted || asked.then == Then::Erase
+        });
         let take = if erase { crate::Desk::erase } else { crate::Desk::delete };
         let count = take(desk, login, &threads, io)?;
         if let Then::Configure(days, bits) = asked.then {

@@ -1,8 +1,9 @@
 //! Signing in and out, and locking.
 
 use axum::Form;
-use axum::extract::{Query, State};
+use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -65,10 +66,27 @@ pub(super) async fn logout(State(app): State<App>, headers: HeaderMap) -> Redire
 
 pub(super) async fn lock(visit: Visit) -> Result<Redirect, Error> {
     blocking(move || {
-        visit.with(|desk, login, _| desk.member(login).map(drop))?;
+        visit.check_member()?;
         visit.app.sessions.retain(|_| false);
         visit.app.service.lock();
         Ok(Redirect::to("./login"))
     })
     .await
+}
+
+/// A page without scripts asks only whether its session lasts, so a removal has to end that.
+pub(super) async fn turn_out_former_staff(
+    State(app): State<App>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if request.uri().path() == "/curtain"
+        && let Ok(visit) = Visit::unattended(&app, request.headers())
+    {
+        let check = move || visit.check_member();
+        if let Err(Error::Locked) = blocking(check).await {
+            app.sessions.close(request.headers());
+        }
+    }
+    next.run(request).await
 }

@@ -1,6 +1,8 @@
 // The keyboard. A shortcut presses one of the page's own buttons or links.
 
 const boxes = () => all("#threads li input");
+// On a narrow screen an open thread hides the list, and no key may act on what is out of sight.
+const isShown = (element) => Boolean(element?.offsetParent);
 
 // Moving doesn't open, because opening tells the source that the tip was read.
 function move(step) {
@@ -14,17 +16,20 @@ function press(key) {
   const bulk = all("[data-bulk]").filter((button) => button.dataset.bulk === key);
   const row = !one("#messages") && currentRow();
   const control = all("[data-key]").find((it) => it.dataset.key === key);
-  if (bulk.length && boxes().some((box) => box.checked)) {
-    bulk.find((button) => button.offsetParent).click();
+  if (boxes().some((box) => box.checked && isShown(box)) && (bulk.length || control?.closest("#tools"))) {
+    bulk.find(isShown)?.click();
+  } else if (bulk[0]?.popoverTargetElement && row) {
+    one("input", row).click();
+    bulk[0].click();
   } else if (bulk.length && row) {
     const form = one("#one");
     form.elements.thread.value = one("input", row).value;
     form.elements.verb.value = bulk[row.matches(`.is-${bulk[0].value}`) ? 1 : 0].value;
     form.requestSubmit();
-  } else if (control) {
+  } else if (control && (isShown(control) || !control.matches("input"))) {
     isField(control) ? turns.focusOn(control) : control.click();
   } else {
-    return bulk.length > 0;
+    return bulk.length > 0 || Boolean(control);
   }
   return true;
 }
@@ -50,17 +55,19 @@ function pressInMenu(menu, key) {
 }
 document.addEventListener("beforetoggle", () => (spelt = ""), { capture: true });
 
-// A letter that is no shortcut shows that someone is typing, and so those that follow it without a
+// A letter that is no shortcut shows that someone is typing, and so the keys that follow it without a
 // pause are none either.
 const PAUSE_MS = 1000;
 let typingUntil = 0;
 
 function pressOnPage({ key, timeStamp }) {
-  const typing = key.length === 1 && timeStamp < typingUntil;
+  const typing = !["Escape", "Tab"].includes(key) && !/^F\d/.test(key) && timeStamp < typingUntil;
+  const focus = document.activeElement;
   typingUntil = 0;
   if (typing) typingUntil = timeStamp + PAUSE_MS;
   else if (key === "j" || key === "k") move(key === "j" ? 1 : -1);
-  else if (key === "x") currentRow()?.querySelector("input").click();
+  else if (key === "x") isShown(currentRow()) && one("input", currentRow()).click();
+  else if (key === "Enter" && focus.matches("#threads input")) focus.closest("li")?.querySelector("a").click();
   else if (key === "?") one("#help").showModal();
   else if (!press(key)) {
     if (/^\p{L}$/u.test(key)) typingUntil = timeStamp + PAUSE_MS;
@@ -85,11 +92,19 @@ function pressKey(event) {
 
 const insert = (text) => isField(document.activeElement) && document.execCommand("insertText", false, text);
 
+const MOVES = {
+  ArrowLeft: ["left", "character", "word"], ArrowRight: ["right", "character", "word"],
+  ArrowUp: ["backward", "line", "paragraphboundary"], ArrowDown: ["forward", "line", "paragraphboundary"],
+  Home: ["backward", "lineboundary", "documentboundary"], End: ["forward", "lineboundary", "documentboundary"],
+};
+const DELETIONS = { Backspace: "backward", Delete: "forward" };
+const EDITS = { a: "selectAll", z: "undo" };
+
 // The browser's own part in a key, for one that was held.
-function finish({ key, shiftKey }) {
-  const focus = document.activeElement;
+function finish({ key, shiftKey, ctrlKey, metaKey }) {
+  const [focus, chord] = [document.activeElement, ctrlKey || metaKey];
   if (key === "Tab") {
-    const stops = all("a[href], button:enabled, input, textarea, summary").filter((it) => it.offsetParent);
+    const stops = all("a[href], button:enabled, input, textarea, summary").filter(isShown);
     stops.at((stops.indexOf(focus) + (shiftKey ? -1 : 1)) % stops.length).focus();
   } else if (key === "Escape") {
     one(":popover-open")?.hidePopover();
@@ -98,26 +113,39 @@ function finish({ key, shiftKey }) {
     if (key === "Enter" || (key === " " && !focus.matches("a"))) focus.click();
   } else if (key === "Enter") {
     focus.matches("textarea") ? insert("\n") : focus.form.requestSubmit(one("button", focus.form));
-  } else if (key === "Backspace") {
-    document.execCommand("delete");
+  } else if (key in MOVES) {
+    getSelection().modify(shiftKey ? "extend" : "move", MOVES[key][0], MOVES[key][chord ? 2 : 1]);
+  } else if (key in DELETIONS) {
+    if (chord && focus.selectionStart === focus.selectionEnd) getSelection().modify("extend", DELETIONS[key], "word");
+    document.execCommand(key === "Delete" ? "forwardDelete" : "delete");
+  } else if (chord) {
+    document.execCommand(EDITS[key]);
   } else if (key.length === 1) {
     insert(key);
   }
 }
 
-const HELD = ["Enter", "Backspace", "Tab", "Escape", "ArrowUp", "ArrowDown"];
+const HELD = ["Enter", "Tab", "Escape", ...Object.keys({ ...MOVES, ...DELETIONS })];
 const MODIFIERS = ["Shift", "Control", "Alt", "AltGraph", "Meta", "CapsLock", "Dead"];
 document.addEventListener("keydown", (event) => {
   const { key } = event;
   if (event.isComposing || MODIFIERS.includes(key)) return;
   if (!turns.busy) return void (pressKey(event) && event.preventDefault());
-  const isChord = (event.ctrlKey || event.metaKey || event.altKey) && key !== "Enter";
-  if (isChord || (key.length > 1 && !HELD.includes(key))) return;
+  const chord = event.ctrlKey || event.metaKey;
+  // The browser keeps its own chords, such as those that close the tab or go back.
+  const isOurs = chord ? key in EDITS || (key !== "Tab" && HELD.includes(key)) : key.length === 1 || HELD.includes(key);
+  if (!isOurs || event.altKey) return;
   event.preventDefault();
   turns.inTurn(() => pressKey(event) || finish(event));
 });
 
 // Text also comes without a key: pasted, or composed. The box that it reached is about to go.
+document.addEventListener("paste", (event) => {
+  if (!turns.busy) return;
+  event.preventDefault();
+  const text = event.clipboardData.getData("text/plain");
+  turns.inTurn(() => insert(text));
+});
 document.addEventListener("beforeinput", (event) => {
   if (!turns.busy || !event.cancelable || !isField(event.target)) return;
   event.preventDefault();
@@ -140,3 +168,10 @@ function measure(box) {
   box.setCustomValidity(over > 0 ? `This is ${over} bytes too long. Send it in two parts.` : "");
 }
 document.addEventListener("input", ({ target }) => target.dataset.limit && measure(target));
+
+document.addEventListener("input", ({ target }) => {
+  const state = target.id === "notes-text" && one("#notes-state");
+  if (!state) return;
+  state.dataset.began ??= state.textContent;
+  state.textContent = isEdited(target) ? "Not saved yet" : state.dataset.began;
+});

@@ -4,7 +4,7 @@ async function fetchPage(address) {
   const signal = AbortSignal.timeout(20_000);
   const response = await session.ask(address, { headers: { "x-background": "1" }, signal });
   // This member has been removed, or has changed their passphrase elsewhere.
-  if (isLockScreen(response)) await session.end();
+  if (isLockScreen(response)) session.end();
   return parse(response);
 }
 
@@ -46,7 +46,7 @@ function followBoxes(page) {
 
 async function refresh() {
   const [desk, { count }] = [one("#desk"), turns];
-  const isOvertaken = () => turns.busy || turns.count !== count;
+  const isOvertaken = () => session.ended || turns.busy || turns.count !== count;
   if (isOvertaken()) return;
   const pulse = await fetchPage("./pulse");
   ["health", "warnings"].forEach((id) => replace(id, pulse));

@@ -10,7 +10,7 @@ use super::parts::{self, icon};
 use super::reader::{self, Open};
 use super::visit::{Fields, Flash, Visit};
 use crate::search::Words;
-use crate::{Day, Error, Folder, Listing, Query, Row, ThreadId};
+use crate::{Day, Error, Folder, Listing, Query, Report, Row, ThreadId};
 
 const PAGE: usize = 50;
 
@@ -53,24 +53,32 @@ pub(super) async fn page(
     blocking(move || Ok(render(&visit, place, query)?.into_response())).await
 }
 
-fn render(visit: &Visit, place: Place, query: Query) -> Result<Markup, Error> {
+fn render(visit: &Visit, place: Place, mut query: Query) -> Result<Markup, Error> {
     let (search, background, writer) = (query.search.clone(), visit.background, visit.writer());
-    let (open, listing, counts, report, version) = visit.with(move |desk, login, io| {
-        // Listed before it is read, so that a follow-up stays in its place while it is open.
-        let listing = desk.list(login, &query)?;
-        // A refresh is nobody reading, so it tells the source nothing.
-        let open = |id| {
-            let thread = if background { desk.thread(login, id) } else { desk.read(login, id, io) };
-            Some(Open {
-                thread: thread.ok()?,
-                typed: desk.typed(login, id).ok()?,
-                key: desk.draft_key(writer),
-            })
-        };
-        let open = place.thread.and_then(open);
-        Ok((open, listing, desk.counts(login), desk.report(login)?, desk.version()))
-    })?;
-    let mut memory = visit.memory();
+    let (open, (offset, listing), counts, report, version) =
+        visit.with(move |desk, login, io| {
+            // Listed before it is read, so that a follow-up stays in its place while it is open.
+            let mut listing = desk.list(login, &query)?;
+            // A page past the end, as a deletion leaves, stands for the last.
+            if listing.threads.is_empty() && query.offset > 0 {
+                query.offset = listing.total.saturating_sub(1) / PAGE * PAGE;
+                listing = desk.list(login, &query)?;
+            }
+            let listing = (query.offset, listing);
+            // A refresh is nobody reading, so it tells the source nothing.
+            let open = |id| {
+                let thread =
+                    if background { desk.thread(login, id) } else { desk.read(login, id, io) };
+                Some(Open {
+                    thread: thread.ok()?,
+                    typed: desk.typed(login, id).ok()?,
+                    key: desk.draft_key(writer),
+                })
+            };
+            let open = place.thread.and_then(open);
+            Ok((open, listing, desk.counts(login), desk.report(login)?, desk.version()))
+        })?;
+    let (mut memory, place) = (visit.memory(), Place { offset, ..place });
     let flash = memory.flash.take_if(|_| !background);
     let body = html! {
         #desk.reading[open.is_some()] data-version=(parts::version(version, &report)) {
@@ -79,8 +87,9 @@ fn render(visit: &Visit, place: Place, query: Query) -> Result<Markup, Error> {
                 form #search method="post" action="./search" role="search" {
                     input #words type="search" name="words" value=(search) placeholder="Search all threads  ( / )"
                         aria-label="Search" maxlength="200" autocomplete="off" spellcheck="false" data-key="/";
+                    (lanternwire_web::unrecorded()) button hidden {}
                 }
-                (list(place, &listing, report.today))
+                (list(place, &listing, &report))
                 small #zone.muted { "Days are in " (Day::ZONE) }
                 // A key fills this in, to act on the row in focus without selecting it.
                 form #one method="post" action=(place.link("./act")) hidden {
@@ -119,7 +128,7 @@ pub(super) async fn search(visit: Visit, Form(form): Form<Fields>) -> Redirect {
     Redirect::to(&place.link("./"))
 }
 
-fn list(place: Place, listing: &Listing, today: Day) -> Markup {
+fn list(place: Place, listing: &Listing, report: &Report) -> Markup {
     let (end, deleted) = (place.offset + listing.threads.len(), place.folder == Folder::Deleted);
     let at = |offset| Place { offset, thread: None, ..place }.link("./");
     let ids: Vec<String> = listing.threads.iter().map(|row| row.id.to_string()).collect();
@@ -131,6 +140,8 @@ fn list(place: Place, listing: &Listing, today: Day) -> Markup {
     html! {
         form #threads data-live method="post" action=(Place { thread: None, ..place }.link("./act")) autocomplete="off" {
             (parts::fresh()) input type="hidden" name="as_of" value=(listing.as_of);
+            // Enter in a tick box would press the first button.
+            button hidden disabled {}
             header {
                 input #all type="checkbox" name="all" value=(ids.join(" ")) aria-label="Select this page" data-key="*";
                 h1.idle { @if place.search.is_some() { "Search" } @else { (parts::title(place.folder)) } }
@@ -142,7 +153,8 @@ fn list(place: Place, listing: &Listing, today: Day) -> Markup {
                         (tool("star", "s", "starred", "Star")) (tool("unstar", "s", "starred", "Unstar"))
                         (tool("hold", "h", "held", "Hold")) (tool("unhold", "h", "held", "Lift the hold"))
                         (tool("mute", "m", "muted", "Mute")) (tool("unmute", "m", "muted", "Unmute"))
-                        (tool("unread", "u", "unread", "Mark unread")) (tool("delete", "#", "delete", "Delete"))
+                        (tool("unread", "u", "unread", "Mark unread")) (reader::menus(None, report))
+                        (tool("delete", "#", "delete", "Delete"))
                     }
                 }
                 span.range.muted {
@@ -159,7 +171,7 @@ fn list(place: Place, listing: &Listing, today: Day) -> Markup {
                     }
                 }
             }
-            ul { @for thread in &listing.threads { (row(place, thread, today)) } }
+            ul { @for thread in &listing.threads { (row(place, thread, report.today)) } }
             @if listing.threads.is_empty() {
                 p.none.muted { @if place.search.is_some() { "No thread has all of those words." } @else { "Nothing here." } }
             }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use lanternwire_web::{Sessions, asset};
@@ -50,6 +51,7 @@ struct Shared {
 pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
     let sessions = Sessions::new(idle_limit);
     let (shared, late, refusals) = (sessions.routes(), Mutex::default(), Mutex::default());
+    let app = Arc::new(Shared { service, sessions, late, refusals });
     Router::new()
         .route("/", get(mail::page))
         .route("/pulse", get(mail::pulse))
@@ -59,13 +61,14 @@ pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
         .route("/lock", post(door::lock))
         .route("/act", post(actions::act))
         .route("/draft", post(actions::draft))
+        .route("/kept", post(actions::kept))
         .route("/confirm", get(confirm::page).post(confirm::answer))
         .route("/settings", get(settings::page).post(settings::change))
         .route("/desk.css", asset("text/css", include_str!("desk.css")))
         .route("/desk.js", asset("text/javascript", SCRIPT))
         .layer(DefaultBodyLimit::max(MAX_FORM))
-        .with_state(Arc::new(Shared { service, sessions, late, refusals }))
-        .merge(shared)
+        .with_state(app.clone())
+        .merge(shared.layer(from_fn_with_state(app, door::turn_out_former_staff)))
 }
 
 /// Runs to its end even if the browser stops waiting, as it does at a second click.

@@ -143,9 +143,9 @@ pub(super) fn sidebar(
             }
             (health(report))
             a #to-settings.item href="./settings" { (icon("settings")) span { "Settings" } }
-            form method="post" action="./logout" { button.item { (icon("out")) span { "Sign out " bdi { (me) } } } }
+            form method="post" action="./logout" { button.item data-lock="./logout" { (icon("out")) span { "Sign out " bdi { (me) } } } }
             form method="post" action="./lock" {
-                button.item title="Signs everyone out and forgets the keys" { (icon("lock")) span { "Lock the desk" } }
+                button.item data-lock="./lock" title="Signs everyone out and forgets the keys" { (icon("lock")) span { "Lock the desk" } }
             }
         }
         dialog #help.card {

@@ -4,6 +4,7 @@
 
 use lanternwire_crypto::MixKey;
 use lanternwire_message::MAX_TEXT;
+use lanternwire_web::unrecorded;
 use maud::{Markup, html};
 
 use super::actions::key_field;
@@ -24,6 +25,7 @@ pub(super) fn thread(place: Place, open: &Open, report: &Report, me: &str) -> Ma
         form #reader method="post" action=(place.link("./act")) autocomplete="off" {
             input type="hidden" name="thread" value=(thread.id);
             input type="hidden" name="key" value=(key_field(key));
+            (unrecorded())
             (head(place, thread, report))
             #messages data-live {
                 @if let Some(reply) = typed.after { input type="hidden" name="after" value=(hex::encode(reply.0)); }
@@ -98,10 +100,14 @@ fn tool(verb: &str, key: &str, picture: &str, label: &str, on: Option<bool>) -> 
     }
 }
 
-fn tools(thread: &ThreadView, report: &Report) -> Markup {
+/// The menus that assign and export: an open thread, or else the ticked ones.
+pub(super) fn menus(open: Option<&ThreadView>, report: &Report) -> Markup {
+    let assignee = open.and_then(|thread| thread.assignee.as_ref());
     let menu = |id: &str, key: &str, picture: &str, label: &str, items: Markup| {
+        let id = if open.is_some() { id.to_owned() } else { format!("{id}-ticked") };
         html! {
-            button.tool id=(id) type="button" popovertarget={ (id) "-menu" } data-key=(key)
+            button.tool id=(id) type="button" popovertarget={ (id) "-menu" }
+                data-key=[open.and(Some(key))] data-bulk=[open.is_none().then_some(key)]
                 title={ (label) " (" (key) ")" } aria-label=(label) { (icon(picture)) }
             .menu.card id={ (id) "-menu" } popover tabindex="-1" role="group" aria-label=(label) { (items) }
         }
@@ -111,9 +117,9 @@ fn tools(thread: &ThreadView, report: &Report) -> Markup {
     };
     let staff = html! {
         @for (name, _) in &report.staff {
-            (item(&format!("assign {name}"), name, thread.assignee.as_ref() == Some(name)))
+            (item(&format!("assign {name}"), name, assignee == Some(name)))
         }
-        (item("unassign", "Nobody", thread.assignee.is_none()))
+        (item("unassign", "Nobody", assignee.is_none()))
         small.muted.scripted { "Type a name, then Enter." }
     };
     let formats = html! {
@@ -121,12 +127,18 @@ fn tools(thread: &ThreadView, report: &Report) -> Markup {
         small.muted { "An export is not encrypted." }
     };
     html! {
+        (menu("assign", "a", "mine", "Assign", staff))
+        (menu("export", "e", "export", "Export", formats))
+    }
+}
+
+fn tools(thread: &ThreadView, report: &Report) -> Markup {
+    html! {
         (tool("star", "s", "starred", "Star", Some(thread.starred)))
         (tool("hold", "h", "held", "Hold", Some(thread.held)))
         (tool("mute", "m", "muted", "Mute", Some(thread.muted)))
         (tool("unread", "u", "unread", "Mark unread", None))
-        (menu("assign", "a", "mine", "Assign", staff))
-        (menu("export", "e", "export", "Export", formats))
+        (menus(Some(thread), report))
         (tool("delete", "#", "delete", "Delete", None))
     }
 }
@@ -151,7 +163,7 @@ fn notes(thread: &ThreadView, typed: &Typed) -> Markup {
                     (choice("both-notes", "Keep both")) (choice("my-notes", "Only mine")) (choice("their-notes", "Only theirs"))
                 } @else {
                     button #save name="verb" value="notes" formnovalidate { "Save notes" }
-                    small.muted {
+                    small #notes-state .muted {
                         @if mark(&typed.notes) != saved { "Not saved yet" }
                         @else if let Some(name) = &thread.notes_by { "Last saved by " bdi { (name) } }
                     }

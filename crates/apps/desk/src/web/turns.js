@@ -9,21 +9,28 @@ const all = (selector, root = document) => [...root.querySelectorAll(selector)];
 const rows = () => all("#threads li");
 const isField = (element) => element.matches("textarea, input:not([type=checkbox])");
 const currentRow = () => document.activeElement.closest("#threads li") ?? one("#threads li.open");
+const openThread = () => one("#reader")?.elements.thread.value;
 const parse = async (response) => new DOMParser().parseFromString(await response.text(), "text/html");
 const isLockScreen = (response) => new URL(response.url).pathname.endsWith("/login");
 
 const turns = (() => {
   const PATIENCE_MS = 120_000;
-  const held = [];
+  const [DOUBLE_MS, DOUBLE_PX] = [500, 4];
+  const CHANGED = "The page changed before that could be done, so nothing was. Look, and try again.";
+  const UNSEEN = "A draft came into the box as you pressed, so nothing was sent. Read it, and click Send reply.";
+  const [held, whenIdle] = [[], []];
   // `gap` is the place in the list of the thread that was last acted on.
   let address = location.href, turning = null, count = 0, gap = -1, beforeQuestion = null;
+  // The reply box has text that came with the page, and nobody has touched that page yet.
+  let unseenDraft = false, replaying = false;
 
   function bookmark() {
     const focus = document.activeElement;
     const id = focus.closest(".menu")?.id.replace("-menu", "") ?? focus.id;
     const place = rows().indexOf(currentRow());
     const row = currentRow()?.querySelector("a").id;
-    return { id: id === "words" ? "" : id, row, place: place < 0 ? gap : place };
+    const ticks = all("#threads :checked").map((box) => box.id);
+    return { id: id === "words" ? "" : id, row, place: place < 0 ? gap : place, ticks, thread: openThread() };
   }
 
   function focusOn(target) {
@@ -39,21 +46,36 @@ const turns = (() => {
 
   // A row that has left the list leaves a gap, so that the next shortcut can't reach its neighbour.
   // Only a deletion, which has been confirmed, passes the focus on.
-  function show(page, sameList) {
-    const mark = beforeQuestion ?? bookmark();
+  function show(page, sameList, cancelled) {
+    if (!one("#desk")) return;
+    const [mark, thread, reply] = [beforeQuestion ?? bookmark(), openThread(), one("#reply-text")?.value];
+    const before = document.activeElement;
     one("#desk").replaceWith(one("#desk", page));
+    const draft = one("#reply-text")?.value;
+    unseenDraft = Boolean(draft) && (unseenDraft || thread !== openThread() || draft !== reply);
+    if (cancelled) all("#threads input").forEach((box) => (box.checked = mark.ticks.includes(box.id)));
     scrollToNews();
     const kept = sameList ? document.getElementById(mark.row) : null;
     const passesOn = beforeQuestion && mark.place >= 0 && !one("#reader");
     const heir = passesOn ? (rows()[mark.place] ?? rows().at(-1))?.querySelector("a") : null;
     gap = sameList ? mark.place : -1;
     beforeQuestion = one("#question") && mark;
-    focusOn(one("#question [autofocus]") ?? document.getElementById(mark.id) ?? kept ?? heir);
+    const again = document.getElementById(mark.id);
+    const isAnothers = again?.closest("#reader") && mark.thread !== openThread();
+    focusOn(one("#question [autofocus]") ?? (isAnothers ? null : again) ?? kept ?? heir);
+    if (again?.matches("textarea") && again.value === before.value) {
+      again.setSelectionRange(before.selectionStart, before.selectionEnd);
+    }
+    session.arrived();
   }
 
   function say(flash) {
     one("#flash")?.remove();
     one("#warnings").after(flash);
+  }
+
+  function refuse(textContent) {
+    say(Object.assign(document.createElement("p"), { id: "flash", className: "notice bad", role: "alert", textContent }));
   }
 
   async function download(response) {
@@ -63,54 +85,104 @@ const turns = (() => {
     setTimeout(() => URL.revokeObjectURL(href), 10_000);
   }
 
-  async function turn(to, form, body) {
+  async function turn(cause, to, form, body) {
     if (!(await session.mayLeave(form))) return;
     const signal = AbortSignal.timeout(PATIENCE_MS);
     const response = await session.ask(to, { method: form ? "POST" : "GET", body, signal });
     if (isLockScreen(response)) {
       held.length = 0;
-      return session.end();
+      return void session.end();
     } else if (response.headers.has("content-disposition")) {
       if (form.id === "backup") form.reset();
       if (one("#flash.bad")) one("#flash").remove();
-      return download(response);
+      return download(response).then(() => true);
     } else if (!response.ok) {
-      const words = { id: "flash", className: "notice bad", role: "alert", textContent: await response.text() };
-      return say(Object.assign(document.createElement("p"), words));
+      return refuse(await response.text());
     }
     const page = await parse(response);
     if (form?.closest("#settings") && one("#flash.bad", page)) {
       // No page holds a passphrase, so only this form has the new ones that were typed in it.
       say(one("#flash", page));
-      return one("[name=current]", form)?.select();
+      return void one("[name=current]", form)?.select();
     }
     address = response.url;
-    show(page, Boolean(form) && form.id !== "search");
+    show(page, Boolean(form) && form.id !== "search", cause.id === "cancel");
   }
 
-  async function go(cause, ...request) {
+  // Keys and clicks from now on are for the thread that is coming, so the one that is going fades out.
+  function putAwayUnless(to) {
+    if (one("#reader") && new URL(to).searchParams.get("thread") !== openThread()) one("#reader").inert = true;
+  }
+
+  async function go(cause, to, form, body) {
     [turning, document.body.ariaBusy] = [cause, "true"];
-    const from = location.href;
+    const [from, old] = [location.href, one("#desk")];
     count += 1;
+    if (!form) putAwayUnless(to);
     // The session's script says when the desk isn't answering.
-    await turn(...request).catch(() => {});
+    const isDownload = await turn(cause, to, form, body).catch(() => false);
+    if (old.isConnected && !isDownload) {
+      one("#reader")?.removeAttribute("inert");
+      // What was meant for a page that never came must not reach this one.
+      if (!form?.matches("#reader") || !isField(document.activeElement)) held.length = 0;
+    }
     // After a Back or Forward in the meantime, the address bar is ahead, and a held turn follows it.
     if (location.href === from && from !== address) {
       history[cause === history ? "replaceState" : "pushState"](null, "", address);
     }
     [turning, document.body.ariaBusy] = [null, null];
+    replaying = true;
     while (held.length && !turning) held.shift()();
+    replaying = false;
+    if (!turning) whenIdle.splice(0).forEach((done) => done());
   }
 
   // Runs it now, or once the page that is on its way has come.
   const inTurn = (step) => (turning ? held.push(step) : step());
+
+  // What a press asks for, without the fields that differ between any two showings of a form.
+  function meaning(button) {
+    const fields = new FormData(button.form, button);
+    const names = ["thread", "verb", "question", "deletion", "theirs", "notes", "reply"];
+    const others = all("input:not([type=hidden])", button.form).filter(isField).map(({ value }) => value);
+    return JSON.stringify([button.form.id, names.map((name) => fields.getAll(name)), others]);
+  }
+
+  // A button that is pressed on a page that is going acts on the next only if it means the same there.
+  function pressLater(button) {
+    const meant = meaning(button);
+    inTurn(() => {
+      const again = all("form button").find((it) => it.type === "submit" && meaning(it) === meant);
+      again ? again.click() : refuse(CHANGED);
+    });
+  }
+
+  // The second half of a double click must not land on whatever the first has brought under it.
+  let firstClick = null;
+  const isNear = ({ x, y }) => firstClick && Math.hypot(x - firstClick.x, y - firstClick.y) <= DOUBLE_PX;
+  addEventListener("pointermove", (event) => isNear(event) || (firstClick = null));
+  addEventListener("click", (event) => {
+    const { x, y, detail, timeStamp, target } = event;
+    if (!detail) return;
+    const isSecond = isNear(event) && (detail > 1 || timeStamp - firstClick.timeStamp < DOUBLE_MS);
+    if (!isSecond) return void (firstClick = { x, y, timeStamp, count });
+    if (firstClick.count === count || target.closest("#older, #newer")) return;
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  }, { capture: true });
+
+  const touch = () => turning || replaying || (unseenDraft = false);
+  addEventListener("pointerdown", touch, { capture: true });
+  addEventListener("input", touch, { capture: true });
+  addEventListener("keydown", ({ ctrlKey, metaKey }) => ctrlKey || metaKey || touch(), { capture: true });
 
   document.addEventListener("submit", (event) => {
     const { target: form, submitter } = event;
     if (form.method === "dialog") return;
     event.preventDefault();
     const cause = submitter ?? form;
-    if (turning) return void (turning === cause || inTurn(() => document.getElementById(cause.id)?.click()));
+    if (turning) return void (turning === cause || !submitter || pressLater(submitter));
+    if (unseenDraft && cause.id === "send") return refuse(UNSEEN);
     const body = new URLSearchParams(new FormData(form, submitter));
     one(":popover-open")?.hidePopover();
     // Whoever presses a box's button and types on is still writing.
@@ -122,7 +194,9 @@ const turns = (() => {
     const link = event.target.closest("a[href]");
     if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
     event.preventDefault();
-    if (turning !== link) inTurn(() => go(link, link.href));
+    if (turning === link) return;
+    if (turning) putAwayUnless(link.href);
+    inTurn(() => go(link, link.href));
   });
 
   addEventListener("popstate", () => inTurn(() => go(history, location.href)));
@@ -131,7 +205,7 @@ const turns = (() => {
   document.addEventListener("focusin", ({ target }) => target.matches("textarea") && history.replaceState(target.id, ""));
   document.addEventListener("focusout", () => history.state && history.replaceState(null, ""));
 
-  session.leaveInPlace();
+  session.leaveInPlace(() => new Promise((done) => (turning ? whenIdle.push(done) : done())));
   scrollToNews();
   focusOn(document.getElementById(history.state));
   return {

@@ -90,7 +90,16 @@ impl FromRequestParts<App> for Visit {
 impl Visit {
     pub(super) fn of(app: &App, headers: &HeaderMap) -> Result<Self, Error> {
         // The page's own refreshes must not keep an abandoned session alive.
-        let (sessions, background) = (&app.sessions, headers.contains_key("x-background"));
+        Self::find(app, headers, headers.contains_key("x-background"))
+    }
+
+    /// For what a page asks by itself, whether or not anyone is there.
+    pub(super) fn unattended(app: &App, headers: &HeaderMap) -> Result<Self, Error> {
+        Self::find(app, headers, true)
+    }
+
+    fn find(app: &App, headers: &HeaderMap, background: bool) -> Result<Self, Error> {
+        let sessions = &app.sessions;
         let session = if background { sessions.peek(headers) } else { sessions.get(headers) };
         Ok(Self { app: app.clone(), session: session.ok_or(Error::Locked)?, background })
     }
@@ -129,6 +138,12 @@ impl Visit {
         };
         self.memory().flash = outcome.flash;
         Ok(Redirect::to(&outcome.next))
+    }
+
+    /// Waits for any form that is acting, since a change of passphrase renews the login last.
+    pub(super) fn check_member(&self) -> Result<(), Error> {
+        let _acting = hold(&self.session.acted);
+        self.with(|desk, login, _| desk.member(login).map(drop))
     }
 
     /// For what would let whoever finds an unlocked screen keep the desk's secrets.

@@ -91,7 +91,13 @@ pub async fn ask_restore(visit: SignedIn) -> Markup {
 }
 
 pub async fn restore(visit: SignedIn, Form(Typed { phrase }): Form<Typed>) -> Response {
+    let had = visit.page.source.threads().unwrap_or_default();
     match block_in_place(|| visit.page.source.restore(phrase.clone())) {
+        Ok(id) if had.iter().any(|thread| thread.id == id) => {
+            let why = "this phone has that conversation already, so nothing comes again; to fetch \
+                       replies that you have cleared, delete it first and then restore it";
+            visit.page.refuse(why, &format!("thread-{id}"))
+        }
         Ok(id) => go(&format!("thread-{id}")),
         Err(why) => visit.page.refuse_words(why, phrase, "restore"),
     }
@@ -143,7 +149,18 @@ pub async fn clear(visit: SignedIn, Path(id): Path<u32>, Form(asked): Form<Confi
         return Ok(visit.page.refuse(CHANGED, &format!("clear-{id}")));
     }
     block_in_place(|| visit.page.source.clear(id))?;
-    Ok(visit.page.say(Notice::Done("the old messages are erased".into()), &format!("thread-{id}")))
+    let left = visit.thread(id)?;
+    let notice = match (left.messages.len() < asked.messages, left.leaving() > 0) {
+        (true, false) => Notice::Done("the old messages are erased".into()),
+        (true, true) => {
+            Notice::Done("the old messages are erased, but for those on their way".into())
+        }
+        (false, true) => Notice::Refused(
+            "nothing was erased; wait until your message is stored, and clear it then".into(),
+        ),
+        (false, false) => Notice::Refused("there was nothing old to erase".into()),
+    };
+    Ok(visit.page.say(notice, &format!("thread-{id}")))
 }
 
 pub async fn delete(visit: SignedIn, Path(id): Path<u32>, Form(asked): Form<Confirmed>) -> Reply {
@@ -152,7 +169,14 @@ pub async fn delete(visit: SignedIn, Path(id): Path<u32>, Form(asked): Form<Conf
         Ok(thread) if thread.messages.len() > asked.messages || has_new_draft => {
             return Ok(visit.page.refuse(CHANGED, &format!("delete-{id}")));
         }
-        Ok(_) => block_in_place(|| visit.page.source.delete(id))?,
+        Ok(_) => block_in_place(|| {
+            let mut editors = held(&visit.page.editors);
+            let deleted = visit.page.source.delete(id);
+            if let Ok(()) | Err(SourceError::NotKept(_)) = deleted {
+                editors.end(id);
+            }
+            deleted
+        })?,
         // A second press.
         Err(SourceError::Refused(Refused::UnknownThread)) => {}
         Err(other) => return Err(other),

@@ -2,13 +2,16 @@
 //!
 //! Every control on its screen submits it, so the text is kept as a draft whatever is pressed, with
 //! scripts or without. Each showing of the form has a ticket, which sends at most once, and which
-//! may still hand in its draft after a lock.
+//! may still hand in its draft after a lock. A screen that only shows a draft makes no copy of it, so
+//! what one tab sends or deletes, another doesn't bring back.
 
 use std::collections::VecDeque;
 
 use axum::extract::{Form, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use lanternwire_client::Refused;
+use lanternwire_crypto::Digest;
+use lanternwire_protocol::codec;
 use maud::Markup;
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -19,20 +22,32 @@ use crate::{Draft, Progress, SourceError};
 /// Past this many showings, the oldest can only hand in a draft, and only while signed in.
 const MAX_EDITORS: usize = 1024;
 
-pub type Editors = VecDeque<Editor>;
+/// The showings since the vault was made, the newest first.
+pub struct Editors {
+    /// Tells them from those of an earlier vault, whose text must not get into this one.
+    vault: u64,
+    all: VecDeque<Editor>,
+}
 
-pub struct Editor {
+#[derive(Clone, Copy)]
+struct Editor {
     ticket: u64,
     thread: Option<u32>,
     /// The draft that it showed or last saved.
     draft: Option<u64>,
-    /// It has sent, or its ticket was unknown.
+    /// The [`mark`] of that draft, until another editor replaces it.
+    mark: Option<Digest>,
+    /// The mark that it had then.
+    replaced: Option<Digest>,
+    /// Its draft has been sent or deleted, or its ticket was unknown.
     spent: bool,
 }
 
 /// What an editor's screen starts with.
 pub struct Sheet {
     pub ticket: u64,
+    pub vault: u64,
+    pub salt: String,
     pub draft: Draft,
     /// Further drafts in the same place, as two tabs leave them.
     pub others: Vec<Draft>,
@@ -46,6 +61,9 @@ pub struct Which {
 #[derive(Deserialize)]
 pub struct Written {
     ticket: u64,
+    vault: Option<u64>,
+    #[serde(default)]
+    salt: String,
     newsroom: Option<u16>,
     text: String,
     #[serde(default)]
@@ -79,28 +97,42 @@ impl Page {
         others.retain(|draft| draft.thread == thread);
         let asked = others.iter().position(|draft| Some(draft.id) == which.draft);
         let shown = asked.or(others.len().checked_sub(1)).map(|place| others.remove(place));
-        let (ticket, draft) = (rand::random(), shown.as_ref().map(|draft| draft.id));
-        editors.truncate(MAX_EDITORS - 1);
-        editors.push_front(Editor { ticket, thread, draft, spent: false });
-        Ok(Sheet { ticket, draft: shown.unwrap_or_default(), others })
+        let (id, draft) = (shown.as_ref().map(|draft| draft.id), shown.unwrap_or_default());
+        let (ticket, salt) = (rand::random(), format!("{:x}", rand::random::<u128>()));
+        let mark = Some(mark(&salt, draft.newsroom, &draft.text));
+        editors.put(Editor { ticket, thread, draft: id, mark, replaced: None, spent: false });
+        Ok(Sheet { ticket, vault: editors.vault, salt, draft, others })
     }
 
-    fn editor(editors: &mut Editors, ticket: u64, signed_in: bool) -> Option<&mut Editor> {
-        if signed_in && editors.iter().all(|editor| editor.ticket != ticket) {
-            editors.truncate(MAX_EDITORS - 1);
-            editors.push_front(Editor { ticket, thread: None, draft: None, spent: true });
-        }
-        editors.iter_mut().find(|editor| editor.ticket == ticket)
-    }
-
-    /// Keeps the text as a draft, unless it is what this editor has sent already.
-    fn keep(&self, editor: &mut Editor, written: &Written) -> Result<(), SourceError> {
-        let text = written.text();
-        if !self.has_sent(editor, &text) {
-            let draft = Draft { id: 0, thread: editor.thread, newsroom: written.newsroom, text };
-            editor.draft = Some(self.source.keep_draft(draft, editor.draft)?);
+    /// Keeps the text as a draft, unless it is one already, or has been sent or deleted.
+    fn keep(
+        &self,
+        editors: &mut Editors,
+        editor: &mut Editor,
+        written: &Written,
+    ) -> Result<(), SourceError> {
+        if !self.is_kept(editor, written) {
+            let (thread, newsroom) = (editor.thread, written.newsroom);
+            let draft = Draft { id: 0, thread, newsroom, text: written.text() };
+            let id = self.source.keep_draft(draft, editor.draft)?;
+            editors.showing(editor.draft).for_each(|other| {
+                other.replaced = other.mark.take().or(other.replaced);
+            });
+            (editor.draft, editor.mark, editor.replaced) = (Some(id), Some(written.mark()), None);
+            editors.put(*editor);
         }
         Ok(())
+    }
+
+    fn is_kept(&self, editor: &Editor, written: &Written) -> bool {
+        let (mark, text) = (Some(written.mark()), written.text());
+        let is_carried_on = || {
+            let mut drafts = self.source.drafts().into_iter().flatten();
+            drafts.any(|draft| draft.thread == editor.thread && draft.text.contains(&text))
+        };
+        editor.mark == mark
+            || self.has_sent(editor, written)
+            || (editor.replaced == mark && is_carried_on())
     }
 
     /// Returns once a draft is on disk, or says why it won't be.
@@ -118,36 +150,104 @@ impl Page {
         })
     }
 
-    fn has_sent(&self, editor: &Editor, text: &str) -> bool {
-        let threads = || self.source.threads().into_iter().flatten();
-        editor.spent
-            && threads()
-                .filter(|thread| Some(thread.id) == editor.thread)
-                .flat_map(|thread| thread.messages)
-                .any(|message| message.state != Progress::Received && message.text == text)
+    fn is_sending(&self) -> bool {
+        self.source.threads().is_ok_and(|all| all.iter().any(|thread| thread.leaving() > 0))
     }
 
-    fn send(&self, editor: &mut Editor, written: &Written) -> Result<(), Notice> {
+    /// Whether this editor has sent that text, or another that carried on from its draft has.
+    fn has_sent(&self, editor: &Editor, written: &Written) -> bool {
+        let (text, was_replaced) = (written.text(), editor.replaced == Some(written.mark()));
+        let is_it = |sent: &str| if was_replaced { sent.contains(&text) } else { sent == text };
+        let threads = || self.source.threads().into_iter().flatten();
+        (editor.spent || was_replaced)
+            && threads()
+                .filter(|thread| editor.thread.is_none_or(|own| own == thread.id))
+                .flat_map(|thread| thread.messages)
+                .any(|message| message.state != Progress::Received && is_it(&message.text))
+    }
+
+    fn send(
+        &self,
+        editors: &mut Editors,
+        editor: &mut Editor,
+        written: &Written,
+    ) -> Result<(), Notice> {
         let text = written.text();
-        let refused = |why| match why {
+        let refused = |why| {
+            match why {
             // The screen gives the reason for as long as it holds.
             SourceError::Refused(Refused::OutboxFull(_)) => {
                 Notice::Refused("that was not sent, and is kept as a draft".into())
             }
+            SourceError::Full if self.is_sending() => Notice::Refused(
+                "there is no room for that while an earlier message is on its way; wait until it is \
+                 stored, and then clear old messages"
+                    .into(),
+            ),
             other => Notice::Refused(other.to_string()),
+        }
         };
-        if editor.spent {
-            let why = "that form had been used already, so this text was not sent; it is a draft";
-            return self.has_sent(editor, &text).then_some(()).ok_or(Notice::Refused(why.into()));
+        match (self.has_sent(editor, written), editor.spent, editor.thread) {
+            (true, _, Some(_)) => return Ok(()),
+            (true, _, None) => return Err(Notice::Done("that text has been sent already".into())),
+            (false, true, _) => {
+                let why = "that form's draft had been sent or deleted already, so nothing was sent \
+                           now; anything that you have added is kept as a draft";
+                return Err(Notice::Refused(why.into()));
+            }
+            (false, false, _) => {}
         }
         match (editor.thread, written.newsroom) {
             (Some(thread), _) => self.source.reply(thread, text).map_err(refused)?,
             (None, Some(to)) => editor.thread = Some(self.source.send(to, text).map_err(refused)?),
             (None, None) => return Err(refused(Refused::UnknownNewsroom.into())),
         }
+        editors.showing(editor.draft).for_each(|other| other.spent = true);
         editor.spent = true;
+        editors.put(*editor);
         Ok(())
     }
+}
+
+impl Default for Editors {
+    fn default() -> Self {
+        Self { vault: rand::random(), all: VecDeque::new() }
+    }
+}
+
+impl Editors {
+    /// A conversation has been deleted with its drafts. Whatever is typed there now is a new tip.
+    pub fn end(&mut self, thread: u32) {
+        for editor in self.all.iter_mut().filter(|editor| editor.thread == Some(thread)) {
+            (editor.thread, editor.spent) = (None, true);
+            editor.mark = editor.replaced.take().or(editor.mark);
+        }
+    }
+
+    fn find(&self, written: &Written, signed_in: bool) -> Option<Editor> {
+        let (ticket, is_ours) = (written.ticket, signed_in && written.vault == Some(self.vault));
+        let forgotten =
+            Editor { ticket, thread: None, draft: None, mark: None, replaced: None, spent: true };
+        let known = self.all.iter().find(|editor| editor.ticket == ticket);
+        known.copied().or(is_ours.then_some(forgotten))
+    }
+
+    fn put(&mut self, editor: Editor) {
+        self.all.retain(|other| other.ticket != editor.ticket);
+        self.all.truncate(MAX_EDITORS - 1);
+        self.all.push_front(editor);
+    }
+
+    fn showing(&mut self, draft: Option<u64>) -> impl Iterator<Item = &mut Editor> {
+        self.all.iter_mut().filter(move |editor| draft.is_some() && editor.draft == draft)
+    }
+}
+
+/// Tells one text from another. Only the screen has the salt, so that after a lock nothing in this
+/// program can confirm a guess at what was written.
+fn mark(salt: &str, newsroom: Option<u16>, text: &str) -> Digest {
+    let fields = codec::bare(&(salt, newsroom, text));
+    Digest::of("lanternwire/1/editor-mark", &[&fields])
 }
 
 impl Editor {
@@ -161,6 +261,10 @@ impl Written {
     /// A form sends each line break as CR LF, whatever was typed.
     fn text(&self) -> String {
         self.text.replace("\r\n", "\n")
+    }
+
+    fn mark(&self) -> Digest {
+        mark(&self.salt, self.newsroom, &self.text())
     }
 }
 
@@ -183,10 +287,12 @@ pub async fn autosave(
     let signed_in = SignedIn::of(&page, page.sessions.peek(&headers)).is_some();
     let kept = block_in_place(|| {
         let mut editors = held(&page.editors);
-        let editor = Page::editor(&mut editors, written.ticket, signed_in)?;
-        let draft = page.keep(editor, &written).map(|()| editor.draft).ok()?;
+        let mut editor = editors.find(&written, signed_in)?;
+        let kept = page.keep(&mut editors, &mut editor, &written);
         drop(editors);
-        let kept = page.await_draft(draft);
+        let kept = kept
+            .map_err(|why| format!("your latest text was not kept: {why}"))
+            .and_then(|()| page.await_draft(editor.draft));
         // This screen is about to go, so the lock screen has to say it.
         if let (Err(why), false) = (&kept, signed_in) {
             *held(&page.notice) = Some(Notice::Refused(why.clone()));
@@ -194,6 +300,22 @@ pub async fn autosave(
         kept.ok()
     });
     kept.map_or(StatusCode::CONFLICT, |()| StatusCode::NO_CONTENT)
+}
+
+/// For the page's script, which warns at 409 that another tab has replaced its draft.
+pub async fn kept(
+    State(page): Shared,
+    headers: HeaderMap,
+    Form(written): Form<Written>,
+) -> StatusCode {
+    if SignedIn::of(&page, page.sessions.peek(&headers)).is_none() {
+        return StatusCode::UNAUTHORIZED;
+    }
+    let editor = block_in_place(|| held(&page.editors).find(&written, false));
+    let is_lost = |editor: Editor| {
+        editor.replaced.is_some() && !block_in_place(|| page.is_kept(&editor, &written))
+    };
+    if editor.is_some_and(is_lost) { StatusCode::CONFLICT } else { StatusCode::NO_CONTENT }
 }
 
 pub async fn submit(
@@ -236,10 +358,10 @@ fn act(page: &Page, written: &Written, signed_in: bool) -> Result<Outcome, Sourc
     let refused =
         |why: &str| Outcome { notice: Some(Notice::Refused(why.into())), ..Outcome::default() };
     let mut editors = held(&page.editors);
-    let Some(editor) = Page::editor(&mut editors, written.ticket, signed_in) else {
+    let Some(mut editor) = editors.find(written, signed_in) else {
         return Ok(refused("that page was from before a wipe, so its text was not kept"));
     };
-    if let Err(why) = page.keep(editor, written) {
+    if let Err(why) = page.keep(&mut editors, &mut editor, written) {
         let why = format!("that text was neither sent nor kept: {why}");
         return Ok(Outcome { next: editor.place(), ..refused(&why) });
     }
@@ -250,7 +372,7 @@ fn act(page: &Page, written: &Written, signed_in: bool) -> Result<Outcome, Sourc
     }
     let notice = match written.then {
         Then::Stay => Some(Notice::Done("your draft is kept".into())),
-        Then::Send => page.send(editor, written).err(),
+        Then::Send => page.send(&mut editors, &mut editor, written).err(),
         _ => None,
     };
     let about = |verb: &str| editor.thread.map_or(String::new(), |id| format!("{verb}-{id}"));

@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use maud::Markup;
 use tokio::task::block_in_place;
 
+use super::editor::Editors;
 use super::{Notice, Page, Reply, Session, Shared, go, held, views};
 use crate::phrase::normalised;
 use crate::{SourceError, new_passphrase};
@@ -55,7 +56,7 @@ pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Ty
         }
         // This session lasts until the next begins, or its screen would leave before the answer.
         page.sessions.retain(|session| !session.is_signed_in());
-        held(&page.editors).clear();
+        *held(&page.editors) = Editors::default();
         page.source.create(words.to_string())?;
         Ok(sign_in(&page))
     })
@@ -89,7 +90,7 @@ pub async fn wipe(State(page): Shared) -> Result<Response, SourceError> {
         let _door = held(&page.door);
         page.sessions.retain(|_| false);
         page.source.wipe()?;
-        held(&page.editors).clear();
+        *held(&page.editors) = Editors::default();
         Ok(page.say(Notice::Done("this phone is wiped".into()), ""))
     })
 }

@@ -30,7 +30,7 @@ use crate::{Source, SourceError, Trace};
 const IDLE_CHECK: Duration = Duration::from_millis(500);
 
 /// Mistyped words wait this long for the screen that shows them again.
-const MISTYPED_FOR: Duration = Duration::from_secs(5);
+const MISTYPED_FOR: Duration = Duration::from_secs(30);
 
 /// The longest draft, with every byte escaped.
 const MAX_FORM: usize = 4 * MAX_DRAFT;
@@ -99,6 +99,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .fallback(StatusCode::NOT_FOUND)
         .layer(map_response_with_state(page.clone(), put_in_words))
         .route("/draft", post(editor::autosave))
+        .route("/kept", post(editor::kept))
         .route("/live", get(conversation::live_home))
         .route("/live-write", get(editor::live_compose))
         .route("/seen-{id}", post(conversation::seen))

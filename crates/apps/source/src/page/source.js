@@ -49,6 +49,7 @@ function reportSeen() {
 }
 
 async function refresh(part, last) {
+  if (session.ended) return;
   let shown = last;
   const response = document.hidden ? null : await session.ask(part.dataset.live).catch(() => null);
   if (response?.redirected) return session.end();
@@ -83,7 +84,7 @@ for (const part of document.querySelectorAll("[data-live]")) setTimeout(refresh,
 // A press is answered once it is on disk. Until then the text must stay as it was when pressed.
 addEventListener("click", async ({ target }) => {
   const [button, field] = [target.closest("button"), document.getElementById("text")];
-  if (!field || button?.form !== field.form) return;
+  if (!field || button?.form !== field.form || button.dataset.lock) return;
   if (!button.formNoValidate && !field.form.checkValidity()) return;
   field.readOnly = true;
   await session.save();

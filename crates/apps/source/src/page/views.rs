@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_client::PACE;
 use lanternwire_message::{Fragment, SealedTip};
-use lanternwire_web::{inert, locked_page, signed_in_page, text};
+use lanternwire_web::{inert, locked_page, signed_in_page, text, unrecorded};
 use maud::{Markup, html};
 
 use super::Notice;
@@ -41,7 +41,7 @@ fn screen(heading: &str, frame: Frame, body: Markup) -> Markup {
                     }
                     // Leaving puts the words away, so that Back can't show them.
                     Frame::NewPassphrase => {
-                        form method="post" action="./lock" { button.back aria-label="Back" { "‹" } }
+                        form method="post" action="./lock" { button.back data-lock="./lock" aria-label="Back" { "‹" } }
                     }
                     Frame::Editing => {
                         button.back form="editor" name="then" value="home" formnovalidate aria-label="Back" { "‹" }
@@ -49,7 +49,7 @@ fn screen(heading: &str, frame: Frame, body: Markup) -> Markup {
                 }
                 h1 { bdi { (heading) } }
                 @match frame {
-                    Frame::Open(_) => form method="post" action="./lock" { button { "Lock" } },
+                    Frame::Open(_) => form method="post" action="./lock" { button data-lock="./lock" { "Lock" } },
                     Frame::Editing => (then("lock", "Lock", "")),
                     _ => {}
                 }
@@ -63,7 +63,8 @@ fn screen(heading: &str, frame: Frame, body: Markup) -> Markup {
 
 /// A button that keeps the editor's text, and then does something else.
 fn then(what: &str, label: &str, class: &str) -> Markup {
-    html! { button class=(class) form="editor" name="then" value=(what) formnovalidate { (label) } }
+    let lock = (what == "lock").then_some("./lock");
+    html! { button class=(class) form="editor" name="then" value=(what) data-lock=[lock] formnovalidate { (label) } }
 }
 
 /// An error's words as a sentence.
@@ -84,6 +85,7 @@ fn told(notice: Option<&Notice>, focus: bool) -> Markup {
 
 fn phrase_field(label: &str, value: &str, rows: u8) -> Markup {
     html! {
+        (unrecorded())
         label for="phrase" { (label) }
         textarea #phrase name="phrase" rows=(rows) required autofocus autocomplete="off"
             autocapitalize="none" spellcheck="false" data-enter-submits { (value) }
@@ -213,7 +215,7 @@ pub fn thread_list(status: &Status, threads: &[Thread], drafts: &[Draft]) -> Mar
         @for thread in threads.iter().rev() {
             @let last = thread.messages.last();
             a.card.thread href={ "./thread-" (thread.id) } {
-                strong { bdi { (thread.newsroom) } }
+                strong { bdi { (title(thread)) } }
                 span {
                     @if drafts.iter().any(|draft| draft.thread == Some(thread.id)) { span.badge { "draft" } " " }
                     @if thread.unseen > 0 {
@@ -226,6 +228,11 @@ pub fn thread_list(status: &Status, threads: &[Thread], drafts: &[Draft]) -> Mar
             }
         }
     }
+}
+
+/// With the number that the commands use, since a newsroom knows each conversation as another source.
+fn title(thread: &Thread) -> String {
+    format!("{}, no. {}", thread.newsroom, thread.id)
 }
 
 fn draft_card(name: &str, place: &str, draft: &Draft) -> Markup {
@@ -252,6 +259,9 @@ fn editor(source: &Source, status: &Status, label: &str, sheet: &Sheet, rows: u8
     let room = Fragment::room_in(params);
     html! {
         input type="hidden" name="ticket" value=(sheet.ticket);
+        input type="hidden" name="vault" value=(sheet.vault);
+        input type="hidden" name="salt" value=(sheet.salt);
+        (unrecorded())
         label for="text" { (label) }
         // A browser drops one line break after the opening tag.
         textarea #text name="text" rows=(rows) dir="auto" required autocomplete="off"
@@ -340,7 +350,7 @@ pub fn thread(
         }
         (below_editor(sheet, &format!("thread-{}", thread.id), actions))
     };
-    Ok(screen(&thread.newsroom, Frame::Editing, body))
+    Ok(screen(&title(thread), Frame::Editing, body))
 }
 
 /// Replies are numbered from 1, and keep their numbers when earlier ones are cleared.
@@ -436,7 +446,7 @@ pub fn ask_clear(thread: &Thread, notice: Option<Notice>) -> Markup {
         }
         button.danger.wide { "Clear them" }
     };
-    ask("Clear old messages", "clear", thread.id, notice, question)
+    ask(&format!("Clear old messages of no. {}", thread.id), "clear", thread.id, notice, question)
 }
 
 pub fn ask_delete(thread: &Thread, draft: Option<u64>, notice: Option<Notice>) -> Markup {
@@ -445,7 +455,7 @@ pub fn ask_delete(thread: &Thread, draft: Option<u64>, notice: Option<Notice>) -
         input type="hidden" name="messages" value=(count);
         @if let Some(draft) = draft { input type="hidden" name="draft" value=(draft); }
         p {
-            "This erases your conversation with " strong { bdi { (thread.newsroom) } } " from this phone for good: "
+            "This erases your conversation with " strong { bdi { (title(thread)) } } " from this phone for good: "
             (count) @if count == 1 { " message" } @else { " messages" } @if draft.is_some() { " and a draft" }
             ". You will get no more replies. The newsroom keeps what it has."
         }
