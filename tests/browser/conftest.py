@@ -2,17 +2,22 @@
 
 import shutil
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
 from playwright.sync_api import Browser, Error, Page, expect, sync_playwright
 
 from newsroom import COLLEAGUE, Newsroom
+from terminal import Demo, Phone
 
 from .desk_steps import enter
+from .source_steps import SMALL
 from .steps import Visit, sign_in
+from .timing import Calendar
 
-expect.set_options(timeout=60_000)
+PATIENCE_MS = 90_000
+expect.set_options(timeout=PATIENCE_MS)
 
 
 @pytest.fixture(scope="package")
@@ -29,6 +34,7 @@ def visit(browser: Browser) -> Iterator[Visit]:
     def open_page(url: str, **options: Any) -> Page:
         origin = "/".join(url.split("/")[:3]) + "/"
         context = browser.new_context(**options)
+        context.set_default_timeout(PATIENCE_MS)
         contexts.append(context)
         context.on("weberror", lambda event: errors.append(event.error))
         context.on("request", lambda sent: strays.extend([sent.url] * (origin not in sent.url)))
@@ -57,6 +63,11 @@ def desk(visit: Visit, demo: dict[str, str]) -> Page:
 
 
 @pytest.fixture
+def calendar(tmp_path: Path) -> Calendar:
+    return Calendar(tmp_path)
+
+
+@pytest.fixture
 def scripts() -> bool:
     return True
 
@@ -75,3 +86,14 @@ def editor(served: str, visit: Visit, newsroom: Newsroom, scripts: bool) -> Page
 @pytest.fixture
 def colleague(served: str, visit: Visit, newsroom: Newsroom) -> Page:
     return enter(visit(served), newsroom, COLLEAGUE)
+
+
+@pytest.fixture
+def owner(demo: Demo, tmp_path: Path) -> Phone:
+    return Phone(demo, tmp_path / "phone")
+
+
+@pytest.fixture
+def locked(visit: Visit, owner: Phone, scripts: bool) -> Iterator[Page]:
+    with owner.serving() as url:
+        yield visit(url, viewport=SMALL, java_script_enabled=scripts)

@@ -23,13 +23,15 @@ def loading(page: Page) -> Iterator[None]:
     """Waits until what is done inside it has brought a new page, with its scripts."""
     page.evaluate("document.querySelector('#desk').dataset.old = ''")
     yield
-    expect(page.locator("[data-old]")).to_have_count(0)
+    expect(page.locator("#desk:not([data-old]), #login")).to_be_attached()
     page.wait_for_load_state()
 
 
 def click(page: Page, selector: str) -> None:
     with loading(page):
         page.click(selector)
+    # Or the next click could count as the second of a double one.
+    page.mouse.move(0, 0)
 
 
 def key(page: Page, name: str) -> None:
@@ -51,6 +53,22 @@ def open_thread(page: Page, word: str) -> Page:
     expect(rows(page)).to_have_count(1)
     click(page, "#threads li a")
     return page
+
+
+def double_click(page: Page, selector: str) -> None:
+    """The second click comes when the first has brought a new page."""
+    page.hover(selector)
+    with loading(page):
+        page.mouse.down()
+        page.mouse.up()
+    page.mouse.down(click_count=2)
+    page.mouse.up(click_count=2)
+    page.mouse.move(0, 0)
+    await_turns(page)
+
+
+def await_turns(page: Page) -> None:
+    expect(page.locator("body[aria-busy]")).to_have_count(0)
 
 
 def second_tab(page: Page) -> Page:

@@ -5,6 +5,8 @@ from collections.abc import Callable
 
 from playwright.sync_api import Page, expect
 
+from support import until
+
 Visit = Callable[..., Page]
 
 
@@ -14,6 +16,9 @@ def shoot(page: Page, name: str) -> None:
 
 
 def press(page: Page, label: str) -> None:
+    """Once its page has its scripts."""
+    page.get_by_text(label, exact=True).wait_for()
+    page.wait_for_load_state()
     page.get_by_text(label, exact=True).click()
 
 
@@ -22,6 +27,7 @@ def sign_in(desk: Page, name: str, passphrase: str) -> None:
     desk.fill("input[name=passphrase]", passphrase)
     desk.keyboard.press("Enter")
     expect(desk.locator("#desk")).to_be_visible()
+    desk.wait_for_load_state()
 
 
 def type_phrase(phone: Page, phrase: str) -> None:
@@ -44,10 +50,31 @@ def start(phone: Page) -> str:
     return passphrase
 
 
-def send(phone: Page, demo: dict[str, str], text: str) -> None:
+def settle(page: Page) -> None:
+    """Waits until the program has what was typed."""
+    page.evaluate("session.save()")
+
+
+def write(phone: Page, demo: dict[str, str], text: str) -> None:
+    """A phone that has only just started may not have the newsroom's key yet."""
+
+    def is_open() -> bool:
+        expect(phone.locator("#text")).to_be_visible()
+        if demo["newsroom"] in phone.locator("#newsroom option").all_text_contents():
+            return True
+        phone.reload()
+        return False
+
     press(phone, "Write to a newsroom")
+    until(is_open)
+    phone.wait_for_load_state()
     phone.select_option("#newsroom", label=demo["newsroom"])
     phone.fill("#text", text)
+
+
+def send(phone: Page, demo: dict[str, str], text: str) -> None:
+    write(phone, demo, text)
     shoot(phone, "write")
     press(phone, "Send")
     expect(phone.locator("article.mine")).to_have_attribute("data-state", "stored at the newsroom")
+    phone.wait_for_load_state()

@@ -6,7 +6,8 @@ from playwright.sync_api import Page, expect
 from newsroom import COLLEAGUE, Newsroom
 
 from .desk_steps import click, either_way, enter, open_thread, second_tab
-from .steps import Visit, press, shoot
+from .steps import Visit, press, settle, shoot
+from .timing import IDLE_LIMIT, Calendar, click_over_and_over
 
 REPLY, NOTES = "#reply-text", "#notes-text"
 DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
@@ -24,8 +25,8 @@ def page(editor: Page, word: str) -> Page:
 
 def type_into(page: Page, box: str, text: str) -> None:
     """Also waits until the program has the text."""
-    with page.expect_response("**/draft"):
-        page.fill(box, text)
+    page.fill(box, text)
+    settle(page)
 
 
 @either_way
@@ -34,7 +35,7 @@ def test_no_button_of_a_thread_loses_a_reply_or_notes(page: Page) -> None:
         ["#star"],
         ["#hold"],
         ["#hold"],
-        ["[value='assign editor']"],
+        ["#reader [value='assign editor']"],
         ["#delete", "#cancel"],
     ):
         page.fill(REPLY, f"{DRAFT} before {steps}")
@@ -70,12 +71,12 @@ def test_a_draft_outlasts_back_and_a_restart(visit: Visit, newsroom: Newsroom, w
 
 
 def test_typing_holds_off_the_idle_lock_which_then_keeps_the_draft(
-    visit: Visit, newsroom: Newsroom, word: str
+    visit: Visit, newsroom: Newsroom, word: str, calendar: Calendar
 ) -> None:
-    slowly = "Typed over twice the idle limit."
-    with newsroom.serving("--lock-after", "4") as url:
+    with calendar.of(newsroom.serving("--lock-after", str(IDLE_LIMIT))) as url:
         page = open_thread(enter(visit(url), newsroom), word)
-        page.locator(REPLY).press_sequentially(slowly, delay=250)
+        slowly = calendar.type_over_twice_the_limit(page.locator(REPLY))
+        calendar.leave_idle(page)
         expect(page.locator("#login")).to_be_visible()
         expect(open_thread(enter(page, newsroom), word).locator(REPLY)).to_have_value(slowly)
 
@@ -125,16 +126,9 @@ def test_two_tabs_that_edit_one_draft_each_keep_their_text(page: Page) -> None:
 @either_way
 def test_a_double_click_on_a_slow_link_sends_once_and_back_sends_nothing(page: Page) -> None:
     page.fill(REPLY, "Only once")
-    link = page.context.new_cdp_session(page)
-    link.send("Network.enable")
-    speed = {"offline": False, "downloadThroughput": -1, "uploadThroughput": -1}
-    link.send("Network.emulateNetworkConditions", {**speed, "latency": 700})
-    box = page.locator("#send").bounding_box()
-    assert box
-    for _ in range(10):
-        page.mouse.click(box["x"] + 20, box["y"] + 10, delay=120)
+    click_over_and_over(page, "#send", "*/act*")
     expect(page.locator("article.newsroom")).to_have_count(1)
-    link.send("Network.emulateNetworkConditions", {**speed, "latency": 0})
+    page.wait_for_load_state()
     page.go_back()
     page.go_forward()
     page.reload()

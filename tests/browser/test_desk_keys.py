@@ -1,10 +1,15 @@
 """A shortcut reaches the thread that was meant, and typing reaches its box, however fast."""
 
+import json
+from pathlib import Path
+
 from playwright.sync_api import Page, expect
 
 from newsroom import Newsroom
 
-from .desk_steps import click, delay, key, loading, open_thread, rows, search
+from .desk_steps import await_turns, click, delay, key, loading, open_thread, rows, search
+from .steps import settle
+from .timing import slow_answers, type_without_a_pause
 
 REPLY = "#reply-text"
 SENTENCE = "Thanks, she must hear us"
@@ -68,6 +73,7 @@ def test_typing_goes_on_in_its_box_after_a_click_on_send_and_after_a_reload(
     click(editor, "#send")
     editor.keyboard.type("she must")
     expect(editor.locator("#threads .badge")).to_have_text("Draft")
+    settle(editor)
     editor.reload()
     editor.keyboard.type(" hush")
     assert editor.input_value(REPLY) == "she must hush"
@@ -77,7 +83,7 @@ def test_typing_goes_on_in_its_box_after_a_click_on_send_and_after_a_reload(
 def test_a_sentence_with_no_box_to_go_to_runs_no_shortcut(editor: Page, newsroom: Newsroom) -> None:
     word = newsroom.spare_tip()
     search(editor, word)
-    editor.keyboard.type(f"jr{SENTENCE}", delay=50)
+    type_without_a_pause(editor, [*f"jr{SENTENCE}", "Backspace", *"must hush"])
     editor.keyboard.press("Escape")
     editor.keyboard.press("x")
     expect(rows(editor).locator("input")).to_be_checked()
@@ -88,10 +94,60 @@ def test_back_and_forward_on_a_slow_link_never_move_the_address_by_themselves(
     editor: Page, newsroom: Newsroom
 ) -> None:
     thread, visited = open_thread(editor, newsroom.spare_tip()).url, list[str]()
-    delay(editor, 500)
     editor.on("framenavigated", lambda frame: visited.append(frame.url))
-    with loading(editor):
+    with loading(editor), slow_answers(editor, "*folder=*"):
         editor.go_back()
         editor.go_forward()
+    await_turns(editor)
     expect(editor.locator("#reader")).to_be_visible()
     assert visited[1:] == [thread]
+
+
+def test_what_is_pasted_and_edited_while_a_page_loads_comes_out_as_typed(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    search(editor, newsroom.spare_tip())
+    editor.fill("#words", "pasted")
+    with slow_answers(editor, "*thread=*"):
+        keys = ["Control+a", "Control+c", "Escape", "j", "Enter", "r", "a", "Control+v", "c"]
+        for name in [*keys, "ArrowLeft", "b", "Home", "Delete", "A", "End", "!"]:
+            editor.keyboard.press(name)
+    await_turns(editor)
+    assert editor.input_value(REPLY) == "Apastedbc!"
+
+
+def test_the_menus_act_on_the_ticked_threads_and_not_on_the_open_one(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.tips(3)
+    opened, *ticked = newsroom.find(word)
+    search(editor, word)
+    click(editor, f"#row-{opened}")
+    for thread in ticked:
+        editor.check(f"#tick-{thread}")
+    with editor.expect_download() as download:
+        for name in ("e", "ArrowDown", "Enter"):
+            editor.keyboard.press(name)
+    exported = json.loads(Path(download.value.path()).read_text())
+    assert {thread["id"] for thread in exported} == set(ticked)
+    await_turns(editor)
+    editor.keyboard.type("aeditor")
+    key(editor, "Enter")
+    assert {row["id"] for row in newsroom.run("list", word)["threads"] if row["assignee"]} == {
+        *ticked
+    }
+
+
+def test_enter_on_a_tick_box_opens_its_thread_and_a_hidden_list_takes_no_key(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.spare_tip()
+    search(editor, word)
+    rows(editor).locator("input").check()
+    key(editor, "Enter")
+    assert editor.is_visible("#reader") and marks(newsroom, word) == [set()]
+    editor.set_viewport_size({"width": 960, "height": 700})
+    editor.keyboard.press("x")
+    assert editor.locator("#threads :checked").count() == 0
+    key(editor, "s")
+    assert marks(newsroom, word) == [{"starred"}]

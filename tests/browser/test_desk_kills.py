@@ -69,7 +69,7 @@ def test_reading_sorting_writing_and_deleting_outlast_a_kill(desk: Ordeal) -> No
     assert not desk.thread()["held"]
     with desk.life() as page:
         page.click("#assign")
-        click(page, "[value='assign editor']")
+        click(page, "#reader [value='assign editor']")
     assert desk.thread()["assignee"] == "editor"
 
     with desk.life() as page, page.expect_response("**/draft"):

@@ -152,3 +152,11 @@ def test_an_outage_is_reported_whether_it_began_before_the_unlock_or_after(
         with newsroom.outage():
             expect_outage(page)
             shoot(page, "desk-outage")
+
+
+def test_cancel_keeps_the_ticks(editor: Page, newsroom: Newsroom) -> None:
+    search(editor, newsroom.spare_tip())
+    rows(editor).locator("input").check()
+    key(editor, "#")
+    click(editor, "#cancel")
+    assert rows(editor).locator("input").is_checked()

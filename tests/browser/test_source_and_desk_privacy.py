@@ -80,8 +80,9 @@ def test_words_left_on_a_lock_screen_are_wiped_but_not_while_they_are_being_type
     visit: Visit, demo: dict[str, str], url: str, field: str
 ) -> None:
     page = visit(demo[url])
-    page.clock.install()
+    page.clock.install(time=0)
     page.reload()
+    page.clock.pause_at(86_400)
     for word in ("lantern ", "wire ", "harbour"):
         page.locator(field).press_sequentially(word)
         page.clock.run_for(40_000)

@@ -1,74 +1,23 @@
 """The source's page under Back, locks, two tabs, a bad link and no scripts."""
 
-from collections.abc import Iterator
-from pathlib import Path
-
 import pytest
 from playwright.sync_api import Page, expect
 
 from support import until
 from terminal import Demo, Phone, answer, frozen
 
-from .steps import Visit, press, send, shoot, start, type_phrase, words
+from .source_steps import SMALL, address, begin_conversation, expect_draft, second_tab, unlock
+from .steps import Visit, press, send, settle, shoot, start, type_phrase, words, write
+from .timing import IDLE_LIMIT, Calendar, click_over_and_over
 
-SMALL = {"width": 390, "height": 600}
 DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
 
 either_way = pytest.mark.parametrize("scripts", [True, False])
 
 
 @pytest.fixture
-def owner(demo: Demo, tmp_path: Path) -> Phone:
-    return Phone(demo, tmp_path / "phone")
-
-
-@pytest.fixture
-def scripts() -> bool:
-    return True
-
-
-@pytest.fixture
-def locked(visit: Visit, owner: Phone, scripts: bool) -> Iterator[Page]:
-    with owner.serving() as url:
-        yield visit(url, viewport=SMALL, java_script_enabled=scripts)
-
-
-@pytest.fixture
 def page(locked: Page, owner: Phone) -> Page:
     return unlock(locked, owner)
-
-
-def unlock(page: Page, owner: Phone) -> Page:
-    expect(page.get_by_text("Unlock", exact=True)).to_be_visible()
-    type_phrase(page, owner.passphrase)
-    expect(page.get_by_text("Write to a newsroom")).to_be_visible()
-    return page
-
-
-def address(page: Page, screen: str = "") -> str:
-    return f"{page.url.rpartition('/')[0]}/{screen}"
-
-
-def second_tab(page: Page, screen: str = "") -> Page:
-    tab = page.context.new_page()
-    tab.goto(address(page, screen))
-    return tab
-
-
-def write(page: Page, demo: Demo, text: str) -> None:
-    press(page, "Write to a newsroom")
-    page.select_option("#newsroom", label=demo["newsroom"])
-    page.fill("#text", text)
-
-
-def settle(page: Page) -> None:
-    """Waits until the program has what was typed."""
-    page.evaluate("session.save()")
-
-
-def expect_draft(page: Page, text: str) -> None:
-    page.click("a.draft")
-    expect(page.locator("#text")).to_have_value(text)
 
 
 def history(page: Page) -> str:
@@ -111,8 +60,7 @@ def test_back_shows_no_false_passphrase_while_signed_in(locked: Page) -> None:
 def test_back_shows_no_text_or_restore_phrase_after_a_lock(
     page: Page, owner: Phone, demo: Demo
 ) -> None:
-    write(page, demo, "The quarry's permit")
-    press(page, "Send")
+    begin_conversation(page, demo, "The quarry's permit")
     page.fill("#text", "An unsent afterthought")
     press(page, "Restore phrase")
     type_phrase(page, "not the six words")
@@ -150,13 +98,13 @@ def test_without_scripts_a_draft_can_be_handed_in_after_a_lock(
 
 
 def test_typing_holds_off_the_idle_lock_which_then_keeps_the_draft(
-    visit: Visit, owner: Phone, demo: Demo
+    visit: Visit, owner: Phone, demo: Demo, calendar: Calendar
 ) -> None:
-    slowly = "Typed over twice the idle limit."
-    with owner.serving("--lock-after", "4") as url:
+    with calendar.of(owner.serving("--lock-after", str(IDLE_LIMIT))) as url:
         page = unlock(visit(url), owner)
         write(page, demo, "")
-        page.locator("#text").press_sequentially(slowly, delay=250)
+        slowly = calendar.type_over_twice_the_limit(page.locator("#text"))
+        calendar.leave_idle(page)
         expect_draft(unlock(page, owner), slowly)
 
 
@@ -178,8 +126,7 @@ def test_a_draft_outlasts_back_a_reload_and_a_restart(
 
 @either_way
 def test_no_button_of_a_conversation_loses_a_draft(page: Page, demo: Demo) -> None:
-    write(page, demo, "A first word")
-    press(page, "Send")
+    begin_conversation(page, demo, "A first word")
     for button in ("Receipts", "Restore phrase", "Clear old messages", "Delete"):
         page.fill("#text", f"Before {button}")
         press(page, button)
@@ -222,14 +169,7 @@ def test_a_cut_link_is_named_and_loses_no_text(page: Page, demo: Demo) -> None:
 @either_way
 def test_a_double_click_on_a_slow_link_sends_once(page: Page, demo: Demo) -> None:
     write(page, demo, "Only once")
-    slow = {"offline": False, "latency": 700, "downloadThroughput": -1, "uploadThroughput": -1}
-    link = page.context.new_cdp_session(page)
-    link.send("Network.enable")
-    link.send("Network.emulateNetworkConditions", slow)
-    box = page.locator("#send").bounding_box()
-    assert box
-    for _ in range(3):
-        page.mouse.click(box["x"] + 20, box["y"] + 10, delay=100)
+    click_over_and_over(page, "#send", "*/editor")
     expect(page.locator("article.mine")).to_have_count(1)
     expect(page.locator("#text")).to_have_value("")
     page.goto(address(page))
@@ -238,19 +178,22 @@ def test_a_double_click_on_a_slow_link_sends_once(page: Page, demo: Demo) -> Non
 
 
 @either_way
-def test_deleting_asks_first_and_says_that_a_tip_is_still_leaving(page: Page, demo: Demo) -> None:
+def test_clearing_and_deleting_say_that_a_tip_is_still_leaving(page: Page, demo: Demo) -> None:
     write(page, demo, "seventy packets " * 4000)
-    press(page, "Send")
-    press(page, "Delete")
-    expect(page.get_by_text("A message is still leaving")).to_be_visible()
-    shoot(page, "delete")
-    press(page, "Delete for good")
-    expect(page.get_by_text("You haven't written to anyone yet.")).to_be_visible()
+    with frozen(demo, "mailbox"):
+        press(page, "Send")
+        press(page, "Clear old messages")
+        press(page, "Clear them")
+        expect(page.get_by_role("alert")).to_contain_text("Nothing was erased; wait")
+        press(page, "Delete")
+        expect(page.get_by_text("A message is still leaving")).to_be_visible()
+        shoot(page, "delete")
+        press(page, "Delete for good")
+        expect(page.get_by_text("You haven't written to anyone yet.")).to_be_visible()
 
 
 def test_a_confirmation_deletes_no_message_that_it_did_not_count(page: Page, demo: Demo) -> None:
-    write(page, demo, "Counted")
-    press(page, "Send")
+    begin_conversation(page, demo, "Counted")
     press(page, "Delete")
     other = second_tab(page, "thread-1")
     other.fill("#text", "Not counted")
@@ -268,8 +211,9 @@ def test_a_conversation_opens_at_its_new_reply_whose_badge_then_clears(
     with owner.serving() as url:
         page = unlock(visit(url, viewport=SMALL), owner)
         send(page, demo, word + "\nline" * 80)
-        answer(demo, word, "Down here")
         press(page, "Lock")
+        expect(page.get_by_text("Unlock", exact=True)).to_be_visible()
+        answer(demo, word, "Down here")
         unlock(page, owner)
         expect(page.get_by_text("new reply")).to_be_visible()
         page.close()
@@ -277,6 +221,7 @@ def test_a_conversation_opens_at_its_new_reply_whose_badge_then_clears(
         page = unlock(visit(url, viewport=SMALL, java_script_enabled=scripts), owner)
         page.click("a.thread")
         expect(page.locator("article.theirs")).to_be_in_viewport()
+        expect(page.locator("[data-unseen]")).to_have_count(0 if scripts else 1)
         page.fill("#text", " ")
         press(page, "Send")
         expect(page.get_by_role("alert")).to_be_in_viewport()
@@ -330,7 +275,8 @@ def test_a_reply_below_the_screen_is_not_seen_and_outlasts_a_clearing(
     page.request.post(look, form=form, headers={"Origin": address(page).rsplit("/", 2)[0]})
     expect(page.locator("article.theirs")).to_have_count(1)
     expect(page.locator("article.theirs")).not_to_be_in_viewport()
-    page.wait_for_timeout(1500)
+    for _ in range(3):
+        page.wait_for_event("response", lambda it: it.url.endswith("/live-1"))
     other.reload()
     page.close()
     press(other, "Clear them")
@@ -356,9 +302,7 @@ def test_without_scripts_only_the_reply_that_a_screen_opened_at_is_seen_unasked(
 
 
 def test_sending_a_text_leaves_an_equal_draft_elsewhere(page: Page, demo: Demo) -> None:
-    write(page, demo, "Opening")
-    press(page, "Send")
-    expect(page.locator("article.mine")).to_have_count(1)
+    begin_conversation(page, demo, "Opening")
     page.fill("#text", "Said twice")
     page.get_by_label("Back").click()
     write(page, demo, "Said twice")
@@ -383,8 +327,7 @@ def test_a_draft_with_no_room_is_not_called_saved(visit: Visit, owner: Phone, de
 
 
 def test_a_deletion_takes_no_draft_that_it_did_not_warn_of(page: Page, demo: Demo) -> None:
-    write(page, demo, "Asked about")
-    press(page, "Send")
+    begin_conversation(page, demo, "Asked about")
     press(page, "Delete")
     expect(page.get_by_text("Delete for good")).to_be_visible()
     other = second_tab(page, "thread-1")
