@@ -96,10 +96,8 @@ def test_sending_twice_over_does_not_send_another_tabs_draft(
     page: Page, newsroom: Newsroom, word: str, by_key: bool
 ) -> None:
     other = second_tab(page)
-    # Or this box would take up the other's draft before it has its own.
-    with slow_answers(page, "*/draft"), slow_answers(other, "*/draft"):
-        page.fill(REPLY, "This one")
-        other.fill(REPLY, "Not this one")
+    page.fill(REPLY, "This one")
+    other.fill(REPLY, "Not this one")
     settle(other)
     if by_key:
         with loading(page):

@@ -133,7 +133,7 @@ const session = (() => {
   async function end(lockAt = null) {
     if (ended) return;
     [ended, toLock] = [true, lockAt];
-    const [wasWarned, since] = [!reachable, Date.now()];
+    const [wasWarned, since] = [!reachable && (lockAt || hasLapsed()), Date.now()];
     showCover(lockAt ? "Locking…" : "Locked", "");
     if (lockAt) await Promise.race([finishTurns?.(), pause(LAST_TURN_MS)]);
     // A save that is on its way may yet fail, and may never end, so the texts are copied first.
