@@ -200,7 +200,4 @@ model has this run's *running* ones. `tests/without_guards.py` caught all five o
 
 ### Left open
 
-- A hostile proposer can build a draw on one fresh honest report and three from a repair that never came about. The fresh
-  one carries the evidence, but a relay that was down at the earlier time then needs the liars' word to count as live.
-  This was reasoned and not run. Demanding that all be fresh would let a liar's borderline report slow honest proposals.
 - A `Got` that is lost with a connection that the sender wasn't using leaves a long message stuck for up to 3 rounds. Also only reasoned.

@@ -195,7 +195,10 @@ impl Source {
     fn read(&self, network: &Network, epoch: Epoch) -> Result<Document> {
         let folder = match self {
             Self::Witnesses(witnesses) => {
-                return Witnesses::document(network, &witnesses.addresses[0], epoch);
+                let ask = |at| Witnesses::document(network, at, epoch);
+                let (first, others) = (&witnesses.addresses[0], &witnesses.addresses[1..]);
+                return ask(first)
+                    .or_else(|why| others.iter().find_map(|at| ask(at).ok()).ok_or(why));
             }
             Self::Folder(folder, _) => folder,
         };

@@ -134,14 +134,25 @@ fn admit_newsroom(it: &mut Coalition) {
     assert!(!key.exists());
     fs::rename(&safe, &key).unwrap();
     it.step(&newsroom);
-    for name in ["cleo", "dev"] {
-        it.step(&format!("endorse --home {name}/authority post/newsroom.petition"));
-    }
-    it.step("submit --wait --genesis genesis.bin post/newsroom.petition");
-    (1..=3).for_each(|replica| it.start(&format!("post/mailbox-{replica}")));
+    let mut damaged = fs::read(it.path().join("post/newsroom.petition")).unwrap();
+    let name = damaged.windows(4).position(|four| four == b"Post").unwrap();
+    damaged[name] = b'M';
+    fs::write(it.path().join("pasted"), damaged).unwrap();
+    it.refused("coalition endorse --home cleo/authority pasted", "pasted is damaged");
+    let admit = |it: &Coalition| {
+        for name in ["cleo", "dev"] {
+            it.step(&format!("endorse --home {name}/authority post/newsroom.petition"));
+        }
+        it.step("submit --wait --genesis genesis.bin post/newsroom.petition");
+    };
+    admit(it);
     it.refused(&format!("coalition {}", at([&a, &d, &e])), "Move one at a time");
     let moved = it.step(&at([&b, &c, &d]));
     assert!(moved.contains("mailbox-1 is for") && moved.matches("stays").count() == 2, "{moved}");
+    admit(it);
+    assert!(it.step(&newsroom).contains("takes a new key"));
+    admit(it);
+    (1..=3).for_each(|replica| it.start(&format!("post/mailbox-{replica}")));
 }
 
 /// With ben down too, an epoch needs the new key's vote.
@@ -224,6 +235,25 @@ fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes
     replace_a_key(&mut it);
     carry_a_tip(&it);
     audit(&it);
+}
+
+#[test]
+fn an_invitation_that_is_written_before_the_start_lasts_its_days_from_then() {
+    let folder = tempfile::tempdir().unwrap();
+    let step = |args: &str| passes(folder.path(), &format!("coalition {args}"));
+    step("begin ceremony --name Test");
+    let charter = folder.path().join("ceremony/charter.toml");
+    let text = fs::read_to_string(&charter).unwrap();
+    let start = text.lines().find_map(|line| line.strip_prefix("start_ms = ")).unwrap();
+    let later = start.parse::<u64>().unwrap() + 30 * 86_400_000;
+    fs::write(&charter, text.replace(start, &later.to_string())).unwrap();
+    step(
+        "join ceremony --keys keys --name Ada --authority a.example:1 --witness a.example:2 --public-port 3",
+    );
+    step("deal ceremony --keys keys");
+    step("sign ceremony --keys keys");
+    step("finish ceremony --keys keys --out ada");
+    assert!(step("invite --home ada/authority --operator One --out one").contains("14 days left"));
 }
 
 #[test]

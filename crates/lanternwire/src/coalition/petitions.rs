@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use lanternwire_directory::Ledger;
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{Address, Admission, Change, Network, NodeId, Replica, Round, codec};
@@ -40,14 +41,34 @@ impl Newsroom {
         );
         let keys = Keys(&self.out);
         let is_again = self.out.join("root.key").exists();
-        let root = keys.first_root()?.id();
-        let listed = if is_again { listed_replicas(&network, root)? } else { Vec::new() };
+        let root_key = keys.first_root()?;
+        let root = root_key.id();
+        let ledger = if is_again { newest(&network)? } else { Ledger::founding(&network) };
+        let listed = listed_replicas(&ledger, root);
+        let admit = |replicas| {
+            let newsroom =
+                lanternwire_protocol::Newsroom { name: self.name.clone(), root, replicas };
+            Admission { network: network.id(), newsroom }
+        };
         let folder = |place: usize| self.out.join(format!("mailbox-{}", place + 1));
         let key_in = |place| files::read_identity(&folder(place).join(Home::IDENTITY)).ok();
         let held = Vec::from_iter((0..self.replicas.len()).map(|at| Some(key_in(at)?.id())));
+        let places = replicas::deal(&listed, &self.replicas, &held)?;
+        // A move back with the same key would look like a replay of the older petition.
+        let as_held = replicas::as_held(&places, &held);
+        let is_return = as_held.is_some_and(|replicas| ledger.has_applied(&admit(replicas)));
         let mut replicas = Vec::new();
-        for (at, place) in replicas::deal(&listed, &self.replicas, &held)?.into_iter().enumerate() {
+        for (at, place) in places.into_iter().enumerate() {
             let (path, is_new) = (folder(at), matches!(place, Place::New(_)));
+            if is_new && is_return {
+                let aside = path.with_extension(format!("before-{}", ledger.next_epoch()));
+                std::fs::rename(&path, &aside)
+                    .with_context(|| format!("can't set {} aside", path.display()))?;
+                println!(
+                    "A replica that moves back takes a new key. The old is in {}.",
+                    aside.display()
+                );
+            }
             let replica = match place {
                 Place::Stays(replica) => replica,
                 Place::New(address) => Replica { id: Keys(&path).key("identity")?.id(), address },
@@ -63,10 +84,9 @@ impl Newsroom {
             }
             replicas.push(replica);
         }
-        let newsroom = lanternwire_protocol::Newsroom { name: self.name, root, replicas };
-        let admission = Admission { network: network.id(), newsroom };
         let path = self.out.join("newsroom.petition");
-        let petition = Petition::Newsroom { admission, sponsors: Vec::new() };
+        let mut petition = Petition::Newsroom { admission: admit(replicas), sponsors: Vec::new() };
+        petition.endorse(&root_key);
         files::write(&path, &codec::encode(&petition))?;
         if !is_again {
             println!("Wrote root.key and three mailbox folders in {}.", self.out.display());
@@ -76,17 +96,21 @@ impl Newsroom {
     }
 }
 
+fn newest(network: &Network) -> Result<Ledger> {
+    let ledger = Witnesses::find(network).and_then(|found| found.ledger(network));
+    ledger.context("can't learn where the replicas are now")
+}
+
 /// None if no directory has that newsroom yet.
-fn listed_replicas(network: &Network, root: NodeId) -> Result<Vec<Replica>> {
-    let found = Witnesses::find(network).context("can't learn where the replicas are now")?;
-    let newsroom = found.newest.newsrooms.iter().find(|one| one.root == root);
-    Ok(newsroom.map(|one| one.replicas.clone()).unwrap_or_default())
+fn listed_replicas(ledger: &Ledger, root: NodeId) -> Vec<Replica> {
+    let newsroom = ledger.roster().newsrooms.iter().find(|one| one.root == root);
+    newsroom.map(|one| one.replicas.clone()).unwrap_or_default()
 }
 
 impl Sponsor {
     pub fn invite(&self, operator: String, days: u64, out: &Path) -> Result<()> {
         let Home { network, identity, .. } = self.open()?;
-        let expires = round_at(&network, now_ms() + days * DAY_MS);
+        let expires = round_at(&network, now_ms().max(network.start_ms) + days * DAY_MS);
         let mut petition =
             Petition::Relay(Box::new(Ticket::new(&network, operator, expires, &mut rng())));
         petition.endorse(&identity);
@@ -134,32 +158,45 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
 pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
     let petition = read(path)?;
     let told = describe(network, &petition)?;
-    let change = match petition {
-        Petition::Relay(_) => bail!("this is an invitation; its volunteer runs `lanternwire init`"),
-        Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
-            replicas::check_move(&listed_replicas(network, newsroom.root)?, &newsroom.replicas)?;
-            Change::Newsroom(sponsors)
-        }
-        Petition::Seat(seat) => Change::Seat(seat),
+    let hand_in = || {
+        let change = match &petition {
+            Petition::Relay(_) => {
+                bail!("this is an invitation; its volunteer runs `lanternwire init`")
+            }
+            Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
+                let listed = listed_replicas(&newest(network)?, newsroom.root);
+                replicas::check_move(&listed, &newsroom.replicas)?;
+                Change::Newsroom(sponsors.clone())
+            }
+            Petition::Seat(seat) => Change::Seat(seat.clone()),
+        };
+        witnesses::submit(network, &change).with_context(|| told.clone())
     };
-    let has_applied = || witnesses::submit(network, &change).map(|one| one == Handed::Applied);
-    let mut applied = has_applied().with_context(|| told.clone())?;
-    if wait && !applied {
+    let mut handed = hand_in()?;
+    if wait && handed != Handed::Applied {
         eprintln!("The witnesses have it. Waiting for the next document...");
     }
-    while wait && !applied {
+    while wait && handed != Handed::Applied {
         std::thread::sleep(network.params.rounds(3));
-        applied = has_applied()?;
+        handed = hand_in()?;
     }
-    match applied {
-        true => println!("It has taken effect."),
-        false => println!("The witnesses have it. It takes effect with the next document."),
+    match handed {
+        Handed::Applied => println!("It has taken effect."),
+        Handed::Waiting => {
+            println!("The witnesses have it. It takes effect with the next document.")
+        }
+        Handed::Contested => bail!(
+            "some witnesses hold another change to it, and the next document applies one of the \
+             two; hand this one in again after that"
+        ),
     }
     Ok(())
 }
 
 fn read(path: &Path) -> Result<Petition> {
-    read_value(path, "an invitation or a petition")
+    let petition: Petition = read_value(path, "an invitation or a petition")?;
+    ensure!(petition.is_intact(), "{} is damaged; ask for a fresh copy", path.display());
+    Ok(petition)
 }
 
 fn round_at(network: &Network, ms: u64) -> Round {
@@ -178,7 +215,10 @@ fn describe(network: &Network, petition: &Petition) -> Result<String> {
             let invitation = &ticket.invitation;
             let left = (invitation.expires - round_at(network, now_ms()).0).0;
             let days = left.saturating_mul(network.params.round_ms).div_ceil(DAY_MS);
-            let next = next(ticket.sponsors.len(), "send it privately to the volunteer");
+            let next = match invitation.expires < round_at(network, now_ms()) {
+                true => "It has expired. Next: make a new one.".to_owned(),
+                false => next(ticket.sponsors.len(), "send it privately to the volunteer"),
+            };
             let operator = quoted(&invitation.operator);
             let text = format!(
                 "an invitation for one relay of {operator}, with {days} days left.\n{next}"
@@ -190,7 +230,8 @@ fn describe(network: &Network, petition: &Petition) -> Result<String> {
             let at: Vec<_> =
                 newsroom.replicas.iter().map(|one| quoted(&one.address.to_string())).collect();
             let (name, root, at) = (quoted(&newsroom.name), newsroom.root, at.join(", "));
-            let next = next(sponsors.len(), "`lanternwire coalition submit`");
+            let signed = sponsors.iter().filter(|one| one.signer != root).count();
+            let next = next(signed, "`lanternwire coalition submit`");
             let text = format!(
                 "a petition for the newsroom {name}, at {at},\nwith the root key {root}.\n{next}"
             );

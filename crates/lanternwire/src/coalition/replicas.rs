@@ -35,6 +35,15 @@ pub fn deal(listed: &[Replica], wanted: &[Address], held: &[Option<NodeId>]) -> 
     Ok(places)
 }
 
+/// The replicas, if every place that changes kept the key in its folder.
+pub fn as_held(places: &[Place], held: &[Option<NodeId>]) -> Option<Vec<Replica>> {
+    let replica = |(place, key): (&Place, &Option<NodeId>)| match place {
+        Place::Stays(replica) => Some(replica.clone()),
+        Place::New(address) => Some(Replica { id: (*key)?, address: address.clone() }),
+    };
+    places.iter().zip(held).map(replica).collect()
+}
+
 /// Another move may have taken effect since a petition was made.
 pub fn check_move(listed: &[Replica], new: &[Replica]) -> Result<()> {
     keeps_its_mail(listed, listed.iter().filter(|one| new.contains(one)).count())

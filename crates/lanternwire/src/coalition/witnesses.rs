@@ -69,7 +69,7 @@ impl Witnesses {
     }
 
     /// The newest document. It is enough to judge a change by.
-    fn ledger(&self, network: &Network) -> Result<Ledger> {
+    pub fn ledger(&self, network: &Network) -> Result<Ledger> {
         let fetch = |at: &Address| {
             let document = Self::document(network, at, self.newest.epoch).ok()?;
             let ledger = Ledger::resume(network, Arc::new(document)).ok()?;
@@ -88,32 +88,37 @@ pub enum Handed {
     Applied,
     /// The witnesses hold it for the next document.
     Waiting,
-    /// Some hold it, and some hold another relay's use of the same invitation.
+    /// Some hold it, and some hold another change on the same subject.
     Contested,
 }
 
 /// Hands a change to every witness that answers.
 pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
     let witnesses = Witnesses::find(network)?;
-    let has_applied = |witnesses: &Witnesses| match witnesses.ledger(network)?.check_change(change)
-    {
+    let ledger = witnesses.ledger(network)?;
+    let change = &ledger.trimmed(change.clone());
+    let has_applied = |ledger: &Ledger| match ledger.check_change(change) {
         Ok(()) => Ok(false),
         Err(BadChange::Applied) => Ok(true),
         Err(refused) => Err(anyhow!(refused)),
     };
-    if has_applied(&witnesses)? {
+    if has_applied(&ledger)? {
         return Ok(Handed::Applied);
     }
     let request = Request::Change(Box::new(change.clone()));
     let answers = in_parallel(&witnesses.addresses, |at| patiently(network, at, &request).ok());
     let mut answers = answers.iter().flatten();
-    let taken = answers.clone().any(|one| matches!(one, Response::Declined(Decline::Taken, _)));
+    let [taken, expired] = [Decline::Taken, Decline::WrongRound].map(|why| {
+        answers.clone().any(|one| matches!(one, Response::Declined(given, _) if *given == why))
+    });
     if answers.any(|one| matches!(one, Response::Done)) {
         return Ok(if taken { Handed::Contested } else { Handed::Waiting });
     }
-    ensure!(!taken, BadChange::Taken);
+    ensure!(!taken, BadChange::behind(change));
+    ensure!(!expired, BadChange::Expired);
     // A document may have applied it in the meantime.
-    ensure!(has_applied(&Witnesses::find(network)?)?, "no witness took it; try again");
+    let newer = Witnesses::find(network)?.ledger(network)?;
+    ensure!(has_applied(&newer)?, "no witness took it; try again");
     Ok(Handed::Applied)
 }
 

@@ -1,9 +1,9 @@
 //! Every document since the genesis, one file each. It is the one store that is meant to grow.
 //!
 //! Documents reach the disk in order and without gaps. While the disk refuses them they wait in
-//! memory, up to a limit.
+//! memory, up to a limit. One that can't be read is fetched again, and each start reads them all.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lanternwire_machine::Disk;
@@ -20,6 +20,9 @@ pub struct Archive {
     unsaved: VecDeque<Arc<Document>>,
     /// Why the last write failed.
     pub(crate) trouble: Option<String>,
+    damaged: BTreeSet<Epoch>,
+    /// The documents before this one have yet to be read since the start.
+    unread: Epoch,
 }
 
 impl Archive {
@@ -89,6 +92,39 @@ impl Archive {
         }
     }
 
+    /// For a disk whose newest document is that of `head`.
+    pub(crate) fn up_to(head: Epoch) -> Self {
+        Self { unread: head, ..Self::default() }
+    }
+
+    pub(crate) fn damage(&self) -> Option<String> {
+        let file = Self::file_name(self.damaged()?);
+        Some(format!("{file} is damaged; it is fetched again if a peer has it"))
+    }
+
+    /// The newest that can't be read. It is mended first, since each names the one before.
+    pub(crate) fn damaged(&self) -> Option<Epoch> {
+        self.damaged.last().copied()
+    }
+
+    /// Reads one more of the documents that were there at the start, and tries a damaged one again.
+    pub(crate) fn look_over(&mut self, disk: &mut dyn Disk) {
+        self.unread = self.unread - 1;
+        if self.unread > Epoch(0) && self.get(self.unread, disk).is_none() {
+            self.miss(self.unread);
+        }
+        if self.damaged().is_some_and(|epoch| self.get(epoch, disk).is_some()) {
+            self.damaged.pop_last();
+        }
+    }
+
+    /// Takes a checked document in place of a damaged file.
+    pub(crate) fn mend(&mut self, document: &Document, disk: &mut dyn Disk) {
+        if Self::save(disk, document).is_ok() {
+            self.damaged.remove(&document.epoch());
+        }
+    }
+
     pub(crate) fn is_behind(&self) -> bool {
         !self.unsaved.is_empty()
     }
@@ -114,5 +150,13 @@ impl Archive {
     pub(crate) fn get(&self, epoch: Epoch, disk: &mut dyn Disk) -> Option<Arc<Document>> {
         let waiting = self.unsaved.iter().find(|document| document.epoch() == epoch).cloned();
         waiting.or_else(|| Self::load(disk, epoch).ok()?.map(Arc::new))
+    }
+
+    /// Notes that a document which it should hold can't be read.
+    pub(crate) fn miss(&mut self, epoch: Epoch) {
+        if self.damaged.insert(epoch) {
+            let file = Self::file_name(epoch);
+            tracing::warn!(file, "a stored document is damaged; fetching it again");
+        }
     }
 }

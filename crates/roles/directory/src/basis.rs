@@ -99,9 +99,18 @@ impl Basis {
 
     /// A round that is neither later than every honest report nor earlier than them all.
     pub fn round(&self, network: &Network) -> Round {
+        self.nth_latest(network.liars())
+    }
+
+    /// The round since which enough honest reports were made to call a relay live without the liars.
+    pub(crate) fn fresh_since(&self, network: &Network) -> Round {
+        self.nth_latest(2 * network.liars())
+    }
+
+    fn nth_latest(&self, nth: usize) -> Round {
         let mut rounds: Vec<_> = self.reports.iter().map(|(report, _)| report.body.round).collect();
         rounds.sort();
-        rounds.into_iter().nth_back(network.liars()).unwrap_or_default()
+        rounds.into_iter().nth_back(nth).unwrap_or_default()
     }
 
     /// Checks at least `want` reports. `authentic` remembers the items already checked against

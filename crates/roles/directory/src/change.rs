@@ -33,12 +33,32 @@ pub enum BadChange {
     Used,
     #[error("another relay has just used the invitation; ask for a new one")]
     Taken,
+    #[error("another change to it is waiting for the next document; hand this one in after that")]
+    Waiting,
     #[error("it has already taken effect")]
     Applied,
     #[error("a later change has replaced it; make a new one, with new keys")]
     Replaced,
     #[error("the network has as many {0} as it can hold")]
     Full(&'static str),
+}
+
+impl BadChange {
+    /// Why a change is refused while another on its subject waits.
+    pub fn behind(change: &Change) -> Self {
+        if matches!(change, Change::Relay { .. }) { Self::Taken } else { Self::Waiting }
+    }
+}
+
+/// Whether two checked changes differ in their sponsors at most.
+pub(crate) fn asks_the_same(one: &Change, other: &Change) -> bool {
+    match (one, other) {
+        (Change::Relay { redemption: one, .. }, Change::Relay { redemption: other, .. }) => {
+            one.body == other.body
+        }
+        (Change::Newsroom(one), Change::Newsroom(other)) => one[0].body == other[0].body,
+        _ => one == other,
+    }
 }
 
 /// Whether a name is fit for a signed statement.
@@ -59,6 +79,26 @@ impl Ledger {
     pub fn check_change(&self, change: &Change) -> Result<(), BadChange> {
         self.change_subject(change)?;
         self.check_sponsors(change)
+    }
+
+    /// A change without the signatures of keys that hold no seat now. One stays to say what it asks.
+    pub fn trimmed(&self, mut change: Change) -> Change {
+        fn trim<T>(ledger: &Ledger, signed: &mut Vec<Signed<T>>) {
+            let is_unseated = |one: &Signed<T>| ledger.seat_of(one.signer).is_none();
+            signed.sort_by_key(is_unseated);
+            signed.truncate(signed.partition_point(|one| !is_unseated(one)).max(1));
+        }
+        match &mut change {
+            Change::Relay { invitations, .. } => trim(self, invitations),
+            Change::Newsroom(admissions) => trim(self, admissions),
+            Change::Seat(_) => {}
+        }
+        change
+    }
+
+    /// Whether a document has applied this very admission. No later one may, or anybody could replay it.
+    pub fn has_applied(&self, admission: &Admission) -> bool {
+        self.record().admitted.contains(&admission_digest(admission))
     }
 
     pub(crate) fn change_subject(&self, change: &Change) -> Result<Subject, BadChange> {
@@ -113,7 +153,7 @@ impl Ledger {
             Err(BadChange::Malformed("the newsroom's name or its replicas are out of range"))
         } else if listed.contains(&admission.newsroom) {
             Err(BadChange::Applied)
-        } else if self.record().admitted.contains(&admission_digest(admission)) {
+        } else if self.has_applied(admission) {
             Err(BadChange::Replaced)
         } else if self.takes_a_name(&admission.newsroom, listed) {
             Err(BadChange::Malformed("another newsroom has that name"))

@@ -9,6 +9,7 @@ use lanternwire_machine::{Allowance, Io, Now, Steady};
 use lanternwire_protocol::{Epoch, Network, NodeId, Params};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
+use rand::seq::IteratorRandom;
 
 use crate::pool::{Pool, Unwanted};
 use crate::search::Search;
@@ -77,9 +78,9 @@ impl Clerk {
         pool.unsaved = false;
         Ok(Self {
             me,
+            archive: Archive::up_to(ledger.epoch()),
             ledger,
             pool,
-            archive: Archive::default(),
             boot: io.rng.random_range(1..=u64::MAX),
             contacts: BTreeMap::new(),
             allowance: Allowance::new(ALLOWANCE),
@@ -224,10 +225,10 @@ impl Clerk {
 
     /// Asks a peer that is ahead for the next documents: at once the one that answered in full,
     /// or after a tick one drawn at random, since a liar may claim to be ahead.
-    /// With most authorities out of touch, it looks in public too.
-    pub fn catch_up(&mut self, io: &mut Io) {
+    /// With most authorities out of touch, or if it `misses_relays`, it looks in public too.
+    pub fn catch_up(&mut self, misses_relays: bool, io: &mut Io) {
         let is_lost = 2 * self.in_touch(io.now).count() <= self.ledger.network().seats.len();
-        self.search.poll(is_lost, &self.ledger, io);
+        self.search.poll(is_lost || misses_relays, &self.ledger, io);
         let next = self.ledger.next_epoch();
         let waited = |(at, _): (Steady, Epoch)| io.now.steady - at >= tick(self.params());
         let answered = self.asked.is_some_and(|(_, beyond)| beyond <= next);
@@ -244,6 +245,27 @@ impl Clerk {
         }
     }
 
+    /// Once a tick: looks at one old document, and asks a random peer for any that is damaged.
+    pub fn tend_archive(&mut self, io: &mut Io) {
+        self.archive.look_over(io.disk);
+        if let Some(epoch) = self.archive.damaged()
+            && let Some(to) = self.contacts.keys().choose(io.rng)
+        {
+            io.send(*to, Talk::WantDocuments(epoch).to_message());
+        }
+    }
+
+    /// Stores an old document in place of a damaged one, if the next in the chain names it.
+    pub fn mend(&mut self, document: &Document, io: &mut Io) {
+        if self.archive.damaged() == Some(document.epoch())
+            && let Some(next) = self.hand_out(document.epoch() + 1, io)
+            && let Ok(roster) = document.verify(self.ledger.network())
+            && roster.digest() == next.directory().previous
+        {
+            self.archive.mend(document, io.disk);
+        }
+    }
+
     /// A peer may read onward as fast as it likes, but go back only once a tick.
     pub fn serve_documents(&mut self, to: NodeId, first: Epoch, io: &mut Io) {
         let pace = tick(self.params()) / 2;
@@ -254,9 +276,18 @@ impl Clerk {
         let beyond = self.ledger.next_epoch().min(first + DOCUMENTS_A_REQUEST);
         contact.served = (io.now.steady, beyond);
         for epoch in first.0..beyond.0 {
-            let Some(document) = self.document(Epoch(epoch), io) else { return };
+            let Some(document) = self.hand_out(Epoch(epoch), io) else { return };
             io.send(to, Talk::Document(document).to_message());
         }
+    }
+
+    /// A document for somebody else. One that turns out to be damaged is fetched again.
+    pub fn hand_out(&mut self, epoch: Epoch, io: &mut Io) -> Option<Arc<Document>> {
+        let document = self.document(epoch, io);
+        if document.is_none() && epoch < self.ledger.epoch() {
+            self.archive.miss(epoch);
+        }
+        document
     }
 
     pub fn document(&self, epoch: Epoch, io: &mut Io) -> Option<Arc<Document>> {

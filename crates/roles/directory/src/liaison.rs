@@ -14,6 +14,7 @@ use lanternwire_protocol::{
 };
 use lanternwire_store as store;
 
+use crate::change::asks_the_same;
 use crate::clerk::{Clerk, tick};
 use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
@@ -73,6 +74,9 @@ impl Liaison {
                 self.clerk.resend(from, &hello, io);
             }
             Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
+            Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
+                self.clerk.mend(&old, io);
+            }
             Talk::Document(document) if self.clerk.take_document(from, document.clone()) => {
                 return Some(document);
             }
@@ -96,10 +100,11 @@ impl Liaison {
         let round_ms = self.clerk.params().round_ms;
         self.clerk.pool.round = time.map(|time| Round(time.as_millis() as u64 / round_ms));
         let flush = self.clerk.flush(io);
-        self.clerk.catch_up(io);
+        self.clerk.catch_up(false, io);
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
             self.clerk.allowance.renew();
+            self.clerk.tend_archive(io);
             if let Some(now) = self.clerk.pool.round {
                 self.hearings.retain(|dispute| counted(&self.clerk.ledger, dispute, now).is_some());
             }
@@ -197,19 +202,31 @@ impl Liaison {
         pool.offer(ledger, *me, item);
     }
 
-    /// Passes on a change to the coalition, if the next document could apply it.
-    pub fn change(&mut self, change: Change) -> Result<(), BadChange> {
+    /// Passes on a change to the coalition, if the next document could apply it, and no other on
+    /// the same subject waits for that.
+    pub fn change(&mut self, change: Change, now: Now) -> Result<(), BadChange> {
         let Clerk { pool, ledger, me, .. } = &mut self.clerk;
         ledger.check_change(&change)?;
-        if let Change::Relay { redemption, .. } = &change
-            && let Some(Item::Change(Change::Relay { redemption: first, .. })) =
-                pool.get(&Subject::Ticket(redemption.signer))
-            && first.body != redemption.body
-        {
-            return Err(BadChange::Taken);
+        let network = ledger.network();
+        let by_wall = (now.wall.0.as_millis() as u64).saturating_sub(network.start_ms);
+        let round = pool.round.unwrap_or(Round(by_wall / network.params.round_ms));
+        match (pool.get(&ledger.change_subject(&change)?), &change) {
+            (Some(Item::Change(held)), _) if !asks_the_same(held, &change) => {
+                return Err(BadChange::behind(&change));
+            }
+            // The last document may be weeks old, so it is no measure.
+            (None, Change::Relay { invitations, .. }) if invitations[0].body.expires < round => {
+                return Err(BadChange::Expired);
+            }
+            _ => {}
         }
         pool.offer(ledger, *me, Item::Change(change));
         Ok(())
+    }
+
+    /// Names a document that it can't read, until that is mended.
+    pub fn damage(&self) -> Option<String> {
+        self.clerk.archive.damage()
     }
 
     /// Whether a quorum of the authorities has answered within the last two rounds.
@@ -235,8 +252,8 @@ impl Liaison {
     }
 
     /// For `Response::Document`.
-    pub fn document_bytes(&self, epoch: Epoch, io: &mut Io) -> Option<Bytes> {
-        self.document(epoch, io).map(|document| codec::encode(&document))
+    pub fn document_bytes(&mut self, epoch: Epoch, io: &mut Io) -> Option<Bytes> {
+        self.clerk.hand_out(epoch, io).map(|document| codec::encode(&document))
     }
 
     fn own_authority(&self) -> Option<NodeId> {

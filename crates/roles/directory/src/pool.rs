@@ -153,7 +153,8 @@ impl Pool {
         self.items.values().chain(self.voiders.values())
     }
 
-    /// A relay's new key replaces its old one, and an earlier lapse one that may never fall due.
+    /// A relay's new key replaces its old one, though a fast clock dated that. An earlier lapse replaces
+    /// one that may never fall due.
     /// A later dispute or setback replaces an earlier one.
     /// A report of silence replaces a void one, and a snub any plain one.
     fn replaces(&self, ledger: &Ledger, new: &Item, subject: Subject, held: &Item) -> bool {
@@ -162,7 +163,8 @@ impl Pool {
                 Item::Descriptor(Signed { body: new, .. }),
                 Item::Descriptor(Signed { body: held, .. }),
             ) => {
-                new.issued >= held.issued
+                let is_misdated = self.round.is_some_and(|now| held.issued > now + 1);
+                (new.issued >= held.issued || is_misdated)
                     && (new.mix_key, &new.endpoint) != (held.mix_key, &held.endpoint)
             }
             (Item::Lapse(new), Item::Lapse(held)) => new.place().0.round < held.place().0.round,

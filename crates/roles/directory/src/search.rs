@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lanternwire_follower::Seeker;
 use lanternwire_machine::{CallId, Io, Now};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Network, NodeId, Roster, codec};
+use lanternwire_protocol::{Epoch, Network, NodeId, Roster, codec};
 
 use crate::{Document, Ledger};
 
@@ -24,6 +24,11 @@ pub(crate) struct Search {
 impl Search {
     pub fn new(network: &Network, me: NodeId, now: Now) -> Self {
         Self { seeker: Seeker::new(SEEKING, me.0[0], network, now), found: None }
+    }
+
+    /// The newest epoch that it has found to be certified.
+    pub fn found(&self) -> Epoch {
+        self.found.as_ref().map_or(Epoch(0), |found| found.epoch)
     }
 
     pub fn poll(&mut self, is_lost: bool, ledger: &Ledger, io: &mut Io) {

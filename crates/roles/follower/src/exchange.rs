@@ -89,6 +89,9 @@ impl Follower {
     fn take_pong(&mut self, from: NodeId, mut pong: Pong, io: &mut Io) {
         let Some(seat) = self.newest().witnesses().position(|id| id == from) else { return };
         let now = io.now;
+        if !self.newest().cascades.is_empty() {
+            self.clock.vouch(self.newest().starts);
+        }
         if let Some(time) = pong.time {
             self.clock.hear(seat, Steady(Duration::from_micros(pong.sent)), time, now);
         }

@@ -253,7 +253,7 @@ impl Follower {
 
     /// A witness's reply to a ping, less `closed`, `standing` and `bulletin`.
     pub fn pong(&mut self, from: NodeId, ping: &Ping, now: Now) -> Pong {
-        let is_placed = !self.clock.is_locked() && self.last_placed().contains(&from);
+        let is_placed = self.clock.wants_reminding(now) && self.last_placed().contains(&from);
         if let Some(time) = ping.time.filter(|_| is_placed) {
             self.clock.remind(from, self.last_placed().len(), time, now);
         }

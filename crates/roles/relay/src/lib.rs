@@ -99,6 +99,8 @@ pub struct Relay<M = Honest> {
     withdrew: Option<Steady>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
+    /// The round for which the allowance is.
+    renewed: Round,
     /// When all but the door next has work. Most wakings are the door's alone.
     rest_at: Steady,
     now: Now,
@@ -121,6 +123,7 @@ impl<M: Mixer + 'static> Relay<M> {
             offered: None,
             withdrew: None,
             tidied: None,
+            renewed: Round(0),
             rest_at: Steady::default(),
             now: io.now,
         })
@@ -301,6 +304,11 @@ impl<M: Mixer + 'static> Relay<M> {
 
     /// Runs all but the door, and returns how soon that is due again.
     fn poll_rest(&mut self, io: &mut Io) -> Duration {
+        // With or without the time, or it would stop hearing those who could tell it.
+        let round = self.node.follower.round(io.now);
+        if std::mem::replace(&mut self.renewed, round) != round {
+            self.allowance.renew();
+        }
         if self.node.follower.clock().is_settled(io.now) {
             self.follow(io);
             self.tidy(io);
@@ -340,7 +348,7 @@ impl<M: Mixer + 'static> Relay<M> {
         }
     }
 
-    /// Offers a key for the next epoch, unless the relay is leaving or can't write. A repair gets
+    /// Offers a key for the next epoch, unless the relay is leaving, can't write or lacks the time. A repair gets
     /// the key of this term, so that phones need not be sent another.
     fn offer(&mut self, io: &mut Io) {
         let node = &mut self.node;
@@ -350,7 +358,8 @@ impl<M: Mixer + 'static> Relay<M> {
             newest.place_of(node.signer.id()).is_none()
                 || node.follower.round(io.now) + (newest.params.lead_rounds + 1) >= newest.due()
         };
-        let leaves = node.draining || node.disk_failed || node.retiring && is_free();
+        let is_unfit = node.disk_failed || node.follower.clock().is_astray();
+        let leaves = node.draining || is_unfit || node.retiring && is_free();
         let epoch = newest.epoch + 1;
         let may_repair = node.follower.round(io.now) + 1 < newest.last_repair();
         let wanted = (!leaves).then_some((epoch, may_repair));
@@ -388,7 +397,6 @@ impl<M: Mixer + 'static> Relay<M> {
             Some(last) if last == cx.round => return,
             Some(_) => {}
         }
-        self.allowance.renew();
         // Witnesses call at each door of an open cascade every round or two.
         cx.node.unreached_rounds += u64::from(self.door.is_open() && cx.params().witness_loops > 0);
         let running = self.placements.values().find(|placement| placement.runs(cx.round));

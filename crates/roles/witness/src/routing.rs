@@ -129,8 +129,9 @@ impl Witness {
                 Response::Done
             }
             Request::Change(change) => {
-                station.liaison.change(*change).map_err(|refused| match refused {
-                    BadChange::Taken => Decline::Taken,
+                station.liaison.change(*change, io.now).map_err(|refused| match refused {
+                    BadChange::Taken | BadChange::Waiting => Decline::Taken,
+                    BadChange::Expired => Decline::WrongRound,
                     _ => Decline::Invalid,
                 })?;
                 Response::Done

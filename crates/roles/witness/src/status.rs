@@ -18,7 +18,7 @@ pub struct Status {
     pub reaches_quorum: u8,
     pub disk_failing: u8,
     /// What is wrong, and what to do about it.
-    pub problems: Vec<&'static str>,
+    pub problems: Vec<String>,
     pub cascades: usize,
     pub closed_cascades: usize,
     /// Those that its bulletin tells phones to pass over. When most are silent, it lists none.
@@ -73,7 +73,9 @@ impl Witness {
             document: station.liaison.latest().epoch(),
             reaches_quorum: station.reached_quorum.into(),
             disk_failing: self.disk_failing.into(),
-            problems: Vec::from_iter(self.disk_failing.then_some(DISK_ADVICE)),
+            problems: (self.disk_failing.then(|| DISK_ADVICE.to_owned()).into_iter())
+                .chain(station.liaison.damage())
+                .collect(),
             cascades: running.cascades.len(),
             closed_cascades: (0..running.cascades.len() as u16)
                 .filter(|cascade| {

@@ -10,7 +10,11 @@ use lanternwire_protocol::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Petition {
     Relay(Box<Ticket>),
-    Newsroom { admission: Admission, sponsors: Vec<Signed<Admission>> },
+    /// Its root signs first, so that damage shows. That signature sponsors nothing.
+    Newsroom {
+        admission: Admission,
+        sponsors: Vec<Signed<Admission>>,
+    },
     Seat(Signed<Seat>),
 }
 
@@ -24,6 +28,23 @@ pub struct Ticket {
 }
 
 impl Petition {
+    /// Whether all its parts agree, and every signature on it holds.
+    pub fn is_intact(&self) -> bool {
+        fn hold<T: Statement + PartialEq>(body: &T, signed: &[Signed<T>]) -> bool {
+            signed.iter().all(|one| one.body == *body && one.check().is_ok())
+        }
+        match self {
+            Self::Relay(ticket) => {
+                let Invitation { network, ticket: id, .. } = ticket.invitation;
+                hold(&ticket.invitation, &ticket.sponsors)
+                    && Identity::from_seed(ticket.key.0).id() == id
+                    && ticket.network().is_ok_and(|own| own.id() == network)
+            }
+            Self::Newsroom { admission, sponsors } => hold(admission, sponsors),
+            Self::Seat(seat) => seat.check().is_ok(),
+        }
+    }
+
     /// Adds an authority's signature, unless it is there already. A seat takes none.
     pub fn endorse(&mut self, authority: &Identity) {
         fn add<T: Statement + Clone>(body: &T, sponsors: &mut Vec<Signed<T>>, key: &Identity) {

@@ -228,6 +228,6 @@ pub enum Decline {
     /// The inquiry is still open. Ask again in a round.
     Pending,
     Unknown,
-    /// Another relay has handed in the same invitation.
+    /// Another change on the same subject is waiting, such as a use of the same invitation.
     Taken,
 }

@@ -50,6 +50,12 @@ pub enum Unit {
 pub enum Bound {
     AtMost(f64),
     AtLeast(f64),
+    /// A known issue: it is expected to be over `aim`, but not over `most`. One that meets its aim
+    /// fails too, until it is given that as its bound.
+    Missed {
+        aim: f64,
+        most: f64,
+    },
 }
 
 /// Suspects left, by the packets that a broken mailbox has linked.
@@ -100,6 +106,7 @@ impl Row {
         match self.bound {
             Bound::AtMost(most) => self.value <= most,
             Bound::AtLeast(least) => self.value >= least,
+            Bound::Missed { aim, most } => aim < self.value && self.value <= most,
         }
     }
 
@@ -111,6 +118,7 @@ impl Row {
         match self.bound {
             Bound::AtMost(most) => format!("at most {}", self.unit.show(most)),
             Bound::AtLeast(least) => format!("at least {}", self.unit.show(least)),
+            Bound::Missed { aim, .. } => format!("expected to miss {}", self.unit.show(aim)),
         }
     }
 }
@@ -142,7 +150,11 @@ impl fmt::Display for Report {
         for rows in self.rows.chunk_by(|a, b| a.question == b.question) {
             writeln!(f, "{}", rows[0].question)?;
             for row in rows {
-                let mark = if row.holds() { "ok" } else { "FAILED" };
+                let mark = match row.bound {
+                    _ if !row.holds() => "FAILED",
+                    Bound::Missed { .. } => "missed",
+                    _ => "ok",
+                };
                 let (Row { kind, case, trials, .. }, allowed) = (row, row.allowed());
                 let value = row.measured();
                 writeln!(f, "  {mark:<6} {kind:<7} {value:>14}  {case} ({allowed}, n = {trials})")?;

@@ -141,12 +141,12 @@ impl Agreement {
         self.reports.values().filter(|one| made(one) + FRESH_ROUNDS >= scene.round).collect()
     }
 
-    /// Old reports would let a proposer hide all the evidence that came since.
+    /// Old reports would let a proposer hide the evidence and the relays that came since.
     fn is_timely(&self, proposal: &Proposal, scene: &Scene) -> bool {
         let slack = FRESH_ROUNDS + 1 + u64::from(proposal.view.min(SLOWEST_VIEW) / 4);
         self.basis(&proposal.basis).is_some_and(|basis| {
             proposal.prevoted.is_some()
-                || basis.round(scene.ledger.network()) + slack >= scene.round
+                || basis.fresh_since(scene.ledger.network()) + slack >= scene.round
         })
     }
 

@@ -20,7 +20,7 @@ use crate::agreement::{Agreement, Recovery};
 use crate::clerk::{Clerk, tick};
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Ledger};
-use reporting::Reporting;
+use reporting::{Holdup, Reporting};
 
 /// Epochs whose agreement times are kept for the status.
 const TIMES_KEPT: usize = 256;
@@ -128,7 +128,8 @@ impl Authority {
     /// Whether it has lost a document. It must not agree on that epoch afresh, though it may sign
     /// its own draft again.
     fn has_stepped_back(&self) -> bool {
-        self.ledger().epoch() < self.certified && !self.agreement.seal.has_draft()
+        self.ledger().epoch() < self.certified.max(self.clerk.search.found())
+            && !self.agreement.seal.has_draft()
     }
 
     fn own_witness(&self) -> NodeId {
@@ -235,6 +236,7 @@ impl Machine for Authority {
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
             self.clerk.allowance.renew();
+            self.clerk.tend_archive(io);
             self.asked.clear();
             self.greet_all();
         }
@@ -243,7 +245,10 @@ impl Machine for Authority {
         let takes_part = self.is_seated() && self.offset_ms.is_some() && !self.has_stepped_back();
         let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);
-        self.clerk.catch_up(io);
+        // They may be offering themselves for a later epoch, if every seat's disk has been put back.
+        let misses_relays = self.reporting.holdup == Some(Holdup::TooFewRelays)
+            && !self.ledger().roster().cascades.is_empty();
+        self.clerk.catch_up(misses_relays, io);
         self.greet(io);
         // Reports are made as a round begins, which leaves that round for agreement.
         let next_round = self.clerk.params().rounds(self.round(io.now).0 + 1) - self.time(io.now);

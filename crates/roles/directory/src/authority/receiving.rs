@@ -29,6 +29,9 @@ impl Authority {
                 self.clerk.take_items(from, boot, (first, to), items);
             }
             (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),
+            (Some(Talk::Document(old)), _) if old.epoch() < self.ledger().epoch() => {
+                self.clerk.mend(&old, io);
+            }
             (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
             _ => {}

@@ -1,5 +1,6 @@
 //! An authority's status: the figures, and in words whatever is holding agreement up.
 
+use lanternwire_protocol::Round;
 use serde_json::{Value, json};
 
 use super::Authority;
@@ -37,7 +38,7 @@ pub fn of(authority: &Authority) -> Value {
         "out_of_touch": without(&|seat| in_touch.contains(&seat)),
         "missing_reports": without(&|seat| !agreeing || agreement.reports.contains_key(&seat)),
         "missing_votes": without(&|seat| !agreement.has_begun() || voters.contains(&seat)),
-        "clock_error_ms": authority.correction_ms(*now).saturating_neg(),
+        "clock_error_ms": correction_ms(authority).saturating_neg(),
         "disk_failing": authority.disk_trouble.is_some() || clerk.archive.trouble.is_some(),
         "live_relays": authority.reporting.live(),
         "cascades": ledger.roster().cascades.len(),
@@ -51,6 +52,16 @@ pub fn of(authority: &Authority) -> Value {
     })
 }
 
+/// Until the network starts, its time stands at 0, give or take the age of a greeting.
+fn is_early(authority: &Authority) -> bool {
+    let (network, now) = (authority.ledger().network(), authority.now);
+    now.wall.0.as_millis() < network.start_ms.into() && authority.round(now) <= Round(2)
+}
+
+fn correction_ms(authority: &Authority) -> i64 {
+    if is_early(authority) { 0 } else { authority.correction_ms(authority.now) }
+}
+
 fn state(authority: &Authority) -> &'static str {
     match (authority.recovery.stage, authority.reporting.holdup) {
         _ if !authority.is_seated() => {
@@ -58,6 +69,7 @@ fn state(authority: &Authority) -> &'static str {
         }
         _ if authority.has_stepped_back() => "fetching documents that its disk has lost",
         _ if authority.offset_ms.is_none() => "waiting for the witnesses to tell the time",
+        _ if is_early(authority) => "waiting for the start that the genesis names",
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
         (Stage::Asking | Stage::Abstaining(_), _) if authority.recovery.is_strict => {
@@ -74,7 +86,7 @@ fn state(authority: &Authority) -> &'static str {
 
 fn problems(authority: &Authority) -> Vec<String> {
     let Authority { clerk, now, .. } = authority;
-    let correction = authority.correction_ms(*now);
+    let correction = correction_ms(authority);
     let mut problems = Vec::new();
     for seat in clerk.ledger.roster().seats.iter().map(|seat| &seat.body) {
         let name = &seat.name;
@@ -100,5 +112,6 @@ fn problems(authority: &Authority) -> Vec<String> {
         problems.push("its witness doesn't answer, so it can't report; start it".to_owned());
     }
     problems.extend(authority.disk_trouble.iter().chain(&clerk.archive.trouble).cloned());
+    problems.extend(clerk.archive.damage());
     problems
 }

@@ -386,3 +386,14 @@ fn an_item_that_waits_for_a_document_is_not_sent_again_to_anyone() {
     rig.run(2 * ROUND);
     assert_eq!(rig.latest().epoch(), epoch);
 }
+
+#[test]
+fn no_clock_is_blamed_before_the_start_that_the_genesis_names() {
+    let mut spec = crate::rig::spec(4, 0);
+    spec.start_ms = 1_800_000_000_000;
+    let mut rig = Rig::new(1, spec, &[]);
+    rig.seats(0..4).into_iter().for_each(|node| rig.world.skew(node, -30 * 86_400_000));
+    rig.run(EPOCH);
+    assert_eq!(rig.status(0)["problems"], serde_json::json!([]));
+    assert_eq!(rig.status(0)["state"], "waiting for the start that the genesis names");
+}

@@ -61,3 +61,18 @@ fn each_kind_of_tampering_is_named() {
         assert!(fault.contains(cause), "{fault}");
     }
 }
+
+/// Only what reports hold can be rebuilt, and a quorum that lies is more than the audit can catch.
+#[test]
+#[should_panic(expected = "nothing false is left behind")]
+fn the_audit_catches_a_quorum_that_calls_a_live_relay_dead() {
+    let mut rig = Rig::new(1, crate::rig::spec(4, 6), &[]);
+    let victim = rig.coalition.relays[0].id();
+    for witness in rig.witnesses.clone() {
+        rig.world.with(witness, |one, _| one.deaf_to.insert(victim));
+    }
+    let (document, network) = (rig.next_within(10), &rig.coalition.network);
+    assert!(document.directory().relays().all(|(id, _)| id != victim));
+    let audited = audit(&Ledger::founding(network), &Beacon::of(network).unwrap(), &document);
+    assert!(audited.is_err(), "nothing false is left behind");
+}

@@ -273,3 +273,66 @@ fn replacements_for_a_whole_cascade_are_placed_within_rounds_of_the_last() {
     let (relays, down) = (placed(&rig.latest()), rig.relays.borrow().down.clone());
     assert!(relays.len() == HOPS && relays.iter().all(|relay| !down.contains(relay)));
 }
+
+#[test]
+fn an_invitation_expires_though_no_document_has_come_since() {
+    let mut rig = Rig::new(1, spec(4, 0), &[]);
+    let [early, late] = [(); 2].map(|()| ticket(&mut rig, "slow", 20, &[0, 1]));
+    let [early, late] = [early, late].map(|one| one.redeem(new_relay(&mut rig)));
+    rig.crash(1..4);
+    rig.run_to(Round(19));
+    rig.hand_in(0, early.clone()).unwrap();
+    rig.run_to(Round(22));
+    assert_eq!(rig.hand_in(0, late), Err(BadChange::Expired));
+    assert_eq!(rig.hand_in(0, early), Ok(()));
+}
+
+#[test]
+fn a_second_change_to_a_newsroom_or_a_seat_is_refused_while_the_first_waits() {
+    let mut rig = Rig::new(1, spec(4, 5), &[]);
+    rig.next();
+    let root = Identity::generate(rig.world.rng()).id();
+    let moves = [1, 2].map(|port| admission(&rig, "The Post", root, port));
+    for [first, second] in [moves, [(); 2].map(|()| new_keys(&mut rig))] {
+        rig.hand_in(0, first.clone()).unwrap();
+        assert_eq!(rig.hand_in(0, second), Err(BadChange::Waiting));
+        assert_eq!(rig.hand_in(0, first), Ok(()));
+    }
+}
+
+#[test]
+fn the_signature_of_a_replaced_key_spoils_no_invitation() {
+    let mut rig = Rig::new(1, spec(4, 5), &[]);
+    rig.next();
+    let mut invitation = ticket(&mut rig, "newcomer", 999, &[0, 1, 2, 3]);
+    let replaced = Identity::generate(rig.world.rng());
+    invitation.sponsors.insert(0, Signed::new(invitation.invitation.clone(), &replaced));
+    let change = invitation.redeem(new_relay(&mut rig));
+    let trimmed = rig.world.get(rig.witnesses[0]).unwrap().liaison.ledger().trimmed(change);
+    assert_eq!(rig.hand_in(0, trimmed), Ok(()));
+}
+
+/// No change withdraws a root key, so whoever has stolen one keeps the newsroom's name.
+#[test]
+#[should_panic(expected = "another newsroom has that name")]
+fn the_coalition_can_give_a_newsroom_a_new_root_key() {
+    let mut rig = Rig::new(1, spec(4, 5), &[]);
+    let name = rig.next().directory().newsrooms[0].name.clone();
+    let root = Identity::generate(rig.world.rng()).id();
+    rig.hand_in(0, admission(&rig, &name, root, 1)).unwrap();
+    assert_eq!(rig.next().directory().newsrooms[0].root, root);
+}
+
+#[test]
+fn a_relay_that_loses_its_key_is_listed_with_the_new_one_though_a_fast_clock_dated_the_old() {
+    let mut rig = Rig::new(1, spec(4, 5), &[]);
+    let relay = rig.coalition.relays[0].id();
+    rig.relays.borrow_mut().issued = Round(1000);
+    rig.next();
+    rig.relays.borrow_mut().issued = rig.round();
+    rig.relays.borrow_mut().wipe(relay);
+    let document = rig.next();
+    let (cascade, hop) = document.directory().place_of(relay).unwrap();
+    let listed = &document.directory().cascades[usize::from(cascade)][hop.index()];
+    assert_eq!(listed.mix_key.0, [1; 32]);
+}

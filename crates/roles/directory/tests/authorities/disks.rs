@@ -59,3 +59,23 @@ fn seats_that_can_not_read_their_documents_wait_for_a_copy_and_make_no_other() {
     rig.start([0]);
     assert_eq!(rig.next_within(3).epoch(), Epoch(4));
 }
+
+#[test]
+fn an_old_document_that_has_rotted_is_fetched_again_unasked() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.run(EPOCH * 9);
+    rig.crash([0]);
+    for node in rig.seat(0) {
+        for epoch in [2, 3] {
+            rig.world.disk(node).write(&Archive::file_name(Epoch(epoch)), 20, b"rot").unwrap();
+        }
+    }
+    rig.start([0]);
+    rig.run(EPOCH);
+    for node in rig.seat(0) {
+        for epoch in [2, 3].map(Epoch) {
+            let mended = Archive::load(rig.world.disk(node), epoch).unwrap().unwrap();
+            assert_eq!(mended.directory(), rig.documents[&epoch].directory());
+        }
+    }
+}

@@ -8,6 +8,7 @@ mod charges;
 mod disks;
 mod obstruction;
 mod placement;
+mod proposals;
 mod recovery;
 mod released;
 mod repairs;

@@ -144,7 +144,7 @@ fn one_liar_of_four_and_a_disk_put_back_within_an_epoch_make_no_second_quorum() 
     rig.run(EPOCH * 6);
 }
 
-fn has_precommits(message: &[u8]) -> bool {
+pub fn has_precommits(message: &[u8]) -> bool {
     let votes = crate::rig::votes_in(message);
     votes.iter().any(|vote| vote.body.step == Step::Precommit && vote.body.basis.is_some())
 }

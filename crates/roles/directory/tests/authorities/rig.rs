@@ -36,6 +36,8 @@ pub struct Relays {
     pub keys: BTreeMap<NodeId, Identity>,
     pub down: BTreeSet<NodeId>,
     pub pleas: BTreeMap<NodeId, Pleas>,
+    /// The round that they date their offers with.
+    pub issued: Round,
     offers: BTreeMap<(Epoch, NodeId), Signed<Descriptor>>,
 }
 
@@ -187,7 +189,7 @@ impl Rig {
     }
 
     pub fn hand_in(&mut self, seat: usize, change: Change) -> Result<(), BadChange> {
-        self.world.with(self.witnesses[seat], |one, _| one.liaison.change(change)).unwrap()
+        self.world.with(self.witnesses[seat], |one, io| one.liaison.change(change, io.now)).unwrap()
     }
 
     /// Has a relay ping one witness now, out of its turn.
@@ -284,7 +286,8 @@ impl Relays {
     /// Has a relay offer another key, as it would after losing its disk.
     pub fn wipe(&mut self, relay: NodeId) {
         for offer in self.offers.values_mut().filter(|offer| offer.signer == relay) {
-            let descriptor = Descriptor { mix_key: MixKey([1; 32]), ..offer.body.clone() };
+            let descriptor =
+                Descriptor { mix_key: MixKey([1; 32]), issued: self.issued, ..offer.body.clone() };
             *offer = Signed::new(descriptor, &self.keys[&relay]);
         }
     }
@@ -293,7 +296,7 @@ impl Relays {
         let offer = self.offers.entry((epoch, relay)).or_insert_with(|| {
             let peers = Address { host: relay.short(), port: 1 };
             let (mix_key, endpoint) = (MixKey::default(), Endpoint { peers, public_port: 2 });
-            let descriptor = Descriptor { network, epoch, issued: Round(0), mix_key, endpoint };
+            let descriptor = Descriptor { network, epoch, issued: self.issued, mix_key, endpoint };
             Signed::new(descriptor, &self.keys[&relay])
         });
         offer.clone()

@@ -305,6 +305,26 @@ fn an_entry_that_starts_alone_with_a_clock_an_hour_ahead_serves_once_it_is_corre
 }
 
 #[test]
+fn a_relay_that_has_long_waited_for_the_time_still_hears_it() {
+    let mut rig = alone(1);
+    let (entry, seats) = (rig.at(0), rig.network.seats.clone());
+    rig.world.kill(entry);
+    rig.world.skew(entry, 30 * 86_400_000);
+    rig.world.partition([entry.into()]);
+    rig.world.start(entry).unwrap();
+    let bytes = codec::encode(&Message::Pong(Default::default()));
+    for _ in 0..8 {
+        for seat in (0..lanternwire_relay::share(&params()) / 4).flat_map(|_| &seats) {
+            let pong = Input::Peer { from: seat.body.witness, bytes: bytes.clone() };
+            rig.world.with(entry, |relay, io| relay.handle(pong, io));
+        }
+        rig.run(1);
+    }
+    rig.world.heal();
+    run_until_open(&mut rig);
+}
+
+#[test]
 fn damaged_copies_of_real_messages_from_a_witness_change_nothing() {
     let mut rig = alone(1);
     let (seen, from) = (Rc::new(RefCell::new(Vec::new())), rig.network.seats[0].body.witness);

@@ -16,6 +16,9 @@ use crate::{Bound, Effort, Job, Kind, job};
 
 const TERMS: usize = 500;
 
+/// The most that any enemy should hold, as a multiple of chance. `journal/fishing.md` says why two hold more.
+const AIM: f64 = 2.1;
+
 /// The packets that are followed in each round. Phones send as many however few cascades are left.
 const PACKETS: usize = 5;
 
@@ -36,13 +39,25 @@ enum Enemy {
 }
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
-    use Bound::{AtLeast, AtMost};
+    use Bound::{AtLeast, AtMost, Missed};
     use Enemy::{Disputes, Floods, Lapses, Paces};
     let cases = [
         (Disputes, true, Kind::Limit, AtMost(2.0), "in one term that they save up for"),
         (Paces, true, Kind::Limit, AtMost(2.0), "if they pace that term's disputes"),
-        (Lapses, true, Kind::Limit, AtMost(3.3), "if they spend nine days' lapses on it"),
-        (Floods, true, Kind::Limit, AtMost(4.5), "if they flood shrewdly all through it"),
+        (
+            Lapses,
+            true,
+            Kind::Limit,
+            Missed { aim: AIM, most: 3.3 },
+            "if they spend nine days' lapses on it",
+        ),
+        (
+            Floods,
+            true,
+            Kind::Limit,
+            Missed { aim: AIM, most: 4.5 },
+            "if they flood shrewdly all through it",
+        ),
         (Disputes, false, Kind::Control, AtLeast(3.0), "if a term were never reset"),
     ];
     let measure = |(enemy, resets, kind, bound, name)| {

@@ -37,12 +37,15 @@ pub struct RoundClock {
     majority: usize,
     /// For each seat, the offset that it implies and when it was heard.
     samples: BTreeMap<usize, (i64, i64)>,
-    /// Until it is locked, the offset that each placed relay's ping implies.
-    reminders: BTreeMap<NodeId, i64>,
+    /// While it is unlocked or behind its wall clock, the offset that each placed relay's ping implies, and when.
+    reminders: BTreeMap<NodeId, (i64, i64)>,
     /// Whether most of the placed relays have agreed on the time.
     reminded: bool,
     /// Whether the wall clock has been believed, for want of better.
     believed: bool,
+    /// When the newest directory with cascades starts. A cascade's worth of relays kept that time.
+    vouched: Option<i64>,
+    astray: bool,
 }
 
 /// The time that a witness tells. While it is within a round of the network's it depends on no
@@ -88,6 +91,8 @@ impl RoundClock {
             reminders: BTreeMap::new(),
             reminded: false,
             believed: false,
+            vouched: None,
+            astray: false,
         }
     }
 
@@ -124,6 +129,21 @@ impl RoundClock {
     /// clock that has been believed. Nothing is erased on that word.
     pub fn is_settled(&self, _: Now) -> bool {
         self.is_told() || self.believed
+    }
+
+    /// Whether it refuses the witnesses' time, as too great a leap. A relay can't serve meanwhile.
+    pub fn is_astray(&self) -> bool {
+        self.astray
+    }
+
+    /// Notes the round in which a directory with cascades starts.
+    pub(crate) fn vouch(&mut self, starts: Round) {
+        self.vouched = Some(self.start + self.span(starts.0));
+    }
+
+    /// Whether it heeds [`Self::remind`].
+    pub(crate) fn wants_reminding(&self, now: Now) -> bool {
+        !self.is_locked() || wall_offset(now) - self.offset > self.round
     }
 
     /// Whether witnesses or relays have set it.
@@ -182,14 +202,24 @@ impl RoundClock {
 
     /// Takes the `time` of one of the `placed` relays, which remember it when most witnesses have
     /// restarted. Their word replaces the wall clock's, and only witnesses lock the clock.
+    ///
+    /// They also remember it when most witnesses have been suspended. A locked clock steps forward
+    /// as far as both they and its wall clock bear out.
     pub(crate) fn remind(&mut self, relay: NodeId, placed: usize, time: u64, now: Now) {
+        let at = micros(now.steady.0);
+        self.reminders.insert(relay, (micros(Duration::from_micros(time)) - at, at));
         if self.is_locked() {
+            self.reminders.retain(|_, (_, heard)| at - *heard <= FRESH_ROUNDS * self.round);
+        }
+        let (median, agreeing) = median(self.reminders.values().map(|one| one.0), self.round);
+        if 2 * agreeing <= placed {
             return;
         }
-        self.reminders.insert(relay, micros(Duration::from_micros(time)) - micros(now.steady.0));
-        let (median, agreeing) = median(self.reminders.values().copied(), self.round);
-        if 2 * agreeing > placed {
+        let borne_out = median.min(wall_offset(now));
+        if !self.is_locked() {
             (self.offset, self.reminded) = (median, true);
+        } else if borne_out - self.offset > self.round {
+            self.offset = borne_out;
         }
     }
 
@@ -198,11 +228,18 @@ impl RoundClock {
     fn steer(&mut self, target: i64, agreed: bool, now: Now) {
         let (error, at) = (target - self.offset, micros(now.steady.0));
         let is_great = |change: i64| change.abs() > GREAT_LEAP;
+        // After a long pause both of this server's own clocks are behind, and only a directory
+        // bears the witnesses out.
+        let is_vouched =
+            error > 0 && self.vouched.is_some_and(|then| !is_great(target + at - then));
+        self.astray = self.is_locked()
+            && is_great(error)
+            && is_great(target - wall_offset(now))
+            && !is_vouched;
         match self.steered {
             None if !agreed => return,
             None => self.offset = target,
-            // Neither of this server's own clocks bears the witnesses out.
-            Some(_) if is_great(error) && is_great(target - wall_offset(now)) => return,
+            Some(_) if self.astray => return,
             // The steady clock stood still, as it does in a suspended virtual machine.
             Some(_) if agreed && error > 2 * self.round => self.offset = target,
             Some(last) => {
@@ -249,3 +286,6 @@ impl OwnTime {
         (steady + self.offset).max(0).unsigned_abs()
     }
 }
+
+#[cfg(test)]
+mod tests;

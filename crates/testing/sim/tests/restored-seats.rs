@@ -1,0 +1,41 @@
+//! Every seat's disk is put back to before the relays' newest directory.
+
+use lanternwire_machine::Duration;
+use lanternwire_sim::Simulation;
+use lanternwire_trial::Role;
+
+/// The first authority's status some epochs afterwards, and the epoch that the seats had lost.
+fn restored() -> (serde_json::Value, u64) {
+    let mut simulation = Simulation::of(
+        "name = 'restored'\nseed = 1\nduration_s = 60\ntraffic = { phones = 4, rate = 1 }\n\
+         network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 15 }",
+    );
+    let is_seat = |role| matches!(role, Role::Authority | Role::Witness);
+    let seats = simulation.cast().plan.nodes().filter(|node| is_seat(node.role));
+    let seats: Vec<_> = seats.map(|node| simulation.node(node)).collect();
+    simulation.run_to(Duration::from_secs(6));
+    let copies: Vec<_> = seats.iter().map(|node| simulation.world.disk(*node).clone()).collect();
+    simulation.run_to(Duration::from_secs(16));
+    let (world, first) = (&mut simulation.world, seats[0]);
+    let lost = world.status(first)["epoch"].as_u64().unwrap();
+    seats.iter().for_each(|node| world.crash(*node));
+    for (node, copy) in seats.iter().zip(copies) {
+        *world.disk(*node) = copy;
+        world.start(*node).unwrap();
+    }
+    world.run_for(Duration::from_secs(30));
+    (world.status(first), lost)
+}
+
+#[test]
+fn seats_that_are_behind_the_relays_find_that_out_and_say_so() {
+    assert_eq!(restored().0["state"], "fetching documents that its disk has lost");
+}
+
+/// Relays hold directories, and the next document needs the last one's record.
+#[test]
+#[should_panic(expected = "no document follows")]
+fn seats_that_are_behind_the_relays_go_on() {
+    let (status, lost) = restored();
+    assert!(status["epoch"].as_u64().unwrap() > lost, "no document follows");
+}
