@@ -42,7 +42,7 @@ def test_a_backup_that_the_desk_cannot_record_is_written_and_not_called_done(
         said = refusal(newsroom.command("backup", tmp_path / "saved"))
     finally:
         obstacle.rmdir()
-    assert "won't open tips that are sealed to a later key" in said
+    assert "may not open tips that are sealed to a later key" in said
     assert (tmp_path / "saved").stat().st_size > 0
 
 

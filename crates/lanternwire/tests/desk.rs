@@ -4,12 +4,14 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use lanternwire_crypto::Rng;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_node::files;
 use lanternwire_protocol::Params;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rand::SeedableRng;
 
 fn desk(folder: &Path, line: &str) -> Command {
@@ -66,6 +68,7 @@ fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
         (init, 1, "already holds a desk"),
         ("list --passphrase-file short.txt", 1, "don't open this desk"),
         ("list --passphrase-file notepad.txt", 0, "did not answer"),
+        ("list --timeout 1", 1, "may lack some tips"),
         ("list --folder nowhere", 2, "the folders are"),
         ("read 0123", 1, "no thread has that name"),
         ("set --retention-days 0", 1, "1 to 3,650 days"),
@@ -76,9 +79,46 @@ fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
         ("restore short.txt --home new", 1, "not a desk's backup"),
         ("restore saved --home new", 0, "The desk is in new"),
         ("status --json --home new", 0, "\"retention_days\":7"),
+        ("add-staff bo --admin --their-passphrase-file notepad.txt", 0, "Done"),
+        ("remove-staff bo --name bo", 0, "Done"),
     ] {
         let Output { status, stdout, stderr } = desk(folder, line).output().unwrap();
         let said = String::from_utf8([stdout, stderr].concat()).unwrap();
         assert!(status.code() == Some(code) && said.contains(says), "{line}: {status}: {said}");
+    }
+}
+
+/// Ends the server, even if its test fails.
+struct Served(Child);
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn said(folder: &Path, line: &str) -> String {
+    let Output { stdout, stderr, .. } = desk(folder, line).output().unwrap();
+    String::from_utf8([stdout, stderr].concat()).unwrap()
+}
+
+#[test]
+fn a_command_reaches_a_server_by_a_long_path_and_gives_up_on_a_stopped_one_for_good() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    let at = |line: &str| format!("{line} --home {}", "я".repeat(60));
+    said(folder, &at("init --genesis genesis.bin --key root.key"));
+    let mut serve = desk(folder, &at("serve --unlock --listen 127.0.0.1:0"));
+    let mut server = Served(serve.stdout(Stdio::piped()).spawn().unwrap());
+    BufReader::new(server.0.stdout.take().unwrap()).lines().next();
+    assert!(said(folder, &at("link")).starts_with("http://"));
+
+    let pid = Pid::from_raw(server.0.id() as i32);
+    kill(pid, Signal::SIGSTOP).unwrap();
+    let refusal = said(folder, &at("set --retention-days 7"));
+    kill(pid, Signal::SIGCONT).unwrap();
+    assert!(refusal.contains("silent") && refusal.contains("Nothing was done"), "{refusal}");
+    for _ in 0..2 {
+        assert!(said(folder, &at("status --json")).contains("\"retention_days\":90"));
     }
 }

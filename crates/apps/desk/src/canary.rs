@@ -60,6 +60,10 @@ impl Canary {
         Ok(())
     }
 
+    pub(crate) fn is_flown(&self) -> bool {
+        self.phone.is_some()
+    }
+
     /// Returns whether the tip is a canary, which is not to be stored.
     pub(crate) fn catch(&mut self, thread: ThreadId, text: &str, now: Option<Round>) -> bool {
         let ours = thread == self.conversation.thread();

@@ -5,14 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_crypto::Digest;
-use lanternwire_machine::{Io, Wall};
+use lanternwire_machine::Io;
 use lanternwire_message::ThreadId;
 
 use crate::pseudonym::Pseudonym;
 use crate::search::{MAX_ROWS, Words, row};
-use crate::thread::{Grace, Thread};
-use crate::{Day, Desk, Error, Folder, Login, Query, Row};
+use crate::thread::{Grace, Message, Thread};
+use crate::{Desk, Error, Folder, Login, Query, Row};
 
 /// The threads that a deletion would take, as they stood when someone was asked to confirm it.
 #[derive(Clone)]
@@ -24,6 +23,8 @@ pub struct Deletion {
     pub unread: usize,
     /// How many were asked for and will stay.
     pub spared: usize,
+    /// How many of those are on hold.
+    pub held: usize,
 }
 
 /// What a deletion took, as each thread's last tip's order. An id won't do, since a deleted thread
@@ -42,6 +43,7 @@ impl Deletion {
             rows: doomed.iter().take(MAX_ROWS).map(|one| row(one, &no_words, me)).collect(),
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
             spared: spared.len(),
+            held: spared.iter().filter(|one| one.held).count(),
         }
     }
 
@@ -54,6 +56,22 @@ impl Desk {
     pub fn plan_deletion(&self, login: &Login, threads: &[ThreadId]) -> Result<Deletion, Error> {
         let named = threads.iter().filter_map(|id| self.store.get(*id)).collect();
         Ok(Deletion::of(named, |_| false, &self.member(login)?.name))
+    }
+
+    /// For someone who named the threads, and last saw them at `as_of`. It spares those in which a
+    /// source has written since. With no undo, it also spares a follow-up that nobody has opened.
+    pub fn plan_unasked(
+        &self,
+        login: &Login,
+        threads: &[ThreadId],
+        as_of: u64,
+        for_good: bool,
+    ) -> Result<Deletion, Error> {
+        let named = self.those(threads, |_| true).into_iter().filter_map(|id| self.store.get(id));
+        let is_followed_up = |one: &Thread| one.messages[1..].iter().any(Message::is_unread);
+        let spare =
+            |one: &Thread| one.order > as_of || (for_good && !one.deleted && is_followed_up(one));
+        Ok(Deletion::of(named.collect(), spare, &self.member(login)?.name))
     }
 
     /// All that a query finds, but nothing that anyone has worked on, and nothing that came after
@@ -70,7 +88,10 @@ impl Desk {
     pub fn plan_retention(&self, login: &Login, days: u32) -> Result<Deletion, Error> {
         self.check_admin(login)?;
         let shorter = days < self.settings.retention_days;
-        let past = |one: &&Thread| shorter && !one.deleted && one.lapses(days) <= self.today;
+        let has_lapsed = |one: &Thread| Some(one.lapses(days)) <= self.certain;
+        let past = |one: &&Thread| {
+            shorter && !one.deleted && has_lapsed(one) && self.parts(one.key.id()).all(has_lapsed)
+        };
         Ok(Deletion::of(self.store.all().filter(past).collect(), |_| false, login.name()))
     }
 
@@ -130,17 +151,8 @@ impl Desk {
         self.member(login)?;
         let deleted = self.those(threads, |one| one.deleted);
         self.edit(&deleted, io, |one| (one.deleted, one.grace) = (false, Grace::Granted))?;
-        for &id in &deleted {
-            let old = self.store.get(id).expect("it was just found");
-            let newer = old.key.id();
-            if newer != id && self.undeleted(newer).is_ok_and(|one| one.name == old.name) {
-                let old = old.clone();
-                // In this order, so that a crash between the two loses nothing.
-                self.edit(&[newer], io, |newer| newer.absorb(old.clone()))?;
-                self.rewrite(&[id], io, |_| false)?;
-                self.move_queued(id, newer);
-            }
-        }
+        // They are back, even if the disk has no room to join them yet.
+        self.gather(io).ok();
         Ok(deleted.len())
     }
 
@@ -163,40 +175,8 @@ impl Desk {
         result.map(|()| doomed.len())
     }
 
-    /// Dates each new grace, and erases what is due. Erasing can't be undone, so the witnesses and
-    /// this machine must both say that it is time.
-    pub(crate) fn apply_retention(&mut self, wall: Wall) {
-        let confirmed = self.day_of(self.inbox.confirmed().round());
-        let today = confirmed.min(Day::of(wall.0.as_millis() as u64));
-        if self.swept.replace(today) == Some(today) {
-            return;
-        }
-        // A grace starts on the later of the days, so that a slow clock doesn't shorten it.
-        let (start, days) = (today.max(self.today), self.settings.retention_days);
-        for id in self.store.ids(|one| one.grace == Grace::Granted) {
-            let thread = self.store.get_mut(id).expect("it was just found");
-            thread.grace = Grace::Until(thread.grace_ends(days, start));
-        }
-        let due = self.store.ids(|one| one.erased_on(days, today).is_some_and(|day| day <= today));
-        let erased: Vec<Thread> = due.into_iter().filter_map(|id| self.store.remove(id)).collect();
-        self.forget(&erased);
-    }
-
-    /// Gives a deleted thread another id, so that its source's next tip doesn't bring it back.
-    pub(crate) fn set_aside(&mut self, id: ThreadId) {
-        let order = self.order.to_le_bytes();
-        let digest = Digest::of("lanternwire/1/deleted-thread", &[&id.0, &order]);
-        let aside = ThreadId(*digest.0.first_chunk().expect("16 of 32"));
-        self.store.rename(id, aside);
-        self.move_queued(id, aside);
-    }
-
-    fn move_queued(&mut self, from: ThreadId, to: ThreadId) {
-        self.queued.values_mut().filter(|thread| **thread == from).for_each(|thread| *thread = to);
-    }
-
     /// Keeps erased tips from coming back out of the mailbox.
-    fn forget(&mut self, erased: &[Thread]) {
+    pub(crate) fn forget(&mut self, erased: &[Thread]) {
         for tip in erased.iter().flat_map(|thread| &thread.messages).filter(|one| one.is_tip()) {
             self.inbox.mark_deleted(tip.id);
             self.unsaved.owed |= self.owed.deleted.insert(tip.id);

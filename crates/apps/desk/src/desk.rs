@@ -5,8 +5,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, Identity, MixSecret, Secret};
-use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox, Shown};
+use lanternwire_crypto::{Identity, MixSecret, Secret};
+use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{MessageId, ThreadId, ThreadKey};
 use lanternwire_node::OtherReleases;
@@ -15,20 +15,17 @@ use rand::Rng as _;
 
 use crate::canary::Canary;
 use crate::health::REACHING_ROUNDS;
-use crate::pseudonym::Pseudonym;
+use crate::retention::Attendance;
 use crate::staff::Keyholes;
 use crate::store::Store;
-use crate::thread::{Author, Day, Grace, Message, State, Thread};
-use crate::vault::Vault;
-use crate::{Error, Login, Member};
+use crate::thread::{Day, State};
+use crate::vault::{Later, Vault};
+use crate::{Error, Login, Member, backup};
 
 pub(crate) const SETTINGS: &str = "settings";
 pub(crate) const OWED: &str = "owed";
 
 const DEFAULT_RETENTION_DAYS: u32 = 90;
-
-/// A thread that grows past this goes on under a new name, so that no page grows without limit.
-const MAX_THREAD_BYTES: usize = 2 << 20;
 
 /// What a new desk is made from.
 pub struct Setup {
@@ -50,7 +47,12 @@ pub struct Desk {
     /// The replies that are not yet stored, each with its thread.
     pub(crate) queued: HashMap<MessageId, ThreadId>,
     pub(crate) order: u64,
+    /// What `order` was before this desk had fetched anything.
+    pub(crate) order_at_unlock: u64,
+    /// By the replicas' time, or by this machine's until they tell it. Nothing is deleted by it.
     pub(crate) today: Day,
+    /// The latest day that has certainly come, and by which every tip has been fetched.
+    pub(crate) certain: Option<Day>,
     pub(crate) network: Network,
     pub(crate) root: Identity,
     opened: Steady,
@@ -74,6 +76,7 @@ pub(crate) struct Settings {
     pub(crate) backed_up: Option<Day>,
     /// When the published keys lapse, as last confirmed by the mailbox.
     pub(crate) lapses: Option<Day>,
+    pub(crate) attendance: Later<Attendance>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
@@ -88,6 +91,8 @@ pub(crate) struct Unsaved {
     pub(crate) settings: bool,
     pub(crate) owed: bool,
     pub(crate) keyholes: bool,
+    /// The file that says that this desk has just come from a backup is still there.
+    pub(crate) restored: bool,
     pub(crate) failing: bool,
 }
 
@@ -109,6 +114,7 @@ impl Desk {
             staff: vec![founder],
             backed_up: None,
             lapses: None,
+            attendance: Later::default(),
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
         vault.save(SETTINGS, &settings, io)?;
@@ -151,13 +157,20 @@ impl Desk {
             Err(Error::Damaged(_)) => (Unsent::default(), true),
             owed => (owed?, false),
         };
+        let restored = io.disk.size(backup::RESTORED)?.is_some();
+        if restored {
+            settings.keys.set_on_trial(true);
+        }
+        let order = store.all().map(|thread| thread.order).max().unwrap_or(0);
         let mut desk = Self {
             inbox: settings.inbox(&network, io)?,
             canary: Canary::new(network.params, &root, mailbox),
             owed,
-            order: store.all().map(|thread| thread.order).max().unwrap_or(0),
+            order,
+            order_at_unlock: order,
+            certain: None,
             today: Day::of(io.now.wall.0.as_millis() as u64),
-            unsaved: Unsaved { owed: lost, ..Unsaved::default() },
+            unsaved: Unsaved { owed: lost, settings: restored, restored, ..Unsaved::default() },
             queued: HashMap::new(),
             swept: None,
             other_releases: OtherReleases::default(),
@@ -169,6 +182,11 @@ impl Desk {
             network,
             root,
         };
+        if restored {
+            // Any of them may have been held or written to since the backup was made.
+            desk.grant_grace(|_| true);
+        }
+        desk.gather(io).ok();
         desk.resume()?;
         Ok(desk)
     }
@@ -215,6 +233,16 @@ impl Desk {
         self.inbox.is_idle()
     }
 
+    /// Has [`Desk::has_fetched_all`] and [`Desk::is_idle`] wait for what the mailbox has by now.
+    pub fn ask(&mut self, io: &mut Io) {
+        self.inbox.ask(io.now.steady);
+    }
+
+    /// Whether the mailbox answers, and every tip that it had at the last [`Desk::ask`] is here.
+    pub fn has_fetched_all(&self) -> bool {
+        self.inbox.has_fetched_all()
+    }
+
     /// The network's round, once the mailbox has told it.
     pub fn round(&self) -> Option<Round> {
         self.inbox.summary().round
@@ -241,11 +269,7 @@ impl Desk {
     /// Writes whatever has changed. After a failure the changes stay in memory, and each poll tries again.
     pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), Error> {
         let result = self.write(io);
-        if let (false, Err(error)) =
-            (std::mem::replace(&mut self.unsaved.failing, result.is_err()), &result)
-        {
-            tracing::error!(%error, "the desk leaves new tips at the mailbox until it can store them");
-        }
+        self.unsaved.failing = result.is_err();
         result.map_err(Error::Unsaved)
     }
 
@@ -268,6 +292,13 @@ impl Desk {
         let owed = if self.unsaved.owed { self.vault.save(OWED, &self.owed, io) } else { Ok(()) };
         self.unsaved.owed = owed.is_err();
         self.store.save(&self.vault, io).and(owed)?;
+        if self.unsaved.restored {
+            let file = backup::RESTORED.to_owned();
+            io.disk
+                .remove(&file)
+                .map_err(|cause| lanternwire_store::Error::Disk { file, cause })?;
+            self.unsaved.restored = false;
+        }
         if self.vault.0.len() > 1 {
             Keyholes::seal(&self.settings.staff, &self.vault.0[..1], io.rng).save(io.disk)?;
             self.vault.0.truncate(1);
@@ -288,16 +319,23 @@ impl Desk {
         self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);
         let round = self.inbox.summary().round;
         if let Some(round) = round {
-            self.today = self.day_of(round);
-            self.apply_retention(io.now.wall);
+            self.turn_to(self.day_of(round));
         }
         if self.inbox.is_idle() {
             self.note_idle();
         }
         let events = self.inbox.events().to_vec();
         let kept = self.take(&events, io).is_ok() && also(self, &events, io);
-        self.inbox.show(io, |_| kept);
+        self.inbox.show(|_| kept);
         wait.min(self.canary.poll(round, io))
+    }
+
+    /// A failing disk is logged as the day turns. A line at the failure would date a tip.
+    fn turn_to(&mut self, today: Day) {
+        let is_failing = self.unsaved.failing || self.inbox.summary().disk_failing;
+        if std::mem::replace(&mut self.today, today) != today && is_failing {
+            tracing::error!("the desk's disk is full or failing, so new tips wait at the mailbox");
+        }
     }
 
     /// Taking the same events again changes nothing.
@@ -311,74 +349,20 @@ impl Desk {
                     let replies = thread.into_iter().flat_map(|thread| &mut thread.messages);
                     replies
                         .filter(|one| one.id == *id && one.state == State::Queued)
-                        .for_each(|one| one.state = State::Stored);
+                        // It may have been written by a wrong clock, while the mailbox was away.
+                        .for_each(|one| (one.state, one.day) = (State::Stored, self.today));
                 }
                 Event::KeysChanged => self.note_keys(),
                 Event::LettersLost => self.mend(),
             }
         }
+        self.pass_time(io);
         self.save(io)
     }
 
     pub(crate) fn note_keys(&mut self) {
         self.settings.keys = self.inbox.keys().clone();
         (self.settings.work_bits, self.unsaved.settings) = (self.inbox.work_bits(), true);
-    }
-
-    fn take_tip(&mut self, tip: &Shown) {
-        let mut id = tip.thread.id();
-        if self.canary.catch(id, &tip.text, self.inbox.summary().round)
-            || self.owed.deleted.contains(&tip.id)
-        {
-            return;
-        }
-        let deleted = |thread: &Thread| thread.deleted && thread.has(tip.id);
-        while let Some(thread) = self.store.get(id) {
-            if thread.has(tip.id) || (!tip.fresh && self.store.all().any(deleted)) {
-                return;
-            } else if thread.deleted {
-                self.set_aside(id);
-                break;
-            } else if thread.size() < MAX_THREAD_BYTES {
-                break;
-            }
-            id = next_part(id);
-        }
-        self.order += 1;
-        let state = if tip.fresh { State::Unread } else { State::Recovered };
-        let message = Message {
-            id: tip.id,
-            day: self.today,
-            from: Author::Source(tip.number),
-            state,
-            text: tip.text.clone(),
-        };
-        self.repost_passed(id, tip);
-        let Some(thread) = self.store.get_mut(id) else {
-            let first = self.store.get(tip.thread.id());
-            return self.store.insert(Thread {
-                id,
-                key: tip.thread.clone(),
-                name: Pseudonym::of(&self.root, id),
-                order: self.order,
-                starred: false,
-                muted: first.is_some_and(|first| first.muted),
-                held: false,
-                junk: !tip.worked,
-                assignee: None,
-                notes: String::new(),
-                messages: vec![message],
-                deleted: false,
-                grace: Grace::None,
-                notes_by: None,
-                drafts: Vec::new(),
-                folded: Default::default(),
-            });
-        };
-        let seen = thread.messages.iter_mut().filter(|one| !one.is_tip() && tip.seen.has(one.id));
-        seen.for_each(|one| one.state = State::Seen);
-        thread.order = self.order;
-        thread.add_tip(message, tip.number);
     }
 
     /// The mailbox has all that it was owed, and the keys that the inbox reports are published.
@@ -389,6 +373,21 @@ impl Desk {
         let inbox = self.inbox.summary();
         let lapses = inbox.card_lapses.min(inbox.keys_until).map(|round| self.day_of(round));
         self.unsaved.settings |= std::mem::replace(&mut self.settings.lapses, lapses) != lapses;
+        // The desk that was backed up would have renewed the card by now, if it were in use.
+        let notice = self.network.params.keep_rounds / 2;
+        let is_overdue =
+            inbox.card_lapses.zip(inbox.round).is_some_and(|(at, now)| at < now + notice);
+        if is_overdue && self.canary.is_flown() {
+            self.put_to_use();
+        }
+    }
+
+    /// Lets a desk that came from a backup replace the newsroom's key.
+    pub fn put_to_use(&mut self) {
+        if self.inbox.keys().is_on_trial() {
+            self.inbox.keys_mut().set_on_trial(false);
+            self.note_keys();
+        }
     }
 
     /// By the network's time, so that a wrong clock here deletes nothing early.
@@ -399,11 +398,6 @@ impl Desk {
                 .saturating_add(round.0.saturating_mul(self.network.params.round_ms)),
         )
     }
-}
-
-/// The id under which a thread goes on once it is too long.
-pub(crate) fn next_part(id: ThreadId) -> ThreadId {
-    ThreadId(*Digest::of("lanternwire/1/thread-part", &[&id.0]).0.first_chunk().expect("16 of 32"))
 }
 
 impl Settings {

@@ -3,7 +3,8 @@
 use lanternwire_inbox::PERIODS_AHEAD;
 use serde::Serialize;
 
-use crate::{CanaryReport, Day, Desk, Report};
+use crate::thread::Thread;
+use crate::{CanaryReport, Day, Desk, GRACE_DAYS, Report};
 
 /// How long after the last backup the desk asks for another.
 const BACKUP_DAYS: u32 = 30;
@@ -28,7 +29,7 @@ pub enum Line {
 }
 
 impl Desk {
-    pub(crate) fn line(&self) -> (Line, CanaryReport) {
+    pub fn line(&self) -> (Line, CanaryReport) {
         let inbox = self.inbox.summary();
         let canary = self.canary.report(inbox.round);
         let line = match canary {
@@ -92,11 +93,50 @@ impl Desk {
         }
         warnings.extend(self.store.damaged.iter().map(|file| {
             format!(
-                "Some threads were lost in a damaged file. Tips that the mailbox still held are \
+                "Some threads were lost in a damaged or missing file. Tips that the mailbox still held are \
                  back. For the rest, restore a backup into another folder. This warning stays \
                  until data/{file} is moved out of the desk's folder."
             )
         }));
+        if let Some((from, to)) = self.settings.attendance.0.gap {
+            warnings.push(format!(
+                "The desk fetched nothing between {} and {}. Tips from that time may have expired \
+                 unread. Unlock it at least every two weeks.",
+                from.in_words(),
+                to.in_words()
+            ));
+        }
+        let is_past =
+            |one: &&Thread| !one.deleted && one.lapses(report.retention_days) <= self.today;
+        let doomed = self.store.all().filter(is_past).filter_map(|one| {
+            self.erased_on(one, self.today).filter(|day| day.0 <= self.today.0 + GRACE_DAYS)
+        });
+        let doomed: Vec<Day> = doomed.filter(|day| *day > self.today).collect();
+        if let Some(first) = doomed.iter().min() {
+            warnings.push(format!(
+                "Threads that are past the limit on their age: {}. From {} they are erased. Put a \
+                 hold on any that must stay.",
+                doomed.len(),
+                first.in_words()
+            ));
+        }
+        if self.inbox.keys().has_adopted() {
+            warnings.push(
+                "The mailbox lists a backup that this desk has no record of, and the desk now \
+                 leaves its keys for it. That follows if this folder was put back from a copy, or \
+                 the backup was made on a full disk. If not, someone has a copy of the desk. To \
+                 end this, run `lanternwire desk rotate --cut-off-backups` and make a new backup."
+                    .into(),
+            );
+        }
+        if self.inbox.keys().is_on_trial() {
+            warnings.push(
+                "This desk came from a backup, and renews no reading key while you may only be \
+                 trying it. If it is the newsroom's desk now, reply to a source or run \
+                 `lanternwire desk rotate`."
+                    .into(),
+            );
+        }
         // Half of the least time that a desk in touch with its mailbox ever has in hand.
         let params = &self.network.params;
         let notice = Day::of(

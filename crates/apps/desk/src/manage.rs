@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::desk::Settings;
 use crate::staff::{MAX_STAFF, called};
+use crate::thread::Grace;
 use crate::{CanaryReport, Day, Desk, Error, Line, Login, Member};
 
 #[derive(Clone, Serialize)]
@@ -80,7 +81,8 @@ impl Desk {
         self.member(login)?.admin.then_some(()).ok_or(Error::NotAdmin)
     }
 
-    /// Threads that are past a shorter limit are deleted, which can be undone.
+    /// Threads that are past a shorter limit are deleted, which can be undone. The others get a
+    /// week too, however near they are to it.
     pub fn configure(
         &mut self,
         login: &Login,
@@ -92,7 +94,14 @@ impl Desk {
         check_settings(retention_days, work_bits)?;
         let past = self.unchanged(&self.plan_retention(login, retention_days)?);
         self.delete(login, &past, io)?;
-        self.change_settings(io, |new| {
+        if retention_days < self.settings.retention_days {
+            let kept = self.store.ids(|one| !one.deleted);
+            self.edit(&kept, io, |one| one.grace = Grace::Granted)?;
+        }
+        self.change_keys(io, |new| {
+            if work_bits != new.work_bits {
+                new.keys.set_on_trial(false);
+            }
             (new.retention_days, new.work_bits) = (retention_days, work_bits)
         })?;
         self.inbox.set_work_bits(work_bits);

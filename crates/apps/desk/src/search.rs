@@ -87,7 +87,7 @@ pub struct Row {
     /// Whoever asks has a draft in it.
     pub drafted: bool,
     pub assignee: Option<String>,
-    /// The start of the last message, or the part that a search found. It is safe to print.
+    /// The start of the last unread tip or else the last message, or the part that a search found. It is safe to print.
     pub preview: String,
 }
 
@@ -269,7 +269,8 @@ fn position(word: &Regex, text: &str) -> Option<usize> {
 }
 
 fn is_follow_up(thread: &Thread) -> bool {
-    !thread.muted && thread.messages.len() > 1 && thread.is_live() && thread.unread() > 0
+    let is_later = || thread.messages.len() > 1 || thread.id != thread.key.id();
+    !thread.muted && thread.is_live() && thread.unread() > 0 && is_later()
 }
 
 pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
@@ -282,7 +283,10 @@ pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
             format!("…{}", inert::line(&text[text.floor_char_boundary(at - 30)..], PREVIEW))
         }
         Some((text, _)) => inert::line(text, PREVIEW),
-        None => inert::line(&thread.last().text, PREVIEW),
+        None => {
+            let unread = thread.messages.iter().rfind(|one| one.is_unread());
+            inert::line(&unread.unwrap_or(thread.last()).text, PREVIEW)
+        }
     };
     Row {
         id: thread.id,

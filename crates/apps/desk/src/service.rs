@@ -75,15 +75,19 @@ impl Service {
     }
 
     /// Signs in for the length of `work`. A desk that was locked is then locked again, unless
-    /// someone else has signed in meanwhile.
+    /// someone else has signed in meanwhile. `work` also gets the `as_of` of the threads as anyone
+    /// can last have seen them.
     pub fn briefly<R>(
         &self,
         name: &str,
         passphrase: &str,
-        work: impl FnOnce(Login) -> Result<R, Error>,
+        work: impl FnOnce(Login, u64) -> Result<R, Error>,
     ) -> Result<R, Error> {
         let (login, unlocked_by) = self.enter(name, passphrase)?;
-        let result = work(login);
+        let seen = move |desk: &Desk| {
+            if unlocked_by.is_some() { desk.order_at_unlock } else { desk.order }
+        };
+        let result = self.with(move |desk, _| Ok(seen(desk))).and_then(|as_of| work(login, as_of));
         let count = hold(&self.signing_in);
         if unlocked_by == Some(*count) {
             self.lock();
@@ -161,7 +165,7 @@ impl Service {
         handle.with(informed).map_err(|_| Error::Locked)?
     }
 
-    /// Waits until the desk and its mailbox agree. It gives up, and returns false, once `patience`
+    /// Waits until the desk and its mailbox agree, as of now. It gives up, and returns false, once `patience`
     /// has passed without progress. `progress` hears how many tips are still to come.
     pub fn settle(
         &self,
@@ -169,6 +173,10 @@ impl Service {
         mut progress: impl FnMut(usize),
     ) -> Result<bool, Error> {
         let (mut since, mut last) = (Instant::now(), 0);
+        self.with(|desk, io| {
+            desk.ask(io);
+            Ok(())
+        })?;
         loop {
             let (idle, waiting) =
                 self.with(|desk, _| Ok((desk.is_idle(), desk.inbox.summary().tips_waiting)))?;

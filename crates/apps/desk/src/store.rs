@@ -2,7 +2,11 @@
 //!
 //! A change rewrites its page whole. There is no journal and no index on disk, so what is erased
 //! is in no file once its page is saved. New threads fill new pages, so a flood rewrites little.
+//!
+//! Each page has an empty file for a tally, by which its loss is noticed. A list of the pages would
+//! need room on the disk to forget one, and erasing is how a full disk gets room.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +16,7 @@ use lanternwire_message::ThreadId;
 
 use crate::Error;
 use crate::thread::Thread;
-use crate::vault::Vault;
+use crate::vault::{Later, Vault};
 
 /// A page takes no new threads past this size.
 const PAGE_BYTES: usize = 256 << 10;
@@ -21,7 +25,9 @@ const PAGE_BYTES: usize = 256 << 10;
 const PAGES_A_THREAD: usize = 16;
 const MAX_THREADS: usize = 8;
 
-pub(crate) const PREFIX: &str = "threads-";
+const PREFIX: &str = "threads-";
+
+const TALLY: &str = "page-";
 
 /// Goes before the name of a page that no longer opens.
 const DAMAGED: &str = "damaged-";
@@ -30,7 +36,10 @@ const DAMAGED: &str = "damaged-";
 pub(crate) struct Store {
     pages: BTreeMap<u32, Page>,
     places: HashMap<ThreadId, u32>,
+    /// For each source, those of its threads that don't have its own id.
+    others: HashMap<ThreadId, BTreeSet<ThreadId>>,
     unsaved: BTreeSet<u32>,
+    tallied: BTreeSet<u32>,
     /// The page that takes new threads, and its size so far.
     filling: (u32, usize),
     /// Rises with every change, so that a page in a browser knows when to refresh.
@@ -43,45 +52,111 @@ pub(crate) struct Store {
 struct Page(Vec<Thread>);
 
 impl Store {
-    /// A damaged page is set aside, so that it doesn't keep anyone from the others. Before that,
+    /// A damaged or missing page is set aside, so that it doesn't keep anyone from the others. Before that,
     /// `refetch` is called, to have the mailbox's tips offered again.
     pub(crate) fn open(
         vault: &Vault,
         disk: &mut dyn Disk,
         refetch: impl Fn(&mut dyn Disk) -> Result<(), lanternwire_store::Error>,
     ) -> Result<Self, Error> {
-        let (mut sealed, mut damaged) = (Vec::new(), Vec::new());
+        let (mut sealed, mut damaged, mut tallied) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         for name in disk.list()? {
-            match name.strip_prefix(PREFIX).map(str::parse::<u32>) {
-                Some(Ok(page)) => match Vault::read(&name, disk) {
-                    Err(Error::Damaged(_)) => sealed.push((page, None)),
-                    read => sealed.push((page, Some(read?))),
-                },
+            if let Some(page) = page_of(&name) {
+                match Vault::read(&name, disk) {
+                    Err(Error::Damaged(_)) => sealed.insert(page, None),
+                    read => sealed.insert(page, Some(read?)),
+                };
+            } else if name.strip_suffix(".new").and_then(page_of).is_some() {
                 // A file that a crash left half replaced may hold what has since been erased.
-                Some(Err(_)) => disk.remove(&name)?,
-                None => damaged.extend(name.starts_with(DAMAGED).then_some(name)),
+                disk.remove(&name)?;
+            } else if name.starts_with(DAMAGED) {
+                damaged.push(name);
+            } else {
+                tallied.extend(number(&name, TALLY));
             }
         }
+        let missing =
+            Vec::from_iter(tallied.iter().copied().filter(|page| !sealed.contains_key(page)));
+        let sealed = Vec::from_iter(sealed);
         // A page that is whole and yet doesn't open means that the keys are wrong, not the page.
         let opened = in_parallel(&sealed, |(page, sealed)| {
             sealed.as_ref().map(|sealed| Ok((*page, vault.open(&file(*page), sealed)?)))
         });
         let pages: BTreeMap<u32, Page> =
             opened.into_iter().flatten().collect::<Result<_, Error>>()?;
-        for (page, _) in sealed.iter().filter(|(_, sealed)| sealed.is_none()) {
-            let aside = format!("{DAMAGED}{}-{}", file(*page), damaged.len() + 1);
+        let unreadable = sealed.iter().filter(|(_, sealed)| sealed.is_none());
+        let lost = unreadable.map(|(page, _)| (*page, file(*page)));
+        for (page, remains) in lost.chain(missing.into_iter().map(|page| (page, tally(page)))) {
+            let names = (1..).map(|count| format!("{DAMAGED}{}-{count}", file(page)));
+            let aside =
+                names.into_iter().find(|name| !damaged.contains(name)).expect("one is free");
             refetch(disk)?;
-            disk.rename(&file(*page), &aside)?;
+            disk.rename(&remains, &aside)?;
+            disk.remove(&tally(page))?;
+            tallied.remove(&page);
             damaged.push(aside);
-        }
-        let mut places = HashMap::with_capacity(pages.values().map(|page| page.0.len()).sum());
-        for (page, Page(threads)) in &pages {
-            places.extend(threads.iter().map(|thread| (thread.id, *page)));
         }
         let filling = pages
             .last_key_value()
             .map(|(page, Page(threads))| (*page, threads.iter().map(Thread::size).sum()));
-        Ok(Self { filling: filling.unwrap_or_default(), pages, places, damaged, ..Self::default() })
+        let mut store =
+            Self { filling: filling.unwrap_or_default(), tallied, damaged, ..Self::default() };
+        for (page, threads) in pages {
+            threads.0.iter().for_each(|thread| store.index(thread, page));
+            store.pages.insert(page, threads);
+            store.keep_tally(page, disk);
+        }
+        Ok(store)
+    }
+
+    /// Every thread of the source whose first has, or had, this id.
+    pub(crate) fn of_source(&self, source: ThreadId) -> impl Iterator<Item = &Thread> {
+        let others = self.others.get(&source).into_iter().flatten().copied();
+        std::iter::once(source).chain(others).filter_map(|id| self.get(id))
+    }
+
+    /// The sources that may have several threads.
+    pub(crate) fn divided(&self) -> Vec<ThreadId> {
+        self.others.keys().copied().collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn index(&mut self, thread: &Thread, page: u32) {
+        self.places.insert(thread.id, page);
+        if thread.id != thread.key.id() {
+            self.others.entry(thread.key.id()).or_default().insert(thread.id);
+        }
+    }
+
+    fn unindex(&mut self, thread: &Thread) {
+        self.places.remove(&thread.id);
+        if let Entry::Occupied(mut others) = self.others.entry(thread.key.id()) {
+            others.get_mut().remove(&thread.id);
+            if others.get().is_empty() {
+                others.remove();
+            }
+        }
+    }
+
+    /// Without room for it, the page's next write or the next unlock tries again.
+    fn keep_tally(&mut self, page: u32, disk: &mut dyn Disk) {
+        let name = tally(page);
+        if !self.tallied.contains(&page)
+            && disk.write(&name, 0, &[]).and_then(|()| disk.sync(&name)).is_ok()
+        {
+            self.tallied.insert(page);
+        }
+    }
+
+    /// Has the next save write again any page whose file has gone bad.
+    pub(crate) fn scrub(&mut self, disk: &mut dyn Disk) {
+        self.unsaved
+            .extend(self.pages.keys().filter(|page| Vault::read(&file(**page), disk).is_err()));
+    }
+
+    /// Writes every page, from memory, to another disk.
+    pub(crate) fn copy(&self, vault: &Vault, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        let mut pages = self.pages.iter().filter(|(_, threads)| !threads.0.is_empty());
+        pages.try_for_each(|(page, threads)| vault.save(&file(*page), threads, io))
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = &Thread> {
@@ -112,19 +187,23 @@ impl Store {
             self.filling = (self.filling.0 + 1, 0);
         }
         self.filling.1 += thread.size();
-        self.places.insert(thread.id, self.filling.0);
+        self.index(&thread, self.filling.0);
         self.touch(self.filling.0).push(thread);
     }
 
     pub(crate) fn remove(&mut self, id: ThreadId) -> Option<Thread> {
-        let page = self.places.remove(&id)?;
-        self.touch(page).extract_if(.., |thread| thread.id == id).next()
+        let page = *self.places.get(&id)?;
+        let thread = self.touch(page).extract_if(.., |thread| thread.id == id).next()?;
+        self.unindex(&thread);
+        Some(thread)
     }
 
     pub(crate) fn rename(&mut self, id: ThreadId, new: ThreadId) {
-        self.get_mut(id).into_iter().for_each(|thread| thread.id = new);
-        if let Some(page) = self.places.remove(&id) {
-            self.places.insert(new, page);
+        let page = self.places.get(&id).copied();
+        if let Some((page, mut thread)) = page.zip(self.remove(id)) {
+            thread.id = new;
+            self.index(&thread, page);
+            self.touch(page).push(thread);
         }
     }
 
@@ -161,7 +240,8 @@ impl Store {
                     Error::PartlySaved(error)
                 });
             }
-            removed.iter().for_each(|id| _ = self.places.remove(id));
+            let gone = before.0.iter().filter(|thread| removed.contains(&thread.id));
+            gone.for_each(|thread| self.unindex(thread));
         }
         Ok(())
     }
@@ -185,12 +265,13 @@ impl Store {
     ) -> Result<(), lanternwire_store::Error> {
         let file = file(page);
         if self.pages[&page].0.is_empty() {
-            io.disk
-                .remove(&file)
+            self.tallied.remove(&page);
+            (io.disk.remove(&tally(page)).and_then(|()| io.disk.remove(&file)))
                 .map_err(|cause| lanternwire_store::Error::Disk { file, cause })?;
             self.pages.remove(&page);
         } else {
             vault.save(&file, &self.pages[&page], io)?;
+            self.keep_tally(page, io.disk);
         }
         self.unsaved.remove(&page);
         Ok(())
@@ -206,9 +287,10 @@ impl Store {
 impl BorshSerialize for Page {
     fn serialize<W: std::io::Write>(&self, to: &mut W) -> std::io::Result<()> {
         self.0.serialize(to)?;
-        self.0
-            .iter()
-            .try_for_each(|one| (one.deleted, one.grace, &one.notes_by, &one.drafts).serialize(to))
+        self.0.iter().try_for_each(|one| {
+            (one.deleted, one.grace, &one.notes_by, &one.drafts).serialize(to)
+        })?;
+        Vec::from_iter(self.0.iter().map(|one| &one.quoted)).serialize(to)
     }
 }
 
@@ -221,6 +303,8 @@ impl BorshDeserialize for Page {
                 (one.deleted, one.grace, one.notes_by, one.drafts) =
                     BorshDeserialize::deserialize(rest)?;
             }
+            let Later(quoted): Later<Vec<_>> = Later::deserialize(rest)?;
+            threads.iter_mut().zip(quoted).for_each(|(one, quoted)| one.quoted = quoted);
         }
         Ok(Self(threads))
     }
@@ -233,6 +317,19 @@ fn for_change(thread: &mut Thread) -> &mut Thread {
 
 fn file(page: u32) -> String {
     format!("{PREFIX}{page:08}")
+}
+
+fn tally(page: u32) -> String {
+    format!("{TALLY}{page:08}")
+}
+
+/// `None` for any file but a page, such as someone's copy of one.
+pub(crate) fn page_of(name: &str) -> Option<u32> {
+    number(name, PREFIX)
+}
+
+fn number(name: &str, prefix: &str) -> Option<u32> {
+    name.strip_prefix(prefix)?.parse().ok().filter(|page| name == format!("{prefix}{page:08}"))
 }
 
 /// Maps pages on several cores, and keeps their order.

@@ -1,5 +1,7 @@
 //! A conversation with one source, as it is stored and as it is shown.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{MessageId, ThreadId, ThreadKey};
 use serde::Serialize;
@@ -28,7 +30,7 @@ pub(crate) struct Thread {
     pub(crate) notes: String,
     /// Never empty.
     pub(crate) messages: Vec<Message>,
-    // A page stores these four after all of its threads, where version 1 has nothing.
+    // A page stores these five after all of its threads, where version 1 has nothing.
     #[borsh(skip)]
     pub(crate) deleted: bool,
     #[borsh(skip)]
@@ -37,11 +39,15 @@ pub(crate) struct Thread {
     pub(crate) notes_by: Option<String>,
     #[borsh(skip)]
     pub(crate) drafts: Vec<Draft>,
+    /// The lines of the notes that their last writer kept from others, each with its author if known.
+    #[borsh(skip)]
+    pub(crate) quoted: BTreeMap<String, Option<String>>,
     #[borsh(skip)]
     pub(crate) folded: Folded,
 }
 
-/// Time in which to undo what would get a thread erased: a deletion, or the lifting of a hold.
+/// Time in which to undo what would get a thread erased: a deletion, the lifting of a hold, a shorter
+/// limit or a restore.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Grace {
     #[default]
@@ -71,8 +77,8 @@ pub(crate) enum Author {
 #[serde(rename_all = "lowercase")]
 pub enum State {
     Unread,
-    /// A tip that an earlier copy of this desk had fetched. Nobody may have opened it there, so it
-    /// counts as unread.
+    /// A tip that was fetched before, by a desk that was then lost or stopped before it had stored
+    /// it. Nobody may have opened it there, so it counts as unread.
     Recovered,
     Read,
     /// A reply that is not yet at the mailbox.
@@ -168,26 +174,49 @@ impl Thread {
 
     pub(crate) fn write_notes(&mut self, by: &str, notes: &str) {
         if self.notes != notes {
-            (self.notes, self.notes_by) = (notes.to_owned(), Some(by.to_owned()));
+            let mut quoted = self.notes_not_by(by);
+            quoted.retain(|line, _| notes.contains(line));
+            (self.notes, self.notes_by, self.quoted) =
+                (notes.to_owned(), Some(by.to_owned()), quoted);
         }
+    }
+
+    /// The lines of the notes that someone else wrote, or may have.
+    pub(crate) fn notes_not_by(&self, me: &str) -> BTreeMap<String, Option<String>> {
+        let lines = self.notes.lines().map(str::trim).filter(|line| !line.is_empty());
+        let mut all: BTreeMap<_, _> =
+            lines.map(|line| (line.to_owned(), self.notes_by.clone())).collect();
+        all.extend(self.quoted.clone());
+        all.retain(|_, author| author.as_deref() != Some(me));
+        all
     }
 
     /// Takes in an older thread of the same source.
     pub(crate) fn absorb(&mut self, mut older: Self) {
         older.messages.retain(|old| !self.has(old.id));
+        // It may have come back first, and taken tips that are later than these.
+        let sent = |one: &Message| match one.from {
+            Author::Source(number) => Some((one.day, number)),
+            Author::Staff(_) => None,
+        };
+        let first = self.messages.iter().find_map(sent).filter(|_| older.order > self.order);
+        let later = older.messages.iter().position(|one| first.is_some() && sent(one) > first);
+        self.messages.extend(older.messages.split_off(later.unwrap_or(older.messages.len())));
         self.messages.splice(..0, older.messages);
+        self.order = self.order.max(older.order);
         if !self.notes.contains(&older.notes) {
             self.notes = format!("{}\n\n{}", older.notes, self.notes).trim_end().to_owned();
-            self.notes_by = None;
+            (self.notes_by, self.quoted) = Default::default();
         }
         self.drafts.extend(older.drafts);
         self.assignee = self.assignee.take().or(older.assignee);
         self.starred |= older.starred;
         self.muted |= older.muted;
+        self.held |= older.held;
         self.junk &= older.junk;
     }
 
-    pub(crate) fn view(&self, retention_days: u32, today: Day) -> ThreadView {
+    pub(crate) fn view(&self, deleted_on: Option<Day>) -> ThreadView {
         let message = |one: &Message| MessageView {
             id: one.id,
             day: one.day,
@@ -207,7 +236,7 @@ impl Thread {
             notes: self.notes.clone(),
             notes_by: self.notes_by.clone(),
             deleted: self.deleted,
-            deleted_on: self.erased_on(retention_days, today),
+            deleted_on,
             zone: Day::ZONE,
             messages: self.messages.iter().map(message).collect(),
         }
@@ -218,19 +247,17 @@ impl Thread {
         Day(self.last_day().0.saturating_add(retention_days + 1))
     }
 
-    /// A grace never makes a thread outlast a limit that it has yet to reach.
-    pub(crate) fn grace_ends(&self, retention_days: u32, today: Day) -> Day {
-        let (full, lapses) = (Day(today.0.saturating_add(GRACE_DAYS)), self.lapses(retention_days));
+    pub(crate) fn grace_ends(&self, today: Day) -> Day {
         match self.grace {
             Grace::None => Day(0),
-            Grace::Granted if lapses > today => full.min(lapses),
-            Grace::Granted => full,
+            Grace::Granted => Day(today.0.saturating_add(GRACE_DAYS)),
             Grace::Until(day) => day,
         }
     }
 
+    /// The day on which it would be erased if it were its source's only thread.
     pub(crate) fn erased_on(&self, retention_days: u32, today: Day) -> Option<Day> {
-        let grace = self.grace_ends(retention_days, today);
+        let grace = self.grace_ends(today);
         (!self.held)
             .then(|| if self.deleted { grace } else { grace.max(self.lapses(retention_days)) })
     }

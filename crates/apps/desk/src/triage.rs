@@ -5,7 +5,6 @@ use lanternwire_machine::Io;
 use lanternwire_message::{BadText, MessageId, ThreadId, check_text};
 use lanternwire_protocol::fold;
 
-use crate::desk::next_part;
 use crate::thread::{Author, Grace, Message, State, Thread};
 use crate::{Desk, Error, Login, ThreadView};
 
@@ -29,7 +28,7 @@ impl Desk {
     pub fn thread(&self, login: &Login, id: ThreadId) -> Result<ThreadView, Error> {
         self.member(login)?;
         let thread = self.store.get(id).ok_or(Error::NoThread)?;
-        Ok(thread.view(self.settings.retention_days, self.today))
+        Ok(thread.view(self.erased_on(thread, self.today)))
     }
 
     /// A tip's text, and the part of its thread that it is in.
@@ -40,8 +39,7 @@ impl Desk {
         id: MessageId,
     ) -> Result<(ThreadId, &str), Error> {
         self.member(login)?;
-        let parts = std::iter::successors(Some(thread), |part| Some(next_part(*part)));
-        let found = parts.map_while(|part| self.store.get(part)).find_map(|part| {
+        let found = self.store.of_source(thread).find_map(|part| {
             Some((part.id, part.messages.iter().rfind(|one| one.id == id)?.text.as_str()))
         });
         found.ok_or(Error::NoThread)
@@ -121,7 +119,17 @@ impl Desk {
             if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
                 self.inbox.reply(&thread.key, reply.id, &reply.text)?;
                 self.queued.insert(reply.id, *id);
-                self.mark_read(*id);
+                // Of several tips, any may have come while the reply was being written.
+                if self
+                    .parts(thread.key.id())
+                    .flat_map(|part| &part.messages)
+                    .filter(|one| one.is_tip())
+                    .count()
+                    == 1
+                {
+                    self.mark_read(*id);
+                }
+                self.put_to_use();
             }
         }
         saved.map(|()| _ = self.save(io))
@@ -145,7 +153,11 @@ impl Desk {
             Change::Mute(on) => self.edit(&there, io, |one| one.muted = on),
             Change::Junk(on) => self.edit(&there, io, |one| one.junk = on),
             Change::Hold(on) => {
-                self.edit(&there, io, |one| (one.held, one.grace) = (on, Grace::Granted))
+                let named = there.iter().filter_map(|id| self.store.get(*id));
+                let parts = Vec::from_iter(
+                    named.flat_map(|one| self.parts(one.key.id())).map(|one| one.id),
+                );
+                self.edit(&parts, io, |one| (one.held, one.grace) = (on, Grace::Granted))
             }
             Change::Unread(true) => self.edit(&there, io, |thread| {
                 let last = thread.messages.iter_mut().rfind(|one| one.is_tip());
@@ -164,8 +176,10 @@ impl Desk {
             Change::Notes(notes) => {
                 let alone = self.settings.staff.len() == 1;
                 let overwrites = |one: &Thread| {
-                    !notes.contains(one.notes.trim())
-                        && one.notes_by.as_ref().map_or(!alone, |writer| *writer != me)
+                    let mut theirs = one.notes_not_by(&me).into_iter();
+                    theirs.any(|(line, author)| {
+                        !notes.contains(&line) && (author.is_some() || !alone)
+                    })
                 };
                 if !self.those(&there, overwrites).is_empty() {
                     return Err(Error::ColleaguesNotes);

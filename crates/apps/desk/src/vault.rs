@@ -10,8 +10,8 @@ use zeroize::Zeroizing;
 
 use crate::Error;
 
-/// In version 1 a page of threads ends early; see [`crate::store`].
-const VERSION: u16 = 2;
+/// The files of earlier versions end early: see [`Later`].
+const VERSION: u16 = 3;
 
 /// The store's keys. Files are written under the first. There is a second only while they are all
 /// being rewritten, so that a crash half way loses nothing.
@@ -19,6 +19,20 @@ pub(crate) struct Vault(pub(crate) Vec<Secret>);
 
 /// A salt, from which that one writing's key follows, and the ciphertext.
 pub(crate) type Sealed = ([u8; 32], Vec<u8>);
+
+/// What a later release has added at the end of a file. An earlier one's file gives the default.
+#[derive(Clone, Default, BorshSerialize)]
+pub(crate) struct Later<T>(pub(crate) T);
+
+impl<T: BorshDeserialize + Default> BorshDeserialize for Later<T> {
+    fn deserialize_reader<R: std::io::Read>(from: &mut R) -> std::io::Result<Self> {
+        let mut rest = Zeroizing::new(Vec::new());
+        match from.read_to_end(&mut rest)? {
+            0 => Ok(Self::default()),
+            _ => borsh::from_slice(&rest).map(Self),
+        }
+    }
+}
 
 impl Vault {
     pub(crate) fn save(
@@ -42,7 +56,11 @@ impl Vault {
     }
 
     pub(crate) fn read(file: &str, disk: &mut dyn Disk) -> Result<Sealed, Error> {
-        snapshot::load(disk, file, VERSION)?.ok_or_else(|| Error::Damaged(file.to_owned()))
+        match snapshot::load(disk, file, VERSION) {
+            Err(error) if error.is_damage() => None,
+            loaded => loaded?,
+        }
+        .ok_or_else(|| Error::Damaged(file.to_owned()))
     }
 
     pub(crate) fn open<T: BorshDeserialize>(

@@ -47,7 +47,8 @@ fn a_power_cut_at_any_step_leaves_exactly_one_unread_copy() {
         assert!(!office.rig.world.is_up(office.desk));
         office.rig.world.start(office.desk).unwrap();
         office.rig.run(3);
-        assert_eq!(office.states(thread), [State::Unread], "after a crash at step {steps}");
+        let states = office.states(thread);
+        assert!(matches!(states[..], [State::Unread | State::Recovered]), "at step {steps}");
     }
 }
 
@@ -59,10 +60,11 @@ fn a_full_disk_leaves_tips_at_the_mailbox_and_says_so() {
     assert!(
         office.with(|desk, ada, _| desk.report(ada)).unwrap().warnings[0].contains("disk is full")
     );
+    assert_eq!(office.states(thread), [State::Unread]);
     office.restart();
     office.rig.world.disk(office.desk).set_full(false);
     office.rig.run(3);
-    assert_eq!(office.states(thread), [State::Unread]);
+    assert_eq!(office.states(thread), [State::Recovered], "it could be read before");
 }
 
 #[test]
@@ -317,9 +319,11 @@ mod desk {
 
     mod deletion;
     mod disks;
+    mod fetching;
     mod keys;
     mod line;
     mod released;
     mod replies;
+    mod retention;
     mod words;
 }

@@ -41,6 +41,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the file's contents are at fault: they fail a check, or lie on a bad sector.
+    pub fn is_damage(&self) -> bool {
+        use nix::errno::Errno::{self, EBADMSG, EIO};
+        match self {
+            Self::Disk { cause, .. } => {
+                matches!(cause.raw_os_error().map(Errno::from_raw), Some(EIO | EBADMSG))
+            }
+            other => matches!(other, Self::Damaged { .. }),
+        }
+    }
+
     fn disk(file: &str) -> impl FnOnce(std::io::Error) -> Self {
         move |cause| Self::Disk { file: file.to_owned(), cause }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
     Change, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member, Query,
-    Report, Service, State, ThreadId,
+    Recovery, Report, Service, State, ThreadId,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
@@ -40,43 +40,68 @@ pub enum Action {
     AddStaff(Member),
     RemoveStaff(String),
     Backup,
-    NoteBackup,
+    RecordBackup(Recovery),
     Link,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Done {
     pub output: Vec<u8>,
     pub warning: Option<String>,
     /// Why the command has not done all that it is for.
     pub unfinished: Option<String>,
+    /// The key of the backup in `output`, which the desk has yet to record.
+    pub recovery: Option<Recovery>,
 }
 
 /// What is left to say of an action once the mailbox has had its time.
 enum Sequel {
     None,
     Reply(ThreadId),
-    /// The file is not a whole backup.
-    Rescued,
+    Packed(Recovery),
+    Unfinished(&'static str),
+}
+
+/// Who runs an action, and how.
+struct Call {
+    login: Login,
+    /// Tips that came after this are news to the caller.
+    as_of: u64,
+    json: bool,
 }
 
 const REPLY_WAITS: &str = "that is saved here, and reaches the mailbox when the desk next does";
 const KEY_WAITS: &str = "that is saved here, but sources write to the old key until the desk is \
     unlocked while two replicas of its mailbox answer; run this again then";
-const ONLY_RESCUED: &str = "the file holds the threads and today's keys, but the desk couldn't \
-    record it, so it won't open tips that are sealed to a later key; make room, and back up again";
+const UNRECORDED: &str = "the file holds the threads and today's keys, but the desk couldn't \
+    record it, so it may not open tips that are sealed to a later key; make room, and back up again";
+const WRITTEN_TO: &str = "a thread with a tip that you may not have seen was kept; `read` it first";
 
 impl Job {
-    /// `served` is the address of the pages, if this is the process that serves them.
-    pub fn run(self, service: &Service, served: Option<&str>) -> Result<Done, Error> {
+    /// `served` is the address of the pages, if this is the process that serves them. Nothing is
+    /// done unless `is_wanted` says that the caller still waits for it.
+    pub fn run(
+        self,
+        service: &Service,
+        served: Option<&str>,
+        is_wanted: impl FnOnce() -> std::io::Result<()>,
+    ) -> Result<Done, Error> {
         let Self { name, passphrase, json, timeout, action } = self;
-        service.briefly(&name, &passphrase, |login| match action {
+        service.briefly(&name, &passphrase, |login, as_of| match action {
             Action::Link => {
                 let url = served.unwrap_or_default();
-                let output = say(json, &json!({ "url": url }), url.into());
-                Ok(Done { output, warning: None, unfinished: None })
+                Ok(Done {
+                    output: say(json, &json!({ "url": url }), url.into()),
+                    ..Done::default()
+                })
             }
-            action => action.run(service, login, json, timeout, served.is_none()),
+            action => action.run(
+                service,
+                Call { login, as_of, json },
+                timeout,
+                served.is_none(),
+                is_wanted,
+            ),
         })
     }
 }
@@ -85,39 +110,61 @@ impl Action {
     fn run(
         self,
         service: &Service,
-        login: Login,
-        json: bool,
+        call: Call,
         timeout: u64,
         show_progress: bool,
+        is_wanted: impl FnOnce() -> std::io::Result<()>,
     ) -> Result<Done, Error> {
-        let patience = Duration::from_secs(timeout);
+        let (patience, login, json) = (Duration::from_secs(timeout), call.login.clone(), call.json);
         let progress = |waiting| {
             if show_progress && waiting > 1000 && std::io::stderr().is_terminal() {
                 eprint!("Fetching tips: {waiting} to go \x1b[K\r");
             }
         };
-        let mut reached = service.settle(patience, progress)?;
         let changes_key = matches!(self, Self::Rotate(_) | Self::TakeOver);
-        let lists = matches!(self, Self::List(_));
-        let who = login.clone();
-        let (mut output, sequel) =
-            service.with(move |desk, io| self.perform(desk, &who, json, io))?;
-        reached = reached && service.settle(patience, progress)?;
-        let who = login.clone();
-        let line = service.with(move |desk, _| desk.report(&who))?.line;
+        let shows_tips = matches!(self, Self::List(_) | Self::Read(_));
+        // Whoever won't wait at all has asked for just what the desk has.
+        let wants_all = shows_tips && timeout > 0;
+        // The file is written already, and should be on record as soon as it can be.
+        let mut reached =
+            matches!(self, Self::RecordBackup(_)) || service.settle(patience, progress)?;
+        is_wanted()?;
+        let only_looks =
+            matches!(self, Self::List(_) | Self::Export(..) | Self::Status | Self::Backup);
+        let (fetched, (mut output, sequel)) = service.with(move |desk, io| {
+            Ok((reached || desk.has_fetched_all(), self.perform(desk, &call, io)?))
+        })?;
+        reached = reached && (only_looks || service.settle(patience, progress)?);
+        let (line, _) = service.with(move |desk, _| Ok(desk.line()))?;
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
-        let mut unfinished =
-            (lists && disk_failing).then_some("that list may lack some; make room, and list again");
+        let mut unfinished = match (fetched, disk_failing) {
+            (false, true) if shows_tips => {
+                Some("that may lack some tips; make room, and try again")
+            }
+            (false, false) if wants_all => {
+                Some("that may lack some tips; try again when the mailbox answers")
+            }
+            _ => None,
+        };
+        let mut recovery = None;
         match sequel {
             Sequel::Reply(thread) => {
                 let view = service.with(move |desk, _| desk.thread(&login, thread))?;
                 let queued = view.messages.iter().any(|one| one.state == State::Queued);
                 let state = if queued { State::Queued } else { State::Stored };
-                let text = format!("The reply to {} is {}.", view.name, state.describe());
+                let mut text = format!("The reply to {} is {}.", view.name, state.describe());
+                if view
+                    .messages
+                    .iter()
+                    .any(|one| matches!(one.state, State::Unread | State::Recovered))
+                {
+                    text += " The thread has unread tips.";
+                }
                 output = say(json, &json!({ "thread": thread, "state": state }), text);
                 unfinished = queued.then_some(REPLY_WAITS);
             }
-            Sequel::Rescued => unfinished = Some(ONLY_RESCUED),
+            Sequel::Packed(key) => recovery = Some(key),
+            Sequel::Unfinished(why) => unfinished = Some(why),
             Sequel::None if changes_key && !reached => {
                 output = say(json, &json!({ "done": false }), "Not done yet.".into());
                 unfinished = Some(KEY_WAITS);
@@ -131,17 +178,17 @@ impl Action {
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
         };
-        Ok(Done { output, warning, unfinished: unfinished.map(str::to_owned) })
+        Ok(Done { output, warning, unfinished: unfinished.map(str::to_owned), recovery })
     }
 
     /// Returns what to print, unless the sequel changes it.
     fn perform(
         self,
         desk: &mut Desk,
-        login: &Login,
-        json: bool,
+        call: &Call,
         io: &mut Io,
     ) -> Result<(Vec<u8>, Sequel), Error> {
+        let (login, json) = (&call.login, call.json);
         let find = |desk: &Desk, names: &[String]| {
             names.iter().map(|name| desk.find(name)).collect::<Result<Vec<_>, _>>()
         };
@@ -164,21 +211,23 @@ impl Action {
                 desk.change(login, &find(desk, &names)?, change, io).map(done)?
             }
             Self::Delete(names) => {
-                let threads = find(desk, &names)?;
-                let deletion = desk.plan_deletion(login, &threads)?;
-                let count = desk.delete(login, &threads, io)?;
-                let undo = format!(" `undelete` brings them back for up to {GRACE_DAYS} days.");
-                say(json, &json!({ "deleted": count }), gone("Deleted", &deletion) + &undo)
+                let deletion = desk.plan_unasked(login, &find(desk, &names)?, call.as_of, false)?;
+                let count = desk.delete(login, &desk.unchanged(&deletion), io)?;
+                let undo = format!(" `undelete` brings them back for {GRACE_DAYS} days.");
+                let text = gone("Deleted", &deletion) + &undo;
+                return Ok((say(json, &json!({ "deleted": count }), text), spared(&deletion)));
             }
             Self::Erase(names) => {
-                let named = |name: &String| match desk.find(name) {
-                    Err(Error::Deleted) => desk.find_deleted(name),
+                // A deleted thread's name passes to a new one as soon as its source writes again.
+                let named = |name: &String| match desk.find_deleted(name) {
+                    Err(Error::NoThread) => desk.find(name),
                     found => found,
                 };
                 let threads: Vec<_> = names.iter().map(named).collect::<Result<_, _>>()?;
-                let deletion = desk.plan_deletion(login, &threads)?;
-                let count = desk.erase(login, &threads, io)?;
-                say(json, &json!({ "deleted": count }), gone("Erased", &deletion))
+                let deletion = desk.plan_unasked(login, &threads, call.as_of, true)?;
+                let count = desk.erase(login, &desk.unchanged(&deletion), io)?;
+                let text = gone("Erased", &deletion);
+                return Ok((say(json, &json!({ "deleted": count }), text), spared(&deletion)));
             }
             Self::Undelete(names) => {
                 let threads: Result<Vec<_>, _> =
@@ -208,11 +257,13 @@ impl Action {
             Self::TakeOver => desk.take_over(login, io).map(done)?,
             Self::AddStaff(member) => desk.add_member(login, member, io).map(done)?,
             Self::RemoveStaff(name) => desk.remove_member(login, &name, io).map(done)?,
-            Self::Backup => match desk.backup(login, io) {
-                Err(Error::Unsaved(_)) => return Ok((desk.rescue(login, io)?, Sequel::Rescued)),
-                backup => backup?,
+            Self::Backup => {
+                return desk.pack(login, io).map(|(file, key)| (file, Sequel::Packed(key)));
+            }
+            Self::RecordBackup(key) => match desk.record_backup(login, key, io) {
+                Err(Error::Unsaved(_)) => return Ok((Vec::new(), Sequel::Unfinished(UNRECORDED))),
+                recorded => recorded.map(done)?,
             },
-            Self::NoteBackup => desk.note_backup(login, io).map(done)?,
             Self::Link => unreachable!("`Job::run` answers it"),
         };
         Ok((output, Sequel::None))
@@ -225,9 +276,13 @@ fn say(json: bool, value: &impl Serialize, text: String) -> Vec<u8> {
     format!("{}\n", text.trim_end_matches('\n')).into_bytes()
 }
 
+fn spared(deletion: &Deletion) -> Sequel {
+    if deletion.spared > deletion.held { Sequel::Unfinished(WRITTEN_TO) } else { Sequel::None }
+}
+
 fn gone(verb: &str, deletion: &Deletion) -> String {
     let names: String = deletion.rows.iter().map(|row| format!("{}\n", row.name)).collect();
-    let spared = if deletion.spared > 0 { " Threads on hold are kept." } else { "" };
+    let spared = if deletion.held > 0 { " Threads on hold are kept." } else { "" };
     format!("{names}{verb} {} of {}.{spared}", deletion.total(), deletion.total() + deletion.spared)
 }
 

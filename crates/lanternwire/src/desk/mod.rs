@@ -25,6 +25,11 @@ use crate::typed::{Passphrase, Text};
 /// How long a starting server waits for a command that has the desk open.
 const LONGEST_COMMAND: Duration = Duration::from_secs(300);
 
+const BRIEF_WAIT_S: u64 = 5;
+
+const UNRECORDED_BACKUP: &str = "the file is written, but the desk has not recorded it, so it won't \
+    open tips that are sealed to a later key; back up again";
+
 const HAS_A_DESK: &str = "this newsroom already has a desk, and only one can get its tips. To move \
     it, use `desk backup` there and `desk restore` here. If it is lost with all its backups, add \
     --take-over: the tips that wait for it can't then be opened";
@@ -243,15 +248,17 @@ impl Args {
         };
         let run = |job: Job| match socket::connect(&home) {
             Some(server) => socket::hand_over(server, &job),
-            None => Ok(job.run(&service, None)?),
+            None => Ok(job.run(&service, None, || Ok(()))?),
         };
-        let done = run(job.clone())?;
-        match file {
-            Some(file) => {
+        let mut done = run(job.clone())?;
+        match file.zip(done.recovery.take()) {
+            Some((file, key)) => {
                 files::write_secret(&file, &done.output)?;
-                if done.unfinished.is_none() {
-                    run(Job { action: Action::NoteBackup, timeout: 0, ..job })?;
-                }
+                // One wait for a mailbox that is away is enough.
+                let (warning, action) = (done.warning, Action::RecordBackup(key));
+                let timeout = if warning.is_some() { timeout.min(BRIEF_WAIT_S) } else { timeout };
+                done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
+                done.warning = warning.or(done.warning);
             }
             None => std::io::stdout().write_all(&done.output)?,
         }

@@ -1,16 +1,21 @@
 //! How a command reaches a desk that `serve` has open: a socket in the desk's private folder.
 //! Each job carries a passphrase, so the socket grants nothing that the pages don't.
+//!
+//! The server shows that it is alive while a job waits or runs, and asks before it acts. So a
+//! command can give up on a server that is stopped, and know that nothing will come of it.
 
-use std::fs::{self, Permissions};
-use std::io::{BufReader, Read, Write};
-use std::net::Shutdown;
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufReader, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use borsh::BorshDeserialize;
 use lanternwire_desk::Service;
 use lanternwire_machine::{Mismatch, RELEASE};
 use lanternwire_protocol::codec;
@@ -20,21 +25,66 @@ use super::job::{Done, Job};
 const SOCKET: &str = "desk.sock";
 const MAX_JOB: u64 = 32 << 20;
 
+/// Any more commands than this at once are turned away.
+const MAX_CALLERS: usize = 64;
+
+/// What the server sends ahead of its answer, and the command's word that it still waits.
+const ALIVE: u8 = b'.';
+const ASK: u8 = b'?';
+const GO: u8 = b'!';
+
+const BEAT: Duration = Duration::from_millis(250);
+
+/// The least that either end waits for the other.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+const NO_ANSWER: &str = "the running desk gave no answer; restart it and try again";
+
 pub fn connect(home: &Path) -> Option<UnixStream> {
-    UnixStream::connect(home.join(SOCKET)).ok()
+    by_short_path(home, UnixStream::connect).ok()
+}
+
+/// A socket's path can have only 107 bytes, so it goes through the folder's descriptor.
+fn by_short_path<T>(home: &Path, open: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
+    let folder = File::open(home)?;
+    open(format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into())
 }
 
 pub fn hand_over(mut server: UnixStream, job: &Job) -> Result<Done> {
-    let mut reply = Vec::new();
-    server.write_all(&codec::encode(&(RELEASE, job)))?;
-    server.shutdown(Shutdown::Write)?;
-    server.read_to_end(&mut reply)?;
-    let result: Result<Done, String> = codec::decode(&reply)
-        .context("the running desk gave no answer; restart it and try again")?;
+    let (patience, mut begun) = (Duration::from_secs(job.timeout).max(PATIENCE), false);
+    let mut talk = || {
+        server.set_read_timeout(Some(patience))?;
+        server.set_write_timeout(Some(patience))?;
+        server.write_all(&codec::encode(&(RELEASE, job)))?;
+        loop {
+            match u8::deserialize_reader(&mut server)? {
+                ALIVE => {}
+                ASK => {
+                    begun = true;
+                    server.write_all(&[GO])?;
+                }
+                first => {
+                    let mut reply = vec![first];
+                    return server.read_to_end(&mut reply).map(|_| reply);
+                }
+            }
+        }
+    };
+    let reply = talk().map_err(|error: io::Error| {
+        let fate = if begun { "It may have carried out the command" } else { "Nothing was done" };
+        match error.kind() {
+            ErrorKind::WouldBlock => anyhow!(
+                "the running desk was silent for {} s; resume or restart `desk serve`. {fate}",
+                patience.as_secs()
+            ),
+            _ => anyhow!("{NO_ANSWER}. {fate}"),
+        }
+    })?;
+    let result: Result<Done, String> = codec::decode(&reply).context(NO_ANSWER)?;
     result.map_err(|message| anyhow!(message))
 }
 
-/// Takes jobs one at a time, on a thread of its own.
+/// Takes jobs one at a time, on threads of their own.
 pub fn listen(home: &Path, service: Arc<Service>, url: String) -> Result<()> {
     ensure!(
         connect(home).is_none(),
@@ -44,38 +94,60 @@ pub fn listen(home: &Path, service: Arc<Service>, url: String) -> Result<()> {
     lanternwire_node::files::claim_folder(home)?;
     let path = home.join(SOCKET);
     fs::remove_file(&path).ok();
-    let listener = match UnixListener::bind(&path) {
-        Ok(listener) => listener,
-        Err(error) => {
-            tracing::warn!(%error, "desk commands won't work while the pages are unlocked; use a shorter --home");
-            return Ok(());
-        }
-    };
+    let listener = by_short_path(home, UnixListener::bind)
+        .with_context(|| format!("can't listen on {}", path.display()))?;
     fs::set_permissions(&path, Permissions::from_mode(0o600))?;
     [&path, home].into_iter().for_each(lanternwire_store::folder::blur);
     std::thread::spawn(move || {
+        let turn = Arc::new(Mutex::new((service, url)));
         for client in listener.incoming().flatten() {
-            answer(client, &service, &url).ok();
-            lanternwire_forget::wipe_stack();
+            let turn = turn.clone();
+            if Arc::strong_count(&turn) <= MAX_CALLERS + 1 {
+                std::thread::spawn(move || {
+                    answer(&client, &turn).ok();
+                    lanternwire_forget::wipe_stack();
+                });
+            }
         }
     });
     Ok(())
 }
 
 #[inline(never)]
-fn answer(mut client: UnixStream, service: &Service, url: &str) -> Result<()> {
-    client.set_read_timeout(Some(Duration::from_secs(5)))?;
+fn answer(mut client: &UnixStream, turn: &Mutex<(Arc<Service>, String)>) -> Result<()> {
+    client.set_read_timeout(Some(PATIENCE))?;
     client.set_write_timeout(Some(Duration::from_secs(30)))?;
-    let mut bytes = Vec::new();
-    BufReader::new(&client).take(MAX_JOB).read_to_end(&mut bytes)?;
-    let result = match bytes.get(1).copied().and_then(Mismatch::with) {
+    let mut from = BufReader::new(client).take(MAX_JOB);
+    let [_, release] = <[u8; 2]>::deserialize_reader(&mut from)?;
+    let result = match Mismatch::with(release) {
         Some(_) => {
             Err(format!("the running desk is version 0.{RELEASE}; restart it with this program"))
         }
         None => {
-            let (_, job): (u8, Job) = codec::decode(&bytes)?;
-            job.run(service, Some(url)).map_err(|error| error.to_string())
+            let job = Job::deserialize_reader(&mut from)?;
+            let is_wanted = || {
+                let gone =
+                    |_| io::Error::other("this command was stopped too long, so nothing was done");
+                { client }.write_all(&[ASK]).and_then(|()| from.read_exact(&mut [0])).map_err(gone)
+            };
+            beating(client, || {
+                let (service, url) = &*turn.lock().unwrap_or_else(PoisonError::into_inner);
+                job.run(service, Some(url), is_wanted).map_err(|error| error.to_string())
+            })
         }
     };
     Ok(client.write_all(&codec::encode(&result))?)
+}
+
+fn beating<T>(mut client: &UnixStream, work: impl FnOnce() -> T) -> T {
+    let (working, done) = mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            while done.recv_timeout(BEAT) == Err(RecvTimeoutError::Timeout)
+                && client.write_all(&[ALIVE]).is_ok()
+            {}
+        });
+        let _working = working;
+        work()
+    })
 }

@@ -28,6 +28,10 @@ pub(crate) struct Feed {
     pub(crate) wanted: VecDeque<Key>,
     /// Whether all that the replica held, after its own catch-up, has been listed.
     pub(crate) listed: bool,
+    /// When the listing that is out was first asked for.
+    began: Steady,
+    /// The same of the last listing, if that left nothing to list.
+    pub(crate) whole_as_of: Option<Steady>,
     /// Its round, if it has one, and when it last listed.
     pub(crate) heard: Option<(Option<Round>, Steady)>,
     /// The last round that it says witnesses have confirmed.
@@ -60,6 +64,8 @@ impl Feed {
             fetched: cursor,
             wanted: VecDeque::new(),
             listed: false,
+            began: now,
+            whole_as_of: None,
             heard: None,
             confirmed: Round(0),
             periods: Vec::new(),
@@ -69,11 +75,12 @@ impl Feed {
     }
 
     /// Sends whatever request is due, again if need be, and returns the time until the next.
-    pub(crate) fn poll(&mut self, params: &Params, io: &mut Io) -> Duration {
-        if io.now.steady >= self.due {
+    /// It doesn't rest on a listing that is older than `asked`.
+    pub(crate) fn poll(&mut self, params: &Params, asked: Steady, io: &mut Io) -> Duration {
+        if io.now.steady >= self.due || (matches!(self.step, Step::Resting) && self.began < asked) {
             // One that has waited a round for its turn lists again, so that its silence means something.
             if matches!(self.step, Step::Resting | Step::Ready) {
-                self.step = Step::Listing(io.rng.random());
+                (self.step, self.began) = (Step::Listing(io.rng.random()), io.now.steady);
             }
             let (request, patience) = match self.step {
                 Step::Fetching { id, .. } => {
@@ -116,7 +123,8 @@ impl Feed {
         if let Some(papers) = listing.papers {
             self.papers = papers;
         }
-        self.listed |= listing.caught_up && !listing.more;
+        self.whole_as_of = (listing.caught_up && !listing.more).then_some(self.began);
+        self.listed |= self.whole_as_of.is_some();
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
             (false, true) => (Step::Ready, now + params.round()),
@@ -126,7 +134,7 @@ impl Feed {
 
     /// Has everything listed again.
     pub(crate) fn rewind(&mut self, now: Steady) {
-        (self.cursor, self.fetched) = Default::default();
+        (self.cursor, self.fetched, self.whole_as_of) = Default::default();
         (self.step, self.due, self.listed) = (Step::Resting, now, false);
     }
 

@@ -4,8 +4,6 @@
 //! to a later card. A backup still does: it alone holds a recovery key, to which the desk seals its
 //! spare keys with each new card. The desk keeps the public halves, and drops them only at a cut-off.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Identity, MixSecret, Rng, Secret};
 use lanternwire_follower::Confirmed;
@@ -15,11 +13,9 @@ use lanternwire_protocol::{MailboxId, NewsroomCard, Round, codec};
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
+use crate::earlier::{CHAIN_STEPS, NEAR_STEPS, chain, chained_key, chained_recovery};
 use crate::reading::{Opener, ReadingKey, Terms};
 use crate::spares;
-
-/// The most cards by which a backup of version 1 can be behind its desk's last.
-const VERSION_1_STEPS: usize = 24;
 
 #[derive(Clone, Debug)]
 pub struct DeskKeys {
@@ -28,21 +24,32 @@ pub struct DeskKeys {
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-struct Ring {
+pub(crate) struct Ring {
     /// Oldest first.
-    reading: Vec<ReadingKey>,
+    pub(crate) reading: Vec<ReadingKey>,
     /// The public half of each backup's recovery key, oldest first.
-    backups: Vec<HybridKey>,
+    pub(crate) backups: Vec<HybridKey>,
     /// Stands for all the backups of version 1.
     version_1_backups: Option<HybridKey>,
     /// In a backup, and in a desk made from one until it has the newsroom's present keys.
-    recovery: Vec<Secret>,
-    /// What its owner has asked for, and the mailbox has yet to hear: [`TAKE_OVER`], [`ROTATE`].
-    asked: u8,
+    pub(crate) recovery: Vec<Secret>,
+    pub(crate) flags: u8,
 }
 
+// What its owner has asked for, and the mailbox has yet to hear.
 const TAKE_OVER: u8 = 1;
 const ROTATE: u8 = 2;
+pub(crate) const CUT_OFF: u8 = 4;
+/// It came from a backup, which someone may only be trying out.
+const ON_TRIAL: u8 = 8;
+/// It serves a backup that it has no record of making.
+pub(crate) const ADOPTED: u8 = 16;
+/// Some of its backups need the copies of format 2 that are at the mailbox.
+pub(crate) const HEADLESS: u8 = 32;
+
+/// The public half of a new backup's recovery key.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Recovery(HybridKey);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -84,56 +91,79 @@ impl DeskKeys {
         Identity::from_seed(self.root.0)
     }
 
-    /// The keys to put in a new backup. It follows this desk's later ones once these are stored.
-    pub fn back_up(&mut self, rng: &mut Rng) -> Result<Self, TooManyBackups> {
+    /// The keys to put in a new backup. It gets later ones once [`DeskKeys::record`] has its key.
+    pub fn back_up(&self, rng: &mut Rng) -> Result<(Self, Recovery), TooManyBackups> {
+        let (mut copy, secret) = (self.clone(), Secret(rng.random()));
+        let recovery = Recovery(public(&secret));
+        copy.record(recovery.clone())?;
+        copy.ring.recovery.push(secret);
+        copy.ring.flags &= !TAKE_OVER;
+        Ok((copy, recovery))
+    }
+
+    pub fn record(&mut self, backup: Recovery) -> Result<(), TooManyBackups> {
         if self.ring.backups().count() >= Spares::MAX_BACKUPS {
             return Err(TooManyBackups);
         }
-        let recovery = Secret(rng.random());
-        self.ring.backups.push(public(&recovery));
-        let mut copy = self.copy();
-        copy.ring.recovery.push(recovery);
-        Ok(copy)
-    }
-
-    /// The keys as they are now, for a file that will get no later one.
-    pub fn copy(&self) -> Self {
-        let mut copy = self.clone();
-        copy.ring.asked &= !TAKE_OVER;
-        copy
+        self.ring.backups.push(backup.0);
+        Ok(())
     }
 
     /// Asks for a new reading key. The old one goes on opening the tips that were sealed to it.
     pub fn rotate(&mut self) {
-        self.ring.asked |= ROTATE;
+        self.ring.flags |= ROTATE;
+        self.set_on_trial(false);
     }
 
     /// Rotates, and no backup made so far will get the new key or any later one.
     pub fn cut_off_backups(&mut self) {
         (self.ring.backups, self.ring.version_1_backups) = Default::default();
+        self.ring.flags = (self.ring.flags | CUT_OFF) & !(ADOPTED | HEADLESS);
         self.rotate();
     }
 
     /// Lets the desk replace another desk's card, until it has seen its own at the mailbox.
     pub fn take_over(&mut self) {
-        self.ring.asked |= TAKE_OVER;
+        self.ring.flags |= TAKE_OVER;
+        self.set_on_trial(false);
+    }
+
+    /// A desk on trial replaces no card, since the desk that was backed up would lack the new key.
+    pub fn set_on_trial(&mut self, on: bool) {
+        self.ring.flags = self.ring.flags & !ON_TRIAL | if on { ON_TRIAL } else { 0 };
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.ring.flags & ON_TRIAL != 0
+    }
+
+    /// Whether it leaves its keys for a backup that it has no record of making.
+    pub fn has_adopted(&self) -> bool {
+        self.ring.flags & ADOPTED != 0
     }
 
     pub(crate) fn is_taking_over(&self) -> bool {
-        self.ring.asked & TAKE_OVER != 0
+        self.ring.flags & TAKE_OVER != 0
     }
 
     /// Call when the mailbox has this desk's card. Returns whether that changes anything.
     pub(crate) fn settle(&mut self) -> bool {
-        let recovered = !std::mem::take(&mut self.ring.recovery).is_empty();
-        std::mem::take(&mut self.ring.asked) != 0 || recovered
+        let changes = self.is_taking_over() || !self.ring.recovery.is_empty();
+        self.ring.recovery.clear();
+        self.ring.flags &= !TAKE_OVER;
+        changes
     }
 
     /// Whether this is the key that sources should be writing to. An older one comes back if the
     /// desk stops before it has published a card, or publishes it to replicas that know no other.
     pub(crate) fn is_newest(&self, key: &HybridKey) -> bool {
         let newest = self.ring.reading.last().and_then(ReadingKey::public);
-        self.ring.asked & ROTATE == 0 && newest.as_ref() == Some(key)
+        self.ring.flags & ROTATE == 0 && newest.as_ref() == Some(key)
+    }
+
+    /// Whether it has no key but the one that it was made with, which every backup has too.
+    pub(crate) fn has_only_its_first(&self) -> bool {
+        self.ring.reading.len() == 1
     }
 
     pub(crate) fn holds(&self, key: &HybridKey) -> bool {
@@ -161,35 +191,65 @@ impl DeskKeys {
         })
     }
 
+    pub(crate) fn has_chain(&self) -> bool {
+        self.ring.last_chained().is_some()
+    }
+
+    /// Looks for a tip's key far along the chain of version 1, and takes up the keys around it.
+    /// `None` if it has no such chain.
+    pub(crate) fn step_on(
+        &mut self,
+        network: &Digest,
+        mailbox: MailboxId,
+        sealed: &[u8],
+    ) -> Option<bool> {
+        let last = self.ring.last_chained()?.clone();
+        let opens = |key| chained_key(key).open(network, mailbox, sealed).is_some();
+        let Some(steps) = chain(&last).take(CHAIN_STEPS + 1).position(opens) else {
+            return Some(false);
+        };
+        let near =
+            chain(&last).take(steps + NEAR_STEPS + 1).skip(steps.saturating_sub(NEAR_STEPS).max(1));
+        let reading = &mut self.ring.reading;
+        let place = reading.iter().rposition(|key| key.seed().is_none())?;
+        let terms = reading[place].terms;
+        reading
+            .splice(place + 1..place + 1, near.map(|key| ReadingKey { terms, ..chained_key(key) }));
+        Some(true)
+    }
+
     /// The key for a new card. The first was drawn with the desk, so that every copy has it.
     pub(crate) fn issue(&mut self, lapses: Round, work_bits: u8, rng: &mut Rng) -> HybridKey {
         let reading = &mut self.ring.reading;
         let unused = |key: &ReadingKey| key.terms.is_none() && key.public().is_some();
-        if self.ring.asked & ROTATE != 0 || !reading.last().is_some_and(unused) {
+        if self.ring.flags & ROTATE != 0 || !reading.last().is_some_and(unused) {
             reading.push(ReadingKey::new(Secret(rng.random())));
         }
-        self.ring.asked &= !ROTATE;
+        self.ring.flags &= !(ROTATE | CUT_OFF);
         for key in reading.iter_mut() {
             key.terms.get_or_insert(Terms { lapses, work_bits });
         }
         reading.last().and_then(ReadingKey::public).expect("it was just made or checked")
     }
 
-    /// Every reading key, sealed to each backup. The copies that go with `another` desk's card come
-    /// first, as far as there is room.
+    /// Every reading key, sealed to each backup. Those of the copies `left` at the mailbox that are
+    /// still needed come first, as far as there is room: in a take-over, `another` desk's.
     pub(crate) fn spares(
         &self,
         card: Digest,
-        another: Option<(&Spares, Digest)>,
+        (left, another): (Option<&Spares>, Option<Digest>),
         rng: &mut Rng,
     ) -> Vec<Vec<u8>> {
-        let plain = Zeroizing::new(codec::bare(&self.ring.reading));
-        let own = self.ring.backups().map(|backup| spares::seal(card, backup, &plain, rng));
-        let kept = another
-            .into_iter()
-            .flat_map(|(left, card)| spares::of_another(left, card, self.ring.backups()));
-        let room = Spares::MAX_BACKUPS.saturating_sub(self.ring.backups().count());
-        kept.take(room).cloned().chain(own).collect()
+        let (ring, plain) = (&self.ring, Zeroizing::new(codec::bare(&self.ring.reading)));
+        let newest = ring.newest_seed().expect("the card's key is its newest");
+        let own = ring.backups().map(|backup| spares::seal((card, newest), backup, &plain, rng));
+        let kept: Vec<&Vec<u8>> = match (left, another) {
+            (Some(left), Some(card)) => spares::of_another(left, card, ring.backups()).collect(),
+            (Some(left), None) if ring.flags & HEADLESS != 0 => spares::headless(left).collect(),
+            _ => Vec::new(),
+        };
+        let room = Spares::MAX_BACKUPS.saturating_sub(ring.backups().count());
+        kept.into_iter().take(room).cloned().chain(own).collect()
     }
 
     /// Whether every backup would find the card's key among these.
@@ -197,48 +257,19 @@ impl DeskKeys {
         spares::serve(spares, card, self.ring.backups())
     }
 
-    /// A restored desk takes on the other backups that the lost one served, unless either of them
-    /// has cut its own off. No other desk does: whoever had stolen its folder could add himself.
-    pub(crate) fn inherit(&mut self, spares: &Spares) -> bool {
-        let ring = &mut self.ring;
-        let own: Vec<HybridKey> = ring.recovery.iter().map(public).collect();
-        if !ring.backups().any(|one| own.contains(one)) {
-            return false;
-        }
-        let mut seen: BTreeSet<Vec<u8>> = ring.backups().map(codec::bare).collect();
-        let new =
-            spares::fellows(spares, &own).into_iter().filter(|one| seen.insert(codec::bare(one)));
-        let room = Spares::MAX_BACKUPS.saturating_sub(ring.backups().count());
-        let new: Vec<HybridKey> = new.take(room).collect();
-        ring.backups.extend_from_slice(&new);
-        !new.is_empty()
-    }
-
-    /// Takes the keys that were left for the backup which this desk came from, if it lacks any.
-    pub(crate) fn recover(&mut self, spares: &Spares) -> bool {
-        let open = |seed: &Secret| spares::open(spares, &HybridSecret::from_seed(seed.0));
-        let copies = self.ring.recovery.iter().rev().map(open).find(|copies| !copies.is_empty());
-        let mut left: Vec<ReadingKey> = Vec::new();
-        for plain in copies.unwrap_or_default() {
-            let keys: Vec<ReadingKey> = borsh::from_slice(&plain).unwrap_or_default();
-            left.retain(|key| !keys.iter().any(|one| one.is_same(key)));
-            left.extend(keys);
-        }
-        let reading = &mut self.ring.reading;
-        if left.iter().all(|one| reading.iter().any(|key| one.is_same(key))) {
-            return false;
-        }
-        // A key that has been on no card which the lost desk remembered has no use left.
-        reading.retain(|key| key.terms.is_some() && !left.iter().any(|one| one.is_same(key)));
-        reading.extend(left);
-        true
+    /// Returns whether it has gained keys, and whether it has gained backups.
+    pub(crate) fn learn(&mut self, spares: &Spares) -> (bool, bool) {
+        (self.ring.recover(spares), self.ring.inherit(spares) | self.ring.adopt(spares))
     }
 
     /// Erases the keys whose cards lapsed over `rounds` ago. Says whether any went.
-    pub(crate) fn erase(&mut self, now: Confirmed, rounds: u64) -> bool {
-        // The last stays, or a desk that had been away would take its own card for another's.
+    pub(crate) fn erase(&mut self, now: Confirmed, rounds: u64, card: &HybridKey) -> bool {
+        // The public card's stays, or a desk that had been away would take that card for another's.
         let (reading, oldest) = (&mut self.ring.reading, now.ago(rounds));
-        let lapsed = |key: &mut ReadingKey| key.terms.is_some_and(|terms| terms.lapses < oldest);
+        let lapsed = |key: &mut ReadingKey| {
+            key.terms.is_some_and(|terms| terms.lapses < oldest)
+                && key.public().as_ref() != Some(card)
+        };
         reading.extract_if(..reading.len().saturating_sub(1), lapsed).count() > 0
     }
 
@@ -250,36 +281,44 @@ impl DeskKeys {
 }
 
 impl Ring {
-    fn backups(&self) -> impl Iterator<Item = &HybridKey> {
+    pub(crate) fn backups(&self) -> impl Iterator<Item = &HybridKey> {
         self.version_1_backups.iter().chain(&self.backups)
     }
 
-    /// In version 1 each key was the hash of the one before. These may be a backup's, so they step
-    /// on to those that its desk may have reached. Each gives a recovery key. A desk seals its spares
-    /// to that of the newest key it had, which older backups can reach, and to the furthest, which
-    /// newer ones can.
+    pub(crate) fn newest_seed(&self) -> Option<&Secret> {
+        self.reading.last()?.seed()
+    }
+
+    pub(crate) fn last_chained(&self) -> Option<&MixSecret> {
+        self.reading.iter().rev().find_map(|key| match &key.opener {
+            Opener::Version1(key) => Some(key),
+            Opener::Hybrid(_) => None,
+        })
+    }
+
+    /// These may be a backup's keys, so they step on to those that its desk may have reached. Each
+    /// gives a recovery key. A desk seals its spares to that of the newest key it had, which older
+    /// backups can reach, and to that of the furthest, which newer ones can.
     fn from_version_1(held: Vec<(u32, MixSecret, Round)>) -> Self {
-        let derive = |label, key: &MixSecret| Digest::of(label, &[key.as_bytes()]).0;
-        let next = |key: &MixSecret| {
-            Some(MixSecret::from_bytes(derive("lanternwire/1/next-reading-key", key)))
-        };
-        let mut keys: Vec<MixSecret> = held.into_iter().map(|(_, key, _)| key).collect();
-        let newest: Vec<_> =
-            std::iter::successors(keys.pop(), next).take(1 + VERSION_1_STEPS).collect();
-        let recovery: Vec<Secret> =
-            newest.iter().map(|key| Secret(derive("lanternwire/1/recovery-key", key))).collect();
-        let kept = |key| ReadingKey { opener: Opener::Version1(key), terms: None };
+        let mut keys: Vec<Secret> =
+            held.iter().map(|(_, key, _)| Secret(*key.as_bytes())).collect();
+        let later = || held.last().into_iter().flat_map(|(_, newest, _)| chain(newest));
+        let recovery =
+            Vec::from_iter(later().take(1 + NEAR_STEPS).map(|key| chained_recovery(&key)));
+        keys.extend(later().skip(1).take(NEAR_STEPS));
         Self {
-            reading: keys.into_iter().chain(newest).map(kept).collect(),
+            reading: keys.into_iter().map(chained_key).collect(),
             version_1_backups: recovery.first().map(public),
-            backups: recovery.last().map(public).into_iter().collect(),
+            backups: Vec::from_iter(
+                later().nth(CHAIN_STEPS).map(|key| public(&chained_recovery(&key))),
+            ),
             recovery,
             ..Self::default()
         }
     }
 }
 
-fn public(recovery: &Secret) -> HybridKey {
+pub(crate) fn public(recovery: &Secret) -> HybridKey {
     HybridSecret::from_seed(recovery.0).public()
 }
 

@@ -1,12 +1,14 @@
 //! The desk's link to its mailbox: it fetches and opens tips, posts replies and read receipts, and
 //! keeps the newsroom's keys published. It stores no text: its owner does, in [`Inbox::show`].
 //!
-//! A tip is shown as new once. Its marks leave for the mailboxes straight after it is shown, with
-//! no disk in between, and after any start nothing is shown until the marks of two replicas have
-//! been read. A crash between showing and sending offers the tip again, under the same id. No
-//! order of the two avoids both that and a loss, so an owner that stores tips drops known ids.
+//! A tip is shown as new at most once. It is shown only when two replicas have synced its mark, and
+//! after any start nothing is fetched until the marks of two replicas have been read. A crash
+//! between marking and showing offers the tip again, as one that is not fresh. So an owner that
+//! stores tips drops the ids that it knows, and keeps the others.
 
+mod earlier;
 mod feed;
+mod inheritance;
 mod keys;
 mod outbox;
 mod publisher;
@@ -33,7 +35,7 @@ use lanternwire_store::Error;
 
 use feed::Feed;
 use keys::Mark;
-pub use keys::{DeskKeys, TooManyBackups};
+pub use keys::{DeskKeys, Recovery, TooManyBackups};
 pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
 use outbox::Outbox;
 use publisher::Publisher;
@@ -62,15 +64,24 @@ pub struct Inbox {
     outbox: Outbox,
     publisher: Publisher,
     events: Vec<Event>,
-    /// The tips in `events`, and their size.
+    /// Tips that wait for their marks to be synced, each with its mark.
+    unmarked: Vec<(MessageId, Shown)>,
+    /// The tips in `unmarked` and `events`, and their size.
     unshown: (BTreeSet<MessageId>, usize),
     /// When the marks of two replicas had been read, and whether tips are being fetched.
     listed_at: Option<Steady>,
     caught_up: bool,
     /// A fetch has ended, and the post that follows every fetch has not been made.
     post_due: bool,
-    /// The round is known and two replicas synced a post a moment ago, so marks can leave at once.
-    may_show: bool,
+    /// When its owner last wanted all that the mailbox has, and how many replicas that are up have
+    /// handed that over.
+    asked: Steady,
+    answered: usize,
+    /// The eras that the replicas had confirmed when a tip was passed over, because they differed
+    /// on whether it has expired.
+    doubts: Option<Vec<Era>>,
+    /// How often it has looked along version 1's chain for a tip's key.
+    searches: usize,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
     /// The replicas among which lost letters were last looked for and when, and the niches found empty.
@@ -96,7 +107,7 @@ pub struct Shown {
     pub id: MessageId,
     pub thread: ThreadKey,
     pub text: String,
-    /// False if this desk showed it before it lost its disk. It is then a recovery, not news.
+    /// False if it was marked before, and so may have been shown. It is then a recovery, not news.
     pub fresh: bool,
     /// Whether its sender did the work that was asked on the card which it wrote to.
     pub worked: bool,
@@ -181,7 +192,11 @@ impl Inbox {
             listed_at: None,
             caught_up: false,
             post_due: false,
-            may_show: false,
+            unmarked: Vec::new(),
+            asked: io.now.steady,
+            answered: 0,
+            doubts: None,
+            searches: 0,
             offered: false,
             audited: Default::default(),
             lost: BTreeSet::new(),
@@ -199,35 +214,26 @@ impl Inbox {
     /// Hands over what has happened, if anything has. Call it after every `poll`.
     ///
     /// `keep` returns true once it has shown or stored the events; if it returns false they are
-    /// offered again. It should be the last thing that the call does, because the marks leave next.
-    pub fn show(&mut self, io: &mut Io, keep: impl FnOnce(&[Event]) -> bool) {
-        if !self.events().is_empty() && keep(&self.events) {
+    /// offered again.
+    pub fn show(&mut self, keep: impl FnOnce(&[Event]) -> bool) {
+        if !self.events.is_empty() && keep(&self.events) {
             let now = self.era();
             self.publisher.release(&self.config, &mut self.feeds);
             for event in std::mem::take(&mut self.events) {
                 let Event::Tip(tip) = event else { continue };
-                let era = tip.written.clamp(now, now.plus(1));
-                self.register.add(Name::Taken(tip.id), era);
-                if tip.fresh {
-                    self.outbox.mark(self.config.keys.mark(Mark::Shown, tip.id), era);
-                    self.status.tips_shown += 1;
-                    self.post_due = true;
-                }
+                self.register.add(Name::Taken(tip.id), tip.written.clamp(now, now.plus(1)));
+                self.status.tips_shown += u64::from(tip.fresh);
+                self.unshown.0.remove(&tip.id);
+                self.unshown.1 -= weight(&tip);
             }
-            (self.unshown, self.offered) = Default::default();
+            self.offered = false;
             self.outbox.forget_rivals();
-        }
-        if let Some(round) = self.status.round.filter(|_| std::mem::take(&mut self.post_due)) {
-            let queued = io.actions.len();
-            self.outbox.post(&self.register, round, io);
-            // The marks go ahead of whatever else this call has to send.
-            io.actions.rotate_left(queued);
         }
     }
 
     /// What the next [`Inbox::show`] will offer.
     pub fn events(&self) -> &[Event] {
-        if self.may_show || self.unshown.0.is_empty() { &self.events } else { &[] }
+        &self.events
     }
 
     /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
@@ -271,9 +277,41 @@ impl Inbox {
         self.config.work_bits
     }
 
-    /// The time to erase by: what witnesses have confirmed to two replicas.
-    pub fn confirmed(&self) -> Confirmed {
-        self.confirmed
+    /// The time to erase by, once [`Inbox::events`] are taken. Witnesses have confirmed it to two
+    /// replicas, and every tip that was stored by then has been handed over.
+    pub fn fetched_until(&self) -> Option<Confirmed> {
+        let told: Vec<Round> = self.drained().map(|feed| feed.confirmed).collect();
+        let enough = copies(self.feeds.len());
+        (told.len() >= enough).then(|| Confirmed::by_servers(told, enough))
+    }
+
+    /// Has [`Inbox::has_fetched_all`] wait for whatever the mailbox has stored by now.
+    pub fn ask(&mut self, now: Steady) {
+        (self.asked, self.answered) = (now, 0);
+    }
+
+    /// Whether two replicas answer, and have handed over every tip that they had at the last
+    /// [`Inbox::ask`].
+    pub fn has_fetched_all(&self) -> bool {
+        self.answered >= copies(self.feeds.len()) && self.unshown.0.is_empty()
+    }
+
+    /// The replicas whose every tip has been offered.
+    fn drained(&self) -> impl Iterator<Item = &Feed> {
+        let is_offered = self.caught_up && self.unmarked.is_empty() && self.doubts.is_none();
+        self.feeds.iter().filter(move |feed| {
+            is_offered
+                && feed.whole_as_of.is_some()
+                && feed
+                    .wanted
+                    .iter()
+                    .all(|key| matches!(key, Key::Parcel { .. }) || self.has_fetched(key))
+        })
+    }
+
+    /// The replies that the mailbox has yet to drop, of those that this disk has seen stored.
+    pub fn live_replies(&self) -> BTreeSet<MessageId> {
+        self.register.replies(Era::of(&self.config.network.params, self.confirmed.round()))
     }
 
     pub fn keys(&self) -> &DeskKeys {
@@ -306,10 +344,9 @@ impl Inbox {
 
     /// Whether every tip that it knows of is shown, and all that it has to say is stored.
     pub fn is_idle(&self) -> bool {
-        self.caught_up
+        self.has_fetched_all()
             && self.events.is_empty()
             && self.publisher.is_published(&self.config, &self.feeds)
-            && self.feeds.iter().filter(|feed| feed.listed).count() >= copies(self.feeds.len())
             && self.feeds.iter().all(|feed| feed.wanted.iter().all(|key| self.has_fetched(key)))
             && self.outbox.is_empty()
     }
@@ -325,6 +362,11 @@ impl Inbox {
     fn era(&self) -> Era {
         Era::of(&self.config.network.params, self.status.round.unwrap_or_default())
     }
+}
+
+/// About what a tip takes in memory.
+fn weight(tip: &Shown) -> usize {
+    size_of::<Shown>() + tip.text.len()
 }
 
 impl Machine for Inbox {

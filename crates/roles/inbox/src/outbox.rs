@@ -27,7 +27,7 @@ use crate::register::{Content, Name, Register};
 /// for lost, and an empty letter fills its niche.
 const DOUBT_ROUNDS: u64 = 8;
 
-/// The most marks in one post. The newest go first, since those of tips just shown can't wait.
+/// The most marks in one post. The newest go first, since those of tips that wait can't wait.
 const MAX_MARKS: usize = 100_000;
 
 pub(crate) struct Outbox {
@@ -68,6 +68,7 @@ struct Put {
     empty: bool,
     /// That of the record which expires first.
     era: Era,
+    marks: BTreeSet<MessageId>,
     letters: Vec<Posted>,
     /// Replicas by their place in the directory.
     synced: BTreeSet<u8>,
@@ -208,12 +209,13 @@ impl Outbox {
     /// Sends the marks, and each thread's next letter. It sends as much when there is nothing.
     pub(crate) fn post(&mut self, register: &Register, now: Round, io: &mut Io) {
         let (era, mut letters, mut bytes) = (Era::of(&self.params, now), Vec::new(), 0);
-        let mark = |(mark, least): (MessageId, Era)| Record {
-            era: era.max(least),
-            body: Body::Mark(mark),
+        let mark = |(mark, least): &(MessageId, Era)| Record {
+            era: *least.clamp(&era, &era.plus(1)),
+            body: Body::Mark(*mark),
         };
-        let mut records: Vec<Record> =
-            self.marks.drain(self.marks.len().saturating_sub(MAX_MARKS)..).map(mark).collect();
+        let marks = self.marks.split_off(self.marks.len().saturating_sub(MAX_MARKS));
+        let mut records: Vec<Record> = marks.iter().map(mark).collect();
+        let marks = marks.into_iter().map(|(mark, _)| mark).collect();
         let free: Vec<ThreadId> =
             self.waiting.keys().filter(|id| !self.in_flight.contains(id)).copied().collect();
         for id in free {
@@ -241,7 +243,7 @@ impl Outbox {
         self.replicas.iter().for_each(|replica| io.send(*replica, bytes.clone()));
         self.puts.insert(
             id,
-            Put { bytes, empty, era, letters, synced: BTreeSet::new(), began: sent, sent },
+            Put { bytes, empty, era, marks, letters, synced: BTreeSet::new(), began: sent, sent },
         );
     }
 
@@ -280,20 +282,20 @@ impl Outbox {
         }
     }
 
-    /// Returns the replies that are now on enough replicas.
+    /// Returns the replies and the marks that are now on enough replicas.
     pub(crate) fn synced(
         &mut self,
         id: u64,
         replica: u8,
         register: &mut Register,
         now: Steady,
-    ) -> Vec<MessageId> {
-        let Some(put) = self.puts.get_mut(&id) else { return Vec::new() };
+    ) -> (Vec<MessageId>, BTreeSet<MessageId>) {
+        let Some(put) = self.puts.get_mut(&id) else { return Default::default() };
         put.synced.insert(replica);
         if put.synced.len() < copies(self.replicas.len()) {
-            return Vec::new();
+            return Default::default();
         }
-        let mut replies = Vec::new();
+        let (mut replies, marks) = (Vec::new(), std::mem::take(&mut put.marks));
         for Posted { thread, niche, letter } in put.letters.drain(..) {
             let (name, reply) = (thread.niche_name(niche), letter.reply.map(|reply| reply.id));
             put.synced.iter().for_each(|by| register.add(Name::Niche(name, *by), niche.era));
@@ -308,12 +310,13 @@ impl Outbox {
         done.flat_map(|(_, names)| names).for_each(|(name, era)| register.add(name, era));
         self.puts.remove(&id);
         self.synced_at = Some(now);
-        replies
+        (replies, marks)
     }
 
     pub(crate) fn retry(&mut self, era: Era, io: &mut Io) {
         let now = io.now.steady;
         let lapsed: Vec<_> = self.puts.extract_if(.., |_, put| put.era.has_expired(era)).collect();
+        self.marks.extend(lapsed.iter().flat_map(|(_, put)| &put.marks).map(|mark| (*mark, era)));
         for Posted { thread, letter, .. } in lapsed.into_iter().flat_map(|(_, put)| put.letters) {
             self.in_flight.remove(&thread.id());
             self.queue(&thread, letter);

@@ -38,11 +38,11 @@ impl Publisher {
     pub(crate) fn hear(&mut self, papers: Papers, config: &mut Config) -> bool {
         let changed = self.papers.merge(papers, config.signer());
         let Some(card) = self.papers.card.as_ref().filter(|_| changed) else { return false };
-        let spares = self.spares();
-        let inherited = spares.is_some_and(|spares| config.keys.inherit(spares));
+        let noted = config.keys.note(&card.body);
         // The spares may be ahead of the card, and their card on a replica that is away.
-        let restored =
-            config.keys.note(&card.body) | spares.is_some_and(|spares| config.keys.recover(spares));
+        let (recovered, inherited) =
+            self.spares().map(|one| config.keys.learn(one)).unwrap_or_default();
+        let restored = noted || recovered;
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
             config.work_bits = card.body.work_bits;
@@ -62,6 +62,11 @@ impl Publisher {
     /// Whether it leaves the newsroom to another desk.
     fn stands_aside(&self, config: &Config) -> bool {
         self.is_displaced(config) && !config.keys.is_taking_over()
+    }
+
+    /// Whether it leaves the card as it is, because the desk that made it may still be in use.
+    fn keeps_the_card(&self, config: &Config) -> bool {
+        config.keys.is_on_trial() && self.papers.card.is_some()
     }
 
     /// The card, if it is this desk's and is as its owner wants it.
@@ -90,7 +95,10 @@ impl Publisher {
     ) -> bool {
         let keep = config.network.params.keep_rounds;
         // A tip may be written as a card lapses, and read a lifetime later.
-        let mut changed = config.keys.erase(confirmed, keep + keep / 6);
+        let public = self.papers.card.as_ref().filter(|_| self.is_held(feeds));
+        let mut changed = public.is_some_and(|card| {
+            config.keys.erase(confirmed, keep + keep / 6, &card.body.reading_key)
+        });
         if self.held_back.is_some() || self.stands_aside(config) {
             return changed;
         }
@@ -105,29 +113,36 @@ impl Publisher {
             }
             return changed;
         }
-        let card = self.own_card(config).filter(|card| card.body.lapses > now + keep);
-        if card.is_some() && self.is_settled(config) {
+        let keeps = self.keeps_the_card(config);
+        let card = self.own_card(config).filter(|card| keeps || card.body.lapses > now + keep);
+        if card.is_none() && keeps {
+            return changed;
+        } else if card.is_some() && self.is_settled(config) {
             changed |= self.is_held(feeds) && config.keys.settle();
             return changed;
         }
-        // A first card's key is in every backup.
-        let waits = card.is_none() && self.papers.card.is_some();
+        let is_new = card.is_none();
         let card =
             card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now + 2 * keep, rng));
+        let waits = is_new && (self.papers.card.is_some() || !config.keys.has_only_its_first());
         // By the round, so that these outrank any that come back on an old disk.
         let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
         let serial = u32::try_from(now.0).unwrap_or(u32::MAX).max(after);
         // Until a take-over is done, the other desk's backups need their copies, and it would put
         // them back in place of these.
         let another = self.papers.card.as_ref().filter(|_| self.is_displaced(config));
-        let another = self.spares().zip(another.map(Signed::digest));
-        let sealed = config.keys.spares(card.digest(), another, rng);
+        let left = (self.spares(), another.map(Signed::digest));
+        let sealed = config.keys.spares(card.digest(), left, rng);
         let spares =
             Spares { network: config.network.id(), mailbox: config.mailbox, serial, sealed };
         let spares = Signed::new(spares, &config.keys.root());
         self.next_card = waits.then(|| card.clone());
         self.held_back = Some(Papers { card: (!waits).then_some(card), spares: Some(spares) });
-        true
+        if !is_new {
+            // These hold no new key, so a full disk needn't keep them from a new backup.
+            self.release(config, feeds);
+        }
+        is_new || changed
     }
 
     fn next_serial(&self) -> u32 {
@@ -162,7 +177,10 @@ impl Publisher {
     /// Whether enough replicas list the card and every key that has been made.
     pub(crate) fn is_published(&self, config: &Config, feeds: &[Feed]) -> bool {
         let listed = self.unlisted.is_empty() && self.is_held(feeds);
-        self.stands_aside(config) || (self.is_settled(config) && self.held_back.is_none() && listed)
+        let leaves_it = self.keeps_the_card(config) && self.own_card(config).is_none();
+        self.stands_aside(config)
+            || leaves_it
+            || (self.is_settled(config) && self.held_back.is_none() && listed)
     }
 
     /// Makes the keys that no replica has, and sends each replica that has just reported what it lacks.

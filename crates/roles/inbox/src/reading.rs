@@ -45,6 +45,13 @@ impl ReadingKey {
         }
     }
 
+    pub(crate) fn seed(&self) -> Option<&Secret> {
+        match &self.opener {
+            Opener::Hybrid(key) => Some(&key.seed),
+            Opener::Version1(_) => None,
+        }
+    }
+
     pub(crate) fn is_same(&self, other: &Self) -> bool {
         match (&self.opener, &other.opener) {
             (Opener::Hybrid(one), Opener::Hybrid(other)) => one.seed == other.seed,

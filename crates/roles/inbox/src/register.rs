@@ -51,6 +51,8 @@ pub(crate) enum Name {
     Reposted(MessageId, u32),
     /// In this era the register began. An earlier copy of the desk may have filled any of its niches.
     Blind,
+    /// The latest era by which it has dropped names.
+    Horizon,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -71,7 +73,7 @@ impl Register {
     /// A damaged one is thrown away.
     pub(crate) fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
         match Self::read(disk) {
-            Err(Error::Damaged { .. }) => Self::remove(disk).and_then(|()| Self::read(disk)),
+            Err(error) if error.is_damage() => Self::remove(disk).and_then(|()| Self::read(disk)),
             register => register,
         }
     }
@@ -116,6 +118,19 @@ impl Register {
     /// The era in which it began, once that is over and until its letters expire.
     pub(crate) fn blind(&self, now: Era) -> Option<Era> {
         self.names.get(&Name::Blind).copied().filter(|era| *era < now && !era.has_expired(now))
+    }
+
+    /// It no longer knows which of the tips that had expired by this era were shown.
+    pub(crate) fn horizon(&self) -> Era {
+        self.names.get(&Name::Horizon).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn replies(&self, now: Era) -> BTreeSet<MessageId> {
+        let replies = self.names.iter().filter_map(|(name, era)| match name {
+            Name::Filled(_, Content::Reply(reply)) if !era.has_expired(now) => Some(*reply),
+            _ => None,
+        });
+        replies.collect()
     }
 
     pub(crate) fn has(&self, name: Name) -> bool {
@@ -236,6 +251,7 @@ impl Register {
     ) -> Result<(), Error> {
         let now = Era::of(params, now.round());
         if self.expired < Some(now) {
+            self.add(Name::Horizon, now);
             self.names.retain(|_, era| !era.has_expired(now));
             self.shut = count_shut(&self.names);
             self.segments.retain(|_, era| !era.has_expired(now));

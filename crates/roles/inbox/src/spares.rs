@@ -2,10 +2,11 @@
 //!
 //! A copy names the card that it goes with and the backup that it is for. So a desk can tell that
 //! the mailbox lacks one, and a restored desk learns of the backups that are newer than its own.
+//! It ends in a voucher, which only a holder of the newest reading key can make.
 
 use std::collections::BTreeSet;
 
-use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Rng, hpke};
+use lanternwire_crypto::{Digest, HybridKey, HybridSecret, Rng, Secret, hpke};
 use lanternwire_mailbox::papers::Spares;
 use lanternwire_protocol::codec;
 use zeroize::Zeroizing;
@@ -14,8 +15,29 @@ const INFO: &[u8] = b"lanternwire/1/spare-keys";
 const CARD_LEN: usize = size_of::<Digest>();
 const BACKUP_LEN: usize = 1216;
 
-pub(crate) fn seal(card: Digest, backup: &HybridKey, keys: &[u8], rng: &mut Rng) -> Vec<u8> {
-    [heading(card, backup), hpke::seal_hybrid(backup, INFO, keys, rng)].concat()
+/// A copy's heading, and the rest of it.
+type Headed<'a> = (&'a [u8], &'a [u8]);
+
+pub(crate) fn seal(
+    (card, newest): (Digest, &Secret),
+    backup: &HybridKey,
+    keys: &[u8],
+    rng: &mut Rng,
+) -> Vec<u8> {
+    let heading = heading(card, backup);
+    let voucher = voucher(&heading, newest);
+    [&heading[..], &hpke::seal_hybrid(backup, INFO, keys, rng), &voucher.0].concat()
+}
+
+/// The backups that a holder of this reading key has left a copy for.
+pub(crate) fn vouched(spares: &Spares, newest: &Secret) -> Vec<HybridKey> {
+    let good = copies(spares).filter(|(heading, rest)| rest.ends_with(&voucher(heading, newest).0));
+    good.filter_map(|(heading, _)| borsh::from_slice(&heading[CARD_LEN..]).ok()).collect()
+}
+
+/// The copies of format 2, which have no heading.
+pub(crate) fn headless(spares: &Spares) -> impl Iterator<Item = &Vec<u8>> {
+    spares.sealed.iter().filter(|copy| split(copy).is_none())
 }
 
 /// Whether each of these backups has a copy that goes with the card.
@@ -51,23 +73,44 @@ pub(crate) fn of_another<'a>(
     })
 }
 
-/// The keys that were left for one backup: by two desks, in a take-over. Copies of format 2 have no
-/// heading.
-pub(crate) fn open(spares: &Spares, recovery: &HybridSecret) -> Vec<Zeroizing<Vec<u8>>> {
-    let backup = codec::bare(&recovery.public());
-    let own = copies(spares).filter(|(heading, _)| heading.ends_with(&backup));
-    let open = |sealed: &[u8]| hpke::open_hybrid(recovery, INFO, sealed).map(Zeroizing::new);
-    let mut opened: Vec<_> = own.filter_map(|(_, sealed)| open(sealed)).collect();
-    if opened.is_empty() {
-        opened.extend(spares.sealed.iter().find_map(|sealed| open(sealed)));
+/// Finds the keys that were left for a backup: by two desks, in a take-over.
+pub(crate) fn opener(spares: &Spares) -> impl Fn(&Secret) -> Vec<Zeroizing<Vec<u8>>> {
+    let (headed, headless): (Vec<_>, Vec<_>) =
+        (copies(spares).collect(), headless(spares).collect());
+    move |recovery| {
+        let recovery = HybridSecret::from_seed(recovery.0);
+        let backup = codec::bare(&recovery.public());
+        let open = |sealed: &[u8]| hpke::open_hybrid(&recovery, INFO, sealed).map(Zeroizing::new);
+        // Those of format 3 have no voucher.
+        let either =
+            |rest: &[u8]| open(rest.split_last_chunk::<CARD_LEN>()?.0).or_else(|| open(rest));
+        let own = headed.iter().filter(|(heading, _)| heading.ends_with(&backup));
+        let mut opened: Vec<_> = own.filter_map(|(_, rest)| either(rest)).collect();
+        if opened.is_empty() {
+            opened.extend(headless.iter().find_map(|sealed| open(sealed)));
+        }
+        opened
     }
-    opened
+}
+
+fn voucher(heading: &[u8], newest: &Secret) -> Digest {
+    Digest::of("lanternwire/1/spare-voucher", &[&newest.0, heading])
 }
 
 fn heading(card: Digest, backup: &HybridKey) -> Vec<u8> {
     codec::bare(&(card, backup))
 }
 
-fn copies(spares: &Spares) -> impl Iterator<Item = (&[u8], &[u8])> {
-    spares.sealed.iter().filter_map(|copy| copy.split_at_checked(CARD_LEN + BACKUP_LEN))
+fn copies(spares: &Spares) -> impl Iterator<Item = Headed<'_>> {
+    spares.sealed.iter().filter_map(|copy| split(copy))
+}
+
+/// An ML-KEM key begins with 768 numbers of 12 bits, each below 3,329. No ciphertext does.
+fn split(copy: &[u8]) -> Option<Headed<'_>> {
+    let is_reduced = |[low, both, high]: &[u8; 3]| {
+        let pair = u32::from_le_bytes([*low, *both, *high, 0]);
+        pair & 0xfff < 3329 && pair >> 12 < 3329
+    };
+    copy.split_at_checked(CARD_LEN + BACKUP_LEN)
+        .filter(|(heading, _)| heading[CARD_LEN..].as_chunks().0.iter().take(384).all(is_reduced))
 }

@@ -7,13 +7,16 @@ use lanternwire_mailbox::talk::{Listing, Talk, copies};
 use lanternwire_message::{Assembly, Era, Fragment, MessageId, Tip};
 use lanternwire_protocol::{Round, Schedule};
 
-use crate::feed::UP_ROUNDS;
+use crate::feed::{Feed, UP_ROUNDS};
 use crate::keys::Mark;
 use crate::register::Name;
-use crate::{Event, Inbox, Shown};
+use crate::{Config, Event, Inbox, Shown, weight};
 
 /// Fetching pauses while this much text waits to be shown.
 const MAX_UNSHOWN: usize = 16 << 20;
+
+/// Each search of version 1's chain may take a second, and junk would start one too.
+const MAX_SEARCHES: usize = 8;
 
 impl Inbox {
     pub(crate) fn hear(&mut self, feed: usize, talk: Talk, io: &mut Io) {
@@ -25,12 +28,14 @@ impl Inbox {
             Talk::Fetched { id, answered, records }
                 if self.feeds[feed].take_fetched((id, answered), rest, now) =>
             {
-                self.take_records(records);
+                self.take_records(records, now);
                 self.post_due = true;
             }
             Talk::Synced(id) => {
-                let stored = self.outbox.synced(id, feed as u8, &mut self.register, now);
-                self.events.extend(stored.into_iter().map(Event::ReplyStored));
+                let (replies, marks) = self.outbox.synced(id, feed as u8, &mut self.register, now);
+                self.events.extend(replies.into_iter().map(Event::ReplyStored));
+                let marked = self.unmarked.extract_if(.., |(mark, _)| marks.contains(mark));
+                self.events.extend(marked.map(|(_, tip)| Event::Tip(tip)));
             }
             _ => {}
         }
@@ -60,16 +65,20 @@ impl Inbox {
         let papers = listing.papers.clone();
         self.feeds[feed].take_listing(listing, self.caught_up, &self.config.network.params, now);
         if papers.is_some_and(|papers| self.publisher.hear(papers, &mut self.config)) {
-            self.events.push(Event::KeysChanged);
-            if self.register.reopen(self.era()) {
-                self.feeds.iter_mut().for_each(|feed| feed.rewind(now));
-            }
+            self.try_new_keys(now);
+        }
+    }
+
+    fn try_new_keys(&mut self, now: Steady) {
+        self.events.push(Event::KeysChanged);
+        if self.register.reopen(self.era()) {
+            self.feeds.iter_mut().for_each(|feed| feed.rewind(now));
         }
     }
 
     /// A tip's fragments come together and in order. Its name vouches for them, so a broken
     /// replica can't spoil a tip that another holds.
-    fn take_records(&mut self, records: Vec<Record>) {
+    fn take_records(&mut self, records: Vec<Record>, now: Steady) {
         let mut open = (MessageId::default(), Assembly::default());
         let mut has_rivals = false;
         for record in records {
@@ -83,21 +92,42 @@ impl Inbox {
             if let Some(sealed) =
                 open.1.add(piece).filter(|whole| !self.has(name) && MessageId::of(whole) == name)
             {
+                if self.finds_older_key(&sealed) {
+                    self.try_new_keys(now);
+                }
                 self.take_tip(name, &sealed);
             }
         }
         self.events.extend(has_rivals.then_some(Event::LettersLost));
     }
 
+    /// A backup of version 1 may be far behind the key that a waiting tip was sealed to.
+    fn finds_older_key(&mut self, sealed: &[u8]) -> bool {
+        let Config { network, mailbox, keys, .. } = &mut self.config;
+        if self.searches == MAX_SEARCHES || !keys.is_on_trial() || !keys.has_chain() {
+            return false;
+        }
+        let is_shut = keys.open(&network.id(), *mailbox, sealed).is_none();
+        self.searches += usize::from(is_shut);
+        is_shut && keys.step_on(&network.id(), *mailbox, sealed) == Some(true)
+    }
+
     fn take_tip(&mut self, name: MessageId, sealed: &[u8]) {
         let config = &self.config;
         let (network, mailbox) = (config.network.id(), config.mailbox);
-        // A tip expires here a little before its mark does on any replica.
-        let soon = Era::of(&config.network.params, self.confirmed.round() + Schedule::SLICE_ROUNDS);
         let Some((tip, asked)) = config.keys.open(&network, mailbox, sealed) else {
             self.status.tips_unreadable += 1;
             return self.register.add(Name::Shut(name), self.era());
         };
+        let now = self.era_soon(self.confirmed.round()).max(self.register.horizon());
+        let expired = tip.written.has_expired(now);
+        // A replica by whose time the tip has expired has dropped its marks, and can't vouch for it.
+        let eras = self.eras_told();
+        let vouchers = eras.iter().filter(|era| !tip.written.has_expired(**era)).count();
+        if !expired && vouchers < copies(self.feeds.len()) {
+            self.doubts.get_or_insert(eras);
+            return;
+        }
         // A phone seals a tip afresh when its key is replaced, and both sealings may open here.
         let id = tip.id(name);
         if id != name {
@@ -107,32 +137,37 @@ impl Inbox {
             }
         }
         let marked = |mark| self.register.has(Name::Mark(config.keys.mark(mark, id)));
-        let expired = tip.written.has_expired(soon);
         self.status.tips_unreadable += u64::from(expired);
         if expired || marked(Mark::Deleted) {
             return self.register.add(Name::Taken(id), self.era());
         }
         let (fresh, worked) = (!marked(Mark::Shown), tip.work_bits(&network, mailbox) >= asked);
         let Tip { thread, written, number, seen, text, .. } = tip;
+        let tip = Shown { id, thread, text, fresh, worked, written, number, seen };
+        let mark = config.keys.mark(Mark::Shown, id);
+        self.outbox.mark(mark, written);
         self.unshown.0.insert(id);
-        self.unshown.1 += sealed.len();
-        self.events.push(Event::Tip(Shown {
-            id,
-            thread,
-            text,
-            fresh,
-            worked,
-            written,
-            number,
-            seen,
-        }));
+        self.unshown.1 += weight(&tip);
+        self.unmarked.push((mark, tip));
+    }
+
+    /// A tip expires here a little before its mark does on any replica.
+    fn era_soon(&self, round: Round) -> Era {
+        Era::of(&self.config.network.params, round + Schedule::SLICE_ROUNDS)
+    }
+
+    fn eras_told(&self) -> Vec<Era> {
+        let heard = self.feeds.iter().filter(|feed| feed.heard.is_some());
+        heard.map(|feed| self.era_soon(feed.confirmed)).collect()
     }
 
     pub(crate) fn step(&mut self, io: &mut Io) -> Duration {
         let params = self.config.network.params;
         self.tell_time(io.now.steady);
-        // Each step earns it anew. One that has no round can't date a post, so no marks could leave.
-        self.may_show = false;
+        if self.doubts.as_ref().is_some_and(|eras| *eras != self.eras_told()) {
+            self.doubts = None;
+            self.feeds.iter_mut().for_each(|feed| feed.rewind(io.now.steady));
+        }
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
             let time = (round, self.confirmed);
             if self.publisher.renew(&mut self.config, &mut self.feeds, time, io.rng) {
@@ -144,17 +179,22 @@ impl Inbox {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
             }
             self.outbox.retry(self.era(), io);
-            self.save(io);
             self.check_reach(io.now.steady);
+            match std::mem::take(&mut self.post_due) {
+                true => self.outbox.post(&self.register, round, io),
+                false => self.save(io),
+            }
             self.take_turn(io);
         }
-        // What is shown after this call is recorded in the next, as soon as its marks have left.
-        let showing = self.may_show
-            && !self.unshown.0.is_empty()
-            && !std::mem::replace(&mut self.offered, true);
-        let posting = self.post_due && self.status.round.is_some();
-        let soonest = if posting || showing { Duration::ZERO } else { params.round() / 4 };
-        self.feeds.iter_mut().map(|feed| feed.poll(&params, io)).fold(soonest, Duration::min)
+        let is_answer = |feed: &&Feed| {
+            feed.is_up(&params, io.now.steady) && feed.whole_as_of >= Some(self.asked)
+        };
+        self.answered = self.drained().filter(is_answer).count();
+        // What is shown after this call is recorded in the next.
+        let showing = !self.events.is_empty() && !std::mem::replace(&mut self.offered, true);
+        let soonest = if showing { Duration::ZERO } else { params.round() / 4 };
+        let waits = self.feeds.iter_mut().map(|feed| feed.poll(&params, self.asked, io));
+        waits.fold(soonest, Duration::min)
     }
 
     /// The desk has no witnesses to ask. It takes the second latest of its replicas' rounds, so
@@ -221,23 +261,23 @@ impl Inbox {
 
     /// Only when nothing waits to be shown, since a stored cursor says that nothing before it does.
     fn save(&mut self, io: &mut Io) {
-        if self.unshown.0.is_empty() && !self.post_due {
-            let cursors = self.feeds.iter().map(|feed| (feed.replica, feed.fetched)).collect();
+        if self.unshown.0.is_empty() {
+            let cursor = |feed: &Feed| match self.doubts {
+                Some(_) => (feed.replica, self.register.cursor(feed.replica)),
+                None => (feed.replica, feed.fetched),
+            };
+            let cursors = self.feeds.iter().map(cursor).collect();
             let result =
                 self.register.save(io.disk, cursors, &self.config.network.params, self.confirmed);
-            let was_failing = std::mem::replace(&mut self.status.disk_failing, result.is_err());
-            if let (false, Err(error)) = (was_failing, result) {
-                tracing::error!(%error, "the desk can't record how far it has read");
-            }
+            self.status.disk_failing = result.is_err();
         }
     }
 
-    /// Tips are shown only within half a round of a post that two replicas synced. An empty post
-    /// renews that, whether or not a tip waits.
+    /// Posts within half a round of the last, whether or not anything waits.
     fn check_reach(&mut self, now: Steady) {
         let (params, unsynced) = (&self.config.network.params, self.outbox.unsynced_for(now));
-        self.may_show = self.outbox.synced_at.is_some_and(|at| now - at < params.round() / 2);
-        self.post_due |= !self.may_show && unsynced.is_none();
+        let is_recent = self.outbox.synced_at.is_some_and(|at| now - at < params.round() / 2);
+        self.post_due |= !is_recent && unsynced.is_none();
         self.status.stalled = unsynced.is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
     }
 
@@ -247,7 +287,6 @@ impl Inbox {
             (&self.config.network.params, self.outbox.unsynced_for(io.now.steady));
         let busy = self.feeds.iter().any(|feed| feed.is_fetching(params, io.now.steady))
             || self.unshown.1 > MAX_UNSHOWN
-            || self.post_due
             || unsynced.is_some();
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {

@@ -49,7 +49,9 @@ pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {
         let (id, kind) = (id.to_string(), id.kind());
         json!({"id": id, "kind": kind, "sha256": one.sha256, "confirmed": one.confirmed})
     });
-    let shown = record.shown.values().map(|(id, sha)| json!({"id": id.to_string(), "sha256": sha}));
+    let as_new: BTreeSet<_> = record.shown.values().collect();
+    let shown = record.shown.values().chain(run.recovered().filter(|tip| !as_new.contains(tip)));
+    let shown = shown.map(|(id, sha)| json!({"id": id.to_string(), "sha256": sha}));
     let verdicts = record.verdicts.iter().map(|((batch, ends), named)| {
         let names: Vec<_> =
             ends.iter().filter_map(|id| Some(cast.node(*id)?.to_string())).collect();

@@ -35,7 +35,7 @@ impl Machine for Desk {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.0.poll(io);
-        self.0.show(io, |events| {
+        self.0.show(|events| {
             self.1.borrow_mut().extend(events.iter().filter_map(|event| match event {
                 Event::Tip(tip) if tip.fresh => Some(tip.clone()),
                 _ => None,

@@ -129,42 +129,23 @@ fn a_confirmed_message_must_be_shown_once_and_as_written() {
 }
 
 #[test]
-fn a_tip_may_come_again_only_if_its_desk_was_lost_before_its_mark_could_arrive() {
+fn a_recovered_tip_counts_as_shown_only_at_a_desk_that_had_a_fault_and_excuses_no_repeat() {
     let (cast, record, zero_ms) = &*PASSED;
-    let is_broken_at = |(is_own, down_ms): (bool, [u64; 2]),
-                        kind: &str,
-                        rtt_ms: u64,
-                        shown_ms: [u64; 2]| {
-        let (limits, fault) = (
-            format!("limits = {{ rtt_ms = {rtt_ms} }}"),
-            format!("fault = [{{ at_s = 3, kind = '{kind}', role = 'newsroom', count = 1 }}, "),
-        );
-        let scenario = toml::from_str(&(limits + &SCENARIO.replace("fault = [", &fault))).unwrap();
-        let cast = Cast::named(Plan::new(scenario).unwrap(), cast.network().start_ms).unwrap();
+    let fault = "fault = [{ at_s = 3, kind = 'restore', role = 'newsroom', count = 1 }, ";
+    let scenario = toml::from_str(&SCENARIO.replace("fault = [", fault)).unwrap();
+    let cast = Cast::named(Plan::new(scenario).unwrap(), cast.network().start_ms).unwrap();
+    let broken = |is_restored: bool, showings: u64| {
         let mut record = record.clone();
-        let is_lost = |desk| cast.plan.faults_of(desk).next().is_some();
-        let (id, &desk) = record.desks.iter().find(|(_, desk)| is_lost(**desk) == is_own).unwrap();
-        let (_, tip) = record.shown.extract_if(.., |_, one| one.0 == *id).next().unwrap();
-        record.outage(desk, FaultKind::Restart, zero_ms + down_ms[0], Some(zero_ms + down_ms[1]));
-        record.shown.extend(shown_ms.map(|ms| (Showing(zero_ms + ms, 0), tip)));
-        let report = Run::new(&cast, &record, *zero_ms).check();
-        report.broken.iter().any(|one| one.contains("shown twice"))
+        let mut desks = cast.plan.nodes_of(Role::Desk);
+        let desk = desks.find(|one| cast.plan.faults_of(*one).next().is_some() == is_restored);
+        let (_, tip) = record.shown.pop_first().unwrap();
+        record.recovered.insert(tip, desk.unwrap());
+        record.shown.extend((0..showings).map(|n| (Showing(zero_ms + 2999 + n, 0), tip)));
+        Run::new(&cast, &record, *zero_ms).check().broken.concat()
     };
-    assert!(
-        is_broken_at((false, [3000, 3100]), "restore", 10, [2997, 4000]),
-        "another newsroom's desk was lost"
-    );
-    assert!(!is_broken_at((true, [2500, 3100]), "restore", 10, [2497, 4000]));
-    assert!(is_broken_at((true, [2500, 2900]), "restore", 10, [2497, 4000]), "it ran again");
-    assert!(!is_broken_at((true, [2500, 3100]), "restore", 0, [2500, 4000]));
-    assert!(is_broken_at((true, [2500, 3100]), "restore", 0, [2499, 4000]), "its mark had left");
-    let is_broken =
-        |kind, rtt_ms, shown_ms| is_broken_at((true, [3000, 3100]), kind, rtt_ms, shown_ms);
-    assert!(!is_broken("restore", 10, [2997, 4000]) && !is_broken("wipe_disk", 10, [2997, 4000]));
-    assert!(is_broken("restore", 10, [2992, 4000]), "its mark had time");
-    assert!(is_broken("restore", 10, [2000, 2997]), "the repeat came before the loss");
-    assert!(is_broken("restore", 0, [3000, 4000]), "there is no line");
-    assert!(is_broken("restart", 10, [2997, 4000]), "the disk was kept");
+    assert!(!broken(true, 0).contains("shown") && !broken(true, 1).contains("shown"));
+    assert!(broken(false, 0).contains("confirmed and never shown"));
+    assert!(broken(true, 2).contains("shown twice"));
 }
 
 #[test]

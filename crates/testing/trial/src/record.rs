@@ -37,8 +37,8 @@ pub struct Record {
     pub messages: BTreeMap<MessageId, Message>,
     /// One entry for each time that a message was shown as new.
     pub shown: BTreeMap<Showing, (MessageId, Digest)>,
-    /// The desk that showed each tip.
-    pub desks: BTreeMap<MessageId, Node>,
+    /// The tips that a desk listed as unread and recovered, each with that desk.
+    pub recovered: BTreeMap<(MessageId, Digest), Node>,
     pub documents: BTreeMap<Digest, Document>,
     /// Every document that each seat served for each epoch.
     pub served: BTreeSet<(Epoch, u32, Digest)>,
@@ -218,7 +218,7 @@ impl Record {
         self.real_tips += other.real_tips;
         self.tip_slots.merge(&other.tip_slots);
         self.shown.extend(other.shown);
-        self.desks.extend(other.desks);
+        self.recovered.extend(other.recovered);
         self.documents.extend(other.documents);
         self.served.extend(other.served);
         self.agreement_ms.extend(other.agreement_ms);
@@ -239,6 +239,11 @@ impl Record {
         let id = MessageId::in_text(text).unwrap_or(MessageId::Tip(0));
         self.shown.insert(showing, (id, Message::of(text).sha256));
         id
+    }
+
+    pub fn recover(&mut self, desk: Node, text: &str) {
+        let id = MessageId::in_text(text).unwrap_or(MessageId::Tip(0));
+        self.recovered.insert((id, Message::of(text).sha256), desk);
     }
 
     /// Notes that a fault has begun or, given its end, that it is over.

@@ -59,8 +59,7 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
 fn make_backup(visit: &Visit, form: &Fields) -> Result<Response, Error> {
     visit.check(form.get("current"))?;
     visit.with(|desk, login, io| {
-        let file = download(&format!("desk-{}.backup", desk.today), desk.backup(login, io)?);
-        desk.note_backup(login, io).map(|()| file)
+        Ok(download(&format!("desk-{}.backup", desk.today), desk.backup(login, io)?))
     })
 }
 

@@ -1,5 +1,7 @@
 //! Deleting, undoing it, and erasing.
 
+use lanternwire_message::MessageId;
+
 use super::*;
 
 impl Office {
@@ -9,10 +11,6 @@ impl Office {
 
     fn undelete(&mut self, thread: ThreadId) {
         assert_eq!(self.with(|desk, ada, io| desk.undelete(ada, &[thread], io)).unwrap(), 1);
-    }
-
-    fn pass(&mut self, days: u32) {
-        self.rig.sleep(days * DAY, self.desk);
     }
 }
 
@@ -111,4 +109,124 @@ fn a_deleted_thread_takes_no_notes_and_no_reply_and_says_so() {
         assert!(matches!(noted, Err(Error::Deleted)));
         assert!(matches!(desk.reply(ada, thread, "late", io), Err(Error::Deleted)));
     });
+}
+
+#[test]
+fn a_sources_deleted_threads_join_in_whichever_order_they_come_back() {
+    for first in [0, 1] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("first");
+        office.delete(thread);
+        office.follow_up(&mut source, "second");
+        office.delete(thread);
+        let ids = ["first", "second"].map(|text| office.list(Folder::Deleted, text).threads[0].id);
+        office.undelete(ids[first]);
+        office.follow_up(&mut source, "third");
+        office.undelete(ids[1 - first]);
+        let backup = office.backup();
+        office.restore(&backup);
+        assert_eq!(office.list(Folder::All, "").total, 1);
+        assert_eq!(office.texts(thread), ["first", "second", "third"]);
+    }
+}
+
+#[test]
+fn a_power_cut_while_two_threads_are_joined_leaves_each_tip_once() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.delete(thread);
+    office.follow_up(&mut source, "second");
+    let (old, before) = (office.list(Folder::Deleted, "").threads[0].id, office.disk());
+    for steps in (4..=12).step_by(4) {
+        office.rig.restart_on(office.desk, before.clone());
+        office.rig.world.crash_after(office.desk, steps);
+        office.with(|desk, ada, io| desk.undelete(ada, &[old], io)).ok();
+        office.restart();
+        assert_eq!(office.list(Folder::All, "").total, 1, "after {steps} steps");
+        assert_eq!(office.texts(thread), ["first", "second"]);
+    }
+}
+
+#[test]
+fn a_command_deletes_no_tip_that_came_since_and_erases_no_unread_follow_up() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    let doomed = |office: &mut Office, as_of, for_good| {
+        office
+            .with(|desk, ada, _| desk.plan_unasked(ada, &[thread], as_of, for_good))
+            .unwrap()
+            .total()
+    };
+    let before = office.list(Folder::All, "").as_of;
+    assert_eq!(doomed(&mut office, before, true), 1);
+    office.follow_up(&mut source, "second");
+    let after = office.list(Folder::All, "").as_of;
+    let asked = [(before, false), (after, false), (after, true)];
+    assert_eq!(asked.map(|(as_of, for_good)| doomed(&mut office, as_of, for_good)), [0, 1, 0]);
+}
+
+/// Returns the two parts of a thread. The second holds one tip, "walrus".
+fn long_thread(office: &mut Office, change: Change) -> [ThreadId; 2] {
+    let (mut source, thread) = office.tip("first");
+    office.change(thread, change);
+    let text = "x".repeat(65_000);
+    let replies = Vec::from_iter((0..33).map(|n| (MessageId([n; 16]), thread, &*text)));
+    office.with(|desk, ada, io| desk.reply_each(ada, &replies, io)).unwrap();
+    office.follow_up(&mut source, "walrus");
+    let second = office.list(Folder::All, "walrus").threads[0].id;
+    assert_ne!(second, thread);
+    [thread, second]
+}
+
+#[test]
+fn a_hold_covers_every_part_of_a_long_thread() {
+    let mut office = office();
+    let [first, second] = long_thread(&mut office, Change::Hold(true));
+    assert_eq!(office.list(Folder::Held, "").total, 2);
+    assert!(office.list(Folder::All, "walrus").threads[0].follow_up);
+    office.change(second, Change::Hold(false));
+    assert_eq!(office.list(Folder::Held, "").total, 0);
+    office.change(first, Change::Hold(true));
+    assert_eq!(office.list(Folder::Held, "").total, 2);
+}
+
+#[test]
+fn a_tip_in_a_later_part_shows_once_after_the_first_is_erased_and_the_desk_restored() {
+    let mut office = office();
+    let [first, _] = long_thread(&mut office, Change::Star(true));
+    office.with(|desk, ada, io| desk.erase(ada, &[first], io)).unwrap();
+    let backup = office.backup();
+    office.restore(&backup);
+    assert_eq!(office.previews(Folder::All, ""), ["walrus"]);
+}
+
+#[test]
+fn an_erased_tip_does_not_come_back_from_a_replica_that_was_away_for_weeks() {
+    for is_restored in [false, true] {
+        let mut office = office();
+        let (backup, replicas) = (office.backup(), office.rig.replicas.clone());
+        office.rig.world.kill(office.desk);
+        let thread = office.rig.tip(2, "erased").thread();
+        office.rig.run(2);
+        office.rig.world.kill(replicas[2]);
+        office.rig.world.start(office.desk).unwrap();
+        office.rig.run(4);
+        assert_eq!(office.with(|desk, ada, io| desk.erase(ada, &[thread], io)).unwrap(), 1);
+        office.rig.run(2);
+        office.pass(42);
+        office.rig.world.kill(replicas[1]);
+        office.rig.world.start(replicas[2]).unwrap();
+        office.rig.run(6);
+        if is_restored {
+            office.restore(&backup)
+        } else {
+            office.restart()
+        }
+        office.rig.run(8);
+        assert_eq!(office.list(Folder::All, "").total, 0);
+        office.rig.world.start(replicas[1]).unwrap();
+        office.rig.run(8);
+        assert_eq!(office.list(Folder::All, "").total, 0);
+        assert!(office.with(|desk, _, _| desk.has_fetched_all()));
+    }
 }

@@ -68,7 +68,7 @@ fn a_desk_on_a_full_disk_can_be_rescued() {
     let mut office = office();
     office.tip("tip");
     office.set_full(true);
-    let backup = office.with(|desk, ada, io| desk.rescue(ada, io)).unwrap();
+    let backup = office.with(|desk, ada, io| desk.pack(ada, io)).unwrap().0;
     office.restore(&backup);
     assert_eq!(office.previews(Folder::All, ""), ["tip"]);
 }
@@ -129,4 +129,45 @@ fn after_a_power_cut_in_a_change_of_passphrase_the_one_that_opens_the_desk_goes_
             Desk::unlock("Ada", NEW, io).and_then(|(mut desk, _)| desk.take(&[], io)).unwrap();
         });
     }
+}
+
+#[test]
+fn a_missing_page_is_reported_and_fetched_again_but_an_emptied_one_is_not() {
+    let mut office = office();
+    let (_, erased) = office.tip("erased");
+    office.with(|desk, ada, io| desk.erase(ada, &[erased], io)).unwrap();
+    office.restart();
+    assert!(!office.warns("missing"));
+    office.rig.run(4);
+    office.tip("tip");
+    let mut disk = office.disk();
+    disk.rename("threads-00000000", "threads-00000000.bak").unwrap();
+    office.swap(disk);
+    assert_eq!(office.previews(Folder::All, ""), ["tip"]);
+    assert!(office.warns("missing"));
+    assert!(office.disk().size("threads-00000000.bak").unwrap().is_some(), "a copy is left alone");
+}
+
+#[test]
+fn a_page_that_goes_bad_under_an_open_desk_is_whole_in_a_backup_and_written_again() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.change(thread, Change::Notes("a note".into()));
+    office.rig.world.disk(office.desk).write("threads-00000000", 100, b"XXXX").unwrap();
+    let backup = office.backup();
+    office.rig.run(1);
+    office.restart();
+    assert_eq!(office.previews(Folder::All, "note"), ["a note"]);
+    office.restore(&backup);
+    assert_eq!(office.previews(Folder::All, "note"), ["a note"]);
+}
+
+#[test]
+#[should_panic(expected = "the notes are lost")]
+fn the_notes_in_a_page_that_goes_bad_at_a_locked_desk_come_back() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.change(thread, Change::Notes("a note".into()));
+    office.reopen_damaged("threads");
+    assert_eq!(office.list(Folder::All, "note").total, 1, "the notes are lost");
 }

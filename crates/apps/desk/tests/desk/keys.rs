@@ -8,10 +8,6 @@ fn rotate(office: &mut Office) {
     office.rig.run(6);
 }
 
-fn backup(office: &mut Office) -> Vec<u8> {
-    office.with(|desk, ada, io| desk.backup(ada, io)).unwrap()
-}
-
 fn card(office: &Office) -> NewsroomCard {
     office.rig.keys().card(MAILBOX).unwrap().clone()
 }
@@ -25,7 +21,7 @@ fn alarm(office: &mut Office) -> (bool, usize) {
 #[test]
 fn a_copy_of_the_folder_opens_no_tip_that_is_sealed_to_a_later_key() {
     let mut office = office();
-    let saved = backup(&mut office);
+    let saved = office.backup();
     let first = office.disk();
     office.restore(&saved);
     let restored = office.disk();
@@ -40,9 +36,9 @@ fn a_copy_of_the_folder_opens_no_tip_that_is_sealed_to_a_later_key() {
 #[test]
 fn an_old_backup_reads_new_tips_long_after_its_desk_is_lost_unless_it_is_cut_off() {
     let mut office = office();
-    let old = backup(&mut office);
+    let old = office.backup();
     for _ in 0..3 {
-        backup(&mut office);
+        office.backup();
         rotate(&mut office);
     }
     office.rig.world.kill(office.desk);
@@ -137,7 +133,7 @@ fn a_backup_is_refused_unless_the_desk_can_remember_to_leave_keys_for_it() {
     office.rig.world.disk(office.desk).set_full(true);
     assert!(office.with(|desk, ada, io| desk.backup(ada, io)).is_err());
     office.rig.world.disk(office.desk).set_full(false);
-    let saved = backup(&mut office);
+    let saved = office.backup();
     office.restart();
     assert!(opens_a_later_tip(&mut office, &saved));
 }
@@ -145,10 +141,10 @@ fn a_backup_is_refused_unless_the_desk_can_remember_to_leave_keys_for_it() {
 #[test]
 fn every_backup_opens_later_tips_whichever_was_restored_before_it() {
     let mut office = office();
-    let mut saved = vec![backup(&mut office), backup(&mut office), backup(&mut office)];
+    let mut saved = vec![office.backup(), office.backup(), office.backup()];
     office.rig.run(4);
     office.restore(&saved[0]);
-    saved.push(backup(&mut office));
+    saved.push(office.backup());
     for next in [2, 0, 3, 1] {
         assert!(opens_a_later_tip(&mut office, &saved[next]), "backup {next}");
     }
@@ -173,7 +169,7 @@ fn lose_with_one_replica(office: &mut Office, change: fn(&mut Office)) {
 #[test]
 fn a_backup_opens_later_tips_though_the_only_replica_that_stored_a_rotation_loses_its_disk() {
     let mut office = office();
-    let saved = backup(&mut office);
+    let saved = office.backup();
     lose_with_one_replica(&mut office, rotate);
     office.tip("later");
     office.restore(&saved);
@@ -192,7 +188,7 @@ type Saved = (Vec<u8>, Login);
 /// use. Returns that backup, and one of the first desk.
 fn displaced(office: &mut Office) -> [Saved; 2] {
     let (disk, mut login) = new_desk(&mut office.rig);
-    let first = (backup(office), office.ada.clone());
+    let first = (office.backup(), office.ada.clone());
     let mut other = disk;
     let mut change_desks = |office: &mut Office| {
         other = office.swap(other.clone());
@@ -200,7 +196,7 @@ fn displaced(office: &mut Office) -> [Saved; 2] {
     };
     change_desks(office);
     take_over(office);
-    let second = (backup(office), office.ada.clone());
+    let second = (office.backup(), office.ada.clone());
     change_desks(office);
     take_over(office);
     change_desks(office);
@@ -251,15 +247,15 @@ fn a_desk_restored_after_its_take_over_leaves_no_key_for_the_other_desks_backups
 #[test]
 fn no_backup_is_pushed_out_by_newer_ones() {
     let mut office = office();
-    let first = backup(&mut office);
-    (0..70).for_each(|_| drop(backup(&mut office)));
+    let first = office.backup();
+    (0..70).for_each(|_| drop(office.backup()));
     assert!(opens_a_later_tip(&mut office, &first));
 }
 
 #[test]
 fn a_desk_leaves_its_keys_again_at_a_mailbox_that_has_lost_them() {
     let mut office = office();
-    let saved = backup(&mut office);
+    let saved = office.backup();
     rotate(&mut office);
     rotate(&mut office);
     office.rig.world.kill(office.desk);
@@ -278,7 +274,7 @@ fn a_desk_leaves_its_keys_again_at_a_mailbox_that_has_lost_them() {
 fn a_cut_off_that_is_asked_for_while_the_mailbox_is_away_happens_when_it_is_back() {
     for is_restored in [false, true] {
         let mut office = office();
-        let (stolen, own) = (backup(&mut office), backup(&mut office));
+        let (stolen, own) = (office.backup(), office.backup());
         rotate(&mut office);
         let away = office.rig.replicas[..2].to_vec();
         away.iter().for_each(|replica| office.rig.world.kill(*replica));
@@ -310,4 +306,71 @@ fn a_rotation_outlives_a_crash_at_any_step() {
         office.rig.run(6);
         assert!(card(&office).reading_key != before, "after {steps} steps");
     }
+}
+
+#[test]
+fn trying_a_backup_when_the_key_is_due_leaves_the_real_desk_its_tips() {
+    let mut office = office();
+    let (saved, before) = (office.backup(), card(&office));
+    office.rig.run(4);
+    office.rig.world.kill(office.desk);
+    let real = office.disk();
+    office.pass(31);
+    office.restore(&saved);
+    office.rig.run(6);
+    assert!(office.with(|desk, _, _| desk.is_idle()) && office.warns("came from a backup"));
+    assert_eq!(card(&office), before);
+    office.swap(real);
+    office.tip("later");
+    assert_eq!((office.list(Folder::All, "later").total, alarm(&mut office)), (1, (false, 0)));
+}
+
+#[test]
+fn a_restored_desk_renews_its_key_once_someone_has_replied_from_it() {
+    let mut office = office();
+    let (saved, before) = (office.backup(), card(&office));
+    office.restore(&saved);
+    let (_, thread) = office.tip("tip");
+    office.reply(thread, "reply");
+    office.pass(31);
+    assert_eq!(card(&office).serial, before.serial + 1);
+}
+
+#[test]
+fn a_desk_that_was_locked_until_its_key_was_due_to_be_erased_renews_it() {
+    let mut office = office();
+    office.stay_away(105);
+    office.tip("later");
+    assert_eq!((office.list(Folder::All, "later").total, alarm(&mut office)), (1, (false, 0)));
+}
+
+#[test]
+fn a_folder_that_is_put_back_serves_a_newer_backup_and_says_so_until_a_cut_off() {
+    for is_cut_off in [false, true] {
+        let mut office = office();
+        let (copy, saved) = (office.disk(), office.backup());
+        office.rig.run(4);
+        assert!(!office.warns("no record of"));
+        office.swap(copy);
+        if is_cut_off {
+            office.with(|desk, ada, io| desk.cut_off_backups(ada, io)).unwrap();
+            office.restart();
+            office.rig.run(8);
+        }
+        assert_eq!(office.warns("no record of"), !is_cut_off);
+        assert_eq!(opens_a_later_tip(&mut office, &saved), !is_cut_off);
+    }
+}
+
+#[test]
+fn a_backup_that_was_made_on_a_full_disk_opens_later_tips() {
+    let mut office = office();
+    office.rig.world.disk(office.desk).set_full(true);
+    let (saved, key) = office.with(|desk, ada, io| desk.pack(ada, io)).unwrap();
+    assert!(office.with(|desk, ada, io| desk.record_backup(ada, key, io)).is_err());
+    office.rig.run(4);
+    office.restart();
+    office.rig.world.disk(office.desk).set_full(false);
+    office.rig.run(4);
+    assert!(opens_a_later_tip(&mut office, &saved));
 }

@@ -94,6 +94,50 @@ impl Office {
         (conversation, thread)
     }
 
+    pub fn follow_up(&mut self, source: &mut lanternwire_message::Conversation, text: &str) {
+        let tip = self.rig.write(source, text);
+        assert!(self.rig.store(0, &tip));
+        self.rig.run(2);
+    }
+
+    pub fn texts(&mut self, thread: ThreadId) -> Vec<String> {
+        let view = self.with(|desk, ada, _| desk.thread(ada, thread)).unwrap();
+        view.messages.into_iter().map(|one| one.text).collect()
+    }
+
+    pub fn backup(&mut self) -> Vec<u8> {
+        self.with(|desk, ada, io| desk.backup(ada, io)).unwrap()
+    }
+
+    pub fn warns(&mut self, words: &str) -> bool {
+        self.report().warnings.concat().contains(words)
+    }
+
+    pub fn pass(&mut self, days: u32) {
+        self.rig.sleep(days * DAY, self.desk);
+    }
+
+    /// Puts every wall clock forward, since a world lasts only weeks.
+    pub fn leap(&mut self, days: u32) {
+        let running = self.rig.running(self.desk);
+        let others = self.rig.replicas.iter().map(|one| one.0).chain([self.desk.0]);
+        for stopped in Vec::from_iter(others.filter(|node| !running.contains(node))) {
+            self.rig.world.skew(stopped, (days * DAY).as_millis() as i64);
+        }
+        self.rig.restart_skewed(&running, days.into());
+        self.rig.skipped += days * DAY;
+        self.rig.run(12);
+    }
+
+    /// The days pass while the desk is locked.
+    pub fn stay_away(&mut self, days: u32) {
+        self.rig.world.kill(self.desk);
+        self.leap(days - 1);
+        self.pass(1);
+        self.rig.world.start(self.desk).unwrap();
+        self.rig.run(8);
+    }
+
     pub fn states(&mut self, thread: ThreadId) -> Vec<State> {
         self.with(|desk, ada, _| desk.thread(ada, thread))
             .unwrap()

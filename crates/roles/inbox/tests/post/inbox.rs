@@ -66,7 +66,11 @@ fn a_desk_that_loses_power_at_any_step_and_then_its_disk_shows_each_tip_once() {
         rig.run(3);
         rig.wipe(desk.node);
         rig.run(3);
-        assert_eq!(desk.shown(), ["tip"], "after a crash at step {steps}");
+        let fresh = Vec::from_iter(desk.tips().iter().map(|tip| tip.fresh));
+        assert!(
+            matches!(fresh[..], [_, false] | [true, false, false]),
+            "{fresh:?} at step {steps}"
+        );
     }
 }
 
@@ -381,4 +385,22 @@ fn a_tip_that_is_stored_at_the_last_moment_waits_a_fortnight_and_more_for_a_lock
     rig.world.start(desk.node).unwrap();
     rig.run(4);
     assert_eq!(desk.shown(), ["slow"]);
+}
+
+#[test]
+fn a_tip_whose_mark_dies_on_the_line_with_its_desk_is_shown_as_new_once() {
+    let (mut rig, desk) = newsroom();
+    let from = desk.node.0;
+    rig.world.watch(move |passing| match talk(passing) {
+        Some(Talk::Put { records, .. }) if passing.from == from && !records.is_empty() => {
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    rig.tip(0, "tip");
+    rig.run(3);
+    rig.wipe(desk.node);
+    rig.world.watch(|_| Fate::Pass);
+    rig.run(4);
+    assert_eq!(desk.shown(), ["tip"]);
 }

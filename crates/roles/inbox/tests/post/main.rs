@@ -40,7 +40,7 @@ impl Machine for Reader {
                 }
             }
         }
-        self.inbox.show(io, |events| {
+        self.inbox.show(|events| {
             self.events.borrow_mut().extend_from_slice(events);
             true
         });

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_protocol::HOPS;
+use lanternwire_protocol::{Digest, HOPS};
 use serde::Serialize;
 
 use super::{Findings, Run, share};
 use crate::load::ERASED;
-use crate::{Fault, FaultKind, MessageId, Node, Role, Showing};
+use crate::{Fault, FaultKind, MessageId, Node, Role};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Messages {
@@ -24,42 +24,15 @@ impl Run<'_> {
     fn showings(&self) -> BTreeMap<MessageId, u64> {
         let mut times = BTreeMap::new();
         self.record.shown.values().for_each(|(id, _)| *times.entry(*id).or_default() += 1);
+        self.recovered().for_each(|(id, _)| _ = times.entry(*id).or_insert(1));
         times
     }
 
-    /// The tips that were shown within a line's one-way delay before their desk last ran on a disk
-    /// that it then lost, and again after it. Their marks may have died on the line. The replicas then hold just what they
-    /// would if it had died before showing them, so its successor must show them as new.
-    fn shown_as_a_desk_died(&self) -> Vec<MessageId> {
-        let plan = &self.cast.plan;
-        let rtt_ms = plan.scenario.limits.as_ref().map_or(0, |limits| limits.rtt_ms as u64);
-        // The simulator rounds an arrival up by an eighth of the round trip, and a record has whole milliseconds.
-        let one_way_ms = rtt_ms.min(rtt_ms * 5 / 8 + 2);
-        let losses_of = |desk| {
-            let faults = (plan.faults_of(desk))
-                .filter(|fault| fault.kind.loses_disk() || fault.kind == FaultKind::Restore);
-            faults.map(move |fault| {
-                // The driver brings a fault about at its next step, and the desk may be down already.
-                let due = self.zero_ms + fault.start.as_millis() as u64;
-                let stops = self.record.outages.iter().filter(|((node, kind, at), until)| {
-                    *node == desk && kind.stops() && *at < due + rtt_ms && due <= **until
-                });
-                let real = stops.map(|((.., at), _)| *at);
-                let stop = real.min().unwrap_or(due);
-                // A power cut can also fall between showing a tip and sending its mark.
-                (desk, stop + 1, one_way_ms.max(u64::from(stop < due)))
-            })
-        };
-        let losses = plan.nodes_of(Role::Desk).flat_map(losses_of);
-        let (shown, mut tips) = (&self.record.shown, BTreeMap::new());
-        for (desk, end, gap_ms) in losses {
-            let (from, to) = (Showing(end.saturating_sub(gap_ms), 0), Showing(end, 0));
-            let last = shown.range(from..to).map(|(showing, (id, _))| (*showing, *id));
-            let comes_again = |id| shown.range(to..).any(|(_, (next, _))| *next == id);
-            let is_own = |id| self.record.desks.get(&id) == Some(&desk);
-            tips.extend(last.filter(|(_, id)| is_own(*id) && comes_again(*id)));
-        }
-        tips.into_values().collect()
+    /// A desk that stops between marking a tip and storing it lists it as recovered when it is back.
+    /// No other desk has a reason to.
+    pub fn recovered(&self) -> impl Iterator<Item = &(MessageId, Digest)> {
+        let has_faults = |desk: &Node| self.cast.plan.faults_of(*desk).next().is_some();
+        self.record.recovered.iter().filter(move |(_, desk)| has_faults(desk)).map(|(tip, _)| tip)
     }
 
     /// Whether sanctions and deaths have left too few relays for a cascade, and so for a poll.
@@ -93,19 +66,11 @@ impl Run<'_> {
 
     pub(super) fn messages(&self, findings: &mut Findings) -> Messages {
         let (sent, shown, unshown) = (&self.record.messages, self.showings(), self.unshown());
-        let (twice, unmarked) =
-            (shown.iter().filter(|(_, times)| **times > 1), self.shown_as_a_desk_died());
-        let (bound_to, avoidable): (Vec<_>, Vec<_>) = twice.clone().partition(|(id, times)| {
-            **times <= 1 + unmarked.iter().filter(|one| one == id).count() as u64
-        });
-        let altered = (self.record.shown.values())
+        let twice = shown.iter().filter(|(_, times)| **times > 1);
+        let altered = (self.record.shown.values().chain(self.record.recovered.keys()))
             .filter(|(id, sha256)| sent.get(id).is_none_or(|one| one.sha256 != *sha256));
         findings.broke("confirmed and never shown", unshown.iter().map(MessageId::to_string));
-        findings.broke("shown twice", avoidable.iter().map(|(id, _)| id.to_string()));
-        if !bound_to.is_empty() {
-            let cause = "their desk lost its disk before their marks could arrive";
-            findings.notes.push(format!("{} tips were shown again: {cause}", bound_to.len()));
-        }
+        findings.broke("shown twice", twice.clone().map(|(id, _)| id.to_string()));
         findings.broke("shown, but not as written", altered.map(|(id, _)| id.to_string()));
         let erased = self.record.counts.get(ERASED).map(u64::to_string);
         findings.broke(ERASED, erased);

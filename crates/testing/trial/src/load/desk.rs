@@ -1,16 +1,12 @@
 //! A journalist at the product's own desk, who sees every tip as it is stored and answers some.
 //!
-//! Seeing a tip is a synced note on the desk's disk. A tip that is offered again after a crash is
-//! the same showing. After the disk is lost, it is a second one, unless the desk calls it recovered.
-
-use std::collections::btree_map::{BTreeMap, Entry};
+//! A tip that is offered as new a second time is a second showing, whatever has happened between.
 
 use lanternwire_crypto::MixSecret;
 use lanternwire_desk::{Desk, Login, ThreadId};
 use lanternwire_inbox::Event;
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::MessageId as LetterId;
-use lanternwire_store::Journal;
 use rand::Rng as _;
 
 use super::backups::Backups;
@@ -26,31 +22,23 @@ pub struct Journalist {
     node: Node,
     desk: Desk,
     login: Login,
-    notes: Notes,
     backups: Backups,
-    /// Replies wait for the next poll, as a person would, so that the tips' marks leave first.
+    /// Replies wait for the next poll, as a person would.
     unsent: Vec<(LetterId, ThreadId, String)>,
     /// How many threads the desk had when last asked.
     threads: usize,
     report_at: Steady,
 }
 
-struct Notes {
-    journal: Journal<(LetterId, Showing)>,
-    /// Tips in the journal that the desk may still offer.
-    showings: BTreeMap<LetterId, Showing>,
-}
-
 impl Journalist {
     pub fn open(stage: Stage, node: Node, io: &mut Io) -> Result<Self, OpenError> {
         let key = MixSecret::from_bytes(stage.cast.plan.rng(&format!("key of {node}")).random());
         let backups = Backups::open(&stage, node, &key, io)?;
-        let mut showings = BTreeMap::new();
-        let journal = Journal::open(io.disk, "showings", 1, |_, one| showings.extend([one]))?;
-        let (desk, login) = Desk::unlock_with(&key, io)?;
-        let (notes, threads) = (Notes { journal, showings }, desk.report(&login)?.threads);
+        let (mut desk, login) = Desk::unlock_with(&key, io)?;
+        desk.put_to_use();
+        let threads = desk.report(&login)?.threads;
         let (unsent, report_at) = Default::default();
-        Ok(Self { stage, node, desk, login, notes, backups, unsent, threads, report_at })
+        Ok(Self { stage, node, desk, login, backups, unsent, threads, report_at })
     }
 
     fn report(&mut self, is_over: bool, now: Steady) {
@@ -66,22 +54,6 @@ impl Journalist {
                 record.count(ERASED, erased as u64);
             }
         });
-    }
-}
-
-impl Notes {
-    fn commit(&mut self, events: &[Event], io: &mut Io) -> Result<(), lanternwire_store::Error> {
-        for event in events {
-            if let Event::Tip(tip) = event
-                && tip.fresh
-                && let Entry::Vacant(entry) = self.showings.entry(tip.id)
-            {
-                let showing = Showing::new(io);
-                self.journal.append(io.disk, &(tip.id, showing))?;
-                entry.insert(showing);
-            }
-        }
-        self.journal.sync(io.disk)
     }
 }
 
@@ -105,21 +77,23 @@ impl Machine for Journalist {
             recorder.with(|record| record.count("times a desk's disk refused replies", 1));
         }
         let wait = self.desk.poll_and(io, |desk, events, io| {
-            if events.is_empty() || self.notes.commit(events, io).is_err() {
+            if events.is_empty() {
                 return false;
             }
             recorder.with(|record| {
                 for event in events {
                     match event {
-                        Event::Tip(tip) if tip.fresh => {
-                            let showing = self.notes.showings.remove(&tip.id).expect("it is noted");
+                        Event::Tip(tip) => {
                             // What counts is the text in the desk's store.
                             let Ok((thread, text)) = desk.tip(&self.login, tip.thread.id(), tip.id)
                             else {
                                 continue;
                             };
-                            let id = record.show(showing, text);
-                            record.desks.insert(id, self.node);
+                            if !tip.fresh {
+                                record.recover(self.node, text);
+                                continue;
+                            }
+                            let id = record.show(Showing::new(io), text);
                             if let MessageId::Tip(number) = id
                                 && !is_over
                                 && writing::gets_reply(&cast.plan, number)
@@ -134,7 +108,7 @@ impl Machine for Journalist {
                             let stored = Message { confirmed: true, ..Message::default() };
                             record.note(MessageId::Reply(u128::from_le_bytes(id.0) as u64), stored);
                         }
-                        Event::Tip(_) | Event::KeysChanged | Event::LettersLost => {}
+                        Event::KeysChanged | Event::LettersLost => {}
                     }
                 }
             });

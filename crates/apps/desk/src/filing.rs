@@ -1,0 +1,139 @@
+//! Which thread a tip goes in.
+//!
+//! A source has one thread, but for the parts of a long one and for those that are deleted. A tip
+//! is in only one of them, and a hold covers all that are not deleted.
+
+use lanternwire_crypto::Digest;
+use lanternwire_inbox::Shown;
+use lanternwire_machine::Io;
+use lanternwire_message::ThreadId;
+
+use crate::pseudonym::Pseudonym;
+use crate::thread::{Author, Grace, Message, State, Thread};
+use crate::{Desk, Error};
+
+/// A thread that grows past this goes on under a new name, so that no page grows without limit.
+const MAX_THREAD_BYTES: usize = 2 << 20;
+
+impl Desk {
+    pub(crate) fn take_tip(&mut self, tip: &Shown) {
+        let source = tip.thread.id();
+        if self.canary.catch(source, &tip.text, self.inbox.summary().round)
+            || self.owed.deleted.contains(&tip.id)
+            || self.store.of_source(source).any(|thread| thread.has(tip.id))
+        {
+            return;
+        }
+        let id = self.open_part(source);
+        self.order += 1;
+        let state = if tip.fresh { State::Unread } else { State::Recovered };
+        let message = Message {
+            id: tip.id,
+            day: self.today,
+            from: Author::Source(tip.number),
+            state,
+            text: tip.text.clone(),
+        };
+        self.repost_passed(id, tip);
+        let is_news =
+            |one: &Message| !one.is_tip() && one.state != State::Seen && tip.seen.has(one.id);
+        let parts = self.store.of_source(source).filter(|part| part.messages.iter().any(is_news));
+        for part in Vec::from_iter(parts.map(|part| part.id)) {
+            let messages = self.store.get_mut(part).into_iter().flat_map(|part| &mut part.messages);
+            messages.filter(|one| is_news(one)).for_each(|one| one.state = State::Seen);
+        }
+        if let Some(thread) = self.store.get_mut(id) {
+            thread.order = self.order;
+            return thread.add_tip(message, tip.number);
+        }
+        let part = self.parts(source).max_by_key(|one| one.order);
+        let thread = Thread {
+            id,
+            key: tip.thread.clone(),
+            name: Pseudonym::of(&self.root, id),
+            order: self.order,
+            starred: part.is_some_and(|part| part.starred),
+            muted: part.is_some_and(|part| part.muted),
+            held: self.parts(source).any(|part| part.held),
+            junk: part.map_or(!tip.worked, |part| part.junk),
+            assignee: part.and_then(|part| part.assignee.clone()),
+            notes: String::new(),
+            messages: vec![message],
+            deleted: false,
+            grace: Grace::None,
+            notes_by: None,
+            drafts: Vec::new(),
+            quoted: Default::default(),
+            folded: Default::default(),
+        };
+        self.store.insert(thread);
+    }
+
+    /// A source's threads that are not deleted.
+    pub(crate) fn parts(&self, source: ThreadId) -> impl Iterator<Item = &Thread> {
+        self.store.of_source(source).filter(|one| !one.deleted)
+    }
+
+    /// The id of the thread that takes a source's next tip, which may have yet to be made.
+    fn open_part(&mut self, source: ThreadId) -> ThreadId {
+        let newest = self.parts(source).max_by_key(|part| part.order);
+        if let Some(part) = newest.filter(|part| part.size() < MAX_THREAD_BYTES) {
+            return part.id;
+        }
+        let mut id = source;
+        while self.parts(source).any(|part| part.name == Pseudonym::of(&self.root, id)) {
+            id = next_part(id);
+        }
+        if self.store.get(id).is_some() {
+            self.set_aside(id);
+        }
+        id
+    }
+
+    /// Gives a deleted thread another id, so that its source's next tip doesn't bring it back.
+    fn set_aside(&mut self, id: ThreadId) {
+        let order = self.order.to_le_bytes();
+        let digest = Digest::of("lanternwire/1/deleted-thread", &[&id.0, &order]);
+        let aside = ThreadId(*digest.0.first_chunk().expect("16 of 32"));
+        self.store.rename(id, aside);
+        self.move_queued(id, aside);
+    }
+
+    /// Joins the threads that have one name, and spreads each hold over its source's parts. What a
+    /// crash or a full disk leaves half done, the next call finishes.
+    pub(crate) fn gather(&mut self, io: &mut Io) -> Result<(), Error> {
+        for source in self.store.divided() {
+            while let Some((older, id)) = self.twins(source) {
+                // In this order, so that a crash between the two loses nothing.
+                self.edit(&[id], io, |thread| thread.absorb(older.clone()))?;
+                self.rewrite(&[older.id], io, |_| false)?;
+                self.move_queued(older.id, id);
+            }
+            let loose =
+                Vec::from_iter(self.parts(source).filter(|one| !one.held).map(|one| one.id));
+            if !loose.is_empty() && self.parts(source).any(|one| one.held) {
+                self.edit(&loose, io, |one| one.held = true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A thread, and the id of the next of its name, which should take it in.
+    fn twins(&self, source: ThreadId) -> Option<(Thread, ThreadId)> {
+        let mut parts: Vec<&Thread> = self.parts(source).collect();
+        parts.sort_by_key(|one| (one.name == Pseudonym::of(&self.root, one.id), one.order));
+        parts.iter().enumerate().rev().find_map(|(place, newer)| {
+            let older = parts[..place].iter().rfind(|older| older.name == newer.name)?;
+            Some(((*older).clone(), newer.id))
+        })
+    }
+
+    fn move_queued(&mut self, from: ThreadId, to: ThreadId) {
+        self.queued.values_mut().filter(|thread| **thread == from).for_each(|thread| *thread = to);
+    }
+}
+
+/// The id under which a thread goes on once it is too long.
+fn next_part(id: ThreadId) -> ThreadId {
+    ThreadId(*Digest::of("lanternwire/1/thread-part", &[&id.0]).0.first_chunk().expect("16 of 32"))
+}

@@ -1,0 +1,84 @@
+//! What the passing of days does to a desk: threads are erased, and replies and tips expire.
+//!
+//! It all goes by a day that the witnesses and this machine agree on, and by which every stored tip
+//! has been fetched.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::Io;
+
+use crate::thread::{Grace, Thread};
+use crate::{Day, Desk};
+
+/// For how long the desk says that it was away too long.
+const GAP_NOTICE_DAYS: u32 = 30;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Attendance {
+    /// The last day on which it fetched everything.
+    fetched: Option<Day>,
+    /// The two such days between which a tip could expire.
+    pub(crate) gap: Option<(Day, Day)>,
+}
+
+impl Desk {
+    /// Call it once the inbox's events are taken.
+    pub(crate) fn pass_time(&mut self, io: &mut Io) {
+        let Some(confirmed) = self.inbox.fetched_until().map(|until| until.round()) else { return };
+        let today = self.day_of(confirmed).min(Day::of(io.now.wall.0.as_millis() as u64));
+        if self.certain.replace(today).is_some_and(|before| before < today) {
+            self.store.scrub(io.disk);
+        }
+        if self.swept != Some(today) {
+            // A full disk is reported already, and the next change tries again.
+            self.gather(io).ok();
+            self.swept = Some(today);
+            self.erase_due(today);
+            self.attend(self.day_of(confirmed));
+        }
+    }
+
+    /// The parts of a long thread go together, with the last of them.
+    pub(crate) fn erased_on(&self, thread: &Thread, today: Day) -> Option<Day> {
+        let own = |one: &Thread| one.erased_on(self.settings.retention_days, today);
+        match thread.deleted {
+            true => own(thread),
+            false => {
+                self.parts(thread.key.id()).try_fold(Day(0), |last, one| Some(last.max(own(one)?)))
+            }
+        }
+    }
+
+    /// Gives every thread that passes the test a week, whatever its age.
+    pub(crate) fn grant_grace(&mut self, test: impl Fn(&Thread) -> bool) {
+        for id in self.store.ids(test) {
+            self.store.get_mut(id).expect("it was just found").grace = Grace::Granted;
+        }
+        self.swept = None;
+    }
+
+    /// Dates each new grace, and erases what is due.
+    fn erase_due(&mut self, today: Day) {
+        // A grace starts on the later of the days, so that a slow clock doesn't shorten it.
+        let (start, days) = (today.max(self.today), self.settings.retention_days);
+        for id in self.store.ids(|one| one.grace == Grace::Granted) {
+            let thread = self.store.get_mut(id).expect("it was just found");
+            thread.grace = Grace::Until(thread.grace_ends(start));
+        }
+        let is_past = |day: Option<Day>| day.is_some_and(|day| day <= today);
+        let due = (self.store)
+            .ids(|one| is_past(one.erased_on(days, today)) && is_past(self.erased_on(one, today)));
+        let erased: Vec<Thread> = due.into_iter().filter_map(|id| self.store.remove(id)).collect();
+        self.forget(&erased);
+    }
+
+    fn attend(&mut self, today: Day) {
+        let (params, before) = (&self.network.params, self.settings.attendance.0);
+        // A tip that was slow to send waits for only half of `keep_rounds`.
+        let safe = Day::of(params.round_ms * params.keep_rounds / 2).0.max(1);
+        let away = before.fetched.filter(|last| last.0 + safe < today.0);
+        let gap = before.gap.filter(|(_, back)| today.0 < back.0 + GAP_NOTICE_DAYS);
+        let gap = away.map(|last| (gap.map_or(last, |(first, _)| first), today)).or(gap);
+        self.settings.attendance.0 = Attendance { fetched: before.fetched.max(Some(today)), gap };
+        self.unsaved.settings |= self.settings.attendance.0 != before;
+    }
+}

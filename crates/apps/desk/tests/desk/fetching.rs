@@ -1,0 +1,58 @@
+//! When a desk may say that it has everything, and what a reply or a note does to what came before.
+
+use lanternwire_machine::Duration;
+
+use super::*;
+
+#[test]
+fn a_desk_that_is_asked_is_idle_only_once_it_has_the_tips_that_were_stored_by_then() {
+    let mut office = office();
+    for count in 1..=3 {
+        office.rig.tip(0, "tip");
+        office.with(|desk, _, io| desk.ask(io));
+        while !office.with(|desk, _, _| desk.is_idle()) {
+            office.rig.world.run_for(Duration::from_millis(1));
+        }
+        assert_eq!(office.list(Folder::All, "").total, count);
+    }
+}
+
+#[test]
+fn a_desk_whose_replicas_have_gone_silent_is_not_idle() {
+    let mut office = office();
+    office.rig.replicas.clone()[1..].iter().for_each(|one| office.rig.world.kill(*one));
+    office.rig.run(6);
+    assert!(!office.with(|desk, _, _| desk.is_idle() || desk.has_fetched_all()));
+}
+
+#[test]
+fn a_reply_leaves_a_follow_up_that_nobody_has_opened_unread() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.follow_up(&mut source, "do not publish");
+    office.reply(thread, "we publish tomorrow");
+    assert_eq!(office.states(thread), [State::Read, State::Unread, State::Stored]);
+    assert_eq!(office.previews(Folder::Unread, ""), ["do not publish"]);
+    let letters = office.rig.letters(0, &mut source);
+    assert_eq!(letters.iter().map(|letter| letter.read.len()).sum::<usize>(), 1);
+}
+
+#[test]
+fn a_colleagues_line_stays_theirs_however_often_another_adds_to_the_notes() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
+    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+    office.change(thread, Change::Notes("Never phone.".into()));
+    let disk = office.disk();
+    let bo = office.opens(disk, "Bo", PASSPHRASE).unwrap();
+    let mut note = |text: &str| {
+        office.restart();
+        office.with(|desk, _, io| desk.change(&bo, &[thread], Change::Notes(text.into()), io))
+    };
+    note("Never phone.\nAsked.").unwrap();
+    assert!(matches!(note("Received."), Err(Error::ColleaguesNotes)));
+    note("Never phone.\nReceived.").unwrap();
+    assert!(matches!(note("Received."), Err(Error::ColleaguesNotes)));
+}

@@ -1,0 +1,78 @@
+//! What time does to threads, replies and waiting tips.
+
+use super::*;
+
+fn set_limit(office: &mut Office, days: u32) {
+    office.with(|desk, ada, io| desk.configure(ada, days, 8, io)).unwrap();
+    office.rig.run(1);
+}
+
+#[test]
+fn a_follow_up_that_waits_at_the_mailbox_keeps_its_thread_from_being_erased() {
+    let mut office = office();
+    set_limit(&mut office, 10);
+    let (mut source, thread) = office.tip("first");
+    office.rig.world.kill(office.desk);
+    office.pass(8);
+    office.follow_up(&mut source, "second");
+    office.stay_away(5);
+    assert_eq!(office.texts(thread), ["first", "second"]);
+}
+
+#[test]
+fn a_thread_that_is_near_a_shorter_limit_or_a_lifted_holds_end_gets_a_whole_week() {
+    for is_held in [false, true] {
+        let mut office = office();
+        let (_, thread) = office.tip("tip");
+        if is_held {
+            office.change(thread, Change::Hold(true));
+            set_limit(&mut office, 10);
+        }
+        office.pass(9);
+        if is_held {
+            office.change(thread, Change::Hold(false))
+        } else {
+            set_limit(&mut office, 10)
+        }
+        office.rig.run(1);
+        office.pass(GRACE_DAYS - 1);
+        assert_eq!(office.list(Folder::All, "").total, 1);
+        office.pass(1);
+        assert_eq!(office.list(Folder::All, "").total, 0);
+    }
+}
+
+#[test]
+fn a_clock_that_is_a_year_ahead_while_the_mailbox_is_away_deletes_and_misdates_nothing() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.rig.restart_skewed(&[office.desk.0], 365);
+    office.with(|desk, ada, io| desk.configure(ada, 60, 8, io)).unwrap();
+    office.reply(thread, "reply");
+    assert_eq!(office.list(Folder::All, "").threads[0].day, office.report().today);
+}
+
+#[test]
+fn the_overdue_threads_of_an_old_backup_get_a_week_and_a_warning() {
+    let mut office = office();
+    set_limit(&mut office, 10);
+    office.tip("tip");
+    let backup = office.backup();
+    office.pass(40);
+    office.restore(&backup);
+    assert!(office.warns("past the limit"));
+    office.pass(GRACE_DAYS - 1);
+    assert_eq!(office.list(Folder::All, "").total, 1);
+    office.pass(1);
+    assert_eq!(office.list(Folder::All, "").total, 0);
+}
+
+#[test]
+fn a_desk_that_was_locked_for_too_long_says_that_tips_may_have_expired() {
+    let mut office = office();
+    office.stay_away(14);
+    assert!(!office.warns("may have expired"));
+    office.stay_away(40);
+    office.restart();
+    assert!(office.warns("may have expired"));
+}

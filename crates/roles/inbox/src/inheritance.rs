@@ -1,0 +1,104 @@
+//! What a desk learns from the spares at its mailbox: keys that it lacks, and backups that it
+//! doesn't know.
+
+use std::collections::BTreeSet;
+
+use lanternwire_crypto::{HybridKey, Secret};
+use lanternwire_mailbox::papers::Spares;
+use lanternwire_protocol::codec;
+
+use crate::earlier::{CHAIN_STEPS, chain, chained_recovery, shared_recovery};
+use crate::keys::{ADOPTED, CUT_OFF, HEADLESS, Ring, public};
+use crate::reading::ReadingKey;
+use crate::spares;
+
+impl Ring {
+    /// Takes the keys that were left for the backup which this desk came from, if it lacks any.
+    pub(crate) fn recover(&mut self, spares: &Spares) -> bool {
+        if self.recovery.is_empty() {
+            return false;
+        }
+        let opener = spares::opener(spares);
+        let open = |seed: &Secret| {
+            let mut left: Vec<ReadingKey> = Vec::new();
+            for plain in opener(seed) {
+                let keys: Vec<ReadingKey> = borsh::from_slice(&plain).unwrap_or_default();
+                left.retain(|key| !keys.iter().any(|one| one.is_same(key)));
+                left.extend(keys);
+            }
+            (!left.is_empty()).then(|| (seed.clone(), left))
+        };
+        let mut found = self.recovery.iter().rev().find_map(open).or_else(|| {
+            let further = chain(self.last_chained()?).take(CHAIN_STEPS + 1);
+            further.map(|key| chained_recovery(&key)).find_map(|seed| open(&seed))
+        });
+        if spares::headless(spares).next().is_some() {
+            let keys = found.iter().flat_map(|(_, left)| left).chain(&self.reading);
+            let shared =
+                keys.filter_map(ReadingKey::seed).find_map(|key| open(&shared_recovery(key)));
+            found = shared.or(found);
+        }
+        let Some((seed, left)) = found else { return false };
+        if !self.recovery.contains(&seed) {
+            if self.serves_its_own() {
+                self.serve(vec![public(&seed)]);
+            }
+            self.recovery.push(seed);
+        }
+        if left.iter().all(|one| self.reading.iter().any(|key| one.is_same(key))) {
+            return false;
+        }
+        // A key that has been on no card which the lost desk remembered has no use left.
+        self.reading.retain(|key| key.terms.is_some() && !left.iter().any(|one| one.is_same(key)));
+        self.reading.extend(left);
+        true
+    }
+
+    /// A restored desk takes on the other backups that the lost one served, unless either of them
+    /// has cut its own off. Call it after [`Ring::recover`].
+    pub(crate) fn inherit(&mut self, spares: &Spares) -> bool {
+        if !self.serves_its_own() {
+            return false;
+        }
+        let own: Vec<HybridKey> = self.recovery.iter().map(public).collect();
+        let (mut others, headless) =
+            (spares::fellows(spares, &own), spares::headless(spares).count());
+        if others.is_empty() {
+            // Every backup that has a copy of format 2 gets the newest key from it.
+            let is_one = self.recovery.iter().any(|seed| !spares::opener(spares)(seed).is_empty());
+            let newest = self.newest_seed().filter(|_| is_one && headless > self.backups().count());
+            others.extend(newest.map(|key| public(&shared_recovery(key))));
+        }
+        if headless > 0 && !others.is_empty() {
+            self.flags |= HEADLESS;
+        }
+        self.serve(others)
+    }
+
+    /// Takes on the backups that were made with this desk's newest key, and that it has no record
+    /// of: its folder was put back from a copy, or its disk was full. A thief with a recent copy
+    /// looks the same, so the owner is told. After a cut-off no earlier copy has that key.
+    pub(crate) fn adopt(&mut self, spares: &Spares) -> bool {
+        let newest = self.newest_seed().filter(|_| self.flags & CUT_OFF == 0);
+        let adopted =
+            self.serve(newest.map(|key| spares::vouched(spares, key)).unwrap_or_default());
+        if adopted {
+            self.flags |= ADOPTED;
+        }
+        adopted
+    }
+
+    fn serves_its_own(&self) -> bool {
+        let own: Vec<HybridKey> = self.recovery.iter().map(public).collect();
+        self.backups().any(|one| own.contains(one))
+    }
+
+    /// Returns whether any of them is new.
+    fn serve(&mut self, backups: Vec<HybridKey>) -> bool {
+        let mut seen: BTreeSet<Vec<u8>> = self.backups().map(codec::bare).collect();
+        let (before, room) = (self.backups.len(), Spares::MAX_BACKUPS.saturating_sub(seen.len()));
+        let new = backups.into_iter().filter(|one| seen.insert(codec::bare(one)));
+        self.backups.extend(new.take(room));
+        self.backups.len() > before
+    }
+}
