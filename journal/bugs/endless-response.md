@@ -10,4 +10,7 @@
 
 **Test.** `a_server_can_send_no_more_than_a_request_could_earn_in_one_response_or_many`.
 
+**What went wrong.** Our first version counted each byte twice, so one response had half its allowance, and the commands had none. A model tester who reviewed it found both.
+`one_response_may_take_nearly_all_that_its_request_earns` shows the first.
+
 **What is left.** A hostile door can still send a phone 4 MiB for each hello.

@@ -30,11 +30,13 @@ pub fn ask(
     let began = Instant::now();
     let mut stream = connect(to, timeout)?;
     stream.set_write_timeout(Some(timeout))?;
-    let mut channel = Caller::new(network.id(), codec::encode(request), &mut Rng::from_os_rng());
+    let request = codec::encode(request);
+    let limit = Options::new(network).limits.responses_to(&request);
+    let mut channel = Caller::new(network.id(), request, &mut Rng::from_os_rng());
     while !channel.writer.is_empty() {
         channel.writer.write(|bytes| stream.write(bytes))?;
     }
-    let (mut buffer, limit) = (vec![0; 64 << 10], Options::new(network).limits.message);
+    let mut buffer = vec![0; 64 << 10];
     loop {
         let allowed = download::limit(timeout, channel.held(), began.elapsed());
         let left = allowed.checked_sub(began.elapsed()).ok_or(ErrorKind::TimedOut)?;

@@ -214,9 +214,9 @@ impl Calls {
         let len = net.read(stream)?;
         line.readable = len == net.scratch.len() || len > 0 && line.hung_up;
         net.traffic.public_bytes_received += len as u64;
-        let (mut input, limit) = (&net.scratch[..len], line.allowed);
+        let (mut input, limit) = (&net.scratch[..len], line.allowed + line.channel.held());
         line.allowed =
-            limit.checked_sub(len).ok_or(io::Error::other("the server sends too much"))?;
+            line.allowed.checked_sub(len).ok_or(io::Error::other("the server sends too much"))?;
         while let Some(Reply { bytes, last }) =
             line.channel.next(&mut input, limit).map_err(io::Error::other)?
         {

@@ -22,6 +22,8 @@ pub struct Client {
     pub active: Awake,
     /// The request that invited its next one, which takes the same id.
     pub invited_by: Option<RequestId>,
+    /// Whether its responses go on its address's tab, as all but those to a packet do.
+    pub is_charged: bool,
     /// Whether the machine has asked to keep it.
     pub is_wanted: bool,
     /// Whether the port's poller knows it. One that is answered at once never needs that.
@@ -57,6 +59,7 @@ impl Client {
             stage: Stage::Listening,
             active: net.now.awake,
             invited_by: None,
+            is_charged: false,
             is_wanted: false,
             watched: false,
             readable: true,

@@ -17,6 +17,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternwire_machine::{Input, Origin, RequestId, Steady};
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::Request;
 use lanternwire_transport::channel::{self, Arrival, BadFrame, Envelope, open_all};
 use lanternwire_transport::kept_descriptors;
 use lanternwire_transport::shaper::{Held, Shaper};
@@ -197,7 +199,7 @@ impl Public {
         self.load += client.load();
         let len = client.channel.writer.len() - before;
         if let Some(tabs) = &mut self.tabs
-            && client.invited_by.is_none()
+            && client.is_charged
         {
             tabs.charge(client.origin, len as u64);
         }
@@ -291,7 +293,10 @@ impl Public {
     fn ask(&mut self, slot: usize, bytes: Bytes, sealed: bool, net: &mut Net) {
         let Client { origin, invited_by, .. } = self.clients[slot];
         let is_spent = |tabs: &mut Tabs| !tabs.may_serve(origin, net.now.steady);
-        if invited_by.is_none() && self.tabs.as_mut().is_some_and(is_spent) {
+        let is_upload = || matches!(codec::decode(&bytes), Ok(Request::Submit { .. }));
+        let is_charged = self.tabs.is_some() && !(invited_by.is_some() && is_upload());
+        self.clients[slot].is_charged = is_charged;
+        if is_charged && self.tabs.as_mut().is_some_and(is_spent) {
             net.traffic.connections_shed += 1;
             return drop(self.close(slot));
         }

@@ -88,6 +88,15 @@ fn a_server_can_send_no_more_than_a_request_could_earn_in_one_response_or_many()
 }
 
 #[test]
+fn one_response_may_take_nearly_all_that_its_request_earns() {
+    let server = Probe::start(Options { public: any_port(), ..options() });
+    let (phone, to) = (Probe::start(options()), address(server.node.listening.public));
+    server.node.with(|echo, _| echo.answer = Some(vec![1; 500 << 10].into())).unwrap();
+    phone.act(Action::Call { call: CallId(7), to, bytes: codec::encode(&Request::Time) });
+    assert!(matches!(phone.next(), Input::Reply { .. }));
+}
+
+#[test]
 fn what_a_machine_has_drawn_cannot_be_drawn_again_from_its_generator() {
     let node = Probe::start(options());
     let seed = || node.node.with(|_, io| io.rng.get_seed()).unwrap();

@@ -269,6 +269,18 @@ fn one_address_cannot_download_a_capped_servers_ration() {
 }
 
 #[test]
+fn a_download_that_takes_the_place_of_an_upload_goes_on_the_tab_too() {
+    let server = Probe::start(Options { daily_bytes: Some(48 << 20), ..entry() });
+    let caller = Probe::start(options());
+    invite(CallId(1), &caller, &server);
+    caller.act(Action::GoOn { call: CallId(1), server: door().id(), bytes: "hold".into() });
+    let (request, _) = next_request(&server);
+    server.act(Action::Respond { request, bytes: vec![1; 2 << 20].into(), last: true });
+    assert!(matches!(caller.next(), Input::Reply { .. }));
+    assert_eq!(rest(send(connect(&server, 1), b"ping").0), b"");
+}
+
+#[test]
 fn one_address_may_hold_most_of_a_port_that_nobody_else_wants() {
     let mut small = entry();
     small.limits.connections = 64;
