@@ -56,12 +56,12 @@ pub fn serve(address: SocketAddr, witness: Handle<Witness>) -> io::Result<Socket
 }
 
 fn refresh(witness: &Handle<Witness>, publish: &watch::Sender<Files>) -> Result<(), Stopped> {
-    let mut proofs = Proofs::new();
+    let (mut proofs, mut turn) = (Proofs::new(), 0);
     loop {
-        let view = witness.with(move |witness, io| View::of(witness, proofs, io))?;
+        let view = witness.with(move |witness, io| View::of(witness, proofs, turn, io))?;
         publish.send_replace(files(&view));
         thread::sleep(view.network.params.round().max(REFRESH));
-        proofs = view.proofs;
+        (proofs, turn) = (view.proofs, turn + 1);
     }
 }
 

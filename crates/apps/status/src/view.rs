@@ -1,7 +1,7 @@
 //! Everything that the page shows, copied out of the witness once a round. It is all public: what
 //! the authorities signed, and which cascades are carrying batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternwire_directory::Document;
@@ -40,16 +40,17 @@ pub struct State {
 
 impl View {
     /// Runs on the witness's thread, so it reads at most one archived document. `proofs` are the
-    /// last view's.
-    pub fn of(witness: &Witness, mut proofs: Proofs, io: &mut Io) -> Self {
+    /// last view's, and `turn` counts the views.
+    pub fn of(witness: &Witness, mut proofs: Proofs, turn: usize, io: &mut Io) -> Self {
         let (follower, liaison) = (witness.follower(), witness.liaison());
         let (network, round) = (follower.network().clone(), follower.round(io.now));
         let (running, document) = (follower.running(round).clone(), liaison.latest().clone());
         proofs.retain(|_, (epoch, _)| epoch.is_some());
-        let unread = document.record.members.iter().find_map(|member| match member.standing {
+        let unread = document.record.members.iter().filter_map(|member| match member.standing {
             Standing::Expelled { epoch } if !proofs.contains_key(&member.id) => Some(epoch),
             _ => None,
         });
+        let unread = in_turn(unread, turn);
         if let Some(archived) = unread.and_then(|epoch| liaison.document(epoch, io)) {
             let judged = archived
                 .record
@@ -170,5 +171,26 @@ impl View {
             "cuts": cuts.collect::<Value>(),
             "suspects": self.suspects(),
         })
+    }
+}
+
+/// The documents that are wanted take turns, so one that can't be read hides no other's proofs.
+fn in_turn(unread: impl IntoIterator<Item = Epoch>, turn: usize) -> Option<Epoch> {
+    let unread = BTreeSet::from_iter(unread);
+    unread.iter().nth(turn.checked_rem(unread.len())?).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_document_that_cannot_be_read_keeps_no_other_from_being_read() {
+        let (lost, mut unread) = (Epoch(1), Vec::from([1, 1, 4, 7, 9].map(Epoch)));
+        for turn in 0..8 {
+            let tried = in_turn(unread.clone(), turn);
+            unread.retain(|epoch| *epoch == lost || Some(*epoch) != tried);
+        }
+        assert_eq!((unread, in_turn([], 3)), (vec![lost; 2], None));
     }
 }

@@ -26,6 +26,9 @@ const TURN_MESSAGES: usize = 16;
 /// The most that a stranger may send before it is admitted, give or take one read.
 const STRANGER_BYTES: usize = 16 << 10;
 
+/// The rounds after which the key that sealed a message is replaced, and so can't be stolen.
+const KEY_ROUNDS: u32 = 64;
+
 /// The tags of frames other than short messages. A piece follows the frame that places it.
 const PLACE: u32 = 1;
 const PIECE: u32 = 2;
@@ -59,6 +62,8 @@ pub struct Link {
     pub behind_since: Option<Awake>,
     /// A probe that has had no echo, and when a sweep first found it so.
     unechoed: Option<(Probe, Option<Awake>)>,
+    /// When its present sending key was first used.
+    key_used: Option<Awake>,
     /// Whether bytes have come since the last sweep.
     heard: bool,
     /// Whether the socket may have bytes to read.
@@ -130,6 +135,7 @@ impl Link {
             outbox: Outbox::default(),
             behind_since: None,
             unechoed: None,
+            key_used: None,
             heard: false,
             readable: true,
             hung_up: false,
@@ -173,6 +179,19 @@ impl Link {
         let (now, heard) = (net.now.awake, std::mem::take(&mut self.heard));
         let since = self.unechoed.as_mut().map(|(_, since)| *since.get_or_insert(now));
         heard && since.is_some_and(|since| now - since > net.options.round / 2)
+    }
+
+    /// Replaces a key that is due, and says whether it did. An unused one is left, since the other
+    /// end takes only a few changes in a row.
+    pub fn renew_key(&mut self, net: &Net) -> bool {
+        let is_due = |used: &mut Awake| net.now.awake - *used >= net.options.round * KEY_ROUNDS;
+        if self.key_used.take_if(is_due).is_none() {
+            return false;
+        }
+        if let Err(error) = self.tls.refresh_traffic_keys() {
+            self.broken.get_or_insert(error.into());
+        }
+        true
     }
 
     pub fn push(&mut self, frame: Frame) {
@@ -285,6 +304,7 @@ impl Link {
             if total >= TURN_BYTES || !net.may_send() {
                 return Ok(true);
             }
+            self.key_used.get_or_insert(net.now.awake);
             total += self.outbox.write(|slices| self.tls.writer().write_vectored(slices))?;
         }
         Ok(false)

@@ -476,6 +476,9 @@ impl Links {
             link.behind_since =
                 link.behind_since.or(Some(net.now.awake)).filter(|_| !link.outbox.is_empty());
         }
+        let renewed =
+            self.links.iter_mut().filter_map(|(slot, link)| link.renew_key(net).then_some(slot));
+        Vec::from_iter(renewed).into_iter().for_each(|slot| self.list(slot));
         self.sweep_long(net);
         self.take_stock(net);
         while let Some(slot) = self.furthest_behind(net) {

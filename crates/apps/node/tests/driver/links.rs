@@ -1,5 +1,5 @@
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 
 use lanternwire_crypto::Identity;
@@ -52,6 +52,38 @@ fn messages_keep_their_order_when_both_ends_dial_at_once() {
     for n in 0..500 {
         assert_eq!(two.message(1), vec![n as u8; n]);
         assert_eq!(one.message(2), vec![n as u8; n]);
+    }
+}
+
+#[test]
+fn a_link_replaces_a_key_that_it_has_used_and_goes_on() {
+    /// A key update's five bytes, its record's type and its tag.
+    const KEY_UPDATE: usize = 5 + 1 + 16;
+    let quick = Options { round: Duration::from_millis(10), ..server(1) };
+    let (one, two) = (Probe::start(quick), Probe::start(server(2)));
+    let (tap, far) = (TcpListener::bind("127.0.0.1:0").unwrap(), two.node.listening.peers.unwrap());
+    one.act(Action::Admit(vec![Peer { id: id(2), address: Some(address(tap.local_addr().ok())) }]));
+    two.admit(1, None);
+    let (saw, updates) = std::sync::mpsc::channel();
+    std::thread::spawn(move || -> std::io::Result<()> {
+        let (mut near, mut far) = (tap.accept()?.0, TcpStream::connect(far)?);
+        let mut back = (far.try_clone()?, near.try_clone()?);
+        std::thread::spawn(move || std::io::copy(&mut back.0, &mut back.1));
+        loop {
+            let mut record = vec![0; 5];
+            near.read_exact(&mut record)?;
+            record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
+            near.read_exact(&mut record[5..])?;
+            far.write_all(&record)?;
+            if record.len() == 5 + KEY_UPDATE {
+                saw.send(()).ok();
+            }
+        }
+    });
+    for message in ["under the first key", "under the second"] {
+        one.send(2, message);
+        assert_eq!(two.message(1), message);
+        updates.recv_timeout(crate::PATIENCE).expect("the key is replaced");
     }
 }
 
