@@ -36,7 +36,7 @@ pub struct Backlog {
     claimed: [BTreeSet<(u16, Round)>; 2],
     /// When a slice last waited for longer than its exit gives one replica.
     last_late: Option<Awake>,
-    /// Slices that were ignored on arrival, and that waited too long.
+    /// Slices that found no room, and that waited too long.
     pub refused: u64,
     pub lapsed: u64,
 }
@@ -81,11 +81,31 @@ impl Backlog {
             return true;
         }
         let theirs = self.waiting.iter().filter(|one| one.from == new.from);
-        let alike = self.waiting.iter().filter(|one| one.known == new.known);
-        let bytes: usize = alike.map(|one| one.slice.packets.len()).sum();
-        let room = theirs.count() < MAX_EACH && bytes < MAX_BYTES;
+        let room = theirs.count() < MAX_EACH && self.make_room(&new);
         self.waiting.extend(room.then_some(new));
         room
+    }
+
+    /// Past the bound, whoever holds the most bytes loses its newest, unless that would be the
+    /// newcomer's own sender.
+    fn make_room(&mut self, new: &Waiting) -> bool {
+        let is_alike = |one: &Waiting| one.known == new.known;
+        let alike = self.waiting.iter().filter(|one| is_alike(one));
+        let mut bytes: usize = alike.map(|one| one.slice.packets.len()).sum();
+        while bytes >= MAX_BYTES {
+            let mut held = BTreeMap::from([(new.from, new.slice.packets.len())]);
+            for one in self.waiting.iter().filter(|one| is_alike(one)) {
+                *held.entry(one.from).or_default() += one.slice.packets.len();
+            }
+            let most = held.iter().max_by_key(|(_, bytes)| **bytes);
+            let Some((most, _)) = most.filter(|(_, bytes)| **bytes > held[&new.from]) else {
+                return false;
+            };
+            let newest = self.waiting.iter().rposition(|one| is_alike(one) && one.from == *most);
+            bytes -= self.waiting.remove(newest.expect("it holds some")).slice.packets.len();
+            self.refused += 1;
+        }
+        true
     }
 
     /// Notes the batches whose slices a peer has opened. Their copies are opened only when nothing
@@ -272,5 +292,22 @@ mod tests {
             }
         }
         assert!(opened > 1150 && in_time * 100 > opened * 95, "{in_time} of {opened}");
+    }
+
+    #[test]
+    fn a_sender_that_fills_the_room_loses_its_own_slices_to_anyone_else_s() {
+        let junk = lanternwire_machine::Bytes::from(vec![0; MAX_BYTES / 8]);
+        for known in [true, false] {
+            let large = |cascade, round| {
+                let mut one = Waiting { known, ..slice(cascade, round, 0) };
+                one.slice.packets = junk.clone();
+                one
+            };
+            let mut backlog = holding((0..8).map(|round| large(1, round)));
+            assert!(!backlog.admit(large(1, 8)));
+            assert!(backlog.admit(large(2, 0)), "it was crowded out");
+            assert!(!backlog.admit(large(1, 9)));
+            assert_eq!(drain(&mut backlog, 0), [1, 2, 1, 1, 1, 1, 1, 1]);
+        }
     }
 }

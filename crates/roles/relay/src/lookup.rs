@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::{Chain, check_verdict};
-use lanternwire_machine::NodeId;
+use lanternwire_machine::{NodeId, Origin};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{BatchId, Epoch, Hop, Round, Trail, Verdict, codec};
 use lanternwire_signer::Record;
@@ -19,8 +19,12 @@ use crate::placement::Placement;
 const DISK_COST: usize = 32 << 10;
 /// Lists that are read and not sent are charged at this fraction of their size.
 const READ_DISCOUNT: usize = 4;
-/// Lost trails that are being fetched from neighbours at once, and the rounds between two tries.
+/// Lost trails that are being fetched from neighbours at once, for whoever asked first.
 const MAX_FETCHING: usize = 32;
+/// Past that, each witness may still have this many, and so many more addresses one each.
+const FETCHES_A_WITNESS: usize = 4;
+const LATE_ADDRESSES: usize = 16;
+/// The rounds between two tries.
 const FETCH_ROUNDS: u64 = 4;
 /// The batches whose statements are kept until the round ends, once they have been read.
 const MAX_READ: usize = 64;
@@ -29,8 +33,14 @@ pub type Placements = BTreeMap<Epoch, Placement>;
 
 #[derive(Default)]
 pub struct Lookup {
-    fetching: BTreeMap<BatchId, Round>,
+    fetching: BTreeMap<BatchId, (Round, Asker)>,
     read: BTreeMap<BatchId, (Round, Trail)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Asker {
+    Witness(NodeId),
+    Public(Origin),
 }
 
 impl Lookup {
@@ -61,6 +71,7 @@ impl Lookup {
         &mut self,
         placements: &Placements,
         batch: &BatchId,
+        asker: Asker,
         cost: &mut usize,
         cx: &mut Cx,
     ) -> Result<Trail, Decline> {
@@ -71,7 +82,8 @@ impl Lookup {
         if let Some((_, held)) = self.read.get(batch) {
             return Ok(held.clone());
         }
-        let whole = self.trail_or_fetch(placements, batch, cx).ok_or(self.missing(batch, cx))?;
+        let whole =
+            self.trail_or_fetch(placements, batch, asker, cx).ok_or(self.missing(batch, cx))?;
         *cost += borsh::object_length(&whole).unwrap_or(0) / READ_DISCOUNT;
         let bare = without_lists(&whole);
         if self.read.len() < MAX_READ {
@@ -84,6 +96,7 @@ impl Lookup {
         &mut self,
         placements: &Placements,
         batch: &BatchId,
+        asker: Asker,
         cost: &mut usize,
         cx: &mut Cx,
     ) -> Result<Verdict, Decline> {
@@ -99,7 +112,7 @@ impl Lookup {
         }
         let own = page.receipt.iter().filter(|one| one.body.hop == Hop::ENTRY).cloned().collect();
         let receipts =
-            self.statements(placements, batch, cost, cx).map_or(own, |trail| trail.receipts);
+            self.statements(placements, batch, asker, cost, cx).map_or(own, |trail| trail.receipts);
         let follower = &cx.node.follower;
         let roster = follower.roster_of(batch).ok_or(Decline::Unknown)?;
         let stalled =
@@ -113,20 +126,21 @@ impl Lookup {
         &mut self,
         placements: &Placements,
         batch: &BatchId,
+        asker: Asker,
         cx: &mut Cx,
     ) -> Option<Trail> {
         let held = trail(placements, batch, cx);
-        self.fetching.retain(|_, asked| cx.round <= *asked + FETCH_ROUNDS);
+        self.fetching.retain(|_, (asked, _)| cx.round <= *asked + FETCH_ROUNDS);
         // Until the clock has settled, `recover` has yet to read the disk as it was left.
         if held.is_none()
             && cx.node.follower.clock().is_settled(cx.io.now)
             && cx.node.began_before_start(batch.round)
             && cx.round <= batch.round + cx.params().list_rounds
-            && self.fetching.len() < MAX_FETCHING
+            && self.may_fetch(asker)
             && !self.fetching.contains_key(batch)
             && let Some(place) = cx.node.place(batch)
         {
-            self.fetching.insert(*batch, cx.round);
+            self.fetching.insert(*batch, (cx.round, asker));
             for neighbour in place.previous().into_iter().chain(place.next()) {
                 cx.send(neighbour, &Message::WantTrail(*batch));
             }
@@ -134,8 +148,19 @@ impl Lookup {
         held
     }
 
+    fn may_fetch(&self, asker: Asker) -> bool {
+        let askers = self.fetching.values().map(|(_, asker)| *asker);
+        let own = askers.clone().filter(|one| *one == asker).count();
+        let public = askers.filter(|one| matches!(one, Asker::Public(_))).count();
+        self.fetching.len() < MAX_FETCHING
+            || match asker {
+                Asker::Witness(_) => own < FETCHES_A_WITNESS,
+                Asker::Public(_) => own == 0 && public < MAX_FETCHING + LATE_ADDRESSES,
+            }
+    }
+
     pub fn missing(&self, batch: &BatchId, cx: &Cx) -> Decline {
-        let asked = self.fetching.get(batch).is_some_and(|asked| cx.round <= *asked + 1);
+        let asked = self.fetching.get(batch).is_some_and(|(asked, _)| cx.round <= *asked + 1);
         if asked { Decline::Pending } else { Decline::Unknown }
     }
 }

@@ -8,13 +8,15 @@
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{
-    Allowance, Bytes, Duration, FairQueue, Metered, NodeId, Origin, Rate, RequestId, Steady,
+    Allowance, Bytes, Duration, FairQueue, Metered, NodeId, Origin, Rate, Steady,
 };
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Params, Schedule, Trail, codec};
 
 use crate::door::Caller;
-use crate::lookup::{Lookup, Placements, in_hand, own_statements, trail, visits, without_lists};
+use crate::lookup::{
+    Asker, Lookup, Placements, in_hand, own_statements, trail, visits, without_lists,
+};
 use crate::node::Cx;
 use crate::produce::no_record;
 
@@ -40,7 +42,7 @@ const TRAILS: usize = 2;
 pub struct Queries {
     pub lookup: Lookup,
     /// Each with the time after which its caller may have left, and an answer would be wasted.
-    public: [Metered<Origin, (RequestId, Request, Steady)>; 3],
+    public: [Metered<Origin, (Caller, Request, Steady)>; 3],
     /// Each with whether it wants the lists.
     peers: FairQueue<NodeId, (BatchId, bool)>,
     peer_rates: BTreeMap<NodeId, Rate>,
@@ -85,17 +87,17 @@ impl Queries {
             _ => return cx.decline(caller.request, Decline::Invalid),
         };
         let Some(counter) = kind.map(|kind| &mut self.public[kind]) else {
-            answer_public(&mut self.lookup, placements, caller.request, &request, cx);
+            answer_public(&mut self.lookup, placements, caller, &request, cx);
             return;
         };
         let now = cx.io.now.steady;
         if !caller.crowded {
-            let waiting = (caller.request, request, now + cx.params().round());
+            let waiting = (caller, request, now + cx.params().round());
             if let Some((shed, ..)) = counter.queue.push(caller.origin, waiting) {
-                cx.decline(shed, Decline::Busy);
+                cx.decline(shed.request, Decline::Busy);
             }
         } else if counter.queue.is_empty() && counter.rate.has_room(now) {
-            let cost = answer_public(&mut self.lookup, placements, caller.request, &request, cx);
+            let cost = answer_public(&mut self.lookup, placements, caller, &request, cx);
             counter.rate.spend(cost, now);
         } else {
             cx.decline(caller.request, Decline::Busy);
@@ -152,12 +154,12 @@ impl Queries {
     fn serve_public(&mut self, placements: &Placements, cx: &mut Cx) -> Option<usize> {
         let now = cx.io.now.steady;
         let counter = self.public.iter_mut().find(|one| one.wait(now).is_zero())?;
-        let (id, request, until) = counter.pop(now)?;
+        let (caller, request, until) = counter.pop(now)?;
         if now > until {
-            cx.decline(id, Decline::Busy);
+            cx.decline(caller.request, Decline::Busy);
             return Some(0);
         }
-        let cost = answer_public(&mut self.lookup, placements, id, &request, cx);
+        let cost = answer_public(&mut self.lookup, placements, caller, &request, cx);
         counter.rate.spend(cost, now);
         Some(cost)
     }
@@ -182,7 +184,9 @@ impl Queries {
         }
         let trail = match in_hand(placements, batch) {
             Some(held) if !lists => Some(without_lists(held.chain.trail())),
-            _ if cx.is_witness(to) => self.lookup.trail_or_fetch(placements, batch, cx),
+            _ if cx.is_witness(to) => {
+                self.lookup.trail_or_fetch(placements, batch, Asker::Witness(to), cx)
+            }
             _ => trail(placements, batch, cx),
         };
         if in_hand(placements, batch).is_none() {
@@ -201,10 +205,11 @@ impl Queries {
 fn answer_public(
     lookup: &mut Lookup,
     placements: &Placements,
-    id: RequestId,
+    caller: Caller,
     request: &Request,
     cx: &mut Cx,
 ) -> usize {
+    let (id, asker) = (caller.request, Asker::Public(caller.origin));
     let mut cost = match request {
         Request::Verdict(batch) | Request::Trail(batch) | Request::Statements(batch) => {
             visits(placements, batch, cx)
@@ -214,15 +219,15 @@ fn answer_public(
     let encode = |trail| codec::encode(&Response::Trail(Box::new(trail)));
     let answer: Result<Bytes, Decline> = match request {
         Request::Verdict(batch) => {
-            let verdict = lookup.verdict(placements, batch, &mut cost, cx);
+            let verdict = lookup.verdict(placements, batch, asker, &mut cost, cx);
             verdict.map(|one| codec::encode(&Response::Verdict(one)))
         }
         Request::Trail(batch) => lookup
-            .trail_or_fetch(placements, batch, cx)
+            .trail_or_fetch(placements, batch, asker, cx)
             .map(encode)
             .ok_or(lookup.missing(batch, cx)),
         Request::Statements(batch) => {
-            let held = lookup.statements(placements, batch, &mut cost, cx);
+            let held = lookup.statements(placements, batch, asker, &mut cost, cx);
             held.or_else(|why| own_statements(batch, cx).ok_or(why)).map(encode)
         }
         Request::Hello { epoch, round, .. } => {

@@ -69,6 +69,10 @@ impl Witness {
         for &kind in kinds {
             for _ in 0..SERVED_A_POLL {
                 let Some((id, request)) = self.port.next(kind, cost, io.now.steady) else { break };
+                if let Kind::Copy = kind {
+                    self.port.send_copy(id, &request, &mut self.station, io);
+                    continue;
+                }
                 let response = self.respond(id, request, io);
                 self.route(io);
                 match response {

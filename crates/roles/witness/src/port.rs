@@ -20,6 +20,8 @@ const MAX_REQUEST: usize = MAX_PROOF_BYTES + 16;
 const WAITING: usize = 512;
 /// With the rate for trails, this makes about 32 MiB a second.
 const TRAIL_BYTES: usize = 160 << 10;
+/// A directory or the keys count as one request for each piece of this size that they begin.
+const COPY_BYTES: usize = 16 << 10;
 
 pub struct Port {
     /// One for each [`Kind`].
@@ -37,6 +39,8 @@ pub enum Kind {
     Trail,
     Change,
     Document,
+    /// Of a directory that is in memory, or of the keys.
+    Copy,
 }
 
 impl Port {
@@ -62,14 +66,16 @@ impl Port {
         let Some(Ok(request)) = request.map(codec::decode::<Request>) else {
             return io.finish(id, station.follower.decline(Decline::Invalid, io.now));
         };
-        let follower = &mut station.follower;
-        let is_archived =
-            matches!(request, Request::Directory(Some(epoch)) if follower.roster(epoch).is_none());
-        if !is_archived && let Some(response) = follower.answer(&request, io.now) {
+        if matches!(request, Request::Status | Request::Time)
+            && let Some(response) = station.follower.answer(&request, io.now)
+        {
             return io.finish(id, response);
         }
+        let copies = &self.counters[Kind::Copy as usize];
+        let may_copy = copies.queue.is_empty() && copies.rate.has_room(io.now.steady);
         match Kind::of(&request, station) {
             Err(why) => io.finish(id, station.follower.decline(why, io.now)),
+            Ok(Kind::Copy) if may_copy => self.send_copy(id, &request, station, io),
             Ok(kind) => {
                 if let Some((id, _)) =
                     self.counters[kind as usize].queue.push(origin, (id, request))
@@ -91,6 +97,21 @@ impl Port {
     pub fn wait(&self, kinds: &[Kind], now: Steady) -> Duration {
         let waits = kinds.iter().map(|kind| self.counters[*kind as usize].wait(now));
         waits.min().unwrap_or(Duration::MAX)
+    }
+
+    pub fn send_copy(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        station: &mut Station,
+        io: &mut Io,
+    ) {
+        let copy = station.follower.answer(request, io.now);
+        let copy = copy.unwrap_or_else(|| station.follower.decline(Decline::Invalid, io.now));
+        self.counters[Kind::Copy as usize]
+            .rate
+            .spend(copy.len().div_ceil(COPY_BYTES), io.now.steady);
+        io.finish(id, copy);
     }
 
     /// A large trail counts as several, since a request for one is a few bytes.
@@ -116,10 +137,11 @@ impl Port {
 
 impl Kind {
     /// The number of each that is served in a second.
-    const RATES: [u64; 7] = [10_000, 2000, 1000, 1000, 200, 20, 200];
+    const RATES: [u64; 8] = [10_000, 2000, 1000, 1000, 200, 20, 200, 2000];
     /// Those that give a failed batch its verdict, and the rest.
     pub const FOR_BATCHES: [Self; 3] = [Self::Verdict, Self::Inquiry, Self::Showing];
-    pub const FOR_ANYONE: [Self; 4] = [Self::Proof, Self::Trail, Self::Change, Self::Document];
+    pub const FOR_ANYONE: [Self; 5] =
+        [Self::Proof, Self::Trail, Self::Change, Self::Document, Self::Copy];
 
     /// The free checks.
     fn of(request: &Request, Station { follower, round, .. }: &Station) -> Result<Self, Decline> {
@@ -141,6 +163,11 @@ impl Kind {
             },
             Request::Proof(_) => Ok(Self::Proof),
             Request::Change(_) => Ok(Self::Change),
+            Request::Directory(Some(epoch)) if follower.roster(*epoch).is_some() => Ok(Self::Copy),
+            Request::Directory(None)
+            | Request::DirectoryAfter(_)
+            | Request::Keys
+            | Request::KeysSince(_) => Ok(Self::Copy),
             Request::Document(epoch) | Request::Directory(Some(epoch)) => (*epoch
                 <= follower.newest().epoch)
                 .then_some(Self::Document)

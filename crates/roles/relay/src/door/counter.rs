@@ -1,6 +1,6 @@
 //! A door's work for one entry in one round.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use lanternwire_machine::{NodeId, Origin, RequestId, Rng};
 use lanternwire_protocol::packet::packet_len;
@@ -28,8 +28,9 @@ pub struct Counter {
     callers: u32,
     reported: u32,
     invited: u32,
-    /// The addresses that it has invited. Never iterated.
-    origins: HashSet<Origin>,
+    /// How often it has invited each address, never iterated, and the most for any.
+    origins: HashMap<Origin, u32>,
+    heaviest: u32,
     /// The calls that it has invited and that have not yet uploaded. Never iterated.
     expected: HashSet<RequestId>,
     /// The addresses that have collected. Never iterated.
@@ -64,7 +65,8 @@ impl Counter {
             callers: 0,
             reported: 0,
             invited: 0,
-            origins: HashSet::new(),
+            origins: HashMap::new(),
+            heaviest: 0,
             expected: HashSet::new(),
             collectors: HashSet::new(),
             taken: 0,
@@ -110,12 +112,18 @@ impl Counter {
         let Some(placard) = self.open.as_ref().filter(|_| self.is_open()) else { return false };
         self.callers = self.callers.saturating_add(1);
         let paced = cx.let_in(self.share, placard.body.batch.round);
-        let is_new = !self.origins.contains(&caller.origin);
-        let room = paced.saturating_add(if is_new { first_timers_room(self.share) } else { 0 });
-        let has_room = self.invited < room && !caller.crowded;
+        let own = self.origins.get(&caller.origin).copied().unwrap_or(0);
+        let ahead = match own {
+            0 => first_timers_room(self.share),
+            // A carrier's phones share an address, and mustn't have to race a flood for each place.
+            _ if 2 * own < self.heaviest => first_timers_room(self.share) / 2,
+            _ => 0,
+        };
+        let has_room = self.invited < paced.saturating_add(ahead) && !caller.crowded;
         if has_room {
             self.invited += 1;
-            self.origins.insert(caller.origin);
+            self.origins.insert(caller.origin, own + 1);
+            self.heaviest = self.heaviest.max(own + 1);
             self.expected.insert(caller.request);
         }
         has_room

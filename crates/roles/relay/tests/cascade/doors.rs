@@ -267,6 +267,22 @@ fn a_flood_from_one_address_takes_only_the_room_that_others_leave() {
 }
 
 #[test]
+fn a_flood_from_one_address_does_not_shut_out_the_phones_that_share_another() {
+    let mut counter = Counter::new(300);
+    let (round, mut shared) = (counter.rig.round(), Vec::new());
+    for turn in 1..=400 {
+        for origin in [0].into_iter().chain((turn % 20 == 0).then_some(1)) {
+            let packet = counter.packet(round).take_packet().into();
+            let call = counter.submit(origin, 2, round, packet);
+            shared.extend((origin == 1).then_some(call));
+            counter.rig.run_for(ROUND / 1000);
+        }
+    }
+    counter.rig.run_into_round(ROUND / 4);
+    assert_eq!(shared.iter().filter(|call| counter.is_accepted(**call)).count(), 20);
+}
+
+#[test]
 fn one_address_cannot_use_up_a_doors_collects() {
     let mut counter = Counter::new(100);
     let round = counter.rig.round();

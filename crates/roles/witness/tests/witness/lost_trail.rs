@@ -2,9 +2,9 @@
 //! on. A relay that loses it must not be framed by a cascade that hides its own copies.
 
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::Disk as _;
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Evidence, Hop, Notice, Owed, Signed};
+use lanternwire_machine::{Action, Disk as _, Input, Machine, Origin, RequestId};
+use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_protocol::{BatchId, Evidence, Hop, Notice, Owed, Round, Signed, codec};
 
 use crate::network::{Net, ROUND};
 
@@ -73,4 +73,49 @@ fn a_relay_whose_disk_has_room_for_its_return_and_not_its_trail_is_not_framed() 
     net.run(6);
     assert!(!has_trail(&mut net, batch));
     assert!(!is_framed(net, batch));
+}
+
+#[test]
+fn one_address_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_another_address() {
+    let mut net = start();
+    net.run(40);
+    let (batch, victim) = (net.batch(), net.sim.cast().node(net.id(VICTIM)).unwrap());
+    let (victim, from) = (net.sim.node(victim), net.sim.cast().network().seats[0].body.witness);
+    net.sim.world.crash(victim);
+    let disk = net.sim.world.disk(victim);
+    let trails = disk.list().unwrap().into_iter().filter(|name| name.starts_with("trail-"));
+    trails.for_each(|name| disk.remove(&name).unwrap());
+    net.sim.world.start(victim).unwrap();
+    net.run(1);
+    let old = |back: u64| BatchId { round: Round(batch.round.0 - back), ..batch };
+    let public = |origin, back| {
+        let (request, bytes) =
+            (RequestId(u64::MAX - back), codec::encode(&Request::Trail(old(back))));
+        Input::Request { request, origin: Origin(origin), crowded: false, sealed: false, bytes }
+    };
+    let mut fetched = |inputs: Vec<Input>| {
+        let asked = net.sim.world.with(victim, |relay, io| {
+            for input in inputs {
+                relay.handle(input, io);
+                relay.poll(io);
+            }
+            let is_fetch = |action: &Action| {
+                matches!(action, Action::Send { bytes, .. } if matches!(codec::decode(bytes), Ok(Message::WantTrail(_))))
+            };
+            io.actions.drain(..).filter(is_fetch).count()
+        });
+        asked.unwrap() / 2
+    };
+    assert!((16..=32).contains(&fetched((6..40).map(|back| public(1, back)).collect())));
+    let witness = Input::Peer { from, bytes: codec::encode(&Message::WantTrail(old(5))) };
+    assert_eq!([fetched(vec![witness]), fetched(vec![public(2, 4)])], [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "the trail was lost")]
+fn a_relay_that_loses_power_just_after_its_return_still_has_its_own_trail() {
+    let mut net = start();
+    let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
+    net.sim.world.crash(victim);
+    assert!(has_trail(&mut net, batch), "the trail was lost");
 }

@@ -1,9 +1,9 @@
-//! A relay's public port under more questions than it may answer.
+//! Public ports under more questions than they may answer.
 
 use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, codec};
-use lanternwire_trial::Node;
+use lanternwire_trial::{Node, Role};
 
 use crate::network::{Net, ROUND};
 
@@ -77,4 +77,35 @@ fn a_witness_that_has_asked_for_many_trails_still_gets_statements_at_once() {
         Message::{Evidence as Shown, Trail},
     };
     assert!(matches!(answers.unwrap()[..], [Shown(Receipt(_)), Shown(Return(_)), Trail(_)]));
+}
+
+#[test]
+fn one_address_gets_a_bounded_part_of_a_witness_s_keys_and_directories_and_delays_no_other() {
+    for request in [Request::Keys, Request::Directory(None)] {
+        let mut net = Net::start("");
+        let (witness, bytes) = (net.sim.node(Role::Witness.node(0)), codec::encode(&request));
+        let sent = net.sim.world.with(witness, |witness, io| {
+            for number in 0..50_000 {
+                let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(1));
+                let (crowded, sealed, bytes) = (false, false, bytes.clone());
+                witness.handle(Input::Request { request, origin, crowded, sealed, bytes }, io);
+            }
+            let len = |action| match action {
+                Action::Respond { bytes, .. } if bytes.len() > 100 => bytes.len(),
+                _ => 0,
+            };
+            io.actions.drain(..).map(len).sum::<usize>()
+        });
+        assert!((1..4 << 20).contains(&sent.unwrap()), "{sent:?} bytes at once");
+        let served = net.sim.world.with(witness, |witness, io| {
+            let (request, origin) = (RequestId(u64::MAX), Origin(2));
+            witness.handle(Input::Request { request, origin, crowded: false, sealed: false, bytes }, io);
+            io.now.steady = io.now.steady + ROUND / 100;
+            (0..16).for_each(|_| _ = witness.poll(io));
+            io.actions.drain(..).any(|action| {
+                matches!(action, Action::Respond { request: id, bytes, .. } if id == request && bytes.len() > 100)
+            })
+        });
+        assert_eq!(served, Some(true));
+    }
 }
