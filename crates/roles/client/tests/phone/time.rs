@@ -108,6 +108,21 @@ fn a_phone_that_every_relay_has_fooled_is_put_right_by_witnesses() {
 }
 
 #[test]
+#[should_panic(expected = "a replayed time was believed")]
+fn whoever_holds_a_phones_connection_cannot_give_it_an_old_time() {
+    let (mut rig, phone, seen) = started(5);
+    rig.run(20);
+    let (all, old) = ([&rig.relays[..], &rig.witnesses[..]].concat(), seen.bulletins.take());
+    let ms = old[0].body.time_ms as i64 - rig.world.elapsed().as_millis() as i64 + 100;
+    seen.bulletins.set(old);
+    lie(&mut rig, &seen, all, ms);
+    restart(&mut rig, phone);
+    rig.run(2);
+    let has_clock = rig.phone(phone).phones.round(Default::default()).is_some();
+    assert!(!has_clock || has_the_round(&rig, phone), "a replayed time was believed");
+}
+
+#[test]
 fn a_phone_starts_while_no_witness_answers() {
     let (mut rig, phone, _) = started(5);
     rig.witnesses.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));

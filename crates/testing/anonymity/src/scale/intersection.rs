@@ -257,3 +257,26 @@ impl Model {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn suspects(model: Model, packets: usize) -> f64 {
+        Suspects::quantile(&model.run(1, 40, packets)[packets - 1], 0.5).left
+    }
+
+    #[test]
+    #[should_panic(expected = "sleep gave the source away")]
+    fn a_short_tip_from_a_phone_that_mostly_sleeps_is_hidden_from_a_broken_mailbox() {
+        let left = suspects(Model { awake: 0.1, ..USUAL }, 3);
+        assert!(left >= 100.0, "sleep gave the source away: {left} suspects");
+    }
+
+    #[test]
+    #[should_panic(expected = "doors narrowed the suspects")]
+    fn doors_that_turn_phones_away_leave_as_many_suspects_as_doors_that_do_not() {
+        let left = suspects(Model { shutting: true, ..USUAL }, SHORT);
+        assert!(left >= 900.0, "doors narrowed the suspects to {left}");
+    }
+}
