@@ -53,6 +53,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The replica takes no tips. `lanternwire status` says why.
+      - alert: LanternwireMailboxFlooded
+        expr: lanternwire_flooded == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The replica is nearly full, so tips may be slow to get in. Tell the newsroom.
       - alert: LanternwireNoQuorum
         expr: lanternwire_reaches_quorum == 0 or lanternwire_authorities_in_touch < lanternwire_quorum
         for: 5m

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Disk;
 
 use crate::segment::{self, FIRST_RECORD, MARK_AT, RECORD_HEADER, Segment};
+use crate::snapshot::warn_of_damage;
 use crate::{Error, replace};
 
 /// Unsynced records are also kept in memory. Past this many bytes, `append` syncs first.
@@ -33,8 +34,10 @@ pub struct Journal<R> {
     unsynced: Vec<(Position, Vec<u8>)>,
     /// A call failed, so the file past `durable` may hold anything.
     in_doubt: bool,
-    /// A roll failed, so the next segment may exist and this one must not grow.
+    /// This segment must not grow: it is damaged, or a roll failed and the next may exist.
     rolling: bool,
+    /// Whether [`Journal::salvage`] passed over anything.
+    damaged: bool,
     record: PhantomData<fn(R) -> R>,
 }
 
@@ -63,15 +66,97 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         Ok(journal)
     }
 
+    /// Like [`Journal::open`], for records that can be fetched again: it warns of damage, and
+    /// passes over it. The damaged bytes stay where they are until their segment is dropped.
+    pub fn salvage(
+        disk: &mut dyn Disk,
+        name: &str,
+        version: u16,
+        mut visit: impl FnMut(Position, R),
+    ) -> Result<Self, Error> {
+        let (mut journal, is_old) = Self::find(disk, name, version)?;
+        if !is_old {
+            return Ok(journal);
+        }
+        let mut damage = None;
+        match journal.recover(disk) {
+            Err(error @ Error::Damaged { .. }) => {
+                // What follows the damage may never have been synced, and is about to be acted on.
+                let last = journal.segment(disk, journal.end.segment)?;
+                let mark = last.header(disk, version).map_or(FIRST_RECORD, |(_, mark)| mark);
+                last.settle(disk, mark.min(last.len)..last.len)?;
+                let end = last.len.max(FIRST_RECORD);
+                (journal.end.offset, journal.durable, journal.rolling) = (end, end, true);
+                damage = Some(error);
+            }
+            recovered => recovered?,
+        }
+        for number in journal.segments() {
+            let mut note = |error| match error {
+                Error::Damaged { .. } => Ok(_ = damage.get_or_insert(error)),
+                error => Err(error),
+            };
+            journal.glean(disk, number, &mut visit, &mut note).or_else(note)?;
+        }
+        journal.damaged = damage.inspect(warn_of_damage).is_some();
+        Ok(journal)
+    }
+
+    /// Visits a segment's good records, and has `note` decide whether to go on after each error.
+    fn glean(
+        &self,
+        disk: &mut dyn Disk,
+        number: u64,
+        visit: &mut impl FnMut(Position, R),
+        note: &mut impl FnMut(Error) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let segment = self.segment(disk, number)?;
+        let header = segment.header(disk, self.version);
+        let durable =
+            header.map(|(_, durable)| durable).or_else(|error| note(error).map(|()| 0))?;
+        if segment.len < durable {
+            note(Error::damaged(&segment.file, segment.len, "it is cut short"))?;
+        }
+        let end = if number == self.end.segment { self.durable } else { segment.len };
+        let mut offset = FIRST_RECORD;
+        while offset < end {
+            match (segment.record(disk, offset)?, Position { segment: number, offset }) {
+                (Some(body), at) => {
+                    let record = decode_body(&segment.file, offset, &body);
+                    record.map(|record| visit(at, record)).or_else(&mut *note)?;
+                    offset += (RECORD_HEADER + body.len()) as u64;
+                }
+                (None, _) => {
+                    note(Error::damaged(&segment.file, offset, "a stored record is wrong"))?;
+                    offset = segment.after_damage(disk, offset)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged
+    }
+
     /// Like [`Journal::open`], but reads only the last segment and replays nothing. This suits
     /// bulky records whose positions are kept elsewhere.
     pub fn open_unread(disk: &mut dyn Disk, name: &str, version: u16) -> Result<Self, Error> {
+        let (mut journal, is_old) = Self::find(disk, name, version)?;
+        if is_old {
+            journal.recover(disk)?;
+        }
+        Ok(journal)
+    }
+
+    /// Finds the segments, or makes the first. Says whether there were any.
+    fn find(disk: &mut dyn Disk, name: &str, version: u16) -> Result<(Self, bool), Error> {
         let files = disk.list().map_err(Error::disk(name))?;
         let numbers = files.iter().filter_map(|file| {
             file.strip_prefix(name)?.strip_prefix('-')?.strip_suffix(".log")?.parse::<u64>().ok()
         });
         let (first, last) = (numbers.clone().min(), numbers.max());
-        let mut journal = Self {
+        let journal = Self {
             name: name.to_owned(),
             version,
             first: first.unwrap_or(0),
@@ -81,13 +166,13 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
             unsynced: Vec::new(),
             in_doubt: false,
             rolling: false,
+            damaged: false,
             record: PhantomData,
         };
-        match last {
-            Some(_) => journal.recover(disk)?,
-            None => replace(disk, &journal.file(0), &segment::empty(0, version))?,
+        if last.is_none() {
+            replace(disk, &journal.file(0), &segment::empty(0, version))?;
         }
-        Ok(journal)
+        Ok((journal, last.is_some()))
     }
 
     fn recover(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {

@@ -87,6 +87,33 @@ impl Segment {
         Ok((sum == header[4..]).then_some(body))
     }
 
+    /// The next place after the bad record at `offset` where a good one begins, or the file's end.
+    /// If the bad one's length is wrong too, only records of up to [`PIECE`] bytes are looked for.
+    pub fn after_damage(&self, disk: &mut dyn Disk, offset: u64) -> Result<u64, Error> {
+        let len_in = |bytes: &[u8]| bytes.first_chunk().map(|len| u32::from_le_bytes(*len));
+        for start in (offset..self.len).step_by(PIECE as usize) {
+            let window = (self.len - start).min(2 * PIECE + RECORD_HEADER as u64);
+            let bytes = self.read(disk, start, window as usize)?;
+            if let Some(len) = len_in(&bytes).filter(|_| start == offset) {
+                let next = offset + RECORD_HEADER as u64 + u64::from(len);
+                if self.record(disk, next)?.is_some() {
+                    return Ok(next);
+                }
+            }
+            let is_record = |skipped: &u64| {
+                let at = Position { segment: self.number, offset: start + skipped };
+                let rest = &bytes[*skipped as usize..];
+                let len = len_in(rest).filter(|len| (1..=PIECE).contains(&u64::from(*len)));
+                let body = len.and_then(|len| rest.get(RECORD_HEADER..)?.get(..len as usize));
+                body.is_some_and(|body| checksum(at, body) == rest[4..RECORD_HEADER])
+            };
+            if let Some(skipped) = (0..window.min(PIECE)).find(is_record) {
+                return Ok(start + skipped);
+            }
+        }
+        Ok(self.len)
+    }
+
     /// Makes the bytes in `tail` durable, and the file's last.
     ///
     /// A killed process may have left them unsynced, and they are about to be acted on. If its last

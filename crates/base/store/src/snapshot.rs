@@ -66,6 +66,27 @@ pub fn load<T: BorshDeserialize>(
         .map_err(|_| Error::damaged(file, PREAMBLE as u64, "its value doesn't decode"))
 }
 
+/// Like [`load`], for a value that can be fetched again: a damaged one is warned of, and is `None`.
+pub fn salvage<T: BorshDeserialize>(
+    disk: &mut dyn Disk,
+    file: &str,
+    version: u16,
+) -> Result<Option<T>, Error> {
+    match load(disk, file, version) {
+        Err(error @ Error::Damaged { .. }) => {
+            warn_of_damage(&error);
+            Ok(None)
+        }
+        loaded => loaded,
+    }
+}
+
+pub(crate) fn warn_of_damage(error: &Error) {
+    if let Error::Damaged { file, offset, what } = error {
+        tracing::warn!(file, offset, "{what}, so what it held is fetched again; check the disk");
+    }
+}
+
 /// Removes the file, if there is one.
 pub fn remove(disk: &mut dyn Disk, file: &str) -> Result<(), Error> {
     disk.remove(file).map_err(Error::disk(file))

@@ -124,3 +124,17 @@ fn a_journal_opens_on_a_read_only_disk() {
     Journal::open(&mut WatchedDisk::new(disk, refuse), "log", 1, |_, one| read.push(one)).unwrap();
     assert_eq!(read, [7]);
 }
+
+/// Size and time are all that rsync compares, unless it is told otherwise.
+#[test]
+#[should_panic(expected = "a quick check would skip the file")]
+fn a_file_that_has_changed_looks_changed_to_a_backup_program() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut FileDisk::open(folder.path()).unwrap();
+    // Of three writes, two in a row fall on one day.
+    let looks = [1u8, 2, 3].map(|value| {
+        snapshot::save(disk, "value", 1, &value).unwrap();
+        folder.path().join("value").metadata().map(|file| (file.len(), file.mtime())).unwrap()
+    });
+    assert!(looks[0] != looks[1] && looks[1] != looks[2], "a quick check would skip the file");
+}

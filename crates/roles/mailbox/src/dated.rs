@@ -72,7 +72,7 @@ impl DatedKeys {
             unsaved: false,
             holds_erased: false,
         };
-        let stored: Option<Vec<DatedKey>> = snapshot::load(io.disk, FILE, 1)?;
+        let stored: Option<Vec<DatedKey>> = snapshot::salvage(io.disk, FILE, 1)?;
         stored.into_iter().flatten().for_each(|key| keys.insert(key));
         keys.unsaved = false;
         Ok(keys)
@@ -206,9 +206,13 @@ impl DatedKeys {
 /// For a server that `roster` doesn't list. A directory from before the keys were made says nothing:
 /// the server may just be catching up.
 pub(crate) fn erase_if_older_than(roster: &Roster, disk: &mut dyn Disk) -> Result<(), Error> {
-    let stored: Option<Vec<DatedKey>> = snapshot::load(disk, FILE, 1)?;
     let is_older = |key: &DatedKey| u64::from(key.signed.body.serial) < roster.starts.0;
-    if stored.iter().flatten().any(is_older) {
+    let is_due = match snapshot::load::<Vec<DatedKey>>(disk, FILE, 1) {
+        // It is of no use, and most of its keys can still be read.
+        Err(Error::Damaged { .. }) => true,
+        stored => stored?.iter().flatten().any(is_older),
+    };
+    if is_due {
         disk.remove(FILE).map_err(|cause| Error::Disk { file: FILE.into(), cause })?;
     }
     Ok(())

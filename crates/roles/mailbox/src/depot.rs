@@ -120,7 +120,7 @@ impl Depot {
             set.add(next, &record, Place::Kept(spot));
             next += 1;
         })?;
-        let recent = Journal::open(disk, "recent", 1, |_, block: Block| {
+        let recent = Journal::salvage(disk, "recent", 1, |_, block: Block| {
             for (_, record) in block.records {
                 // A checkpoint that failed half way may have kept any of them.
                 if !set.holds(&record.key()) {
@@ -229,6 +229,11 @@ impl Depot {
             }
         }
         Err(Unread)
+    }
+
+    /// Whether it passed over any damage as it opened.
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.recent.is_damaged() || self.kept.is_damaged()
     }
 
     pub(crate) fn has_bad_sector(&self) -> bool {

@@ -94,6 +94,10 @@ impl Kept {
         }
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.shelves.values().any(|shelf| shelf.journal.is_damaged())
+    }
+
     /// Deletes the files that hold nothing but what has expired.
     pub(crate) fn expire(&mut self, disk: &mut dyn Disk, now: Era) -> Result<(), Error> {
         for era in Vec::from_iter(self.shelves.keys().copied()) {
@@ -120,7 +124,7 @@ impl Shelf {
     ) -> Result<Self, Error> {
         let name = shelf.map_or(NAME.to_owned(), |era| format!("{NAME}-{}", era.0));
         let mut segments = BTreeMap::new();
-        let journal = Journal::open(disk, &name, 1, |at, entry| {
+        let journal = Journal::salvage(disk, &name, 1, |at, entry| {
             if let Entry::Record(_, record) = entry {
                 let newest: &mut Era = segments.entry(at.segment).or_default();
                 *newest = record.era.max(*newest);

@@ -9,6 +9,7 @@
 //! - Nothing is erased but by a [`Confirmed`] time.
 
 pub mod backlog;
+mod capacity;
 mod catch_up;
 mod commit;
 pub mod dated;
@@ -38,6 +39,7 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 
 use backlog::Backlog;
+use capacity::Capacity;
 use catch_up::CatchUp;
 use commit::Commits;
 use dated::DatedKeys;
@@ -87,6 +89,7 @@ struct Replica {
     listed_papers: Papers,
     intake: Intake,
     depot: Depot,
+    capacity: Capacity,
     receipts: Receipts,
     commits: Commits,
     peers: Vec<CatchUp>,
@@ -249,6 +252,7 @@ impl Replica {
             papers,
             intake: Intake::new(identity.clone()),
             depot: Depot::open(io.disk, io.rng.random())?,
+            capacity: Capacity::new(&roster.params, peers.len() + 1),
             receipts: Receipts::open(io.disk, round)?,
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),

@@ -58,7 +58,7 @@ impl Papers {
     /// If the file is damaged, its peers or its desk send them again. A read that fails is an
     /// error, or older papers would be saved over what may be the last copy.
     pub(crate) fn load(disk: &mut dyn Disk) -> Result<Self, Error> {
-        match snapshot::load(disk, FILE, 1) {
+        match snapshot::salvage(disk, FILE, 1) {
             Err(error @ Error::Disk { .. }) => Err(error),
             loaded => Ok(loaded.ok().flatten().unwrap_or_default()),
         }

@@ -20,7 +20,7 @@ pub(crate) struct Receipts {
 impl Receipts {
     pub(crate) fn open(disk: &mut dyn Disk, now: Round) -> Result<Self, Error> {
         let (mut segments, mut live) = (BTreeMap::new(), BTreeMap::new());
-        let journal = Journal::open(disk, "receipts", 1, |at, receipt: Signed<Receipt>| {
+        let journal = Journal::salvage(disk, "receipts", 1, |at, receipt: Signed<Receipt>| {
             let batch = receipt.body.batch;
             segments.entry(at.segment).or_insert(batch.round);
             if batch.round + Schedule::SLICE_ROUNDS >= now {

@@ -14,10 +14,6 @@ use crate::record::{Body, Record};
 use crate::talk::Talk;
 use crate::{Replica, Waiter};
 
-/// The records that a replica holds, at about 150 bytes of memory each. Past this, fragments are
-/// answered `Nothing` and stay on their phones.
-const MAX_RECORDS: usize = 8_000_000;
-
 impl Replica {
     /// Answers a witness that asks what became of a batch's slice.
     pub(crate) fn produce(&mut self, to: NodeId, batch: BatchId, io: &mut Io) {
@@ -47,8 +43,9 @@ impl Replica {
             let answer = |payload, io: &mut Io| match payload {
                 Payload::Tip(fragment) => {
                     let record = Record { era, body: Body::Fragment(fragment) };
-                    if self.depot.len() >= MAX_RECORDS
-                        || !record.is_acceptable(&params, self.confirmed)
+                    if !record.is_acceptable(&params, self.confirmed)
+                        || !self.depot.holds(&record.key())
+                            && !self.capacity.take(self.depot.len(), io.now.steady)
                     {
                         return Answer::Nothing;
                     }

@@ -3,6 +3,7 @@
 use lanternwire_protocol::{Epoch, MailboxId, Round};
 use serde::Serialize;
 
+use crate::capacity::Capacity;
 use crate::{Mailbox, Replica};
 
 /// The number of records is left out: read each round, it would date every tip.
@@ -20,6 +21,8 @@ pub struct Status {
     pub clock_locked: bool,
     pub wall_error_ms: i64,
     pub disk_failing: bool,
+    /// Whether it holds so much that it takes new fragments only slowly.
+    pub flooded: bool,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
     pub key_periods: usize,
@@ -69,6 +72,7 @@ impl Replica {
         let card = self.papers.card.as_ref();
         let is_readable = card.is_some_and(|card| card.body.lapses > totals.round);
         let disk_failing = self.disk.is_failing() || self.keys.is_unsaved();
+        let flooded = Capacity::is_rationed(self.depot.len());
         let problems = [
             (
                 disk_failing,
@@ -79,6 +83,16 @@ impl Replica {
                 self.depot.has_bad_sector(),
                 "Its disk can't read some stored mail, so it copies that from the other replicas. \
                  Replace the disk, and start it with an empty data folder.",
+            ),
+            (
+                self.depot.is_damaged(),
+                "Some stored mail was damaged, so it copies that from the other replicas. Check \
+                 the disk.",
+            ),
+            (
+                flooded,
+                "It holds millions of fragments, most likely junk, so tips may be slow to get in \
+                 until those expire. Tell the newsroom.",
             ),
             (!self.may_answer(), "It is copying from the other replicas, or can't reach them."),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
@@ -94,6 +108,7 @@ impl Replica {
             ready: keyed && is_readable && self.may_answer(),
             caught_up: self.caught_up,
             disk_failing: disk_failing || self.depot.has_bad_sector(),
+            flooded,
             problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),
             key_periods: self.keys.periods().len(),
             packets: totals.packets,

@@ -133,6 +133,33 @@ fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
 }
 
 #[test]
+fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() {
+    for name in ["kept", "recent", "receipts", "papers", "dated-keys"] {
+        let (mut rig, desk) = newsroom();
+        let mut conversation = rig.tip(0, "tip");
+        rig.run(2);
+        desk.reply(&mut rig, 1, "reply");
+        rig.run(36);
+        (0..3).for_each(|_| assert!(rig.ask(0, &[Payload::Loop]).is_some()));
+        let replica = rig.replicas[0];
+        rig.world.kill(desk.node);
+        rig.world.kill(replica);
+        let disk = rig.world.disk(replica);
+        for file in disk.list().unwrap().iter().filter(|file| file.starts_with(name)) {
+            let len = disk.size(file).unwrap().unwrap() as usize;
+            disk.write(file, 20, &vec![0x5a; len - 20]).unwrap();
+        }
+        rig.world.start(replica).unwrap();
+        rig.run(3);
+        let status = rig.world.status(replica);
+        assert_eq!(status["ready"], true, "{name}: {status}");
+        let is_mail = ["kept", "recent"].contains(&name);
+        assert_eq!(status["problems"].to_string().contains("damaged"), is_mail, "{name}");
+        assert_eq!(rig.replies(0, &mut conversation), ["reply"], "{name}");
+    }
+}
+
+#[test]
 fn full_disks_confirm_nothing_and_service_resumes_with_room() {
     let (mut rig, desk) = newsroom();
     rig.world.disk(rig.replicas[0]).set_full(true);
@@ -486,4 +513,20 @@ fn a_desk_does_not_count_on_the_keys_of_a_replica_that_has_gone() {
     rig.tip(0, "later");
     rig.run(2);
     assert_eq!(desk.shown(), ["later"]);
+}
+
+#[test]
+#[should_panic(expected = "one slice held the thread")]
+fn a_slice_that_is_longer_than_a_turn_is_opened_over_several() {
+    use lanternwire_machine::{Input, Machine};
+    let (mut rig, _desk) = newsroom();
+    let turn = lanternwire_mailbox::backlog::Backlog::new(rig.params).packets_a_turn();
+    let slice = rig.slice(&vec![Payload::Loop; turn + 1]).slice;
+    let (from, bytes) = (slice.receipt.signer, codec::encode(&Message::Slice(slice.into())));
+    let opened = rig.world.with(rig.replicas[0], |replica, io| {
+        replica.handle(Input::Peer { from, bytes }, io);
+        replica.poll(io);
+        replica.report().packets as usize
+    });
+    assert!(opened.unwrap() <= turn, "one slice held the thread");
 }

@@ -90,7 +90,7 @@ fn key(batch: &BatchId) -> Key {
 impl Drawer {
     fn open(name: &str, rounds: u64, disk: &mut dyn Disk) -> Result<Self, Error> {
         let (mut index, mut begun) = (BTreeMap::new(), None::<(u64, Round)>);
-        let journal = Journal::open(disk, name, VERSION, |at, (round, key, _)| {
+        let journal = Journal::salvage(disk, name, VERSION, |at, (round, key, _)| {
             index.insert(key, at);
             if begun.is_none_or(|(segment, _)| segment != at.segment) {
                 begun = Some((at.segment, round));

@@ -40,7 +40,7 @@ pub struct Charges {
 
 impl Charges {
     pub fn open(network: &Network, disk: &mut dyn Disk) -> Result<Self, lanternwire_store::Error> {
-        let proofs: Vec<Proof> = snapshot::load(disk, PROOFS.0, PROOFS.1)?.unwrap_or_default();
+        let proofs: Vec<Proof> = snapshot::salvage(disk, PROOFS.0, PROOFS.1)?.unwrap_or_default();
         let checked = proofs.iter().filter_map(|proof| judge(network.id(), proof).ok());
         Ok(Self { convicted: checked.map(|one| (one.relay(), one)).collect(), ..Self::default() })
     }

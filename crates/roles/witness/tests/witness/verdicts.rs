@@ -208,3 +208,21 @@ fn a_witness_s_status_tells_of_a_full_disk_for_as_long_as_it_is_full() {
         assert_eq!(failing, [false, true, true, true, true, false].map(|one| (one, one)), "{at_s}");
     }
 }
+
+#[test]
+fn a_witness_starts_though_its_verdicts_keys_and_proofs_are_damaged_and_asks_again() {
+    use lanternwire_machine::Disk as _;
+    let mut net = Net::start("");
+    let (batch, witness) = (net.batch(), net.sim.node(Role::Witness.node(0)));
+    net.run(10);
+    assert!(net.has_returned(batch));
+    net.sim.world.kill(witness);
+    let disk = net.sim.world.disk(witness);
+    for file in ["returned-0000000000.log", "dated-keys", "proofs"] {
+        let len = disk.size(file).unwrap().unwrap_or(40) as usize;
+        disk.write(file, 0, &vec![0x5a; len]).unwrap();
+    }
+    net.sim.world.start(witness).unwrap();
+    net.run(2);
+    assert!(matches!(net.outcome(&Request::Verdict(batch), 8), Some(Outcome::Returned { .. })));
+}
