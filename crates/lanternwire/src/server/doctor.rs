@@ -19,9 +19,6 @@ pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
 
 const SPARE_GB: f64 = 5.0;
 
-/// What a relay at an entry sends at the design's spike, with room to spare.
-const SPIKE_MBIT: u32 = 100;
-
 #[derive(serde::Serialize)]
 struct Check {
     name: &'static str,
@@ -80,8 +77,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         check("slow start", kernel::slow_start());
     }
     if let Some(mbit) = home.settings.max_mbit_per_second.map(u32::from) {
-        let advice = format!("a busy relay needs {SPIKE_MBIT}; prefer max_gb_per_month");
-        check("bandwidth", graded(mbit >= SPIKE_MBIT, format!("capped at {mbit} Mbit/s"), &advice));
+        check("bandwidth", bandwidth(mbit, home.network.params.least_line));
     }
     if json {
         println!("{}", serde_json::to_string_pretty(&checks)?);
@@ -159,6 +155,12 @@ fn disk(home: &Home) -> Found {
     graded(free >= SPARE_GB, fact, &format!("keep {SPARE_GB} GB free"))
 }
 
+fn bandwidth(cap_mbit: u32, least_line: u64) -> Found {
+    let least = least_line.div_ceil(125_000);
+    let advice = format!("a relay needs {least}; prefer max_gb_per_month");
+    graded(u64::from(cap_mbit) >= least, format!("capped at {cap_mbit} Mbit/s"), &advice)
+}
+
 /// A batch waits for two syncs at each of five hops, so one must take a small part of a round.
 fn sync(home: &Home) -> Found {
     let mut file = tempfile::tempfile_in(&home.path).context("can't write in the home folder")?;
@@ -191,5 +193,11 @@ mod tests {
         let traffic = Traffic::default();
         assert!(version(Some(lanternwire_machine::RELEASE), &traffic).is_ok());
         assert!(version(None, &traffic).is_err_and(|why| why.to_string().contains("restart it")));
+    }
+
+    #[test]
+    fn a_cap_below_the_networks_least_line_is_warned_of() {
+        let warns = |mbit| bandwidth(mbit, 31_250_000).unwrap().0 == Grade::Warn;
+        assert_eq!([100, 249, 250].map(warns), [true, true, false]);
     }
 }

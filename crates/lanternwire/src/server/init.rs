@@ -30,7 +30,7 @@ pub struct Init {
     /// The port for phones [default: the next after the address's]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     public_port: Option<u16>,
-    /// Drain each day once a 31st of this has been sent
+    /// Once a 31st of this is sent, leave at the next draw until the next day
     #[arg(long, value_name = "GB")]
     max_gb_per_month: Option<NonZeroU32>,
     /// Serve Prometheus metrics at this loopback address
