@@ -262,21 +262,22 @@ impl Model {
 mod tests {
     use super::*;
 
-    fn suspects(model: Model, packets: usize) -> f64 {
-        Suspects::quantile(&model.run(1, 40, packets)[packets - 1], 0.5).left
+    fn suspects(model: Model, packets: usize, quantile: f64) -> f64 {
+        Suspects::quantile(&model.run(1, 100, packets)[packets - 1], quantile).left
     }
 
     #[test]
     #[should_panic(expected = "sleep gave the source away")]
     fn a_short_tip_from_a_phone_that_mostly_sleeps_is_hidden_from_a_broken_mailbox() {
-        let left = suspects(Model { awake: 0.1, ..USUAL }, 3);
+        let left = suspects(Model { awake: 0.1, ..USUAL }, 3, 0.5);
         assert!(left >= 100.0, "sleep gave the source away: {left} suspects");
     }
 
     #[test]
     #[should_panic(expected = "doors narrowed the suspects")]
     fn doors_that_turn_phones_away_leave_as_many_suspects_as_doors_that_do_not() {
-        let left = suspects(Model { shutting: true, ..USUAL }, SHORT);
-        assert!(left >= 900.0, "doors narrowed the suspects to {left}");
+        // With honest doors, even the worst conversation in a hundred leaves this many.
+        let left = suspects(Model { shutting: true, ..USUAL }, SHORT, 0.1);
+        assert!(left >= 850.0, "doors narrowed the suspects to {left}");
     }
 }
