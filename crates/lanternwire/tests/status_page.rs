@@ -61,7 +61,7 @@ fn an_expulsion_appears_on_the_page_and_its_proof_verifies_offline() {
 
 /// The relays that the table of cascades highlights.
 fn marked(page: &str) -> Vec<&str> {
-    let cells = page.split("<td class=\"warn\"><span class=\"relay\" title=\"").skip(1);
+    let cells = page.split(" class=\"warn\"><span class=\"relay\" title=\"").skip(1);
     cells.map(|cell| &cell[..64]).collect()
 }
 
