@@ -6,4 +6,6 @@
 while. Dead relays give such runs all the time.
 - **Fix:** A run excuses only if servers cannot have caused it, or if nothing at all answered for longer than a packet may take.
 - **Tests:** `calls_to_dead_relays_do_not_interrupt_the_notice_of_an_outage`.
-- **Cost and dead ends:** None.
+- **Cost and dead ends:** Going by a run's length alone still flickered on a demo, where a phone whose doors are all dead hears only a
+witness, once an epoch. So a run that began after packets had stopped excuses nothing either. The first long silence still looks like a
+blocked network, since it can't yet be told from one.

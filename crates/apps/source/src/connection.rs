@@ -55,16 +55,21 @@ pub struct Signs {
 impl Connection {
     pub(crate) fn judge(signs: &Signs, reach: &Reach) -> Self {
         let patience = if reach.answered { signs.slot + signs.delivery } else { FIRST_ANSWER };
-        let cut_off = reach.quiet > patience;
-        let is_stuck = signs.unanswered > 2 * signs.slot + signs.delivery;
-        // Packets that failed while the phone's own network was in the way show no outage. But
-        // dead servers, too, fail a few calls in a row between the answers of the living.
-        let was_cut_off = |run: &Regained| {
+        let stuck_after = 2 * signs.slot + signs.delivery;
+        let is_stuck = signs.unanswered > stuck_after;
+        // Dead servers fail calls in runs, between the answers of the living. Such a run says nothing
+        // of the phone's own network if it was short, or if packets had stopped before it began.
+        let is_outages = |run: &Regained| {
             use Failure::{NoAnswer, NoConnection, NoName, NoTunnel};
-            run.quiet > patience
-                || !matches!(run.failure, NoAnswer | NoConnection | NoName | NoTunnel)
+            matches!(run.failure, NoAnswer | NoConnection | NoName | NoTunnel)
+                && (run.quiet <= patience || signs.unanswered > run.since + run.quiet + stuck_after)
         };
-        let is_back = reach.regained.filter(was_cut_off).is_some_and(|run| run.since <= patience)
+        // Nor does the next, until it is much longer.
+        let usual =
+            reach.regained.filter(|run| is_stuck && is_outages(run)).map(|run| 2 * run.quiet);
+        let cut_off = reach.quiet > patience.max(usual.unwrap_or_default());
+        // Packets that failed while the phone's own network was in the way show no outage.
+        let is_back = reach.regained.is_some_and(|run| !is_outages(&run) && run.since <= patience)
             && !reach.is_failing();
         match reach.commonest_failure() {
             Some((Failure::NoRoute, run)) if cut_off || run >= Reach::RUN => Self::Offline,
@@ -162,7 +167,9 @@ mod tests {
         let [unanswered, quiet, since, slot, delivery] =
             [600, quiet, since, 48, 40].map(Duration::from_secs);
         let regained = Some(Regained { since, quiet, failure });
-        let reach = Reach { answered: true, regained, ..Reach::default() };
+        let failures =
+            [(Failure::NoConnection, 1)].into_iter().filter(|_| failure != Failure::Foreign);
+        let reach = Reach { answered: true, quiet: since, failures: failures.collect(), regained };
         Connection::judge(&Signs { ready: true, unanswered, slot, delivery }, &reach)
     }
 
@@ -175,6 +182,9 @@ mod tests {
     #[test]
     fn calls_to_dead_relays_do_not_interrupt_the_notice_of_an_outage() {
         assert_eq!(after_a_run(Failure::NoConnection, 48, 1), Connection::Outage);
+        assert_eq!(after_a_run(Failure::NoConnection, 200, 1), Connection::Outage);
+        assert_eq!(after_a_run(Failure::NoConnection, 150, 150), Connection::Outage);
+        assert_eq!(after_a_run(Failure::NoConnection, 100, 250), Connection::Blocked);
         assert_eq!(
             after_a_run(Failure::NoConnection, 500, 1),
             Connection::Starting,

@@ -197,15 +197,18 @@ impl Page {
             }
             (false, false, _) => {}
         }
-        match (editor.thread, written.newsroom) {
-            (Some(thread), _) => self.source.reply(thread, text).map_err(refused)?,
-            (None, Some(to)) => editor.thread = Some(self.source.send(to, text).map_err(refused)?),
-            (None, None) => return Err(refused(Refused::UnknownNewsroom.into())),
+        let sent = match (editor.thread, written.newsroom) {
+            (Some(thread), _) => self.source.reply(thread, text),
+            (None, Some(to)) => self.source.send(to, text).map(|id| editor.thread = Some(id)),
+            (None, None) => Err(Refused::UnknownNewsroom.into()),
+        };
+        // One that the disk has refused is on its way all the same.
+        if let Ok(()) | Err(SourceError::SentNotKept(_)) = sent {
+            editors.showing(editor.draft).for_each(|other| other.spent = true);
+            editor.spent = true;
+            editors.put(*editor);
         }
-        editors.showing(editor.draft).for_each(|other| other.spent = true);
-        editor.spent = true;
-        editors.put(*editor);
-        Ok(())
+        sent.map_err(refused)
     }
 }
 
