@@ -82,7 +82,7 @@ impl<M: Machine + 'static> Node<M> {
         }
         let poller = Poll::new()?;
         let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
-        let mut clock = Clock::new(options.tick());
+        let mut clock = Clock::of(&options);
         let net = Net {
             registry: poller.registry().try_clone()?,
             names: Names::new(waker.clone(), options.resolver),

@@ -38,7 +38,8 @@ macro_rules! clock {
 }
 
 clock! {
-    /// Monotonic time since the process started, with any that the device slept. It may drift, but never steps.
+    /// Monotonic time since the process started, which may drift. Only a phone's counts time in
+    /// which the device slept, since that is measured by a date that may be wrong.
     Steady
 }
 
