@@ -48,10 +48,10 @@ def standing(head: Value, name: str) -> set[bytes]:
 
 def require_signed(statement: Value, *signers: bytes) -> None:
     require(statement.signer in signers, f"the wrong node signed a {statement.label}")
-    forms = [digest_of(statement)]
+    digest = digest_of(statement)
     if statement.label in ("receipt", "return"):
-        forms.insert(0, hashed(f"lanternwire/4/{statement.label}", forms[0]))
-    valid = any(is_signed(statement.signer, statement.signature, form) for form in forms)
+        digest = hashed(f"lanternwire/4/{statement.label}", digest)
+    valid = is_signed(statement.signer, statement.signature, digest)
     require(valid, f"a {statement.label} has a false signature")
 
 

@@ -8,11 +8,12 @@ import json
 import subprocess
 import time
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from .claims import Network
+from .host import starved_rounds
 from .phones import Phones, Record
 
 Json = dict[str, Any]
@@ -32,6 +33,8 @@ class Run:
     documents: dict[str, list[Json]]
     # What the lab printed, with its own opinion of the run.
     summary: str
+    # The rounds in which the host was measured to hold the run up.
+    starved: set[int] = field(default_factory=set)
 
 
 def lines(path: Path) -> list[Json]:
@@ -50,7 +53,9 @@ def observe(program: str, scenario_file: Path, out: Path, per_batch: int = 2) ->
                 time.sleep(0.1)
             network, end = Network((out / "genesis").read_bytes()), zero + scenario["duration_s"]
             phones = Phones(network, per_batch)
-            record = asyncio.run(phones.run(lambda: time.time() < end, lambda: lab.poll() is None))
+            with starved_rounds(network, out) as starved:
+                played = phones.run(lambda: time.time() < end, lambda: lab.poll() is None)
+                record = asyncio.run(played)
         finally:
             lab.terminate()
     if lab.returncode not in (0, 1):
@@ -61,7 +66,9 @@ def observe(program: str, scenario_file: Path, out: Path, per_batch: int = 2) ->
     }
     cast = json.loads((out / "cast.json").read_text())
     sent, shown = lines(out / "sent.jsonl"), lines(out / "shown.jsonl")
-    return Run(scenario, network, zero, record, cast, sent, shown, documents, log.read_text())
+    return Run(
+        scenario, network, zero, record, cast, sent, shown, documents, log.read_text(), starved
+    )
 
 
 def time_zero(log: Path) -> float | None:

@@ -24,6 +24,8 @@ KEYS, SUBMIT, COLLECT, VERDICT, TRAIL, DOCUMENT, INQUIRE, HELLO = (
 )
 ANSWER_ROUNDS = 4
 CHASE_ROUNDS = 40
+# A chase's calls last up to two rounds, and it rests for half of one between them.
+CALL_ROUNDS, REST_ROUNDS = 2, 0.5
 RECALL_ROUNDS, RECALLS = 4, 5
 GROUPS, FEWEST_DOORS = 6, 5
 
@@ -58,8 +60,9 @@ class Record:
     # Each witness's response for each epoch, by seat and epoch.
     documents: dict[tuple[int, int], bytes] = field(default_factory=dict)
     directories: dict[int, Value] = field(default_factory=dict)
-    # For some answered tries, one relay and all that it said when it was asked for the trail later.
-    recalls: list[tuple[Try, int, list[bytes]]] = field(default_factory=list)
+    # For some answered tries, one relay, all that it said when it was asked for the trail later,
+    # and the round of its last word.
+    recalls: list[tuple[Try, int, list[bytes], float]] = field(default_factory=list)
     # The round in which the network was last seen running.
     ended: float = 0
 
@@ -78,7 +81,7 @@ class Phones:
         self,
         to: Value,
         request: bytes,
-        rounds: float = 2,
+        rounds: float = CALL_ROUNDS,
         then: Callable[[bytes], tuple[bytes, bytes] | None] | None = None,
     ) -> list[tuple[float, bytes]]:
         """The responses that come before the last one, a failure or the deadline.
@@ -165,6 +168,7 @@ class Phones:
             if self.now() > round_ + CHASE_ROUNDS:
                 return
             calls = [
+                self.call(door.endpoint, collect),
                 self.call(random.choice(doors).endpoint, collect),
                 self.call(random.choice(self.witnesses), INQUIRE + receipt.raw + receipt.signature),
                 self.call(random.choice(self.witnesses), TRAIL + name),
@@ -172,7 +176,7 @@ class Phones:
             ]
             new = [response for some in await asyncio.gather(*calls) for response in some]
             one.responses += new
-            await asyncio.sleep(self.round_s / 2)
+            await asyncio.sleep(REST_ROUNDS * self.round_s)
         if one.heard()[-1][1][0] == "Answered":
             hop = random.randrange(len(relays))
             await self.recall(one, hop, relays[hop])
@@ -184,7 +188,7 @@ class Phones:
         while len(said) < RECALLS and not any(decode(RESPONSE, raw)[0] == "Trail" for raw in said):
             await asyncio.sleep(2 * self.round_s)
             said += [raw for _, raw in await self.call(relay, TRAIL + one.loop.batch)]
-        self.record.recalls.append((one, hop, said))
+        self.record.recalls.append((one, hop, said, self.now()))
 
     async def run(self, sending: Callable[[], bool], running: Callable[[], bool]) -> Record:
         tasks = [asyncio.create_task(self.follow(seat)) for seat in range(len(self.witnesses))]

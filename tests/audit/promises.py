@@ -8,12 +8,18 @@ from .claims import Batch, Fate, convicts, directory_digest, require_signed, sta
 from .formats import DOCUMENT_HEAD, RESPONSE, Broken, Reader, Value, decode, require
 from .lab import Json, Run
 from .onion import hashed, require_placed
-from .phones import Try
-from .repairs import check_repairs, cuts_of
+from .phones import CALL_ROUNDS, REST_ROUNDS, Try
+from .repairs import cascades_of, check_repairs, cuts_of
 
 DELIVERY_ROUNDS = 10
 # A verdict of silence can take this long, so a try that is nearer the run's end may lack one.
 VERDICT_ROUNDS = 20
+# Witnesses may wait 16 rounds for a relay's timers, and then ask it for 8.
+HOLD_ROUNDS, ASKING_ROUNDS = 16, 8
+FREE_LAPSES = 3
+# A relay can still take a pair's rest on itself at its end. The setback may be 32 rounds older than the
+# dispute, and that 32 older than its document.
+RESTING_TERMS, PLEA_ROUNDS = 3, 64
 # A phone's complaint takes several slots, so a lie this near to a document may miss it.
 COMPLAINT_ROUNDS = 25
 LIES = {
@@ -25,19 +31,25 @@ LIES = {
     "target_source",
     "drop_then_notice",
 }
-DISK_FAULTS = {"wipe_disk", "old_disk", "full_disk", "sync_fails", "flaky_disk"}
-# A host that is short of CPU can break these, and no others.
-TIMED = {"delivered late", "sound link named", "sound relay suspended", "liar expelled late"}
+LOST_DISKS = {"wipe_disk", "old_disk"}
+# One such fault can stop a relay many times.
+FAILING_DISKS = {"sync_fails", "flaky_disk"}
 # A batch of this many packets crosses a link in pieces, on side connections.
 LONG_BATCH = 1000
 UNSIGNED = "its lists are not those that were signed"
 SLOWEST = "rounds for the slowest verdict"
 
 
+def name_of(batch: Batch) -> str:
+    return f"epoch {batch.id.epoch}, cascade {batch.id.cascade}, round {batch.id.round}"
+
+
 class Audit:
     def __init__(self, run: Run) -> None:
         self.run, self.params = run, run.network.genesis.params
         self.broken: defaultdict[str, list[str]] = defaultdict(list)
+        # The findings that a starved host may have caused, each with its promise.
+        self.starved: set[tuple[str, str]] = set()
         self.counts: Counter[str] = Counter()
         self.epochs: dict[int, Value] = {}
         # The first round in which each relay was seen to lie.
@@ -45,11 +57,13 @@ class Audit:
         # By link and epoch, the first batch's round that ended in a notice or a refusal.
         self.failed_links: dict[tuple[frozenset[bytes], int], int] = {}
         self.counts["turned away before the upload"] = run.record.turned_away
+        self.counts["rounds in which the host was starved"] = len(run.starved)
         self.check_served()
         for one in run.record.tries:
             self.check_try(one)
         self.check_recalls()
         self.check_sanctions()
+        self.check_rests()
         self.check_cuts()
         self.broken.update(check_repairs(self.epochs, self.params, self.counts))
         self.check_files()
@@ -57,11 +71,24 @@ class Audit:
         if not self.counts["delivered in time"] or not run.shown:
             self.broken["nothing arrived"].append("so the record shows nothing")
 
+    def broke_by_time(self, promise: str, case: str, first: float, last: float) -> None:
+        """A finding that a host could cause by holding the run up between these rounds."""
+        self.broken[promise].append(case)
+        if any(first - 1 <= round_ <= last for round_ in self.run.starved):
+            self.starved.add((promise, case))
+
+    def unexplained(self) -> list[tuple[str, str]]:
+        found = [(promise, case) for promise, cases in self.broken.items() for case in cases]
+        return [one for one in found if one not in self.starved]
+
     def part(self, relay: bytes) -> Json:
         return self.run.cast["relays"][relay.hex()]
 
     def faults(self, role: str, first: float, last: float) -> Iterator[Json]:
-        """The scenario's faults that could have stopped a node at some time between two rounds."""
+        """The scenario's faults that could have stopped a node at some time between two rounds.
+
+        Each has the round in which it `began`, and the `rounds` that it lasted.
+        """
         scenario, round_s = self.run.scenario, self.params.round_ms / 1000
         zero = self.run.network.rounds_at(self.run.zero)
         for fault in scenario.get("fault", []):
@@ -72,10 +99,10 @@ class Audit:
             while fault["role"] in (role, "any") and at < scenario["duration_s"]:
                 # A process takes two rounds to join.
                 began, over = zero + at / round_s, zero + at / round_s + rounds + 2
-                if kind in ("wipe_disk", "old_disk"):
+                if kind in LOST_DISKS:
                     over = self.keys_renewed(over)
                 if began <= last and first <= over:
-                    yield fault
+                    yield fault | {"began": began, "rounds": rounds}
                 at += fault.get("every_s", inf)
 
     def keys_renewed(self, round_: float) -> float:
@@ -83,9 +110,32 @@ class Audit:
         starts = sorted(head.certified.directory.starts for head in self.epochs.values())
         return float([*(one for one in starts if one > round_), inf, inf][1])
 
+    def faults_of(self, part: Json, role: str, first: float, last: float) -> list[Json]:
+        return [one for one in self.faults(role, first, last) if one["kind"] in part["faults"]]
+
     def is_unsound(self, part: Json, role: str, first: float, last: float) -> bool:
-        kinds = {fault["kind"] for fault in self.faults(role, first, last)}
-        return bool(part["behaviour"] or kinds & set(part["faults"]))
+        return bool(part["behaviour"] or self.faults_of(part, role, first, last))
+
+    def verdict_due(self, batch: Batch, door: bytes) -> float:
+        """A sound entry and door give the verdict in time, unless a relay dribbles. Witnesses do else."""
+        first = int(batch.id.round)
+        span = (first, first + DELIVERY_ROUNDS)
+        parts = [self.part(relay) for relay in batch.relays]
+        may_dribble = any(
+            part["behaviour"]
+            or sum(one["kind"] != "restart" for one in self.faults_of(part, "relay", *span)) > 1
+            for part in parts
+        )
+        ends = (parts[0], self.part(door))
+        if not may_dribble and not any(self.is_unsound(part, "relay", *span) for part in ends):
+            return span[1]
+        honest = sum(not part["behaviour"] for part in self.run.cast["authorities"].values())
+        for start in range(first, ceil(self.run.record.ended)):
+            end = start + HOLD_ROUNDS + ASKING_ROUNDS
+            faults = (*self.faults("witness", start, end), *self.faults("authority", start, end))
+            if honest - sum(fault["count"] for fault in faults) > self.run.network.liars:
+                return end
+        return inf
 
     def is_fair(self, fate: Fate, round_: int) -> bool:
         span, seats = (round_, round_ + DELIVERY_ROUNDS), self.run.network.genesis.seats
@@ -105,8 +155,7 @@ class Audit:
 
     def check_try(self, one: Try) -> None:
         batch, heard = self.batch_of(one), one.heard()
-        round_ = batch.id.round
-        name = f"epoch {batch.id.epoch}, cascade {batch.id.cascade}, round {round_}"
+        name = name_of(batch)
         self.counts["sent"] += 1
         is_door_honest = not self.part(one.door)["behaviour"]
         try:
@@ -131,8 +180,14 @@ class Audit:
         self.counts["accepted in a later part"] += batch.id.part > 0
         self.counts["accepted in a long batch"] += acceptance.receipt.input.count >= LONG_BATCH
         fates = [(at, fate) for at, said in heard if (fate := batch.fate(said, one.loop))]
+        self.check_fates(batch, one.door, fates)
+
+    def check_fates(self, batch: Batch, door: bytes, fates: list[tuple[float, Fate]]) -> None:
+        """All that was heard of an accepted packet, each with its time."""
+        round_, name = batch.id.round, name_of(batch)
         arrived = min((at for at, fate in fates if not fate.relays), default=inf)
         namings = [fate for _, fate in fates if fate.relays]
+        named = min((at for at, fate in fates if fate.relays), default=inf)
         for fate in namings:
             if fate.kind in ("proof", "omission"):
                 self.lies[fate.relays[0]] = min(round_, self.lies.get(fate.relays[0], round_))
@@ -140,26 +195,39 @@ class Audit:
                 self.failed_links.setdefault((frozenset(fate.relays), batch.id.epoch), round_)
             if not self.is_fair(fate, round_):
                 whom = [self.part(relay)["name"] for relay in fate.relays]
-                self.broken["sound link named"].append(f"{name}: {fate.kind}, {whom}")
+                self.broke_by_time(
+                    "sound link named", f"{name}: {fate.kind}, {whom}", round_, named
+                )
         if arrived <= round_ + DELIVERY_ROUNDS:
             self.counts["delivered in time"] += 1
         elif namings:
             self.counts[f"named by {namings[0].kind}"] += 1
-            waited = ceil(min(at for at, fate in fates if fate.relays) - round_)
-            self.counts[SLOWEST] = max(self.counts[SLOWEST], waited)
+            self.counts[SLOWEST] = max(self.counts[SLOWEST], ceil(named - round_))
+            if named > self.verdict_due(batch, door) + CALL_ROUNDS + REST_ROUNDS:
+                self.broke_by_time(
+                    "verdict late", f"{name}: {named - round_:.1f} rounds", round_, named
+                )
         elif arrived < inf:
-            self.broken["delivered late"].append(f"{name}: {arrived - round_:.1f} rounds")
+            self.broke_by_time(
+                "delivered late", f"{name}: {arrived - round_:.1f} rounds", round_, arrived
+            )
         elif round_ + VERDICT_ROUNDS > self.run.record.ended:
             self.counts["still open when the run ended"] += 1
         else:
             self.broken["lost in silence"].append(name)
 
     def check_recalls(self) -> None:
-        """A relay that has lost its disk answers only witnesses, with a refusal."""
-        for one, hop, said in self.run.record.recalls:
+        """A relay that has lost its disk since the batch answers only witnesses, with a refusal."""
+        for one, hop, said, at in self.run.record.recalls:
             batch = self.batch_of(one)
             part = self.part(batch.relays[hop])
-            if part["behaviour"] or DISK_FAULTS & set(part["faults"]):
+            has_lost_it = any(
+                # A fault takes effect up to a round after its time, or when it ends.
+                fault["kind"] in LOST_DISKS
+                and batch.id.round <= fault["began"] + fault["rounds"] + 1
+                for fault in self.faults_of(part, "relay", batch.id.round, at)
+            )
+            if part["behaviour"] or has_lost_it:
                 continue
             trails = [
                 body for kind, body in (decode(RESPONSE, raw) for raw in said) if kind == "Trail"
@@ -196,40 +264,74 @@ class Audit:
                     self.broken["false document"].append(f"epoch {epoch}: expulsions lack proofs")
         self.counts["documents"] = len(self.epochs)
 
+    def answerable(self, relay: bytes, epoch: int) -> tuple[int, int]:
+        """The rounds for which a document can charge a relay: four terms, less what has been judged."""
+        earlier = [head for before, head in sorted(self.epochs.items()) if before < epoch]
+        directories = [head.certified.directory for head in earlier]
+        draws = [
+            one.starts for one in directories if one.params.epoch_rounds == self.params.epoch_rounds
+        ]
+        judged = [one.judged for head in earlier[-1:] for one in head.members if one.id == relay]
+        since = [one.starts for one in directories if one.epoch in judged]
+        return max([0, *draws[-4:-3], *since]), self.epochs[epoch].certified.directory.starts
+
+    def has_earned_suspension(self, part: Json, first: int, last: int) -> bool:
+        """By more lapses than are free, by outlasting witnesses' questions, or by a second receipt."""
+        has_lapsed_often = len(self.faults_of(part, "relay", 0, last)) > FREE_LAPSES
+        return bool(part["behaviour"]) or any(
+            has_lapsed_often
+            or one["rounds"] >= ASKING_ROUNDS - 1
+            or one["kind"] in LOST_DISKS | FAILING_DISKS
+            for one in self.faults_of(part, "relay", first, last)
+        )
+
     def check_sanctions(self) -> None:
         was_suspended: set[bytes] = set()
         for epoch, head in sorted(self.epochs.items()):
             directory, expelled = head.certified.directory, standing(head, "Expelled")
             suspended = standing(head, "Suspended")
-            # A document can hold evidence from the four terms before it.
-            draws = [
-                one.certified.directory.starts
-                for before, one in sorted(self.epochs.items())
-                if before < epoch
-                and one.certified.directory.params.epoch_rounds == self.params.epoch_rounds
-            ]
-            span = (draws[-4] if len(draws) >= 4 else 0, directory.starts)
             placed = {relay.id for cascade in directory.cascades for relay in cascade}
-            due = {
-                one for one, at in self.lies.items() if at + COMPLAINT_ROUNDS <= directory.starts
-            }
-            found = {
-                "honest relay expelled": {
-                    one for one in expelled if not self.part(one)["behaviour"]
-                },
-                "sound relay suspended": {
-                    one
-                    for one in suspended - was_suspended
-                    if not self.is_unsound(self.part(one), "relay", *span)
-                },
-                "sanctioned relay placed": placed & (expelled | suspended),
-                "liar expelled late": due - expelled,
-            }
-            for promise, relays in found.items():
-                for relay in relays:
-                    self.broken[promise].append(f"{self.part(relay)['name']} in epoch {epoch}")
+            for relay in (member.id for member in head.members):
+                part, lied = self.part(relay), self.lies.get(relay, inf)
+                case, span = f"{part['name']} in epoch {epoch}", self.answerable(relay, epoch)
+                if relay in expelled and not part["behaviour"]:
+                    self.broken["honest relay expelled"].append(case)
+                if relay in placed & (expelled | suspended):
+                    self.broken["sanctioned relay placed"].append(case)
+                if relay in suspended - was_suspended and not self.has_earned_suspension(
+                    part, *span
+                ):
+                    self.broke_by_time("sound relay suspended", case, *span)
+                if relay not in expelled and lied + COMPLAINT_ROUNDS <= directory.starts:
+                    self.broke_by_time("liar expelled late", case, lied, directory.starts)
             was_suspended = suspended
             self.counts["expelled"] = len(expelled)
+
+    def check_rests(self) -> None:
+        """By the lab's lists. An honest relay rests only beside a hostile one, or for its own fault."""
+        listed = {one["epoch"]: one for some in self.run.documents.values() for one in some}
+        before: set[frozenset[str]] = set()
+        for epoch in sorted(listed.keys() & self.epochs.keys()):
+            one, head = listed[epoch], self.epochs[epoch]
+            rests = {
+                *map(frozenset, one["resting"]),
+                *(frozenset([id_]) for id_ in one["resting_alone"]),
+            }
+            placed = {relay for cascade in cascades_of(head) for relay in cascade}
+            for rest in rests:
+                ends = [bytes.fromhex(id_) for id_ in sorted(rest)]
+                parts = [self.part(end) for end in ends]
+                case = f"{[part['name'] for part in parts]} in epoch {epoch}"
+                if placed.intersection(ends):
+                    self.broken["sanctioned relay placed"].append(case)
+                if rest in before or any(part["behaviour"] for part in parts):
+                    continue
+                starts = head.certified.directory.starts
+                span = (starts - RESTING_TERMS * self.params.epoch_rounds - PLEA_ROUNDS, starts)
+                if len(ends) == 2 or not self.is_unsound(parts[0], "relay", *span):
+                    self.broke_by_time("sound relay rested", case, *span)
+            self.counts["rests"] += len(rests - before)
+            before = rests
 
     def check_cuts(self) -> None:
         """A link that a notice or refusal named is cut by the first document that is late enough."""

@@ -1,18 +1,24 @@
 """One short run of the lab under audit, and the same record doctored to break each promise."""
 
 import copy
+import os
+import subprocess
+import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from support import LAB
 
+from .claims import Batch, Fate, convicts
 from .formats import DOCUMENT_HEAD, RESPONSE, Reader, Value, decode
+from .host import starved_rounds
 from .lab import Json, Run, observe
 from .phones import Try
-from .promises import TIMED, UNSIGNED, Audit
+from .promises import UNSIGNED, Audit
 from .repairs import cascades_of, check_repairs
 
 
@@ -24,7 +30,7 @@ def run(tmp_path_factory: pytest.TempPathFactory) -> Run:
 
 def test_every_promise_holds_with_a_dropper_and_restarts(run: Run) -> None:
     audit = Audit(run)
-    assert {what: cases for what, cases in audit.broken.items() if what not in TIMED} == {}
+    assert audit.unexplained() == []
     assert audit.counts["expelled"] == 1
     assert audit.counts["receipts shown again"] and audit.counts["messages confirmed"]
     assert audit.counts["accepted through another door"]
@@ -82,8 +88,52 @@ def add_a_liar_that_got_away(run: Run) -> None:
 
 
 def forget_every_batch(run: Run) -> None:
-    for _, _, said in run.record.recalls:
+    for _, _, said, _ in run.record.recalls:
         said.clear()
+
+
+def forget_every_batch_on_a_full_disk(run: Run) -> None:
+    forget_every_batch(run)
+    afflict_every_relay(run, kind="full_disk", at_s=0, for_s=1000)
+
+
+def forget_every_batch_on_a_disk_lost_before_it(run: Run) -> None:
+    forget_every_batch(run)
+    afflict_every_relay(run, kind="wipe_disk", at_s=-5)
+
+
+def afflict_every_relay(run: Run, **fault: str | float) -> None:
+    run.scenario["fault"] = [{"role": "relay", "count": len(run.cast["relays"]), **fault}]
+    for part in run.cast["relays"].values():
+        part["faults"] = [fault["kind"]]
+
+
+def rest(run: Run, key: str, relays: object) -> None:
+    for documents in run.documents.values():
+        for one in documents:
+            one[key].append(relays)
+
+
+def sound_relays(run: Run) -> list[str]:
+    relays = run.cast["relays"].items()
+    return [id_ for id_, part in relays if not part["behaviour"] and not part["faults"]]
+
+
+def rest_a_sound_relay(run: Run) -> None:
+    rest(run, "resting_alone", sound_relays(run)[0])
+
+
+def rest_an_honest_pair(run: Run) -> None:
+    rest(run, "resting", sound_relays(run)[:2])
+    afflict_every_relay(run, kind="partition", at_s=-1000, for_s=2000)
+
+
+def place_a_resting_relay(run: Run) -> None:
+    rest(
+        run,
+        "resting_alone",
+        run.record.directories[answered(run).batch().epoch].cascades[0][0].id.hex(),
+    )
 
 
 def spoil_the_proof(run: Run) -> None:
@@ -126,6 +176,11 @@ def alter_a_message(run: Run) -> None:
         (call_the_dropper_honest, "honest relay expelled"),
         (add_a_liar_that_got_away, "liar not expelled"),
         (forget_every_batch, "receipt not kept"),
+        (forget_every_batch_on_a_full_disk, "receipt not kept"),
+        (forget_every_batch_on_a_disk_lost_before_it, "receipt not kept"),
+        (rest_a_sound_relay, "sound relay rested"),
+        (rest_an_honest_pair, "sound relay rested"),
+        (place_a_resting_relay, "sanctioned relay placed"),
         (alter_a_record, "false document"),
         (split_the_authorities, "two documents"),
         (lose_a_message, "confirmed and lost"),
@@ -139,13 +194,84 @@ def test_a_doctored_record_fails(run: Run, doctor: Callable[[Run], None], promis
     assert len(Audit(doctored).broken[promise]) > len(Audit(run).broken[promise])
 
 
-def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
-    if not any(what.startswith("named") for what in Audit(run).counts):
-        pytest.skip("none of the audit's own loops met the dropper or a restart")
+def test_a_late_answer_is_put_down_to_the_host_only_if_it_was_starved_meanwhile(run: Run) -> None:
+    doctored, round_ = copy.deepcopy(run), answered(run).batch().round
+    delay_an_answer(doctored)
+    for starved, is_explained in [({round_ - 3, round_ + 100}, False), ({round_ + 5}, True)]:
+        doctored.starved = starved
+        late = [case for what, case in Audit(doctored).unexplained() if what == "delivered late"]
+        assert any(f"round {round_}:" in case for case in late) != is_explained
+
+
+def test_processes_that_share_one_core_are_measured_as_starved(run: Run, tmp_path: Path) -> None:
+    with starved_rounds(run.network, tmp_path) as starved, ExitStack() as stack:
+        for _ in range(3):
+            spinner = stack.enter_context(
+                subprocess.Popen(["nice", "-n19", "yes"], stdout=subprocess.DEVNULL)
+            )
+            stack.callback(spinner.kill)
+            os.sched_setaffinity(spinner.pid, {max(os.sched_getaffinity(0))})
+        time.sleep(2 * run.network.genesis.params.round_ms / 1000)
+    assert starved
+
+
+def faultless(run: Run) -> Audit:
+    """The audit of the same record, had nobody cheated and nothing failed, with no findings yet."""
     doctored = copy.deepcopy(run)
     call_the_dropper_honest(doctored)
     doctored.scenario["fault"].clear()
-    assert Audit(doctored).broken["sound link named"]
+    audit = Audit(doctored)
+    audit.broken.clear()
+    return audit
+
+
+def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
+    for audit, is_found in [(Audit(run), False), (faultless(run), True)]:
+        proof = next(one.proof for head in audit.epochs.values() for one in head.expulsions)
+        id_ = convicts(proof).batch
+        batch = Batch(run.network, run.record.directories[id_.epoch], id_)
+        fate = batch.verdict(("Lie", proof))
+        assert fate
+        audit.broken.clear()
+        audit.check_fates(batch, batch.relays[0], [(id_.round + 5, fate)])
+        assert bool(audit.broken["sound link named"]) == is_found
+
+
+@pytest.mark.parametrize(
+    ("exit_does", "rounds", "is_late"),
+    [(None, 10, False), (None, 13, True), ("stonewall", 24, False), ("stonewall", 27, True)],
+)
+def test_a_verdict_has_ten_rounds_or_those_of_witnesses_if_a_relay_is_hostile(
+    run: Run, exit_does: str | None, rounds: int, is_late: bool
+) -> None:
+    audit = faultless(run)
+    batch = audit.batch_of(answered(run))
+    audit.part(batch.relays[-1])["behaviour"] = exit_does
+    fate = Fate("notice", tuple(batch.relays[-2:]))
+    audit.check_fates(batch, batch.relays[0], [(batch.id.round + rounds, fate)])
+    assert bool(audit.broken["verdict late"]) == is_late
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_earned"),
+    [
+        ({"kind": "restart"}, False),
+        ({"kind": "restart", "every_s": 0.25}, True),
+        ({"kind": "pause", "for_s": 2}, False),
+        ({"kind": "pause", "for_s": 8}, True),
+    ],
+)
+def test_a_suspension_needs_a_fault_that_could_earn_it(
+    run: Run, fault: Json, is_earned: bool
+) -> None:
+    audit, relay = faultless(run), bytes.fromhex(sound_relays(run)[0])
+    afflict_every_relay(audit.run, at_s=0, **fault)
+    epoch, head = max(audit.epochs.items())
+    audit.epochs = {epoch: head}
+    for member in head.members:
+        member.standing = ("Suspended", 99) if member.id == relay else ("Good", None)
+    audit.check_sanctions()
+    assert bool(audit.broken["sound relay suspended"]) != is_earned
 
 
 def test_an_expulsion_fails_if_its_proof_convicts_nobody(run: Run) -> None:
