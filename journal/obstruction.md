@@ -69,7 +69,7 @@ Complaints used to go first, and an entry gets one for each answer that it keeps
 never depends on the mail. A flat half was too slow: two lying witnesses made a cheat miss a document in 3 seeds of 12. So complaints may also borrow twelve slots. For kept answers they may borrow three: with none, a dropped packet behind a private notice took 25 rounds to prove, where its test allows 20.
 A first version gave complaints every slot while the lab hurried its phones at the end of a run, and that alone made the mix's p99 18.
 
-A payload that never left takes the next slot without a coin. An enemy who blocks a suspect and then lets it through gains at most one bit from that, each time.
+A payload that never left took the next slot without a coin. An enemy who blocked a suspect and then let it through gained a bit from that each time, so it [no longer does](bugs/blocking-gives-a-bit.md).
 
 ## Reading these figures
 

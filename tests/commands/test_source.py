@@ -1,5 +1,6 @@
 """`lanternwire source`, on a running network."""
 
+import base64
 import os
 import subprocess
 from pathlib import Path
@@ -92,6 +93,12 @@ def test_no_damaged_file_but_the_vault_locks_a_source_out(demo, phone):
     (phone.home / "genesis").write_bytes(b"")
     assert "your messages are safe" in phone.error("list")
     assert "already a phone" in phone.error("init", "--genesis", demo["genesis"])
+
+
+def test_a_genesis_that_is_put_back_as_base64_opens_the_phone(phone):
+    genesis = phone.home / "genesis"
+    genesis.write_bytes(base64.encodebytes(genesis.read_bytes()))
+    assert phone.json("list") == []
 
 
 def test_a_damaged_vault_is_left_for_repair(phone):

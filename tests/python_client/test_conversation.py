@@ -1,11 +1,18 @@
 """The Python client's command line, on a running network with a real desk."""
 
+import asyncio
+import base64
 import json
 import os
 import subprocess
 import sys
+from argparse import Namespace
+from dataclasses import replace
+from pathlib import Path
 
 import pytest
+from lanternwire_client import cli
+from lanternwire_client.phone import Phone, Thread
 
 from support import AWKWARD, PROGRAM, until
 
@@ -59,12 +66,27 @@ def test_a_tip_of_two_fragments_reaches_the_desk_and_its_reply_comes_back(
     assert thread.stat().st_mode & 0o077 == 0
 
 
+def test_a_read_that_ends_leaves_what_a_send_stored_meanwhile(demo, tmp_path, monkeypatch):
+    file = tmp_path / "thread"
+    cli.save(file, Thread(0))
+
+    async def fetch(phone, wait):
+        cli.save(file, replace(cli.load(file), tips=1))
+
+    monkeypatch.setattr(Phone, "fetch", fetch)
+    genesis = tmp_path / "genesis.txt"
+    genesis.write_bytes(base64.encodebytes(Path(demo["genesis"]).read_bytes()))
+    asyncio.run(cli.read(cli.open_network(genesis), Namespace(thread=file, wait=False)))
+    assert cli.load(file).tips == 1
+
+
 def test_mistakes_are_named(demo, client, tmp_path):
     def refusal(newsroom, text):
         return client("send", tmp_path / "thread", "--to", newsroom, text=text, fails=True)
 
     assert demo["newsroom"] in refusal("The Nonesuch", b"a tip")
     assert "not UTF-8" in refusal(demo["newsroom"], "a tip".encode("utf-16"))
+    assert "blank" in refusal(demo["newsroom"], b" \n")
     assert "65537 bytes" in refusal(demo["newsroom"], b"x" * 65537)
     assert "does not hold" in client("verify", demo["genesis"], fails=True)
     assert "not a conversation" in client("read", demo["genesis"], fails=True)

@@ -1,10 +1,16 @@
 """The command line. Each command prints JSON, which keeps others' text inert on a terminal."""
 
 import asyncio
+import base64
+import fcntl
 import json
+import os
 import sys
 import tempfile
 from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 
 from .codec import VERSION, Invalid, decode_file, encode, require
@@ -29,6 +35,19 @@ def save(file: Path, thread: Thread) -> None:
     Path(new.name).replace(file)
 
 
+@contextmanager
+def changing(file: Path, new: Thread | None = None) -> Iterator[Thread]:
+    """Gives the thread as it is now, and saves it. Other commands in that folder wait meanwhile."""
+    folder = os.open(file.parent, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        thread = new if new and not file.exists() else load(file)
+        yield thread
+        save(file, thread)
+    finally:
+        os.close(folder)
+
+
 async def newsrooms(network: Network, arguments: Namespace) -> object:
     await network.refresh()
     return [newsroom.name for newsroom in network.newest.newsrooms]
@@ -39,16 +58,19 @@ async def send(network: Network, arguments: Namespace) -> object:
         text = sys.stdin.buffer.read().decode("utf-8-sig")
     except UnicodeDecodeError:
         raise Invalid("the text is not UTF-8; save it again as that") from None
+    require(not text.isspace(), "the text is blank; write something first")
     await network.refresh()
     mailbox = find_mailbox(network, arguments.to)
-    thread = load(arguments.thread) if arguments.thread.exists() else Thread(mailbox)
-    require(thread.mailbox == mailbox, "that conversation is with another newsroom")
-    # The key must be safe before any packet leaves, or a reply could never be read.
-    save(arguments.thread, thread)
+    # The key and the tip's number must be safe before any packet leaves.
+    with changing(arguments.thread, Thread(mailbox)) as stored:
+        require(stored.mailbox == mailbox, "that conversation is with another newsroom")
+        thread = replace(stored)
+        stored.tips += 1
     try:
         receipt = await Phone(network, thread).send(text)
     finally:
-        save(arguments.thread, thread)
+        with changing(arguments.thread) as stored:
+            stored.nonce = max(stored.nonce, thread.nonce)
     if arguments.receipt:
         arguments.receipt.write_bytes(VERSION + encode(receipt, Exhibit))
     return {"state": "stored"}
@@ -59,7 +81,8 @@ async def read(network: Network, arguments: Namespace) -> object:
     try:
         await Phone(network, thread).fetch(arguments.wait)
     finally:
-        save(arguments.thread, thread)
+        with changing(arguments.thread) as stored:
+            stored.wanted, stored.replies = thread.wanted, thread.replies
     return [reply.text for reply in thread.replies]
 
 
@@ -98,8 +121,11 @@ def parser() -> ArgumentParser:
 
 
 def open_network(file: Path) -> Network:
+    data = file.read_bytes()
+    with suppress(ValueError):
+        data = base64.b64decode(b"".join(data.split()), validate=True)
     try:
-        return Network(read_genesis(file.read_bytes()))
+        return Network(read_genesis(data))
     except Invalid as error:
         raise Invalid(f"{file} is not a valid genesis: {error}") from None
 

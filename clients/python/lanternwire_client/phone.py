@@ -107,11 +107,11 @@ class Phone:
                 misses += 1
 
     async def _exchange(self, payload: Callable[[], Payload], opens: bool = False) -> Answer | None:
-        """Sends one payload to the newsroom, in a slot that it wins, or the next if it didn't leave."""
+        """Sends one payload to the newsroom, in a slot that it wins unless it `opens` a thread."""
         while True:
             await self.slots.wait()
             if self.thread.mailbox in self._usable() and (opens or random.getrandbits(1)):
-                answer, opens = await self._fill(self.thread.mailbox, payload()), True
+                answer, opens = await self._fill(self.thread.mailbox, payload()), False
                 if self.slots.has_left:
                     return answer
             else:

@@ -118,17 +118,8 @@ fn put(
 /// Reads an encoded value that may have come by mail or chat: as it was written, with a line ending
 /// added, or as base64. `what` names it, as in "a genesis".
 pub fn read_value<T: BorshDeserialize>(path: &Path, what: &str) -> Result<T, FileError> {
-    let mut bytes = Zeroizing::new(read(path)?);
-    let letters = bytes.iter().copied().filter(u8::is_ascii_graphic);
-    if !bytes.starts_with(&[codec::VERSION])
-        && let Ok(decoded) = BASE64_STANDARD.decode(Zeroizing::new(letters.collect::<Vec<_>>()))
-        && decoded.starts_with(&[codec::VERSION])
-    {
-        bytes = Zeroizing::new(decoded);
-    }
-    let without = |ending: &&[u8]| codec::decode(bytes.strip_suffix(*ending)?).ok();
-    let unended = || [&b"\r\n"[..], b"\n"].iter().find_map(without);
-    codec::decode(&bytes).or_else(|cause| unended().ok_or(cause)).map_err(|cause| {
+    let bytes = Zeroizing::new(read(path)?);
+    decode_value(&bytes).map_err(|cause| {
         let problem = match cause {
             DecodeError::Version(_) => cause.to_string(),
             _ if bytes.utf8_chunks().any(|chunk| chunk.valid().contains('\u{fffd}')) => {
@@ -138,6 +129,19 @@ pub fn read_value<T: BorshDeserialize>(path: &Path, what: &str) -> Result<T, Fil
         };
         FileError::new(path, format!("this is not {what}: {problem}"))
     })
+}
+
+/// The same, from a file's bytes.
+pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let letters =
+        Zeroizing::new(Vec::from_iter(bytes.iter().copied().filter(u8::is_ascii_graphic)));
+    let decoded = BASE64_STANDARD.decode(letters).ok().map(Zeroizing::new);
+    let is_value = |bytes: &[u8]| bytes.starts_with(&[codec::VERSION]);
+    let bytes =
+        decoded.as_ref().filter(|one| is_value(one) && !is_value(bytes)).map_or(bytes, |one| one);
+    let without = |ending: &&[u8]| codec::decode(bytes.strip_suffix(*ending)?).ok();
+    let unended = || [&b"\r\n"[..], b"\n"].iter().find_map(without);
+    codec::decode(bytes).or_else(|cause| unended().ok_or(cause))
 }
 
 pub fn read_genesis(path: &Path) -> Result<Network, FileError> {

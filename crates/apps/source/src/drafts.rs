@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, Rng, hpke};
 use lanternwire_protocol::codec;
+use rand::Rng as _;
 
 use crate::vault::Key;
 
@@ -46,6 +47,16 @@ impl Draft {
             Place::Thread(id) => self.thread == Some(id),
         }
     }
+}
+
+/// A draft's forms share the upper half of their ids.
+pub fn next_id(replaces: Option<u64>, rng: &mut Rng) -> u64 {
+    let fresh: u64 = rng.random();
+    replaces.map_or(fresh, |old| old ^ (fresh >> 32))
+}
+
+pub fn is_kin(one: u64, other: u64) -> bool {
+    one >> 32 == other >> 32
 }
 
 /// Drafts that came while the vault was locked or full. They are sealed to a key that only the

@@ -12,8 +12,8 @@ use lanternwire_client::ThreadId;
 use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
 use lanternwire_message::Conversation;
-use lanternwire_node::{Handle, Node, Options, Running};
-use lanternwire_protocol::{MailboxId, Network, SignedGenesis, codec};
+use lanternwire_node::{Handle, Node, Options, Running, files};
+use lanternwire_protocol::{MailboxId, Network, SignedGenesis};
 use lanternwire_store::FileDisk;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -69,7 +69,7 @@ impl Source {
     pub fn create(&self, passphrase: String) -> Result<(), SourceError> {
         let passphrase = Zeroizing::new(passphrase);
         check_generated(&passphrase)?;
-        self.with_key(&normalised(&passphrase), |phone, key, io| {
+        self.with_key(&normalised(&passphrase), self.closings()?, |phone, key, io| {
             phone.create(key, io);
             Ok(())
         })?;
@@ -77,10 +77,11 @@ impl Source {
     }
 
     /// Opens the vault, and looks for replies in the next slots. If it is open already, this only
-    /// checks the passphrase.
+    /// checks the passphrase. It fails with `Locked` if a lock or a wipe overtakes it.
     pub fn unlock(&self, passphrase: String) -> Result<(), SourceError> {
         let spellings = spellings(&Zeroizing::new(passphrase));
-        let mut tries = spellings.iter().map(|letters| self.with_key(letters, Handset::unlock));
+        let closings = self.closings()?;
+        let mut tries = spellings.iter().map(|one| self.with_key(one, closings, Handset::unlock));
         let decided = tries.find(|tried| !matches!(tried, Err(SourceError::WrongPassphrase)));
         decided.unwrap_or(Err(SourceError::WrongPassphrase))
     }
@@ -160,7 +161,7 @@ impl Source {
 
     /// Erases a conversation and its drafts. A message that is still leaving never arrives.
     pub fn delete(&self, thread: u32) -> Result<(), SourceError> {
-        self.with(move |phone, _| phone.delete(id(thread)))?;
+        self.with(move |phone, io| phone.delete(id(thread), io))?;
         self.await_kept()
     }
 
@@ -211,7 +212,7 @@ impl Source {
 impl Source {
     pub fn open_with(folder: String, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
         let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
-        let signed: SignedGenesis = codec::decode(genesis).map_err(|cause| bad(&cause))?;
+        let signed: SignedGenesis = files::decode_value(genesis).map_err(|cause| bad(&cause))?;
         let network = signed.verify().map_err(|cause| bad(&cause))?;
         let mut disk = FileDisk::open(folder).map_err(SourceError::system)?;
         let (offline, proxy) = (matches!(route, Route::Offline), route.settle(&mut disk)?);
@@ -226,7 +227,10 @@ impl Source {
         let why = match self.with(move |phone, _| phone.trace(id(thread)))?.recv_timeout(limit) {
             Ok(Some(trace)) => return Ok(trace),
             Err(RecvTimeoutError::Timeout) => "the time ran out before a record of that batch came",
-            _ => "no relay or witness gave a record of that batch; they keep one for two hours",
+            Err(RecvTimeoutError::Disconnected) => "it was called off by a lock or a deletion",
+            Ok(None) => {
+                "no relay or witness gave a record of that batch; they keep one for two hours"
+            }
         };
         Err(SourceError::NoTrace(why))
     }
@@ -281,15 +285,24 @@ impl Source {
         result
     }
 
-    /// The salt outlives every passphrase, or its change would show that one had been made.
+    fn closings(&self) -> Result<u64, SourceError> {
+        self.with(|phone, _| Ok(phone.closings()))
+    }
+
+    /// The salt outlives every passphrase, or its change would show that one had been made. A key
+    /// takes seconds to make, and is not used if there have been more `closings` meanwhile.
     fn with_key(
         &self,
         letters: &str,
+        closings: u64,
         work: fn(&mut Handset, Key, &mut Io) -> Result<(), SourceError>,
     ) -> Result<(), SourceError> {
         leaving_no_trace(|| {
             let key = Key::derive(letters, self.with(|phone, _| Ok(phone.salt()))?);
-            self.and_forget(move |phone, io| work(phone, key, io))
+            self.and_forget(move |phone, io| match phone.closings() == closings {
+                true => work(phone, key, io),
+                false => Err(SourceError::Locked),
+            })
         })
     }
 
@@ -332,4 +345,30 @@ fn leaving_no_trace<R: Send>(work: impl FnOnce() -> R + Send) -> R {
 /// People count conversations from 1.
 fn id(thread: u32) -> ThreadId {
     ThreadId(thread.wrapping_sub(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::Rng;
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_protocol::{Params, codec};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_lock_or_a_wipe_is_not_undone_by_a_passphrase_that_was_given_before_it() {
+        let (spec, folder) =
+            (Spec::named(Params::default(), 1, 5, 1), tempfile::tempdir().unwrap());
+        let network = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap().network;
+        let (folder, genesis) =
+            (folder.path().display().to_string(), codec::encode(network.signed()));
+        let source = Source::open_with(folder, &genesis, Route::Offline).unwrap();
+        for close in [Source::lock, Source::wipe] {
+            let before = source.closings().unwrap();
+            close(&source).unwrap();
+            let opened = source.with_key("words", before, |_, _, _| Ok(()));
+            assert!(matches!(opened, Err(SourceError::Locked)));
+        }
+    }
 }

@@ -111,6 +111,12 @@ impl Inquiries {
         self.traces.entry(sent.batch).or_default().packets.push(sent);
     }
 
+    pub fn withdraw_traces(&mut self, io: &mut Io) {
+        for batch in Vec::from_iter(self.traces.keys().copied()) {
+            self.end_trace(batch, None, &mut Vec::new(), io);
+        }
+    }
+
     pub fn traces(&self) -> usize {
         self.traces.values().map(|trace| trace.packets.len()).sum()
     }

@@ -51,6 +51,8 @@ pub struct Handset {
     unlocked: Option<Unlocked>,
     /// From a lock until the next unlock.
     postscript: Option<Postscript>,
+    /// The locks and wipes since the program started.
+    closings: u64,
     /// `None` until the vault has been open.
     waiting: Option<Waiting>,
     full: bool,
@@ -140,6 +142,7 @@ impl Handset {
             damaged,
             unlocked: None,
             postscript: None,
+            closings: 0,
             waiting: None,
             full: false,
             beat_at: io.now.steady,
@@ -161,10 +164,15 @@ impl Handset {
         self.vault.salt
     }
 
+    pub(crate) fn closings(&self) -> u64 {
+        self.closings
+    }
+
     /// Replaces whatever the vault held with an empty history.
     pub(crate) fn create(&mut self, key: Key, io: &mut Io) {
         self.phones.forget(ME);
         self.carrying.clear();
+        self.withdraw_traces(io);
         self.postscript = None;
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
@@ -210,6 +218,8 @@ impl Handset {
     }
 
     pub(crate) fn lock(&mut self, io: &mut Io) -> Result<(), SourceError> {
+        self.closings += 1;
+        self.withdraw_traces(io);
         self.note_change(io);
         let sealed = self.seal(io);
         // The key is wiped where it lies, since a move would leave a copy there.
@@ -227,8 +237,9 @@ impl Handset {
     /// Starts again as a new phone, with another lane and phase.
     pub(crate) fn wipe(&mut self, io: &mut Io) -> Result<(), SourceError> {
         (self.unlocked, self.waiting, self.vault) = (None, None, Vault::blank(io.rng));
-        self.postscript = None;
+        (self.postscript, self.closings) = (None, self.closings + 1);
         self.phones.forget(ME);
+        self.withdraw_traces(io);
         if let Err(cause) = wipe::erase(io.disk, io.rng) {
             self.damaged = false;
             self.phones.drop_complaints(io).ok();
@@ -236,7 +247,8 @@ impl Handset {
             return Err(SourceError::NotWiped(cause));
         }
         self.phones.hang_up(ME, io);
-        *self = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
+        let new = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
+        *self = Self { closings: self.closings, ..new };
         Ok(())
     }
 
@@ -314,10 +326,20 @@ impl Handset {
     ) -> Result<mpsc::Receiver<Option<Trace>>, SourceError> {
         let nothing = SourceError::NoTrace("no packet of this conversation has been accepted yet");
         let sent = self.record(thread)?.last_packet.clone().ok_or(nothing)?;
+        // It would otherwise be made whenever and wherever a network next appeared.
+        if !self.phones.ready() {
+            return Err(SourceError::NoTrace("the phone is not connected; try again when it is"));
+        }
         let (answer, result) = mpsc::channel();
         self.tracing.push((sent.clone(), answer));
         self.phones.trace(sent);
         Ok(result)
+    }
+
+    /// A trace is visible, so none goes on once its source has left or deleted something.
+    fn withdraw_traces(&mut self, io: &mut Io) {
+        self.tracing.clear();
+        self.phones.withdraw_traces(io);
     }
 
     pub(crate) fn report(&self, reach: &Reach, now: Awake) -> Status {

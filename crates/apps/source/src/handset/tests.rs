@@ -242,7 +242,7 @@ fn what_was_confirmed_outlasts_any_run_of_power_cuts() {
         phone = disk.after_power_cut(seed);
         assert!(texts(&phone) == [confirmed], "cut {seed}");
     }
-    phone.delete(ThreadId(0)).unwrap();
+    disk.lend(|io| phone.delete(ThreadId(0), io)).unwrap();
     disk.confirm(&mut phone);
     assert!(disk.after_power_cut(0).threads().unwrap().is_empty());
 }
@@ -314,6 +314,22 @@ fn a_draft_that_had_no_room_is_saved_once_there_is_some() {
     phone.mark_seen(ThreadId(0), 1).and_then(|()| phone.clear(ThreadId(0))).unwrap();
     disk.confirm(&mut phone);
     assert_eq!(texts(&disk.after_power_cut(0)), ["No room"]);
+}
+
+#[test]
+fn no_form_of_a_draft_is_confirmed_while_its_change_is_only_in_memory() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    let saved = disk.keep(&mut phone, "Saved", None);
+    disk.lend(|io| phone.lock(io)).unwrap();
+    let overtaken = disk.keep(&mut phone, "Saved, and", Some(saved));
+    let last = disk.keep(&mut phone, "Saved, and more", Some(overtaken));
+    assert!(matches!(phone.check_filed(overtaken), Err(SourceError::Locked)));
+    let emptied = disk.keep(&mut phone, "", Some(last));
+    assert!(matches!(phone.check_filed(emptied), Err(SourceError::Locked)));
+    disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
+    assert!(phone.check_filed(emptied).is_ok() && texts(&phone).is_empty());
 }
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders/1/phone/vault");

@@ -4,11 +4,10 @@ use lanternwire_client::{MessageId, Refused, ThreadId};
 use lanternwire_machine::Io;
 use lanternwire_message::{BadText, Conversation, check_text};
 use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
-use rand::Rng as _;
 
 use super::room::MESSAGE_COST;
 use super::{Handset, ME};
-use crate::drafts::{MAX_DRAFT, MAX_DRAFTS, Place};
+use crate::drafts::{MAX_DRAFT, MAX_DRAFTS, Place, is_kin, next_id};
 use crate::history::Record;
 use crate::phrase::Seed;
 use crate::{Draft, Message, Progress, SourceError};
@@ -121,11 +120,12 @@ impl Handset {
         Ok(())
     }
 
-    pub(crate) fn delete(&mut self, thread: ThreadId) -> Result<(), SourceError> {
+    pub(crate) fn delete(&mut self, thread: ThreadId, io: &mut Io) -> Result<(), SourceError> {
         let open = self.open_vault()?;
         open.history.remove(&thread).ok_or(Refused::UnknownThread)?;
         open.notes.seen.remove(&thread);
         self.phones.mail(ME).remove(thread);
+        self.withdraw_traces(io);
         let own = self.drafts()?.into_iter().filter(|one| one.is_at(Place::Thread(thread.0 + 1)));
         self.discard_drafts(own.map(|draft| draft.id));
         Ok(())
@@ -150,7 +150,7 @@ impl Handset {
         if draft.text.len() > MAX_DRAFT {
             return Err(Refused::from(BadText::TooLong(draft.text.len())).into());
         }
-        draft.id = io.rng.random();
+        draft.id = next_id(replaces, io.rng);
         if is_blank(&draft.text) {
             self.discard_drafts(replaces);
             return Ok(draft.id);
@@ -166,9 +166,15 @@ impl Handset {
         Ok(draft.id)
     }
 
-    /// Says why a draft is not in the vault, if it isn't.
+    /// Says why a draft, or what has since become of it, is not in the vault, if it isn't.
     pub(crate) fn check_filed(&self, id: u64) -> Result<(), SourceError> {
-        match self.waiting.as_ref().and_then(|waiting| waiting.get(id)) {
+        let mut saved = self.unlocked.iter().flat_map(|open| &open.notes.drafts);
+        let Some(waiting) = self.waiting.as_ref().filter(|_| saved.all(|draft| draft.id != id))
+        else {
+            return Ok(());
+        };
+        match waiting.late.iter().find(|late| is_kin(late.id, id)) {
+            None if waiting.dropped.iter().any(|old| is_kin(*old, id)) => Err(SourceError::Locked),
             None => Ok(()),
             Some(late) if late.had_no_room => Err(SourceError::Full),
             Some(_) => Err(SourceError::Locked),

@@ -96,9 +96,9 @@ struct Turn {
     /// The fragments in a row that got no answer at all.
     #[borsh(skip)]
     unanswered: u8,
-    /// It won a slot in which only cover could leave, so it takes the next.
+    /// It has had a slot in which it couldn't leave.
     #[borsh(skip)]
-    is_owed: bool,
+    was_kept_back: bool,
 }
 
 /// What one call on a phone's mail needs.
@@ -290,15 +290,15 @@ impl Mail {
     }
 
     /// The fragment, or else the poll, that has been due longest and whose mailbox is within reach.
-    /// A conversation's first fragment goes ahead of them all. Only that, or what is owed a slot,
-    /// takes one that the mail hasn't `won`. A phone on a slow path fills a slot before its `round`.
+    /// A conversation's first fragment goes ahead of them all. Only that
+    /// takes a slot that the mail hasn't `won`. A phone on a slow path fills a slot before its `round`.
     pub(crate) fn load(&mut self, round: Round, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
         let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, cx.round));
         // Nothing came before a conversation's first fragment, so there is no gap to hide.
         let opens = |id: &ThreadId, purpose: &Purpose| {
-            self.threads[id].resend.misses == 0
+            matches!(self.threads[id].resend, Turn { misses: 0, was_kept_back: false, .. })
                 && matches!(purpose, Purpose::Fragment { number: 0, index: 0, .. })
         };
         let due = turns.filter(|(due, ..)| *due <= cx.round);
@@ -307,7 +307,7 @@ impl Mail {
         })?;
         let opens = opens(&id, &purpose);
         let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
-        if !(std::mem::take(&mut thread.turn(purpose)?.is_owed) || opens || won) {
+        if !(opens || won) {
             return None;
         }
         let payload = if let Purpose::Fragment { number, index, .. } = purpose {
@@ -365,13 +365,14 @@ impl Mail {
     }
 
     /// Takes back a payload that never left. No mailbox has seen it, so there is no miss to count.
+    /// It must win a slot afresh, or whoever blocked its phone would know when to look for it.
     pub(crate) fn take_back(&mut self, purpose: Purpose, round: Round) -> Option<()> {
         let (Purpose::Fragment { thread, .. } | Purpose::Poll(thread)) = purpose else {
             return None;
         };
         let thread = self.threads.get_mut(&thread)?;
         let turn = thread.turn(purpose)?;
-        turn.is_owed = true;
+        turn.was_kept_back = true;
         if std::mem::take(&mut turn.out) {
             turn.due = round;
         }
@@ -452,8 +453,7 @@ impl Thread {
     ) {
         let stored = answer == Some(Answer::Stored);
         if stored {
-            let Turn { quick, is_owed, .. } = self.resend;
-            self.resend = Turn { quick, is_owed, ..Turn::default() };
+            self.resend = Turn { quick: self.resend.quick, ..Turn::default() };
         } else if answer.is_none() && self.resend.unanswered < FREE_MISSES {
             self.resend.unanswered += 1;
             (self.resend.due, self.resend.out) = (cx.round, false);

@@ -348,6 +348,11 @@ impl Phones {
         self.inquiries.trace(sent);
     }
 
+    /// Gives up every trace, with no event.
+    pub fn withdraw_traces(&mut self, io: &mut Io) {
+        self.inquiries.withdraw_traces(io);
+    }
+
     fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         if call.0 >= SEARCH_CALLS {
             let omitted = if call.0 >= EXIT_CALLS {

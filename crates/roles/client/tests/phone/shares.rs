@@ -43,22 +43,26 @@ fn complaints_leave_a_tip_half_of_the_slots() {
     assert!(contested >= 20 * 14 && 100 * won >= 42 * contested, "{won} of {contested}");
 }
 
+/// Otherwise whoever blocks a suspect knows that the first packet to get through holds the tip.
 #[test]
-fn a_fragment_that_was_left_behind_takes_the_very_next_slot_however_often() {
-    let mut rig = Rig::new(Params { slot_rounds: 6, ..params() }, 5);
-    let phone = rig.phones(1);
-    rig.run(6);
-    let slots =
-        rig.phone(phone).all(|e| if let Event::Offered(one) = e { Some(*one) } else { None });
-    let phase = slots[0].round.0 % 6;
-    rig.send(phone, &"tip ".repeat(500));
-    rig.until(30, "a first fragment", |rig| rig.phone(phone).states().contains(&State::Accepted));
-    rig.lie(move |_, request| {
-        let shut = matches!(request, Request::Hello { round, .. } if round.0 % 6 == phase);
-        shut.then_some(Response::Declined(Decline::Closed, Status::default()))
-    });
-    rig.until(60, "a second is tried", |rig| carried(rig, phone) == 2);
-    rig.run(10 * 6 + 1);
-    assert_eq!(carried(&rig, phone), 12);
-    assert!(rig.texts().is_empty());
+fn a_fragment_that_was_left_behind_must_win_each_later_slot_and_never_backs_off() {
+    for sent_before in [0, 1] {
+        let mut rig = Rig::new(Params { slot_rounds: 6, ..params() }, 5);
+        let phone = rig.phones(1);
+        rig.run(6);
+        let slots =
+            rig.phone(phone).all(|e| if let Event::Offered(one) = e { Some(*one) } else { None });
+        let phase = slots[0].round.0 % 6;
+        rig.send(phone, &"tip ".repeat(500));
+        let accepted = |rig: &Rig| rig.phone(phone).states().contains(&State::Accepted);
+        rig.until(30, "a first fragment", |rig| sent_before == 0 || accepted(rig));
+        rig.lie(move |_, request| {
+            let shut = matches!(request, Request::Hello { round, .. } if round.0 % 6 == phase);
+            shut.then_some(Response::Declined(Decline::Closed, Status::default()))
+        });
+        rig.run(100 * 6);
+        let tried = carried(&rig, phone) - sent_before;
+        assert!((35..=65).contains(&tried), "{tried} of 100");
+        assert!(rig.texts().is_empty());
+    }
 }

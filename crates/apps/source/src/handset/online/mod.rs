@@ -6,6 +6,7 @@ mod sending;
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_mailbox::Mailbox;
+use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{Params, codec};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
@@ -161,4 +162,22 @@ fn a_lock_leaves_the_kept_call_as_it_is_and_a_wipe_hangs_it_up() {
     assert_eq!(rig.world.open_calls(rig.phone), 1);
     rig.with(Handset::wipe).unwrap();
     assert_eq!(rig.world.open_calls(rig.phone), 0);
+}
+
+#[test]
+fn a_trace_is_refused_with_no_connection_and_ends_at_a_lock() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.stop();
+    rig.start();
+    assert!(rig.with(|phone, _| phone.trace(ThreadId(0))).is_err());
+    rig.until(20, "the phone connects", |rig| rig.phone().phones.ready());
+    let answer = rig.with(|phone, _| phone.trace(ThreadId(0))).unwrap();
+    rig.lock();
+    rig.world.watch(|passing| {
+        assert!(!matches!(codec::decode(passing.bytes), Ok(Request::Trail(_))));
+        Fate::Pass
+    });
+    rig.run(10);
+    assert!(matches!(answer.try_recv(), Err(mpsc::TryRecvError::Disconnected)));
 }
