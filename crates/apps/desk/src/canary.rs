@@ -56,7 +56,8 @@ impl Canary {
         network: Network,
         io: &mut Io,
     ) -> Result<(), lanternwire_store::Error> {
-        self.phone = Some(Phones::open(Config::new(network), io)?);
+        let open = |io: &mut Io| Phones::open(Config::new(network.clone()), io);
+        self.phone = Some(lanternwire_store::open_cache(io, open)?);
         Ok(())
     }
 

@@ -217,6 +217,7 @@ impl Desk {
                 .settings
                 .inbox(&self.network, io)
                 .inspect_err(|_| self.settings.newsroom = old)?;
+            self.inbox.keep_a_beat();
             self.unsaved.settings = true;
             self.resume()?;
         }
@@ -225,7 +226,9 @@ impl Desk {
 
     /// Starts the canary, for a desk that will stay open.
     pub fn start_canary(&mut self, io: &mut Io) -> Result<(), Error> {
-        Ok(self.canary.start(self.network.clone(), io)?)
+        self.canary.start(self.network.clone(), io)?;
+        self.inbox.keep_a_beat();
+        Ok(())
     }
 
     /// Whether everything at the mailbox has been fetched, and everything for it is stored there.

@@ -61,6 +61,25 @@ impl Error {
     }
 }
 
+/// Opens something whose every file can be fetched or drawn again, and so throws away each one
+/// that it can't read.
+pub fn open_cache<T>(
+    io: &mut lanternwire_machine::Io,
+    mut open: impl FnMut(&mut lanternwire_machine::Io) -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        let error = match open(io) {
+            Ok(opened) => return Ok(opened),
+            Err(error) => error,
+        };
+        let (Error::Disk { file, .. } | Error::Damaged { file, .. } | Error::Newer { file, .. }) =
+            &error;
+        if matches!(io.disk.size(file), Ok(None)) || io.disk.remove(file).is_err() {
+            return Err(error);
+        }
+    }
+}
+
 /// The eight bytes that open every file: its kind, its release and the caller's version.
 fn preamble(magic: &[u8; 4], version: u16) -> Vec<u8> {
     [&magic[..], &FORMAT.to_le_bytes(), &version.to_le_bytes()].concat()

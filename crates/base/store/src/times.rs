@@ -41,8 +41,8 @@ struct Watched {
 #[derive(Debug)]
 struct Blanks {
     folder: PathBuf,
-    /// They are named by the numbers below this.
-    left: usize,
+    /// The numbers by which they are named.
+    left: Vec<usize>,
     day: i64,
 }
 
@@ -84,20 +84,21 @@ impl Times {
     }
 
     pub fn stock_blanks(&self, within: &Path) {
-        let mut blanks = Blanks { folder: within.join(BLANKS_FOLDER), left: 0, day: 0 };
+        let mut blanks = Blanks { folder: within.join(BLANKS_FOLDER), left: Vec::new(), day: 0 };
         blanks.restock();
         self.keep(&blanks.folder);
         lock(&self.watched).blanks = Some(blanks);
     }
 
-    /// Moves a blank to `path`, if there is one and no file is there.
+    /// Moves a blank to `path`, if there is one and no file is there. It is drawn at random, or the
+    /// order of two births would count the files that were made between them.
     pub fn use_blank(&self, path: &Path) {
         if let Some(blanks) = &mut lock(&self.watched).blanks
-            && blanks.left > 0
+            && !blanks.left.is_empty()
             && path.try_exists().is_ok_and(|exists| !exists)
         {
-            blanks.left -= 1;
-            fs::rename(blanks.folder.join(blanks.left.to_string()), path).ok();
+            let number = blanks.left.swap_remove(rand::random_range(..blanks.left.len()));
+            fs::rename(blanks.folder.join(number.to_string()), path).ok();
             blur(&blanks.folder);
         }
     }
@@ -119,7 +120,7 @@ impl Drop for Times {
 impl Blanks {
     /// Once a day, or when none is left: never after each use, which would date that use.
     fn restock(&mut self) {
-        if self.left > 0 && self.day == today() {
+        if !self.left.is_empty() && self.day == today() {
             return;
         }
         let mut options = OpenOptions::new();
@@ -129,7 +130,8 @@ impl Blanks {
             let blank = self.folder.join(number.to_string());
             options.open(&blank).map(|_| blur(&blank)).is_ok()
         };
-        self.left += (self.left..BLANKS).take_while(make).count();
+        let used = Vec::from_iter((0..BLANKS).filter(|number| !self.left.contains(number)));
+        self.left.extend(used.into_iter().take_while(make));
         self.day = today();
     }
 }
@@ -154,6 +156,18 @@ mod tests {
     use std::os::unix::fs::MetadataExt;
 
     use super::*;
+
+    #[test]
+    fn blanks_are_not_taken_in_the_order_of_their_births() {
+        let folder = tempfile::tempdir().unwrap();
+        let times = Times::start(BEAT).unwrap();
+        times.stock_blanks(folder.path());
+        (0..BLANKS / 2).for_each(|name| times.use_blank(&folder.path().join(name.to_string())));
+        let is_left =
+            |number: usize| folder.path().join(format!("{BLANKS_FOLDER}/{number}")).exists();
+        let runs = (1..BLANKS).filter(|number| is_left(*number) != is_left(number - 1)).count();
+        assert!(runs > BLANKS / 4, "{runs}");
+    }
 
     #[test]
     fn the_time_of_change_moves_on_with_the_beat_and_blanks_that_ran_out_come_back() {

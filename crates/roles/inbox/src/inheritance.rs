@@ -102,3 +102,62 @@ impl Ring {
         self.backups.len() > before
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::{Digest, Identity, MixSecret, Rng, hpke};
+    use lanternwire_protocol::{MailboxId, Round};
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::DeskKeys;
+
+    fn left(sealed: Vec<Vec<u8>>) -> Spares {
+        Spares { network: Digest::default(), mailbox: MailboxId(1), serial: 0, sealed }
+    }
+
+    /// The key of a new card, and the spares that go with it.
+    fn rotate(desk: &mut DeskKeys, before: Option<&Spares>, rng: &mut Rng) -> (HybridKey, Spares) {
+        desk.rotate();
+        let key = desk.issue(Round(1), 0, rng);
+        (key, left(desk.spares(Digest::default(), (before, None), rng)))
+    }
+
+    /// Keys as version 1 stored them after this many cards.
+    fn version_1(cards: usize) -> DeskKeys {
+        let key = chain(&MixSecret::from_bytes([1; 32])).nth(cards).unwrap();
+        let held = vec![(0u32, MixSecret::from_bytes(key.0), Round(0))];
+        borsh::from_slice(&codec::bare(&(Secret([2; 32]), held))).unwrap()
+    }
+
+    #[test]
+    fn a_backup_of_version_1_gets_later_keys_however_far_behind_or_ahead_it_is() {
+        for (desk, backup) in [(100, 0), (0, 100)] {
+            let (key, spares) = rotate(&mut version_1(desk), None, &mut Rng::seed_from_u64(1));
+            let mut backup = version_1(backup);
+            backup.learn(&spares);
+            assert!(backup.holds(&key));
+        }
+    }
+
+    #[test]
+    fn restoring_the_older_of_two_backups_whose_spares_have_no_heading_orphans_neither() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let mut desk = DeskKeys::generate(&Identity::generate(rng), rng);
+        let [mut older, mut newer] = [(); 2].map(|()| {
+            let (backup, recovery) = desk.back_up(rng).unwrap();
+            desk.record(recovery).map(|()| backup).unwrap()
+        });
+        rotate(&mut desk, None, rng);
+        let plain = codec::bare(&desk.ring.reading);
+        let seal = |to| hpke::seal_hybrid(to, spares::INFO, &plain, rng);
+        let old = left(desk.ring.backups().map(seal).collect());
+
+        older.learn(&old);
+        older.settle();
+        let (_, first) = rotate(&mut older, Some(&old), rng);
+        let (key, second) = rotate(&mut older, Some(&first), rng);
+        newer.learn(&second);
+        assert!(newer.holds(&key));
+    }
+}

@@ -20,7 +20,7 @@ use crate::spares;
 #[derive(Clone, Debug)]
 pub struct DeskKeys {
     root: Secret,
-    ring: Ring,
+    pub(crate) ring: Ring,
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -6,6 +6,7 @@
 //! between marking and showing offers the tip again, as one that is not fresh. So an owner that
 //! stores tips drops the ids that it knows, and keeps the others.
 
+mod beat;
 mod earlier;
 mod feed;
 mod inheritance;
@@ -23,7 +24,7 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
 use lanternwire_mailbox::papers;
 use lanternwire_mailbox::record::Key;
-use lanternwire_mailbox::talk::{Talk, copies};
+use lanternwire_mailbox::talk::{MAX_WANTED, Talk, copies};
 use lanternwire_message::{
     BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, ThreadKey, check_text,
 };
@@ -33,6 +34,7 @@ use lanternwire_protocol::{
 };
 use lanternwire_store::Error;
 
+use beat::{Beat, Phase};
 use feed::Feed;
 use keys::Mark;
 pub use keys::{DeskKeys, Recovery, TooManyBackups};
@@ -80,6 +82,9 @@ pub struct Inbox {
     /// The eras that the replicas had confirmed when a tip was passed over, because they differed
     /// on whether it has expired.
     doubts: Option<Vec<Era>>,
+    beat: Option<Beat>,
+    /// Whether it works as fast as it can, and not on the beat.
+    hurries: bool,
     /// How often it has looked along version 1's chain for a tip's key.
     searches: usize,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
@@ -197,6 +202,8 @@ impl Inbox {
             answered: 0,
             doubts: None,
             searches: 0,
+            beat: None,
+            hurries: true,
             offered: false,
             audited: Default::default(),
             lost: BTreeSet::new(),
@@ -216,7 +223,7 @@ impl Inbox {
     /// `keep` returns true once it has shown or stored the events; if it returns false they are
     /// offered again.
     pub fn show(&mut self, keep: impl FnOnce(&[Event]) -> bool) {
-        if !self.events.is_empty() && keep(&self.events) {
+        if !self.events().is_empty() && keep(&self.events) {
             let now = self.era();
             self.publisher.release(&self.config, &mut self.feeds);
             for event in std::mem::take(&mut self.events) {
@@ -233,7 +240,13 @@ impl Inbox {
 
     /// What the next [`Inbox::show`] will offer.
     pub fn events(&self) -> &[Event] {
-        &self.events
+        let may_write = self.hurries || self.beat.as_ref().is_some_and(Beat::may_write);
+        if may_write { &self.events } else { &[] }
+    }
+
+    /// For a desk that stays open, whose links would otherwise show when each tip comes.
+    pub fn keep_a_beat(&mut self) {
+        self.beat.get_or_insert_default();
     }
 
     /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
@@ -282,7 +295,8 @@ impl Inbox {
     pub fn fetched_until(&self) -> Option<Confirmed> {
         let told: Vec<Round> = self.drained().map(|feed| feed.confirmed).collect();
         let enough = copies(self.feeds.len());
-        (told.len() >= enough).then(|| Confirmed::by_servers(told, enough))
+        (told.len() >= enough && self.events().len() == self.events.len())
+            .then(|| Confirmed::by_servers(told, enough))
     }
 
     /// Has [`Inbox::has_fetched_all`] wait for whatever the mailbox has stored by now.
@@ -381,7 +395,21 @@ impl Machine for Inbox {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        self.step(io)
+        // A backlog shows by its size anyway.
+        let is_behind = self.feeds.iter().any(|feed| feed.wanted.len() > MAX_WANTED);
+        let beat = self.beat.as_mut().filter(|_| self.caught_up && !is_behind);
+        self.hurries = beat.is_none();
+        let Some((phase, wait)) =
+            beat.map(|beat| beat.advance(&self.config.network.params, io.now.steady))
+        else {
+            return self.step(io);
+        };
+        match phase {
+            Phase::Send => _ = self.step(io),
+            Phase::Write => self.save(io),
+            Phase::Wait => {}
+        }
+        wait
     }
 
     fn status(&self) -> serde_json::Value {

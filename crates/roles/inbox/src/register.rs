@@ -2,6 +2,9 @@
 //!
 //! It may be lost, old or unwritable without a tip being lost or shown twice, since the mailboxes
 //! hold all that it does. When they lose a letter instead, it is how the desk knows.
+//!
+//! The order in which names came would date each tip among the hourly test tips. So the journal is
+//! written afresh, sorted, at every save.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +19,9 @@ use lanternwire_store::{Error, Journal};
 
 const FILE: &str = "ledger";
 
+/// With more names than this, as in a flood, it is written afresh only once half of them are new.
+const MAX_SORTED: usize = 16_384;
+
 pub(crate) struct Register {
     journal: Journal<Entry>,
     names: BTreeMap<Name, Era>,
@@ -23,8 +29,11 @@ pub(crate) struct Register {
     shut: usize,
     unsaved: Entry,
     cursors: BTreeMap<NodeId, Cursor>,
-    /// The newest era in each segment.
-    segments: BTreeMap<u64, Era>,
+    /// The segment from which the journal is whole, and the names that were added to it since.
+    whole_from: u64,
+    appended: usize,
+    /// A segment has been begun, and has yet to be given all the names.
+    rolled: bool,
     /// The era in which expiry last ran.
     expired: Option<Era>,
 }
@@ -88,10 +97,9 @@ impl Register {
     }
 
     fn read(disk: &mut dyn Disk) -> Result<Self, Error> {
-        let (mut names, mut cursors, mut segments) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let journal = Journal::open(disk, FILE, 1, |at, entry: Entry| {
-            note(&mut segments, at.segment, &entry);
+        let (mut names, mut cursors, mut appended) = (BTreeMap::new(), BTreeMap::new(), None);
+        let journal = Journal::open(disk, FILE, 1, |_, entry: Entry| {
+            appended = Some(appended.map_or(0, |before| before + entry.names.len()));
             for (name, era) in entry.names {
                 match name {
                     Name::Relisting(_) | Name::Reopening => cancel(&mut names, name),
@@ -101,7 +109,18 @@ impl Register {
             cursors = entry.cursors;
         })?;
         let (shut, unsaved) = (count_shut(&names), Entry::default());
-        Ok(Self { journal, names, shut, unsaved, cursors, segments, expired: None })
+        let (whole_from, appended, rolled) = (0, appended.unwrap_or(0), false);
+        Ok(Self {
+            journal,
+            names,
+            shut,
+            unsaved,
+            cursors,
+            whole_from,
+            appended,
+            rolled,
+            expired: None,
+        })
     }
 
     pub(crate) fn cursor(&self, replica: NodeId) -> Cursor {
@@ -252,25 +271,39 @@ impl Register {
         let now = Era::of(params, now.round());
         if self.expired < Some(now) {
             self.add(Name::Horizon, now);
-            self.names.retain(|_, era| !era.has_expired(now));
-            self.shut = count_shut(&self.names);
-            self.segments.retain(|_, era| !era.has_expired(now));
-            self.journal
-                .drop_before(disk, self.segments.keys().next().copied().unwrap_or(u64::MAX))?;
-            // Each new era starts a segment, but a start within an era needn't.
-            let last = self.segments.get(&self.journal.end().segment);
-            if last.is_some_and(|newest| self.expired.is_some() || *newest < now) {
-                self.journal.roll(disk)?;
+            if self.names.extract_if(.., |_, era| era.has_expired(now)).count() > 0 {
+                self.appended = usize::MAX;
             }
-            self.expired = Some(now);
+            (self.shut, self.expired) = (count_shut(&self.names), Some(now));
         }
         if !self.unsaved.names.is_empty() || cursors != self.cursors {
+            let appended = self.appended.saturating_add(self.unsaved.names.len());
             self.unsaved.cursors = cursors;
-            let at = self.journal.append(disk, &self.unsaved)?;
-            note(&mut self.segments, at.segment, &self.unsaved);
+            if self.rolled || self.names.len() <= MAX_SORTED || appended > self.names.len() / 2 {
+                self.write_afresh(disk)?;
+            } else {
+                self.journal.append(disk, &self.unsaved)?;
+                self.appended = appended;
+            }
             self.cursors = std::mem::take(&mut self.unsaved).cursors;
         }
-        self.journal.sync(disk)
+        self.journal.sync(disk)?;
+        self.journal.drop_before(disk, self.whole_from)
+    }
+
+    fn write_afresh(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        if !self.rolled {
+            self.journal.roll(disk)?;
+            self.rolled = true;
+        }
+        // A crash may leave the earlier segments, and what these cancel is still in those.
+        let cancels = (self.unsaved.names.iter().copied())
+            .filter(|(name, _)| matches!(name, Name::Relisting(_) | Name::Reopening));
+        let names = cancels.chain(self.names.iter().map(|(name, era)| (*name, *era))).collect();
+        let at =
+            self.journal.append(disk, &Entry { names, cursors: self.unsaved.cursors.clone() })?;
+        (self.whole_from, self.appended, self.rolled) = (at.segment, 0, false);
+        Ok(())
     }
 }
 
@@ -286,7 +319,30 @@ fn count_shut(names: &BTreeMap<Name, Era>) -> usize {
     names.keys().filter(|name| matches!(name, Name::Shut(_))).count()
 }
 
-fn note(segments: &mut BTreeMap<u64, Era>, segment: u64, entry: &Entry) {
-    let newest = segments.entry(segment).or_default();
-    *newest = entry.names.iter().map(|(_, era)| *era).fold(*newest, Era::max);
+#[cfg(test)]
+mod tests {
+    use lanternwire_store::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_ledger_keeps_its_names_and_not_the_order_in_which_they_came() {
+        let written = [[1, 2, 3], [3, 1, 2]].map(|order| {
+            let disk = &mut MemoryDisk::new();
+            let mut register = Register::open(disk).unwrap();
+            for tip in order {
+                register.add(Name::Taken(MessageId([tip; 16])), Era(0));
+                register
+                    .save(disk, BTreeMap::new(), &Params::default(), Confirmed::default())
+                    .unwrap();
+            }
+            assert_eq!(Register::open(disk).unwrap().taken().count(), 3);
+            let read = |name: &String| {
+                let len = disk.clone().size(name).unwrap().unwrap();
+                disk.clone().read(name, 0, len as usize).unwrap()
+            };
+            Vec::from_iter(disk.clone().list().unwrap().iter().map(read))
+        });
+        assert_eq!(written[0], written[1]);
+    }
 }

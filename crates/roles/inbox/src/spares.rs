@@ -11,7 +11,7 @@ use lanternwire_mailbox::papers::Spares;
 use lanternwire_protocol::codec;
 use zeroize::Zeroizing;
 
-const INFO: &[u8] = b"lanternwire/1/spare-keys";
+pub(crate) const INFO: &[u8] = b"lanternwire/1/spare-keys";
 const CARD_LEN: usize = size_of::<Digest>();
 const BACKUP_LEN: usize = 1216;
 

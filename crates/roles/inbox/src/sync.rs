@@ -180,9 +180,10 @@ impl Inbox {
             }
             self.outbox.retry(self.era(), io);
             self.check_reach(io.now.steady);
-            match std::mem::take(&mut self.post_due) {
-                true => self.outbox.post(&self.register, round, io),
-                false => self.save(io),
+            if std::mem::take(&mut self.post_due) {
+                self.outbox.post(&self.register, round, io);
+            } else if self.hurries {
+                self.save(io);
             }
             self.take_turn(io);
         }
@@ -260,8 +261,8 @@ impl Inbox {
     }
 
     /// Only when nothing waits to be shown, since a stored cursor says that nothing before it does.
-    fn save(&mut self, io: &mut Io) {
-        if self.unshown.0.is_empty() {
+    pub(crate) fn save(&mut self, io: &mut Io) {
+        if self.unshown.0.is_empty() && self.caught_up && self.status.round.is_some() {
             let cursor = |feed: &Feed| match self.doubts {
                 Some(_) => (feed.replica, self.register.cursor(feed.replica)),
                 None => (feed.replica, feed.fetched),

@@ -171,3 +171,80 @@ fn the_notes_in_a_page_that_goes_bad_at_a_locked_desk_come_back() {
     office.reopen_damaged("threads");
     assert_eq!(office.list(Folder::All, "note").total, 1, "the notes are lost");
 }
+
+#[test]
+fn the_canary_starts_whichever_of_its_files_is_damaged() {
+    let mut office = office();
+    for name in ["directory", "complaints", "cohorts"] {
+        let mut disk = office.disk();
+        disk.write(name, 0, b"damaged").unwrap();
+        on_disk(&mut disk, &mut office.rig, |io| {
+            Desk::unlock("Ada", PASSPHRASE, io)?.0.start_canary(io)
+        })
+        .unwrap();
+    }
+}
+
+/// A disk with a bad sector in every file whose name starts so.
+struct Scratched(MemoryDisk, &'static str);
+
+impl Disk for Scratched {
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> std::io::Result<Vec<u8>> {
+        const EIO: i32 = 5;
+        match name.starts_with(self.1) {
+            true => Err(std::io::Error::from_raw_os_error(EIO)),
+            false => self.0.read(name, offset, len),
+        }
+    }
+
+    fn list(&mut self) -> std::io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn size(&mut self, name: &str) -> std::io::Result<Option<u64>> {
+        self.0.size(name)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> std::io::Result<()> {
+        self.0.truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> std::io::Result<()> {
+        self.0.sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> std::io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> std::io::Result<()> {
+        self.0.remove(name)
+    }
+}
+
+#[test]
+fn a_page_on_a_bad_sector_keeps_nobody_out_and_is_fetched_again() {
+    let mut office = office();
+    office.tip("tip");
+    let mut disk = Scratched(office.disk(), "threads");
+    let (now, rng, actions) = (Default::default(), &mut office.rig.rng, &mut Vec::new());
+    let io = &mut lanternwire_machine::Io { now, disk: &mut disk, rng, actions };
+    Desk::unlock("Ada", PASSPHRASE, io).unwrap();
+    office.swap(disk.0);
+    assert!(office.warns("damaged-threads") && office.previews(Folder::All, "") == ["tip"]);
+}
+
+#[test]
+fn a_backup_that_is_never_written_takes_no_place_among_the_backups() {
+    let mut office = office();
+    let before = files(&mut office.disk());
+    office.with(|desk, ada, io| desk.pack(ada, io)).unwrap();
+    office.rig.run(4);
+    let settings =
+        |files: Vec<(String, Vec<u8>)>| files.into_iter().find(|one| one.0 == "settings");
+    assert!(settings(files(&mut office.disk())) == settings(before));
+}

@@ -17,8 +17,10 @@ fn read(file: &str) -> Vec<u8> {
     std::fs::read(format!("{SAMPLES}/newsroom/{file}")).unwrap()
 }
 
-/// Its servers start again ten minutes after they were founded, with a desk on this disk.
-fn upgraded(desk: MemoryDisk) -> Office {
+const EDITORS: &str = "quiet meadow copper lantern river";
+
+/// They start again ten minutes after they were founded.
+fn servers() -> Rig {
     let (folder, mut rng) = (Path::new(SAMPLES).join("newsroom"), Rng::seed_from_u64(1));
     let key = |name: &str| read_identity(&folder.join(format!("keys/{name}.key"))).unwrap();
     let mut coalition =
@@ -31,7 +33,11 @@ fn upgraded(desk: MemoryDisk) -> Office {
     let mut rig = Rig::of(coalition, Duration::from_secs(600), rng);
     rig.restart_on(rig.replicas[0], sample("newsroom/mailbox"));
     rig.run(20);
-    let mut office = office_on(rig, desk, "editor", "quiet meadow copper lantern river");
+    rig
+}
+
+fn upgraded(desk: MemoryDisk) -> Office {
+    let mut office = office_on(servers(), desk, "editor", EDITORS);
     office.rig.run(6);
     office
 }
@@ -92,4 +98,16 @@ fn a_backup_still_opens_new_tips_after_a_newer_backup_and_a_rotation() {
     office.tip("A new tip.");
     office.restore(&read("desk.backup"));
     assert_eq!((office.list(Folder::Inbox, "").total, office.report().tips_shut), (3, 0));
+}
+
+#[test]
+fn an_upgraded_desk_publishes_no_card_until_two_replicas_have_its_spares() {
+    let mut rig = servers();
+    rig.replicas.clone()[1..].iter().for_each(|one| rig.world.disk(*one).set_full(true));
+    let mut office = office_on(rig, sample("newsroom/desk"), "editor", EDITORS);
+    office.rig.run(6);
+    assert!(office.rig.keys().card(MAILBOX).is_none());
+    office.rig.world.disk(office.rig.replicas[1]).set_full(false);
+    office.rig.run(8);
+    assert!(office.rig.keys().card(MAILBOX).is_some());
 }

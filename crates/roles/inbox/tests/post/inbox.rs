@@ -1,3 +1,7 @@
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use lanternwire_machine::{Duration, Machine};
 use lanternwire_mailbox::talk::Talk;
 use lanternwire_message::{MAX_TEXT, Payload};
@@ -403,4 +407,24 @@ fn a_tip_whose_mark_dies_on_the_line_with_its_desk_is_shown_as_new_once() {
     rig.world.watch(|_| Fate::Pass);
     rig.run(4);
     assert_eq!(desk.shown(), ["tip"]);
+}
+
+#[test]
+fn an_open_desk_sends_only_on_its_beat_whether_or_not_a_tip_has_come() {
+    let (mut rig, desk) = newsroom();
+    rig.world.with(desk.node, |reader, _| reader.inbox.keep_a_beat());
+    let (from, beat, phases) =
+        (desk.node.0, rig.params.round() / 16, Rc::new(RefCell::new(BTreeSet::new())));
+    let seen = phases.clone();
+    rig.world.watch(move |passing| {
+        if passing.from == from {
+            seen.borrow_mut().insert(passing.at.as_micros() % beat.as_micros());
+        }
+        Fate::Pass
+    });
+    for text in ["one", "two"] {
+        rig.tip(0, text);
+        rig.run(2);
+    }
+    assert_eq!((desk.shown().len(), phases.borrow().len()), (2, 1), "{phases:?}");
 }
