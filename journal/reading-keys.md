@@ -48,7 +48,7 @@ after one of version 1, and restoring an older backup, whose desk had never hear
 
 Each copy names its card too, so a desk sees when the mailbox lacks one, and leaves them all again. A
 backup that the desk can't record is refused. A folder that is put back from a copy is not a restored
-desk, and drops the backups that were made after the copy.
+desk, and dropped the backups that were made after the copy, [until the spares vouched for them](bugs/folder-copy-drops-backups.md).
 
 ## Lost replies
 

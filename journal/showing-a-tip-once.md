@@ -10,7 +10,7 @@ and marking it are two acts, and a crash can fall between them.
 | Show, sync a local record, then send the marks | It is shown twice | A sync |
 | Show, then send the marks at once | It is shown twice | One socket write |
 
-Only the last was built. It has the shortest gap, and it fails towards a repeat and not a loss. The
+The desk now [marks first](bugs/tip-shown-before-its-mark.md). At first only the last was built. It has the shortest gap, and it fails towards a repeat and not a loss. The
 local ledger is written afterwards, and only saves fetching. The desk's own store drops ids that it
 holds, so with its disk intact there is no gap at all.
 
