@@ -141,6 +141,7 @@ pub fn poll(placements: &BTreeMap<Epoch, Placement>, cx: &mut Cx) {
         *disputes = Disputes::default();
     }
     let is_new = std::mem::replace(&mut disputes.round, round) != round;
+    disputes.vitals.mind_cuts(running.is_some() && !disputes.failed.is_empty(), follower, now);
     let seen = disputes.vitals.take(follower, now);
     if let Some(mishap) = seen.or(disk_failed.then_some(Mishap::Disk)) {
         disputes.befall(round, mishap);

@@ -26,6 +26,8 @@ pub struct Vitals {
     naps: BTreeMap<Round, Duration>,
     /// When it first listened for pongs.
     began: Option<Awake>,
+    /// Since when it has pinged twice a round.
+    wary: Option<Awake>,
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
@@ -81,7 +83,10 @@ impl Vitals {
         }
 
         let most = follower.newest().seats.len() / 2 + 1;
-        let is_recent = |then: Awake| now.awake - then <= length * 5 / 4;
+        let is_recent = |then: Awake| {
+            let was_wary = self.wary.is_some_and(|since| since <= then);
+            now.awake - then <= length * if was_wary { 7 } else { 10 } / 8
+        };
         let is_cut_off = !is_recent(*self.began.get_or_insert(now.awake))
             && self.echoes.values().filter(|echo| is_recent(echo.came)).count() < most;
         for (witness, pong) in follower.pongs(now) {
@@ -105,6 +110,15 @@ impl Vitals {
             () if is_cut_off && self.was_swamped(round - 1) => Some(Mishap::Swamped),
             () if is_cut_off => Some(Mishap::CutOff),
             () => self.is_lossy(most).then_some(Mishap::Swamped),
+        }
+    }
+
+    /// A cut of three quarters of a round can fail a link, and fall between two pings. So it pings
+    /// twice as often while a failure would bring a dispute.
+    pub fn mind_cuts(&mut self, is_at_stake: bool, follower: &mut Follower, now: Now) {
+        self.wary = is_at_stake.then(|| self.wary.unwrap_or(now.awake));
+        if is_at_stake {
+            follower.ping_by(now.steady + follower.network().params.round() / 2);
         }
     }
 

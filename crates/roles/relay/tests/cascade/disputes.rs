@@ -1,10 +1,13 @@
 //! Who disputes whom, and who answers for a failure alone. The authorities are stopped, so that no
 //! repair ends a case before every hop has had its say.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
 use lanternwire_evidence::List;
-use lanternwire_machine::{Bytes, Input, Machine};
+use lanternwire_machine::{Bytes, Duration, Input, Machine};
 use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{
     Batch, BootId, Digest, HOPS, Hop, Mishap, Params, Reason, Receipt, Signed, codec,
@@ -259,4 +262,33 @@ fn one_witness_whose_pongs_are_often_late_brings_no_setback() {
     });
     rig.run(30);
     assert_eq!(rig.tap().setbacks, [].into());
+}
+
+/// Each cut loses a batch and every reminder, and falls between two of the usual pings.
+#[test]
+fn a_relay_that_is_twice_cut_off_for_under_a_round_pleads_that() {
+    let mut rig = lone();
+    let (relay, pinged) = (Node::from(rig.at(2)), Rc::new(Cell::new(Duration::ZERO)));
+    let last = pinged.clone();
+    rig.meddle(move |passing, message| {
+        if passing.from == relay && matches!(message, Message::Ping(_)) {
+            last.set(passing.at);
+        }
+        Fate::Pass
+    });
+    // Short pauses put its pings off until they fall late in each round.
+    rig.run(2);
+    while !(0.85..0.95).contains(&pinged.get().div_duration_f64(ROUND).fract()) {
+        rig.run_for(pinged.get() + ROUND * 99 / 100 - rig.world.elapsed());
+        rig.world.pause(relay, ROUND / 40);
+        rig.run_for(ROUND / 2);
+    }
+    for _ in 0..2 {
+        rig.run_into_round(ROUND * 31 / 32);
+        rig.world.partition([relay]);
+        rig.run_for(ROUND * 27 / 32);
+        rig.world.heal();
+        rig.run(8);
+    }
+    assert_eq!((disputes(&rig), setback(&rig, 2)), (vec![(1, 2)], Some(Mishap::CutOff)));
 }
