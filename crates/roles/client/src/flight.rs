@@ -82,7 +82,7 @@ impl Flights {
     }
 
     /// A few of a batch's phones ask the witnesses at once, and so does one that has no call left.
-    /// The rest give its verdict time to come down their calls, and then spread their questions.
+    /// The rest spread their questions over the time that leaves each an answer by the tenth round.
     pub fn overdue(
         &mut self,
         slot: Slot,
@@ -91,10 +91,10 @@ impl Flights {
         io: &mut Io,
     ) {
         let Some(flight) = self.open.get_mut(&slot) else { return };
-        let late = 100 * Schedule::DELIVERY_ROUNDS as u32;
         let at = match is_sampled(&accepted.receipt.signed, io.rng) || !has_call {
             true => io.now.steady,
-            false => clock.at(slot.round, io.rng.random_range(late..2 * late)),
+            false => clock
+                .at(slot.round, io.rng.random_range(Schedule::OVERDUE_FROM..Schedule::ASKED_BY)),
         };
         flight.overdue = Some(accepted);
         self.timers.set(at, slot);
@@ -107,7 +107,7 @@ impl Flights {
         let last = Schedule::last_held(slot.round);
         let is_back = matches!(verdict.as_deref(), Some(Verdict::Returned(_)))
             && view.clock.is_none_or(|clock| clock.round(io.now.steady) <= last);
-        let wait = view.params().rounds(if is_back { Schedule::LAST_CALL_ROUNDS } else { 0 });
+        let wait = view.params().round() * if is_back { Schedule::LAST_CALL } else { 0 } / 100;
         flight.verdict = verdict;
         self.timers.set(io.now.steady + wait, slot);
     }

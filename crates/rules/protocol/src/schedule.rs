@@ -28,8 +28,6 @@ impl Schedule {
     pub const SLICE_ROUNDS: u64 = 2 * Self::DELIVERY_ROUNDS;
     /// A drain takes effect this many rounds after the one in which it is signed.
     pub const DRAIN_ROUNDS: u64 = 2;
-    /// A phone keeps its calls open for this many rounds once a witness says that the batch is back.
-    pub const LAST_CALL_ROUNDS: u64 = 2;
     /// The longest journey that an entry's room implies. It takes no packets while a batch has been
     /// out for longer.
     pub const JOURNEY_ROUNDS: u64 = 6;
@@ -45,6 +43,10 @@ impl Schedule {
     pub const GIVEN_UP_BY: u32 = 300;
     pub const COLLECTED_FROM: u32 = 100 * (1 + Self::JOURNEY_ROUNDS as u32);
     pub const OVERDUE_FROM: u32 = Self::COLLECTED_FROM + 125;
+    /// By then every phone that has neither an answer nor a verdict has asked a witness.
+    pub const ASKED_BY: u32 = Self::OVERDUE_FROM + 75;
+    /// One that is told that the batch is back keeps its calls open for this much longer.
+    pub const LAST_CALL: u32 = 125;
     /// A witness asks a relay for this many rounds before it reports silence.
     pub const ASKING_ROUNDS: u64 = 8;
     /// A witness takes a relay to answer at once about a batch of up to this many rounds ago.
@@ -184,8 +186,8 @@ const _: () = {
         "a mailbox takes any slice that an exit still holds"
     );
     assert!(
-        Schedule::OVERDUE_FROM < 100 * Schedule::DELIVERY_ROUNDS as u32,
-        "a door still holds a call whose answer is overdue"
+        Schedule::OVERDUE_FROM + Schedule::LAST_CALL < 100 * Schedule::DELIVERY_ROUNDS as u32,
+        "a door still holds a call whose answer is overdue, and its verdict is in time"
     );
 };
 
