@@ -294,15 +294,9 @@ fn disks_that_return(faults: &[FaultBlock], round_s: f64, rng: &mut Rng) -> Opti
         &[(Mailbox, 3), (Mailbox, 3), (Mailbox, 2), (Relay, 3), (Authority, 1), (Newsroom, 1)],
     );
     let rounds = [rng.random_range(0.0..28.0), pick(rng, &[0.45, 2.5, 6.0, 10.0])];
-    let [from_s, for_s] = rounds.map(|rounds| rounds * round_s);
-    // A replica that can't write takes slices on its peers' word, and both their copies would go.
-    let leaves_no_copy = |one: &FaultBlock| {
-        let is_over = one.every_s.is_none() && one.at_s + one.for_s.unwrap_or(0.0) < from_s;
-        one.role == Mailbox && one.kind.fails_disk() && one.at_s < from_s + for_s && !is_over
-    };
     // What a desk posts to the empty disks is then left on its own alone.
     let loses_only_copy = role != Relay && loses_disk(faults, role)
-        || role == Mailbox && (loses_disk(faults, Newsroom) || faults.iter().any(leaves_no_copy))
+        || role == Mailbox && loses_disk(faults, Newsroom)
         || role == Newsroom && loses_disk(faults, Mailbox);
     (rng.random_range(0..4) == 0 && !loses_only_copy)
         .then(|| once(FaultKind::OldDiskAfterEmpty, role, count, rounds, round_s))

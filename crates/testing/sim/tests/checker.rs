@@ -3,11 +3,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use lanternwire_protocol::{Digest, Epoch, NodeId, RelayEntry, Verdict};
+use lanternwire_protocol::{Digest, Epoch, NodeId, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
-    BatchKey, Behaviour, Cast, Charge, ChargeKind, Cheat, Document, Fault, FaultKind, Node, Plan,
-    Record, Report, Role, Run, Showing, Slots, millis,
+    Cast, Charge, ChargeKind, Document, Node, Plan, Record, Report, Role, Run, Showing, Slots,
+    millis,
 };
 
 const SCENARIO: &str = r#"
@@ -171,45 +171,6 @@ fn no_honest_relay_may_be_expelled_and_no_sound_one_suspended() {
 }
 
 #[test]
-fn a_dropper_goes_free_only_if_all_that_it_harmed_could_be_loops_whose_senders_then_stopped() {
-    let (cast, record, zero_ms) = &*PASSED;
-    let directory = &record.epochs()[&Epoch(1)].certified.directory;
-    let nodes = directory.cascades.iter().map(|five| five.each_ref().map(|one| cast.node(one.id)));
-    let is_sound =
-        |node: &Node| cast.plan.is_honest(*node) && cast.plan.faults_of(*node).count() == 0;
-    let mut pairs = nodes.flat_map(|five| (1..five.len()).map(move |at| (five, at)));
-    let (five, at) =
-        pairs.find(|(five, at)| five[at - 1..=*at].iter().flatten().all(is_sound)).unwrap();
-    let [sender, dropper] = [at - 1, at].map(|at| five[at].unwrap());
-    let escapes_as = |behaviour, stopped: Node, kind, after_rounds, offences, harmed| {
-        let mut plan = cast.plan.clone();
-        let (start, mut orders) =
-            (plan.params.rounds(after_rounds), plan.hostile.pop_first().unwrap().1);
-        let nodes = [stopped].into();
-        plan.faults = vec![Fault { kind, nodes, start, ..plan.faults[0].clone() }];
-        orders.behaviour = behaviour;
-        plan.hostile.insert(dropper, orders);
-        let cast = Cast::named(plan, cast.network().start_ms).unwrap();
-        let cheat = Cheat { harmed, offences, first: Some(cast.round_at(*zero_ms)) };
-        let record = Record { cheats: [(dropper, cheat)].into(), ..record.clone() };
-        !Run::new(&cast, &record, *zero_ms).escaped().is_empty()
-    };
-    let escapes = |stopped, kind, after_rounds, offences, harmed| {
-        escapes_as(Behaviour::AckThenDrop, stopped, kind, after_rounds, offences, harmed)
-    };
-    let loops = u64::from(cast.plan.params.relay_loops);
-    let forks = escapes_as(Behaviour::Equivocate, sender, FaultKind::Kill, 1, 1, loops);
-    assert!(forks, "only a proof about one packet needs its sender");
-    assert!(!escapes(sender, FaultKind::Kill, 1, 1, loops));
-    assert!(escapes(sender, FaultKind::Kill, 1, 1, loops + 1), "one was somebody else's");
-    assert!(escapes(sender, FaultKind::Kill, 1, 2, loops), "it harmed another batch");
-    assert!(escapes(sender, FaultKind::Kill, 6, 1, loops), "the sender had time");
-    assert!(escapes(sender, FaultKind::Kill, 0, 1, loops), "the loops came after the stop");
-    assert!(escapes(sender, FaultKind::Pause, 1, 1, loops), "the sender kept its memory");
-    assert!(escapes(dropper, FaultKind::Kill, 1, 1, loops), "no sender stopped");
-}
-
-#[test]
 fn a_dropper_must_be_expelled_and_stay_out() {
     let pardon = |record: &mut Record, _: &Cast| {
         record.documents.values_mut().for_each(|document| document.expelled.clear());
@@ -245,68 +206,10 @@ fn a_short_outage_excuses_no_suspension() {
 #[test]
 fn a_verdict_must_come_in_time() {
     let delay = |record: &mut Record, _: &Cast| {
-        let lasts = record.verdicts.values_mut().flat_map(|named| named.last.values_mut());
-        lasts.for_each(|last| *last = *last + 30);
+        record.verdicts.values_mut().for_each(|named| named.last = named.last + 30);
         record.backlog.values_mut().for_each(|one| one.as_of.0 = one.as_of.0 + 30);
     };
     assert_broke(&check(delay), "late verdicts");
-}
-
-#[test]
-fn a_verdict_is_due_in_ten_rounds_unless_every_door_that_was_asked_had_failed() {
-    let is_late = |with_sound_door: bool, rounds: u64| {
-        let report = check(|record, cast| {
-            let hostile = cast.id(*cast.plan.hostile.keys().next().unwrap()).unwrap();
-            let doors = [hostile].into_iter().chain(with_sound_door.then(|| sound_relay(cast)));
-            let is_sound = |one: &RelayEntry| {
-                let node = cast.node(one.id).unwrap();
-                cast.plan.is_honest(node) && cast.plan.faults_of(node).count() == 0
-            };
-            let batch = record.epochs().into_values().find_map(|one| {
-                let one = &one.certified.directory;
-                let cascade =
-                    one.cascades.iter().position(|five| five.iter().all(is_sound))? as u16;
-                Some(BatchKey { epoch: one.epoch, cascade, round: one.starts, part: 0 })
-            });
-            let ((_, ends), mut named) = record.verdicts.pop_first().unwrap();
-            named.last = [(doors.collect(), batch.unwrap().round + rounds)].into();
-            record.verdicts.insert((batch.unwrap(), ends), named);
-            record.backlog.values_mut().for_each(|one| one.as_of.0 = one.as_of.0 + 30);
-        });
-        report.broken.iter().any(|one| one.contains("late verdicts"))
-    };
-    assert_eq!([9, 10].map(|rounds| is_late(true, rounds)), [false, true]);
-    assert_eq!([23, 24].map(|rounds| is_late(false, rounds)), [false, true]);
-}
-
-#[test]
-fn a_verdict_may_be_late_behind_a_line_that_keeps_being_cut_and_not_behind_one_cut() {
-    let (cast, record, zero_ms) = &*PASSED;
-    let directory = &record.epochs()[&Epoch(1)].certified.directory;
-    let node = |relay: &RelayEntry| cast.node(relay.id).unwrap();
-    let is_honest = |five: &[RelayEntry; 5]| five.iter().all(|one| cast.plan.is_honest(node(one)));
-    let cascade = directory.cascades.iter().position(is_honest).unwrap();
-    let round = cast.round_at(*zero_ms);
-    let batch = BatchKey { epoch: directory.epoch, cascade: cascade as u16, round, part: 0 };
-    let is_late = |cuts: u64| {
-        let (mut plan, mut record) = (cast.plan.clone(), record.clone());
-        let cut = |turn| Fault {
-            kind: FaultKind::Partition,
-            nodes: [node(&directory.cascades[cascade][2])].into(),
-            start: plan.params.rounds(3 * turn),
-            end: Some(plan.params.rounds(3 * turn + 1)),
-            ..plan.faults[0].clone()
-        };
-        plan.faults = (1..=cuts).map(cut).collect();
-        plan.scenario.limits = Some(toml::from_str("rtt_ms = 10").unwrap());
-        let ((_, ends), mut named) = record.verdicts.pop_first().unwrap();
-        named.last = [(Vec::new(), round + 12)].into();
-        (record.verdicts, record.outages) = ([((batch, ends), named)].into(), [].into());
-        let cast = Cast::named(plan, cast.network().start_ms).unwrap();
-        let report = Run::new(&cast, &record, *zero_ms).check();
-        report.broken.iter().any(|one| one.contains("late verdicts"))
-    };
-    assert_eq!([0, 1, 2].map(is_late), [true, true, false]);
 }
 
 #[test]

@@ -29,3 +29,22 @@ fn a_small_network_on_thin_lines_carries_a_short_spike_and_is_well_after_it() {
 fn four_times_what_the_lines_carry_costs_them_no_goodput() {
     stays_level(include_str!("../../../../scenarios/overload-third.toml"), 5100.0 / 3.0);
 }
+
+/// Calls fill the lines before any door can turn them away, and batches lose segment after segment.
+#[test]
+#[should_panic(expected = "verdicts that name sound links")]
+fn a_spike_of_calls_that_fill_the_lines_by_themselves_names_no_sound_link() {
+    let mut simulation = Simulation::of(
+        r#"
+name = "surge"
+seed = 1
+duration_s = 48
+network = { relays = 10, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 37 }
+limits = { relay_mbit_s = 18, connection_bytes = 1700, rtt_ms = 130 }
+traffic = { phones = 70000, rate = 260, tip_share = 0.02 }
+spike = [{ at_s = 16, for_s = 28, rate = 5000 }]
+"#,
+    );
+    simulation.settle_within(Duration::from_secs(100));
+    assert_eq!(simulation.finish().broken, [""; 0]);
+}

@@ -208,6 +208,21 @@ fn pauses_restarts_and_partitions_that_cut_link_after_link_make_no_pair_rest() {
     }
 }
 
+/// A plea answers for a dispute alone, and nobody can tell a false dispute from a true one.
+#[test]
+#[should_panic(expected = "the dispute was free")]
+fn a_false_dispute_costs_its_signer_though_its_neighbour_has_just_had_a_setback() {
+    let more =
+        "fault = [{ at_s = 4, kind = 'partition', role = 'authority', count = 4, for_s = 8 }]
+        adversary = [{ role = 'relay', behaviour = 'quarrel', count = 1, from_s = 24 }]";
+    let mut simulation = Simulation::new(scenario("free", 12, &(light(10) + more))).unwrap();
+    simulation.run_to(Duration::from_secs(47));
+    simulation.read(|run| {
+        assert!(run.record.epochs().len() > 1, "nobody disputed");
+        assert!(!run.record.epochs()[&Epoch(2)].resting.is_empty(), "the dispute was free");
+    });
+}
+
 #[test]
 #[ignore = "takes about six core-minutes for each behaviour"]
 fn no_obstructor_stops_full_size_batches_or_gains_a_place() {

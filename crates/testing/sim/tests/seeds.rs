@@ -13,15 +13,51 @@ fn drawn_scenarios_keep_every_promise() {
 
 /// Each is kept as a scenario, so that a change to what seeds draw doesn't lose it.
 #[test]
-fn every_seed_that_has_failed_now_passes() {
+fn every_seed_that_has_been_mended_still_passes() {
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/seeds")).unwrap();
-    let files: Vec<_> = folder.map(|file| file.unwrap().path()).collect();
+    let files: Vec<_> =
+        folder.map(|file| file.unwrap().path()).filter(|one| one.is_file()).collect();
     let run =
         |at| Simulation::of(&std::fs::read_to_string(&files[at as usize]).unwrap()).finish().broken;
     let failures = run_seeds(0..files.len() as u64, threads(), run);
     let failures =
         Vec::from_iter(failures.iter().map(|one| (&files[one.seed as usize], &one.broken)));
     assert!(!files.is_empty() && failures.is_empty(), "{failures:#?}");
+}
+
+/// A seed in `seeds/open` still fails. Its test fails once it passes, or breaks any other promise.
+fn keeps_every_promise(scenario: &str) {
+    let broken = Simulation::of(scenario).finish().broken;
+    let kinds = Vec::from_iter(broken.iter().filter_map(|one| one.split(':').next()));
+    assert!(broken.is_empty(), "it broke {kinds:?}: {broken:#?}");
+}
+
+/// Only a packet's sender has the secret that a proof needs.
+#[test]
+#[should_panic(expected = r#"it broke ["cheats that escaped"]"#)]
+fn a_dropper_is_expelled_though_it_harmed_only_loops_whose_senders_lost_their_disks() {
+    keeps_every_promise(include_str!("seeds/open/9200606.toml"));
+}
+
+/// Nobody honest ever holds the bytes that a proof needs.
+#[test]
+#[should_panic(expected = r#"it broke ["cheats that escaped"]"#)]
+fn a_garbler_is_expelled_though_the_hop_before_it_passes_no_answer_on() {
+    keeps_every_promise(include_str!("seeds/open/9403487.toml"));
+}
+
+/// Each piece that gets through puts off the notice, up to the hop's last timer.
+#[test]
+#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
+fn a_verdict_comes_in_ten_rounds_though_a_line_keeps_being_cut() {
+    keeps_every_promise(include_str!("seeds/open/9401277.toml"));
+}
+
+/// The entry has the verdict, and a phone never calls an entry.
+#[test]
+#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
+fn a_verdict_comes_in_ten_rounds_though_a_phones_doors_and_every_witness_are_down() {
+    keeps_every_promise(include_str!("seeds/open/12001515.toml"));
 }
 
 #[test]

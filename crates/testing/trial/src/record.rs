@@ -159,10 +159,9 @@ pub struct Slots {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Named {
     pub tries: u64,
-    /// The round in which the first of them had its verdict.
+    /// The rounds in which the first and the last of them had its verdict.
     pub first: Round,
-    /// The same for the last, by the doors that left it overdue. That list is empty if none did.
-    pub last: BTreeMap<Vec<NodeId>, Round>,
+    pub last: Round,
     /// Each try's verdict was checked. This one of them is kept, for the checker and the reader.
     pub verdict: Verdict,
 }
@@ -279,10 +278,9 @@ impl Message {
 }
 
 impl Named {
-    pub fn add(&mut self, tries: u64, first: Round, last: BTreeMap<Vec<NodeId>, Round>) {
+    pub fn add(&mut self, tries: u64, first: Round, last: Round) {
         self.tries += tries;
-        self.first = self.first.min(first);
-        merge(&mut self.last, last, |held, new| *held = new.max(*held));
+        (self.first, self.last) = (self.first.min(first), self.last.max(last));
     }
 }
 

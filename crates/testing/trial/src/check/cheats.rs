@@ -5,9 +5,8 @@ use std::ops::Range;
 use lanternwire_protocol::{Hop, Round, Schedule, Stall, Verdict};
 use serde::Serialize;
 
-use super::timing::LOOP_ROUNDS;
 use super::{Run, Sanction};
-use crate::{BatchKey, Behaviour, Cheat, Document, Fault, FaultKind, Node, Record, Role};
+use crate::{BatchKey, Behaviour, Cheat, Document, Node, Role};
 
 /// One hostile relay that acted, and what came of it.
 #[derive(Clone, Debug, Serialize)]
@@ -59,12 +58,6 @@ impl Run<'_> {
         let is_entry = place.is_some_and(|(_, hop)| hop == 0);
         match behaviour {
             GarbleAnswer if self.is_garbled_over(place, cheat) => None,
-            GarbleAnswer if self.is_swallowed(node, cheat) => None,
-            AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | DropThenNotice
-                if self.harmed_only_orphans(place, cheat) =>
-            {
-                None
-            }
             Stonewall if self.kept_every_list(node, cheat) => None,
             AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource
             | DropThenNotice => (cheat.harmed > 0).then_some("was not expelled"),
@@ -100,41 +93,6 @@ impl Run<'_> {
             )
         };
         place.and_then(covers) == Some(true)
-    }
-
-    /// Whether a garbler only ever gave its answers to hops that were hostile or went down, and no batch
-    /// of its came back. Nobody honest then held the bytes that a proof needs.
-    fn is_swallowed(&self, node: Node, cheat: &Cheat) -> bool {
-        let Some((first, _)) = self.place(node, cheat) else { return false };
-        let Record { batches, returned, .. } = self.record;
-        let its_own = |batch: &&BatchKey| {
-            (first.round..self.last_round()).contains(&batch.round)
-                && self.relays_of(batch).any(|one| one == node)
-        };
-        let is_kept = |batch: &BatchKey| {
-            let previous = self.relays_of(batch).take_while(|one| *one != node).last();
-            previous.is_some_and(|one| !self.is_sound(one, batch.round..batch.round + LOOP_ROUNDS))
-        };
-        let is_back = |batch: &BatchKey| returned.contains(batch) || batches[batch].delivered > 0;
-        let mut own = batches.keys().chain(returned).filter(its_own);
-        is_kept(&first)
-            && own.all(|batch| !is_back(batch) && (cheat.offences == 1 || is_kept(batch)))
-    }
-
-    /// Whether a relay harmed one batch, and no more packets than it held loops of relays that then
-    /// stopped. Only a packet's sender has the secret that a proof needs, and a relay keeps it in memory.
-    fn harmed_only_orphans(&self, place: Option<(BatchKey, usize)>, cheat: &Cheat) -> bool {
-        let Some((batch, hop)) = place else { return false };
-        let (plan, out) = (&self.cast.plan, self.span(batch.round + 1..batch.round + LOOP_ROUNDS));
-        let stops = |fault: &Fault| {
-            fault.kind.stops()
-                && fault.kind != FaultKind::Drain
-                && out.contains(&(self.zero_ms + fault.start.as_millis() as u64))
-        };
-        let senders = self.relays_of(&batch).take(hop);
-        let stopped = senders.filter(|node| plan.faults_of(*node).any(stops)).count() as u64;
-        cheat.offences == 1
-            && (1..=stopped * u64::from(plan.params.relay_loops)).contains(&cheat.harmed)
     }
 
     /// Whether a relay cheated only as the entry of batches that the next hop refused. Nobody else

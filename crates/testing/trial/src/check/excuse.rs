@@ -6,7 +6,7 @@ use std::ops::Range;
 use lanternwire_protocol::{Cascade, Round, Schedule};
 
 use super::Run;
-use crate::{BatchKey, Fault, FaultKind, Node, REPLICAS, Role};
+use crate::{BatchKey, Fault, FaultKind, Node, Role};
 
 /// A process that has just started counts as down until it can have read its disk, learnt the time
 /// and dialled its neighbours.
@@ -34,29 +34,9 @@ impl Run<'_> {
             let kind = if is_kept_from { FaultKind::Partition } else { kind };
             let is_start = matches!(kind, FaultKind::Kill | FaultKind::Restart);
             let end = if is_start { self.told_the_time(node, span.end) } else { span.end };
-            let excuses = [self.excuse(kind, span.start..end), self.keyless(node, kind, &span)];
-            outages.entry(node).or_default().extend(excuses.into_iter().flatten());
+            outages.entry(node).or_default().extend(self.excuse(kind, span.start..end));
         }
         outages
-    }
-
-    /// When all of a newsroom's replicas lose their disks at once, only its desk can give them keys.
-    fn keyless(&self, node: Node, kind: FaultKind, span: &Range<u64>) -> Option<Range<u64>> {
-        let plan =
-            Some(&self.cast.plan).filter(|_| node.role == Role::Mailbox && kind.loses_disk())?;
-        let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
-        let is_loss = |fault: &Fault| fault.kind == kind && at(fault.start) == span.start;
-        let newsroom = node.index / REPLICAS;
-        let mut replicas = (0..REPLICAS).map(|one| Role::Mailbox.node(newsroom * REPLICAS + one));
-        replicas.all(|replica| plan.faults_of(replica).any(is_loss)).then_some(())?;
-        let away = plan.faults_of(Role::Desk.node(newsroom)).filter_map(|fault| {
-            let kind = if fault.kind.stops() { FaultKind::Restart } else { fault.kind };
-            self.excuse(kind, at(fault.start)..fault.end.map_or(u64::MAX, at))
-        });
-        away.filter(|away| away.contains(&span.end))
-            .map(|away| away.end)
-            .max()
-            .map(|end| span.start..end)
     }
 
     /// From the making of the first directory with a seat's new keys until its start. Its old
@@ -94,16 +74,12 @@ impl Run<'_> {
             FaultKind::Rekey => started,
             // Its two changes of disk are faults of their own.
             FaultKind::OldDiskAfterEmpty => return None,
-            // The disk held the mix keys of the running epoch and of the next, and of any repair
-            // that was reported before the relay was back and had offered a new key, in its next ping.
+            // The disk held the mix keys of the running epoch and of the next.
             FaultKind::WipeDisk | FaultKind::OldDisk => {
-                let times = self.epochs.values().map(|one| {
-                    [one.reported, one.certified.directory.starts].map(|at| self.cast.start_of(at))
-                });
-                let mut later = times.filter(|[_, starts]| *starts > end).skip(1);
-                let fresh =
-                    later.find(|[reported, _]| *reported > started.saturating_add(round_ms));
-                fresh.map_or(u64::MAX, |[_, starts]| starts)
+                let starts = self.epochs.values().map(|one| one.certified.directory.starts);
+                let mut later =
+                    starts.map(|round| self.cast.start_of(round)).filter(|at| *at > end);
+                later.nth(1).unwrap_or(u64::MAX)
             }
         };
         Some(start..until)

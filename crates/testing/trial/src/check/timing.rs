@@ -4,17 +4,17 @@
 use std::ops::Range;
 
 use lanternwire_directory::notice_rounds;
-use lanternwire_protocol::{Directory, HOPS, NodeId, Round, Schedule};
+use lanternwire_protocol::{Directory, HOPS, Round, Schedule};
 use serde::Serialize;
 
 use super::{Findings, Run};
 use crate::fate::gist;
-use crate::{BatchKey, Behaviour, Cheat, Document, Fault, FaultKind, Named, Node, Role};
+use crate::{BatchKey, Behaviour, Cheat, Document, Named, Node, Role};
 
 /// Witnesses report a silent relay once its last timer has run out, and a phone asks them in turn.
 const VERDICT_ROUNDS: u64 = Schedule::HOLD_ROUNDS + Schedule::ASKING_ROUNDS;
 /// A witness misses its loop, and fetches the trail from relays that may ignore it.
-pub(super) const LOOP_ROUNDS: u64 = 6;
+const LOOP_ROUNDS: u64 = 6;
 /// The slots that a phone spends on one witness: the pieces of a complaint, and of the finding.
 const COMPLAINT_SLOTS: u64 = 6;
 /// A proof goes from a witness to the authorities.
@@ -42,10 +42,8 @@ impl Run<'_> {
         let to_proof = |(node, cheat): (&Node, &Cheat)| {
             Some((self.proofs(*node).map(|(_, at)| at).min()? - cheat.first?.0).0)
         };
-        let waited =
-            |(batch, one): (&BatchKey, &Named)| Some((*one.last.values().max()? - batch.round.0).0);
         Timing {
-            rounds_to_verdict: verdicts().filter_map(waited).max(),
+            rounds_to_verdict: verdicts().map(|(batch, one)| (one.last - batch.round.0).0).max(),
             rounds_to_proof: cheats().filter_map(to_proof).max(),
         }
     }
@@ -66,56 +64,24 @@ impl Run<'_> {
         spells.find(|spell| holds(spell.clone())).map(|spell| spell.end)
     }
 
+    /// A sound entry gives the verdict itself. Only a hostile relay can keep it waiting past the
+    /// batch's ten rounds.
     fn late_verdict(&self, batch: &BatchKey, named: &Named) -> Option<String> {
-        let is_late = |(doors, at): &(&Vec<NodeId>, &Round)| {
-            **at >= batch.round + Schedule::DELIVERY_ROUNDS
-                && self.verdict_due(batch, doors).is_some_and(|due| **at >= due)
-        };
-        let last = named.last.iter().filter(is_late).map(|(_, at)| *at).max()?;
-        let (waited, gist) = ((last - batch.round.0).0, gist(&named.verdict));
-        Some(format!("{batch}, after {waited} rounds ({gist})"))
-    }
-
-    /// A sound entry gives the verdict itself, through any sound door that the phone has asked. Only
-    /// a relay that dribbles can keep it waiting past the batch's ten rounds. A phone that has no such
-    /// entry or door goes to the witnesses.
-    fn verdict_due(&self, batch: &BatchKey, doors: &[NodeId]) -> Option<Round> {
         let relays: Vec<_> = self.relays_of(batch).collect();
         let in_time = batch.round..batch.round + Schedule::DELIVERY_ROUNDS;
-        let is_sound = |node| self.is_sound(node, in_time.clone());
-        // A drain is no outage of a hop's, but it does close a door.
-        let (span, stops) = (self.span(in_time.clone()), &self.record.outages);
-        let serves = |door: Node| {
-            let is_shut = |((node, _, from), to): (&(Node, FaultKind, u64), &u64)| {
-                *node == door && *from < span.end && span.start < *to
-            };
-            is_sound(door) && !stops.iter().filter(|one| one.0.1 == FaultKind::Drain).any(is_shut)
-        };
-        let may_dribble = |relay: &Node| {
-            !self.cast.plan.is_honest(*relay) || self.is_cut_on_a_line(*relay, in_time.clone())
-        };
-        if !relays.iter().any(may_dribble)
-            && is_sound(*relays.first()?)
-            && (doors.is_empty() || doors.iter().filter_map(|id| self.cast.node(*id)).any(serves))
+        let due = if named.last < in_time.end {
+            return None;
+        } else if relays.iter().all(|relay| self.cast.plan.is_honest(*relay))
+            && self.is_sound(*relays.first()?, in_time.clone())
         {
-            return Some(in_time.end);
-        }
-        let enough = self.cast.network().some_honest();
-        let can_report = |spell| self.sound(Role::Witness, spell) >= enough;
-        self.after_spell(batch.round, VERDICT_ROUNDS, can_report)
-    }
-
-    /// Whether a relay's line was cut more than once in these rounds. What is resent in between comes
-    /// in dribs, and its neighbours wait for that until their last timers.
-    fn is_cut_on_a_line(&self, relay: Node, rounds: Range<Round>) -> bool {
-        let (plan, span) = (&self.cast.plan, self.span(rounds));
-        let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
-        let cuts = |fault: &Fault| {
-            fault.kind == FaultKind::Partition
-                && at(fault.start) < span.end
-                && fault.end.is_none_or(|end| span.start < at(end))
+            in_time.end
+        } else {
+            let enough = self.cast.network().some_honest();
+            let can_report = |spell| self.sound(Role::Witness, spell) >= enough;
+            self.after_spell(batch.round, VERDICT_ROUNDS, can_report)?
         };
-        plan.scenario.limits.is_some() && plan.faults_of(relay).filter(|one| cuts(one)).count() > 1
+        let (waited, gist) = ((named.last - batch.round.0).0, gist(&named.verdict));
+        (named.last >= due).then(|| format!("{batch}, after {waited} rounds ({gist})"))
     }
 
     /// An expulsion belongs in the first document that is reported for after a proof could have

@@ -232,7 +232,6 @@ impl Sources {
             Event::Accepted { sent, .. } => {
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
-            Event::Overdue { sent, doors } => self.accounts.overdue(&sent, doors),
             Event::Ended { sent, ending, at, .. } => {
                 // A phone's clock may be a little behind.
                 let at = at.max(self.stage.cast.round_at(crate::millis(io.now.wall)));
@@ -265,7 +264,7 @@ impl Sources {
                 }
             }
             Event::Unconfirmed(_) => record.count("packets given up", 1),
-            Event::Carries(..) | Event::Message { .. } => {}
+            Event::Carries(..) | Event::Message { .. } | Event::Overdue { .. } => {}
         }
     }
 

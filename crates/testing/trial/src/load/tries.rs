@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lanternwire_client::Ending;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{
-    Address, BatchId, Digest, Epoch, Network, NodeId, Roster, Round, Schedule, Verdict,
+    Address, BatchId, Digest, Epoch, Network, Roster, Round, Schedule, Verdict,
 };
 
 use crate::fate::Fate;
@@ -24,23 +24,13 @@ pub struct Accounts {
     rosters: BTreeMap<Epoch, Roster>,
     /// The last verdict checked. A failed batch gives all its tries the same one.
     last: Option<(Verdict, Option<(BatchKey, Fate)>)>,
-    /// The doors that each overdue try had asked.
-    overdue: BTreeMap<Digest, Vec<NodeId>>,
-    /// How often each open trace has been made, and how its try ended.
-    traces: BTreeMap<Digest, (u8, End)>,
-}
-
-struct End {
-    /// Whether that was within ten rounds.
-    in_time: bool,
-    /// The doors that left it overdue, if any did.
-    doors: Vec<NodeId>,
+    /// How often each open trace has been made, and whether its try ended within ten rounds.
+    traces: BTreeMap<Digest, (u8, bool)>,
 }
 
 impl Accounts {
     pub fn new(network: Network) -> Self {
-        let (rosters, overdue, traces) = Default::default();
-        Self { network, rosters, last: None, overdue, traces }
+        Self { network, rosters: BTreeMap::new(), last: None, traces: BTreeMap::new() }
     }
 
     pub fn learn(&mut self, roster: Roster) {
@@ -49,11 +39,6 @@ impl Accounts {
 
     pub fn entry(&self, batch: &BatchId) -> Option<Address> {
         Some(self.rosters.get(&batch.epoch)?.cascade(batch).ok()?[0].endpoint.public())
-    }
-
-    pub fn overdue(&mut self, sent: &Sent, mut doors: Vec<NodeId>) {
-        doors.sort_unstable();
-        self.overdue.insert(sent.digest(0), doors);
     }
 
     /// Gives the packet back if it must be traced.
@@ -65,13 +50,12 @@ impl Accounts {
         record: &mut Record,
     ) -> Option<Arc<Sent>> {
         let in_time = at < sent.batch.round + Schedule::DELIVERY_ROUNDS;
-        let end = End { in_time, doors: self.overdue.remove(&sent.digest(0)).unwrap_or_default() };
         let why = match ending {
             Ending::Answered if in_time => {
                 record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
                 return None;
             }
-            Ending::Batch(verdict) if self.settle(&sent, verdict, &end, at, record) => {
+            Ending::Batch(verdict) if self.settle(&sent, verdict, in_time, at, record) => {
                 return None;
             }
             Ending::Answered => "traced: answered late",
@@ -81,7 +65,7 @@ impl Accounts {
             Ending::Unexplained => "traced: no answer and no verdict",
         };
         record.count(why, 1);
-        self.traces.insert(sent.digest(0), (1, end));
+        self.traces.insert(sent.digest(0), (1, in_time));
         Some(sent)
     }
 
@@ -93,14 +77,14 @@ impl Accounts {
         at: Round,
         record: &mut Record,
     ) -> Option<Arc<Sent>> {
-        let (made, end) = self.traces.remove(&sent.digest(0))?;
-        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, &end, at, record))
+        let (made, in_time) = self.traces.remove(&sent.digest(0))?;
+        if verdict.is_some_and(|verdict| self.settle(&sent, verdict, in_time, at, record))
             || made >= TRACES
         {
             return None;
         }
         record.count("traced again", 1);
-        self.traces.insert(sent.digest(0), (made + 1, end));
+        self.traces.insert(sent.digest(0), (made + 1, in_time));
         Some(sent)
     }
 
@@ -109,7 +93,7 @@ impl Accounts {
         &mut self,
         sent: &Sent,
         verdict: &Verdict,
-        End { in_time, doors }: &End,
+        in_time: bool,
         at: Round,
         record: &mut Record,
     ) -> bool {
@@ -125,10 +109,8 @@ impl Accounts {
                 tries.untimed += u64::from(!in_time);
             }
             Some((of, Fate::Named(ends))) if *of == batch => {
-                let first =
-                    || Named { tries: 0, first: at, last: [].into(), verdict: verdict.clone() };
-                let named = record.verdicts.entry((batch, ends.clone())).or_insert_with(first);
-                named.add(1, at, [(doors.clone(), at)].into());
+                let first = || Named { tries: 0, first: at, last: at, verdict: verdict.clone() };
+                record.verdicts.entry((batch, ends.clone())).or_insert_with(first).add(1, at, at);
             }
             _ => return false,
         }
