@@ -157,7 +157,7 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
 
 pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
     let petition = read(path)?;
-    let told = describe(network, &petition)?;
+    describe(network, &petition)?;
     let hand_in = || {
         let change = match &petition {
             Petition::Relay(_) => {
@@ -170,7 +170,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
             }
             Petition::Seat(seat) => Change::Seat(seat.clone()),
         };
-        witnesses::submit(network, &change).with_context(|| told.clone())
+        witnesses::submit(network, &change).with_context(|| path.display().to_string())
     };
     let mut handed = hand_in()?;
     if wait && handed != Handed::Applied {

@@ -64,6 +64,8 @@ pub struct View {
     errands: Errands<Need>,
     time: Timekeeper,
     directory: Pace,
+    /// Whether it has the time, and has asked for any newer directory that its first survey showed.
+    pub has_caught_up: bool,
     keys_pace: Pace,
     /// The first slot since a door last gave its status.
     silent_since: Option<Steady>,
@@ -126,6 +128,7 @@ impl View {
             errands: Errands::new(first_call),
             time: Timekeeper::default(),
             directory: Pace::default(),
+            has_caught_up: false,
             keys_pace: Pace::default(),
             silent_since: None,
         })
@@ -346,6 +349,8 @@ impl View {
         self.survey_time(io);
         self.directory.wanted |= self.newest().cascades.is_empty();
         self.fetch_directory(io);
+        let is_fetching = self.errands.is_open(Need::Directory) || self.directory.wanted;
+        self.has_caught_up |= self.clock.is_some() && (!is_fetching || self.directory.misses > 1);
         if let Some(clock) = self.clock {
             if self.reachable.0 != Some(params.key_period(clock.round(now))) {
                 let stored = self.stored_keys.take().unwrap_or_default();

@@ -166,9 +166,11 @@ impl Phones {
         self.events.drain(..)
     }
 
-    /// Whether it has the time, a running epoch and some mailbox's key.
+    /// Whether it has the time, the current directory and some mailbox's key.
     pub fn ready(&self) -> bool {
-        self.view.directories.running(self.round).is_some() && !self.view.reachable().is_empty()
+        self.view.has_caught_up
+            && self.view.directories.running(self.round).is_some()
+            && !self.view.reachable().is_empty()
     }
 
     pub fn round(&self, now: Now) -> Option<Round> {

@@ -7,7 +7,7 @@ use lanternwire_client::Event;
 use lanternwire_machine::Machine;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{Certified, Epoch, Params, Round, codec};
-use lanternwire_world::{Fate, Via};
+use lanternwire_world::{Fate, Via, World};
 
 use crate::rig::{Rig, params};
 
@@ -37,6 +37,19 @@ fn a_wrong_clock_and_a_lying_server_cost_no_packet() {
     assert!(phone.waits().len() > 310);
     assert_eq!(phone.count(|event| matches!(event, Event::Unconfirmed(_))), 0);
     assert!(phone.waits().iter().all(|wait| *wait < rig.params.round() * 3 / 2));
+}
+
+#[test]
+fn a_phone_that_was_off_is_not_ready_on_its_stored_directory() {
+    let mut rig = Rig::new(short_epochs(), 5);
+    let phone = rig.phones(1);
+    let stored = rig.roster(phone).epoch;
+    rig.world.kill(phone);
+    rig.run(40);
+    rig.world.start(phone).unwrap();
+    let is_ready = |world: &mut World| world.get(phone).unwrap().phones.ready();
+    assert!(rig.world.run_until(rig.params.rounds(20), is_ready));
+    assert!(rig.roster(phone).epoch > stored);
 }
 
 #[test]
