@@ -3,6 +3,7 @@
 import asyncio
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from lanternwire_client import channel, wire
@@ -83,9 +84,32 @@ def test_a_kept_call_is_hung_up_unless_it_is_wanted_in_time_at_its_own_door(door
     async def take():
         kept = Kept()
         call = SimpleNamespace(stirs=asyncio.Event().wait, close=lambda: closed.append(True))
-        kept.keep(call, b"home", 14)  # type: ignore[arg-type]
+        kept.keep(call, b"home", b"term", 14)  # type: ignore[arg-type]
         await asyncio.sleep(0)
         return await kept.take(door, now)
 
     is_wanted = (door, now) == (b"home", 13)
     assert (bool(asyncio.run(take())), closed) == (is_wanted, [] if is_wanted else [True])
+
+
+@pytest.mark.parametrize(
+    ("answers", "door", "term", "is_kept"),
+    [
+        ([False], b"home", b"term", False),
+        ([False], b"home", b"next", True),
+        ([False], b"other", b"term", True),
+        ([True, False], b"home", b"term", True),
+    ],
+)
+def test_an_untried_call_that_fails_ends_keeping_only_at_its_door_and_for_its_term(
+    answers, door, term, is_kept
+):
+    async def keeps():
+        kept = Kept()
+        first, second = (Mock(stirs=asyncio.Event().wait) for _ in range(2))
+        for has_spoken in answers:
+            kept.note(first, b"home", b"term", has_spoken)
+        kept.keep(second, door, term, 14)
+        return kept.has_untried_at(door), second.close.called
+
+    assert asyncio.run(keeps()) == (is_kept, not is_kept)

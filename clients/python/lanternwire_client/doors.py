@@ -119,10 +119,17 @@ class Try:
             await self._wait(self._due, lambda: self._taken or self._needs_door)
 
     def _allow_for_door(self) -> None:
-        """A door gets half of the time that the round has left, so that another can have the rest."""
-        now = self.network.now()
+        """A door gets half of the time that the round has left, so that another can have the rest.
+
+        An untried call has no handshake to wait for, and must leave time for a whole new one.
+        """
+        now, path = self.network.now(), self.network.path
         left = max(self.plan.round + 1 - now, 0)
-        self._due = now + max(left - min(left, 1) / 2, 2 * self.network.path)
+        share = left - min(left, 1) / 2
+        if self._kept.has_untried_at(self.called[-1].id):
+            self._due = now + max(min(share, left - 1.5 * path - 1 / 8), path)
+        else:
+            self._due = now + max(share, 2 * path)
 
     async def _collect(self) -> None:
         """Waits for the answer, and asks another door if the call breaks or brings none."""
@@ -175,8 +182,11 @@ class Try:
         except wire.FAILURES:
             pass
         finally:
+            term = self.certified.directory.term_seed
+            if kept:
+                self._kept.note(kept, door.id, term, has_spoken)
             if call and call.is_kept and is_first:
-                self._kept.keep(call, door.id, network.now() + network.params.slot_rounds + 2)
+                self._kept.keep(call, door.id, term, network.now() + network.params.slot_rounds + 2)
             elif call:
                 call.close()
         if not has_spoken:

@@ -6,13 +6,37 @@ from .wire import Call
 
 
 class Kept:
-    """At most one idle call. It is closed as soon as its door says anything, or hangs up."""
+    """At most one idle call. It is closed as soon as its door says anything, or hangs up.
+
+    Some paths forget an idle call and tell neither end. So a call is untried until it has been taken
+    up once, and if it then fails, no other is kept at that door for the term.
+    """
 
     def __init__(self) -> None:
         self._held: tuple[bytes, float, Call] | None = None
         self._watcher: asyncio.Task[None] | None = None
+        self._tried: Call | None = None
+        # The doors at which an untried call has failed, each with that term's seed.
+        self._forgetful: dict[bytes, bytes] = {}
 
-    def keep(self, call: Call, door: bytes, until: float) -> None:
+    @property
+    def has_untried(self) -> bool:
+        return bool(self._held and self._held[2] is not self._tried)
+
+    def has_untried_at(self, door: bytes) -> bool:
+        return bool(self._held and self._held[0] == door and self.has_untried)
+
+    def note(self, call: Call, door: bytes, term: bytes, has_spoken: bool) -> None:
+        """Takes what came of a call that was taken up."""
+        if has_spoken:
+            self._tried = call
+        elif call is not self._tried:
+            self._forgetful[door] = term
+
+    def keep(self, call: Call, door: bytes, term: bytes, until: float) -> None:
+        if self._forgetful.get(door) == term:
+            call.close()
+            return
         self._held, self._watcher = (door, until, call), asyncio.create_task(self._watch(call))
 
     async def take(self, door: bytes, now: float) -> Call | None:

@@ -31,7 +31,8 @@ class Slots:
         """Sleeps until it is time to call for the next slot. A slow path makes that earlier."""
         network = self.network
         await network.refresh()
-        lead = min(max(1.5 * network.path - 1 / 8, 0), EARLY_ROUNDS - 1)
+        paths = 2.5 if self._kept.has_untried else 1.5
+        lead = min(max(paths * network.path - 1 / 8, 0), EARLY_ROUNDS - 1)
         moment = random.uniform(0.15, 0.75) - lead
         earliest = max(int(network.now() - moment) + 1, self.round + 1)
         self.round = earliest + (self.phase - earliest) % network.params.slot_rounds

@@ -1,8 +1,13 @@
 //! A caller's connections: which try is using each, and which are kept between tries.
+//!
+//! Some paths forget an idle connection and tell neither end. So a call is *untried* until it has been
+//! taken up once, and if it then fails, its sender keeps no other at that door for the term. Other
+//! doors and later terms see nothing of this, so a door can't mark a phone by it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use lanternwire_machine::{Address, Bytes, CallId, Io, NodeId, Steady};
+use lanternwire_protocol::Digest;
 
 use crate::{Sender, TryId};
 
@@ -11,8 +16,18 @@ pub struct Calls {
     last: u64,
     /// Never iterated.
     users: HashMap<CallId, User>,
-    /// By their sender's number, each with its door and the time at which that gives it up.
-    kept: BTreeMap<(u32, CallId), (NodeId, Steady)>,
+    /// By their sender's number.
+    kept: BTreeMap<(u32, CallId), Kept>,
+    /// By sender's number, a term's seed and the doors at which an untried call failed in that term.
+    forgetful: BTreeMap<u32, (Digest, BTreeSet<NodeId>)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Kept {
+    pub door: NodeId,
+    /// When the door gives it up.
+    pub until: Steady,
+    pub is_untried: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -38,14 +53,20 @@ impl Calls {
     }
 
     /// Gives a try one of its sender's kept calls to `door`. A sender with a home needs no other.
-    pub fn take(&mut self, id: TryId, sender: Sender, door: NodeId, io: &mut Io) -> Option<CallId> {
+    pub fn take(
+        &mut self,
+        id: TryId,
+        sender: Sender,
+        door: NodeId,
+        io: &mut Io,
+    ) -> Option<(CallId, Kept)> {
         // A door that has died, or is hostile, never ends a call.
         let now = io.now.steady;
-        while let Some((call, ..)) = { self.of(sender.number).find(|(.., until)| *until <= now) } {
+        while let Some((call, _)) = { self.of(sender.number).find(|(_, one)| one.until <= now) } {
             self.hang_up(call, io);
         }
-        let found = self.of(sender.number).find(|(_, to, _)| *to == door).map(|(call, ..)| call);
-        if let Some(call) = found {
+        let found = self.of(sender.number).find(|(_, one)| one.door == door);
+        if let Some((call, _)) = found {
             self.kept.remove(&(sender.number, call));
             self.users.insert(call, User::Try(id));
         }
@@ -55,14 +76,32 @@ impl Calls {
         found
     }
 
-    pub fn keep(&mut self, call: CallId, sender: Sender, door: NodeId, until: Steady) {
+    /// Keeps a call, unless the path to its door has forgotten one in this term.
+    pub fn keep(&mut self, call: CallId, sender: Sender, kept: Kept, term: Digest, io: &mut Io) {
+        let forgetful = self.forgetful.get(&sender.number);
+        if forgetful.is_some_and(|(then, doors)| *then == term && doors.contains(&kept.door)) {
+            return self.hang_up(call, io);
+        }
         self.users.insert(call, User::Kept(sender.number));
-        self.kept.insert((sender.number, call), (door, until));
+        self.kept.insert((sender.number, call), kept);
+    }
+
+    /// Notes that an untried call gave no response.
+    pub fn note_forgotten(&mut self, sender: Sender, door: NodeId, term: Digest) {
+        let (then, doors) = self.forgetful.entry(sender.number).or_default();
+        if std::mem::replace(then, term) != term {
+            doors.clear();
+        }
+        doors.insert(door);
+    }
+
+    pub fn has_untried(&self, sender: u32) -> bool {
+        self.of(sender).any(|(_, one)| one.is_untried)
     }
 
     /// Hangs up all of a sender's kept calls.
     pub fn release(&mut self, sender: u32, io: &mut Io) {
-        while let Some((call, ..)) = { self.of(sender).next() } {
+        while let Some((call, _)) = { self.of(sender).next() } {
             self.hang_up(call, io);
         }
     }
@@ -75,8 +114,8 @@ impl Calls {
         io.hang_up(call);
     }
 
-    fn of(&self, sender: u32) -> impl Iterator<Item = (CallId, NodeId, Steady)> {
+    fn of(&self, sender: u32) -> impl Iterator<Item = (CallId, Kept)> {
         let own = self.kept.range((sender, CallId(0))..=(sender, CallId(u64::MAX)));
-        own.map(|((_, call), (door, until))| (*call, *door, *until))
+        own.map(|((_, call), kept)| (*call, *kept))
     }
 }

@@ -145,6 +145,12 @@ impl<K: Copy> Caller<K> {
         }
     }
 
+    /// Whether a sender has kept a call that its path may prove to have forgotten. Its next try
+    /// should then begin earlier by its path's time.
+    pub fn has_untried(&self, sender: u32) -> bool {
+        self.calls.has_untried(sender)
+    }
+
     /// Hangs up a sender's kept calls.
     pub fn release(&mut self, sender: u32, io: &mut Io) {
         self.calls.release(sender, io);

@@ -10,6 +10,7 @@ use lanternwire_protocol::{Acceptance, BatchId, Consensus, Roster, Says, Schedul
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
 
+use crate::calls::Kept;
 use crate::checks::Receipted;
 use crate::{Accepted, Cx, End, MOST_CALLS, Plan, Report};
 
@@ -42,6 +43,8 @@ struct Line {
     door: NodeId,
     dialled: Steady,
     was_kept: bool,
+    /// Whether it was kept, and its path has yet to show that it remembers an idle call.
+    is_untried: bool,
     /// Whether its door has been given the packet, or asked for its answer.
     was_asked: bool,
     /// Whether its door has had the last word, so that the call could serve again.
@@ -96,7 +99,7 @@ impl Try {
             // A refused connection has cost the network nothing.
             (State::Dialling, None) => self.earned = MOST_CALLS,
             (State::Dialling, Some(_)) => {
-                self.lines[line].state = State::Held;
+                (self.lines[line].state, self.lines[line].is_untried) = (State::Held, false);
                 // A new call has a handshake too, so it takes up to twice as long as a kept one.
                 let took = cx.io.now.steady - dialled;
                 let path = if was_kept { self.plan.path.clamp(took, 2 * took) } else { took };
@@ -261,10 +264,18 @@ impl Try {
     }
 
     /// A door gets half of the time that the round has left, so that another can have the rest.
+    /// An untried call has no handshake to wait for, and must leave time for a whole new one.
     fn allow_for_door(&mut self, cx: &mut Cx) {
         let (now, round) = (cx.io.now.steady, self.plan.roster.params.round());
-        let left = self.plan.ends - now;
-        self.due = Some(now + (left - left.min(round) / 2).max(2 * self.plan.path));
+        let (left, path) = (self.plan.ends - now, self.plan.path);
+        let share = left - left.min(round) / 2;
+        let patience = match self.lines.as_slice() {
+            [Line { is_untried: true, .. }] => {
+                share.min(left.saturating_sub(path * 3 / 2 + round / 8)).max(path)
+            }
+            _ => share.max(2 * path),
+        };
+        self.due = Some(now + patience);
     }
 
     pub fn wake(&mut self, cx: &mut Cx) -> Option<End> {
@@ -314,7 +325,7 @@ impl Try {
         let Some(&(door, ref address)) = chosen else { return false };
         let kept = is_first.then(|| cx.calls.take(cx.id, *sender, door, cx.io)).flatten();
         let call = match kept {
-            Some(call) => {
+            Some((call, _)) => {
                 cx.io.resume(call, codec::encode(request));
                 call
             }
@@ -328,6 +339,7 @@ impl Try {
             door,
             dialled,
             was_kept,
+            is_untried: kept.is_some_and(|(_, kept)| kept.is_untried),
             was_asked: !is_hello,
             is_done: false,
             state,
@@ -353,11 +365,15 @@ impl Try {
 
     /// Only the first call is kept, and whatever its door has said.
     fn leave(&mut self, line: usize, cx: &mut Cx) {
-        let Line { call, door, is_done, .. } = self.lines[line];
+        let Line { call, door, is_done, was_kept, is_untried, .. } = self.lines[line];
+        let (sender, term) = (self.plan.sender, self.plan.roster.term_seed);
         self.lines[line].state = State::Spent;
+        if is_untried {
+            cx.calls.note_forgotten(sender, door, term);
+        }
         if line == 0 && is_done {
             let until = cx.io.now.steady + self.plan.roster.params.kept_for();
-            cx.calls.keep(call, self.plan.sender, door, until);
+            cx.calls.keep(call, sender, Kept { door, until, is_untried: !was_kept }, term, cx.io);
         } else {
             cx.calls.hang_up(call, cx.io);
         }

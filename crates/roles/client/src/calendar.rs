@@ -126,7 +126,14 @@ impl Calendar {
     }
 
     /// Lays out the slots of every round for which a phone may call.
-    pub fn advance(&mut self, clock: &Clock, params: &Params, now: Steady, rng: &mut Rng) {
+    pub fn advance(
+        &mut self,
+        clock: &Clock,
+        params: &Params,
+        has_untried: impl Fn(PhoneId) -> bool,
+        now: Steady,
+        rng: &mut Rng,
+    ) {
         let (slot_rounds, schedule) = (params.slot_rounds, params.schedule());
         if self.slot_rounds != slot_rounds {
             self.slot_rounds = slot_rounds;
@@ -135,7 +142,8 @@ impl Calendar {
                 self.by_phase.entry(u64::from(cohort.phase) % slot_rounds).or_default().push(phone);
             }
         }
-        let (current, last) = (clock.round(now), clock.round(now + schedule.lead(self.slowest)));
+        let (current, last) =
+            (clock.round(now), clock.round(now + schedule.lead(self.slowest, true)));
         let mut round = match self.next_round {
             Some(next) if (current - CATCH_UP..=last + CATCH_UP).contains(&next) => next,
             _ => {
@@ -148,7 +156,8 @@ impl Calendar {
             let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
             for phone in phones.chain(extra).copied().collect::<Vec<_>>() {
                 let due = clock.at(round, rng.random_range(Schedule::SLOTS));
-                let calls = Steady(due.0.saturating_sub(schedule.lead(self.path(phone))));
+                let lead = schedule.lead(self.path(phone), has_untried(phone));
+                let calls = Steady(due.0.saturating_sub(lead));
                 self.calls.set(calls, (Slot { round, phone }, due));
             }
             round = round + 1;
@@ -172,7 +181,7 @@ impl Calendar {
     }
 
     pub fn wake(&self, clock: &Clock, params: &Params) -> Option<Steady> {
-        let lead = params.schedule().lead(self.slowest);
+        let lead = params.schedule().lead(self.slowest, true);
         let next = self.next_round.map(|round| Steady(clock.at(round, 1).0.saturating_sub(lead)));
         self.calls.wake().into_iter().chain(next).min()
     }

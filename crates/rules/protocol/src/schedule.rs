@@ -129,9 +129,10 @@ impl Schedule {
     }
 
     /// How long before its slot a phone calls, if a first response takes it `path`. Its upload then
-    /// arrives by the slot's moment and an eighth of a round.
-    pub fn lead(&self, path: Duration) -> Duration {
-        (path * 3 / 2)
+    /// arrives by the slot's moment and an eighth of a round, even if it first waits that long on a
+    /// kept call that `may_be_dead`.
+    pub fn lead(&self, path: Duration, may_be_dead: bool) -> Duration {
+        (path * 3 / 2 + path * u32::from(may_be_dead))
             .saturating_sub(self.round / 8)
             .min(self.round * (Self::EARLY_ROUNDS as u32 - 1))
     }

@@ -10,12 +10,13 @@ use crate::cargo::Purpose;
 use crate::clock::Clock;
 use crate::flight::Flight;
 use crate::mail::Context;
-use crate::{Ending, Event, MessageId, Slot};
+use crate::{Ending, Event, MessageId, PhoneId, Slot};
 
 impl Phones {
     pub(super) fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
         let now = io.now.steady;
-        self.calendar.advance(clock, self.view.params(), now, io.rng);
+        let has_untried = |phone: PhoneId| self.flights.caller.has_untried(phone.0);
+        self.calendar.advance(clock, self.view.params(), has_untried, now, io.rng);
         while let Some((slot, due)) = self.calendar.pop(now) {
             let (Slot { round, phone }, busy) = (slot, self.post.is_busy(slot.phone));
             if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lanternwire_client::Event;
-use lanternwire_machine::{NodeId, RequestId};
+use lanternwire_machine::{Duration, NodeId, RequestId};
 use lanternwire_protocol::wire::{Decline, Request, Response, Shown, Status};
 use lanternwire_protocol::{Params, Placard, Round, Says, Signed, codec};
 use lanternwire_world::{Fate, Handle, Node, Passing, Via};
@@ -239,6 +239,38 @@ fn a_new_term_moves_the_home_and_leaves_no_call_behind() {
     doors.extend(calls.iter().map(|(door, _)| *door));
     assert!(terms.len() >= 7 && doors.len() >= 4 && calls.len() <= terms.len(), "{calls:?}");
     assert_eq!(unconfirmed(&rig, phone), 0);
+}
+
+/// A path with a round trip of a fifth of a round, and two more for a handshake, that forgets a
+/// call which has been idle for half a slot and tells neither end.
+fn forgetful_path(phone: Node, round: Duration) -> impl FnMut(&Passing) -> Fate {
+    let mut used = BTreeMap::new();
+    move |passing| match passing.via {
+        Via::Request(id) | Via::Response(id) if [passing.from, passing.to].contains(&phone) => {
+            let last = used.get(&id).copied();
+            if last.is_some_and(|last| passing.at - last > round * SLOT as u32 / 2) {
+                return Fate::Lose;
+            }
+            used.insert(id, passing.at);
+            Fate::Delay(round / 10 * if last.is_none() { 5 } else { 1 })
+        }
+        _ => Fate::Pass,
+    }
+}
+
+#[test]
+fn a_slow_path_that_forgets_idle_calls_costs_one_call_a_term_and_no_slot() {
+    let params = Params { round_ms: 4000, slot_rounds: SLOT, epoch_rounds: 8 * SLOT, ..params() };
+    let mut rig = Rig::new(params, 5);
+    let phone = rig.add_phones(1);
+    rig.world.watch(forgetful_path(phone.0, params.round()));
+    rig.connect(phone);
+    rig.run(3 * SLOT);
+    rig.world.with(phone, |one, _| one.events.clear());
+    let slots = greetings(&mut rig, 48, forgetful_path(phone.0, params.round()));
+    assert_eq!((slots.len(), unconfirmed(&rig, phone)), (48, 0));
+    let second_calls = slots.values().filter(|hellos| hellos.len() > 1).count();
+    assert!((5..=7).contains(&second_calls), "{second_calls} in six terms");
 }
 
 #[test]
