@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{MessageId, ThreadId, ThreadKey};
+use lanternwire_message::{MessageId, ThreadId, ThreadKey, Tip};
 use serde::Serialize;
 
 use crate::draft::Draft;
@@ -165,11 +165,7 @@ impl Thread {
 
     /// Adds a tip, ahead of any unread ones that its phone wrote later.
     pub(crate) fn add_tip(&mut self, tip: Message, number: u32) {
-        let later = |one: &&Message| {
-            one.state != State::Read && matches!(one.from, Author::Source(other) if other > number)
-        };
-        let place = self.messages.len() - self.messages.iter().rev().take_while(later).count();
-        self.messages.insert(place, tip);
+        self.messages.insert(place_of(number, &self.messages), tip);
     }
 
     pub(crate) fn write_notes(&mut self, by: &str, notes: &str) {
@@ -263,6 +259,18 @@ impl Thread {
     }
 }
 
+/// A restored phone counts in a run of its own. A number that comes twice is from a phone that was
+/// put back to a copy, and says nothing of the order.
+fn place_of(number: u32, messages: &[Message]) -> usize {
+    let number_of =
+        |one: &Message| if let Author::Source(held) = one.from { Some(held) } else { None };
+    let is_new = messages.iter().all(|one| number_of(one) != Some(number));
+    let follows = |other: u32| other > number && (other ^ number) >> Tip::COUNT_BITS == 0;
+    let is_later =
+        |one: &&Message| is_new && one.is_unread() && number_of(one).is_some_and(follows);
+    messages.len() - messages.iter().rev().take_while(is_later).count()
+}
+
 impl Message {
     pub(crate) fn is_tip(&self) -> bool {
         matches!(self.from, Author::Source(_))
@@ -300,5 +308,29 @@ impl std::fmt::Display for Day {
 impl Serialize for Day {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         to.collect_str(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_tip_goes_ahead_only_of_those_that_its_own_phone_wrote_after_it() {
+        let place = |held: &[u32], number| {
+            let tip = |number: &u32| Message {
+                id: MessageId::default(),
+                day: Day(0),
+                from: Author::Source(*number),
+                state: State::Unread,
+                text: String::new(),
+            };
+            place_of(number, &Vec::from_iter(held.iter().map(tip)))
+        };
+        let [second_phone, third_phone] = [9, 4].map(|run| run << Tip::COUNT_BITS);
+        assert_eq!(place(&[0, 2, 3], 1), 1);
+        assert_eq!(place(&[0, second_phone + 1], second_phone), 1);
+        assert_eq!(place(&[0, 1, 2], 1), 3, "a phone that was put back");
+        assert_eq!(place(&[0, second_phone], third_phone), 2, "a restored phone");
     }
 }

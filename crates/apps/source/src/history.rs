@@ -88,6 +88,7 @@ pub enum Progress {
     Failed,
     /// It is the newsroom's reply.
     Received,
+    Expired,
 }
 
 impl Progress {
@@ -98,6 +99,7 @@ impl Progress {
             Self::Stored => "stored at the newsroom",
             Self::Read => "read",
             Self::Failed => "failed",
+            Self::Expired => "expired, no receipt",
             Self::Received => "reply",
         }
     }
@@ -108,9 +110,10 @@ impl From<State> for Progress {
         match state {
             State::Queued => Self::Queued,
             State::Accepted => Self::Accepted,
-            State::Stored | State::Expired => Self::Stored,
+            State::Stored => Self::Stored,
             State::Read => Self::Read,
             State::Failed => Self::Failed,
+            State::Expired => Self::Expired,
         }
     }
 }

@@ -247,7 +247,7 @@ fn draft_card(name: &str, place: &str, draft: &Draft) -> Markup {
 fn badge(state: Progress) -> Markup {
     let tone = match state {
         Progress::Stored | Progress::Read => "good",
-        Progress::Failed => "bad",
+        Progress::Failed | Progress::Expired => "bad",
         Progress::Queued | Progress::Accepted | Progress::Received => "",
     };
     html! { span class={ "badge " (tone) } { (state.label()) } }
@@ -395,6 +395,8 @@ fn steps(message: &Message) -> Markup {
                     li.done[place <= reached] { (step.label().split(' ').next().unwrap_or_default()) }
                 }
             }
+        } @else if message.state == Progress::Expired {
+            p.notice.bad.small { "The newsroom's mailbox keeps it no longer, and no word has come that it was opened. If it still matters, send it again." }
         } @else {
             p.notice.bad.small { "It expired before the newsroom had all of it. Send it again." }
         }

@@ -29,6 +29,7 @@ struct Rig {
     world: World,
     coalition: Coalition,
     params: Params,
+    replicas: Vec<Handle<Mailbox>>,
     desk: Handle<Desk>,
     shown: Tips,
     phone: Handle<Handset>,
@@ -48,12 +49,11 @@ impl Rig {
         add_witness(&mut world, &coalition, 0, Witness::open);
         add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
         let keys = &coalition.newsrooms[0];
-        keys.replicas
-            .iter()
-            .for_each(|one| _ = add_replica(&mut world, &network, one, Mailbox::open));
+        let add = |one| add_replica(&mut world, &network, one, Mailbox::open);
+        let replicas = keys.replicas.iter().map(add).collect();
         let desk = add_desk(&mut world, &network, &keys.root, 8, &shown);
         let phone = world.add(Place::default(), move |io| Handset::open(network.clone(), io));
-        let mut rig = Self { world, coalition, params, desk, shown, phone };
+        let mut rig = Self { world, coalition, params, replicas, desk, shown, phone };
         rig.until(200, "the phone connects", |rig| {
             rig.phone().answered >= 3 && rig.phone().phones.card(NEWSROOM).is_ok()
         });

@@ -128,3 +128,25 @@ fn replies_from_either_side_of_a_seventh_era_come_in_the_order_written() {
     rig.start();
     assert_eq!(rig.look(), ["come", "do not come"]);
 }
+
+#[test]
+#[should_panic(expected = r#"left: ["do not come", "come"]"#)]
+fn a_reply_that_the_mailbox_lost_is_shown_before_those_written_after_it() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.stop();
+    let (thread, lost) = (rig.shown.borrow()[0].thread.clone(), Default::default());
+    rig.world.with(rig.desk, |desk, _| desk.0.reply(&thread, lost, "come").unwrap());
+    rig.run(4);
+    for replica in rig.replicas.clone() {
+        rig.world.kill(replica);
+        *rig.world.disk(replica) = Default::default();
+    }
+    rig.replicas.clone().into_iter().for_each(|replica| rig.world.start(replica).unwrap());
+    rig.run(30);
+    rig.answer(0, "do not come");
+    rig.world.with(rig.desk, |desk, _| desk.0.mend(&thread, &[(lost, "come")], &[]));
+    rig.run(10);
+    rig.start();
+    assert_eq!(rig.look(), ["come", "do not come"]);
+}

@@ -57,11 +57,22 @@ fn an_unread_tip_is_sealed_afresh_to_a_new_key_and_is_shown_once() {
 
 #[test]
 fn a_tip_that_only_a_lost_desk_could_open_reaches_its_successor() {
+    strand_a_tip(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "it arrives")]
+fn such_a_tip_arrives_even_if_its_text_has_been_cleared() {
+    strand_a_tip(|phone| phone.clear(ThreadId(0)).unwrap());
+}
+
+fn strand_a_tip(once_stored: fn(&mut Handset)) {
     let mut rig = Rig::new(params());
     let root = rig.coalition.newsrooms[0].root.clone();
     rig.world.kill(rig.desk);
     rig.send("stranded");
     rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+    rig.with(|phone, _| once_stored(phone));
     rig.desk = add_desk(&mut rig.world, &rig.coalition.network, &root, 8, &rig.shown);
     rig.world.with(rig.desk, |desk, io| *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng));
     rig.run(10);
@@ -158,4 +169,14 @@ fn a_sleep_of_any_length_by_the_devices_clock_fails_no_tip() {
         }
     });
     assert!(rig.thread(0).messages[0].is_leaving());
+}
+
+#[test]
+fn the_source_is_told_of_a_tip_that_expires_unopened() {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
+    rig.world.kill(rig.desk);
+    rig.send("unseen");
+    rig.run(6 * ERA);
+    assert_eq!(rig.state(), Progress::Stored);
+    rig.until(2 * ERA, "it expires", |rig| rig.state() == Progress::Expired);
 }
