@@ -88,7 +88,31 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
 
 /// Writes a new file that only its owner can read. It never overwrites one.
 pub fn write_secret(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    put(path, bytes, 0o600, |draft| draft.persist_noclobber(path))
+    put(path, bytes, 0o600, |draft| match draft.persist_noclobber(path) {
+        Err(refused) if refused.error.kind() != io::ErrorKind::AlreadyExists => {
+            claim_and_persist(refused.file, path)
+        }
+        named => named,
+    })
+}
+
+/// For a share that has neither hard links nor an exclusive rename. A crash may leave an empty file.
+fn claim_and_persist(
+    draft: tempfile::NamedTempFile,
+    path: &Path,
+) -> Result<File, tempfile::PersistError> {
+    match File::create_new(path) {
+        Ok(_) => draft.persist(path).inspect_err(|_| _ = std::fs::remove_file(path)),
+        Err(error) => Err(tempfile::PersistError { error, file: draft }),
+    }
+}
+
+/// Some shares can't sync a folder, and their names are then as safe as they can be made.
+fn sync_names(folder: &Path) -> io::Result<()> {
+    match File::open(folder)?.sync_all() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        synced => synced,
+    }
 }
 
 fn put(
@@ -105,7 +129,7 @@ fn put(
         draft.as_file().sync_all()?;
         name(draft)?;
         lanternwire_store::folder::blur(path);
-        File::open(folder)?.sync_all()
+        sync_names(folder)
     };
     write().map_err(|cause: io::Error| match cause.kind() {
         io::ErrorKind::AlreadyExists => {
@@ -185,4 +209,21 @@ pub fn write_identity(path: &Path, identity: &Identity) -> Result<(), FileError>
         *Zeroizing::new(hex::encode(identity.seed())),
     ));
     write_secret(path, text.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_gets_its_name_without_links_or_a_folders_sync_and_overwrites_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("backup");
+        let written = ["first", "second"].map(|text| {
+            put(&path, text.as_bytes(), 0o600, |draft| claim_and_persist(draft, &path)).is_ok()
+        });
+        assert_eq!((written, read(&path).unwrap()), ([true, false], b"first".into()));
+        // Like a share, it refuses to be synced.
+        sync_names(Path::new("/proc")).unwrap();
+    }
 }

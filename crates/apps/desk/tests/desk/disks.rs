@@ -1,5 +1,7 @@
 //! A disk that is full, damaged or lost.
 
+use tracing::span;
+
 use super::*;
 
 impl Office {
@@ -247,4 +249,34 @@ fn a_backup_that_is_never_written_takes_no_place_among_the_backups() {
     let settings =
         |files: Vec<(String, Vec<u8>)>| files.into_iter().find(|one| one.0 == "settings");
     assert!(settings(files(&mut office.disk())) == settings(before));
+}
+
+/// Counts the lines that a desk logs.
+struct Lines(std::sync::mpsc::Sender<()>);
+
+impl tracing::Subscriber for Lines {
+    fn enabled(&self, line: &tracing::Metadata<'_>) -> bool {
+        ["lanternwire_desk", "lanternwire_inbox"].iter().any(|name| line.target().starts_with(name))
+    }
+
+    fn event(&self, _: &tracing::Event<'_>) {
+        self.0.send(()).unwrap();
+    }
+
+    fn new_span(&self, _: &span::Attributes<'_>) -> span::Id {
+        span::Id::from_u64(1)
+    }
+
+    fn record(&self, _: &span::Id, _: &span::Record<'_>) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}
+
+#[test]
+fn a_full_desk_logs_nothing_when_a_tip_comes() {
+    let (mut office, (lines, logged)) = (office(), std::sync::mpsc::channel());
+    office.set_full(true);
+    tracing::subscriber::with_default(Lines(lines), || office.tip("tip"));
+    assert_eq!((office.report().line, logged.try_iter().count()), (Line::DiskFailing, 0));
 }
