@@ -66,6 +66,7 @@ impl State {
             Self::Queued => "queued",
             Self::Stored => "waiting for the source",
             Self::Seen => "seen by the source",
+            Self::Expired => "expired, and perhaps never received",
         }
     }
 }

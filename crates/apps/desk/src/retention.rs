@@ -5,8 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
+use lanternwire_message::Era;
 
-use crate::thread::{Grace, Thread};
+use crate::thread::{Grace, Message, State, Thread};
 use crate::{Day, Desk};
 
 /// For how long the desk says that it was away too long.
@@ -33,6 +34,7 @@ impl Desk {
             self.gather(io).ok();
             self.swept = Some(today);
             self.erase_due(today);
+            self.expire_replies(Era::of(&self.network.params, confirmed));
             self.attend(self.day_of(confirmed));
         }
     }
@@ -69,6 +71,22 @@ impl Desk {
             .ids(|one| is_past(one.erased_on(days, today)) && is_past(self.erased_on(one, today)));
         let erased: Vec<Thread> = due.into_iter().filter_map(|id| self.store.remove(id)).collect();
         self.forget(&erased);
+    }
+
+    /// A reply's day tells when it first went, and the inbox whether it has gone again since.
+    fn expire_replies(&mut self, now: Era) {
+        let oldest = Era(now.0.saturating_sub(Era::LIFE - 1)).start(&self.network.params);
+        let (oldest, live) = (self.day_of(oldest), self.inbox.live_replies());
+        let is_gone = |one: &Message| {
+            one.state == State::Stored && one.day < oldest && !live.contains(&one.id)
+        };
+        for id in self.store.ids(|thread| thread.messages.iter().any(is_gone)) {
+            let messages = &mut self.store.get_mut(id).expect("it was just found").messages;
+            messages
+                .iter_mut()
+                .filter(|one| is_gone(one))
+                .for_each(|one| one.state = State::Expired);
+        }
     }
 
     fn attend(&mut self, today: Day) {

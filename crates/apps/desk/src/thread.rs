@@ -87,6 +87,8 @@ pub enum State {
     Stored,
     /// The source has written since receiving it.
     Seen,
+    /// The mailbox has dropped it, and no tip has said that it arrived.
+    Expired,
 }
 
 /// Days since 1970 in UTC: the only time that a desk stores, since a finer one could be matched

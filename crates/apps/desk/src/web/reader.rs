@@ -175,7 +175,7 @@ fn notes(thread: &ThreadView, typed: &Typed) -> Markup {
 
 fn message(message: &MessageView, source: &str, me: &str) -> Markup {
     let tone = match message.state {
-        State::Unread | State::Recovered | State::Queued => "warn",
+        State::Unread | State::Recovered | State::Queued | State::Expired => "warn",
         State::Seen => "good",
         State::Read | State::Stored => "",
     };

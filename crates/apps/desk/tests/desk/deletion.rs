@@ -193,11 +193,12 @@ fn a_hold_covers_every_part_of_a_long_thread() {
 #[test]
 fn a_tip_in_a_later_part_shows_once_after_the_first_is_erased_and_the_desk_restored() {
     let mut office = office();
-    let [first, _] = long_thread(&mut office, Change::Star(true));
+    let [first, second] = long_thread(&mut office, Change::Star(true));
     office.with(|desk, ada, io| desk.erase(ada, &[first], io)).unwrap();
     let backup = office.backup();
     office.restore(&backup);
-    assert_eq!(office.previews(Folder::All, ""), ["walrus"]);
+    assert_eq!(office.list(Folder::All, "").total, 1);
+    assert_eq!(office.texts(second), ["walrus"]);
 }
 
 #[test]

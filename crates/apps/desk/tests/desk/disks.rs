@@ -155,7 +155,8 @@ fn a_page_that_goes_bad_under_an_open_desk_is_whole_in_a_backup_and_written_agai
     let mut office = office();
     let (_, thread) = office.tip("tip");
     office.change(thread, Change::Notes("a note".into()));
-    office.rig.world.disk(office.desk).write("threads-00000000", 100, b"XXXX").unwrap();
+    let (disk, page) = (office.rig.world.disk(office.desk), "threads-00000000");
+    disk.write(page, 100, b"XXXX").and_then(|()| disk.sync(page)).unwrap();
     let backup = office.backup();
     office.rig.run(1);
     office.restart();

@@ -93,7 +93,7 @@ fn only_the_replies_that_a_source_has_received_are_called_seen() {
     office.rig.run(2);
     assert_eq!(
         office.states(thread)[1..5],
-        [State::Stored, State::Seen, State::Seen, State::Stored]
+        [State::Expired, State::Seen, State::Seen, State::Stored]
     );
 }
 

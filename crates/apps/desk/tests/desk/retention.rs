@@ -68,6 +68,19 @@ fn the_overdue_threads_of_an_old_backup_get_a_week_and_a_warning() {
 }
 
 #[test]
+fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
+    let mut office = office();
+    office.pass(6);
+    let (source, thread) = office.tip("tip");
+    office.reply(thread, "reply");
+    for (days, state) in [(29, State::Stored), (13, State::Expired)] {
+        office.pass(days);
+        let waits = !office.rig.replies(0, &mut source.clone()).is_empty();
+        assert_eq!((office.states(thread)[1], waits), (state, state == State::Stored));
+    }
+}
+
+#[test]
 fn a_desk_that_was_locked_for_too_long_says_that_tips_may_have_expired() {
     let mut office = office();
     office.stay_away(14);
