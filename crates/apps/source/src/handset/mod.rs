@@ -426,17 +426,7 @@ pub fn forget(io: &mut Io) {
 /// Everything that [`Phones`] stores can be fetched or drawn again, so a file that it can't read
 /// is thrown away.
 fn open_phones(network: &Network, io: &mut Io) -> Result<Phones, Error> {
-    loop {
-        let error = match Phones::open(Config::new(network.clone()), io) {
-            Ok(phones) => return Ok(phones),
-            Err(error) => error,
-        };
-        let (Error::Disk { file, .. } | Error::Damaged { file, .. } | Error::Newer { file, .. }) =
-            &error;
-        if matches!(io.disk.size(file), Ok(None)) || io.disk.remove(file).is_err() {
-            return Err(error);
-        }
-    }
+    lanternwire_store::open_cache(io, |io| Phones::open(Config::new(network.clone()), io))
 }
 
 impl Machine for Handset {
