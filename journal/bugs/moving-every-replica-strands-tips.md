@@ -12,6 +12,9 @@ each move one replica can be signed before either is handed in. Three petitions 
 
 **What we rejected.** Comparing with the last petition in the folder, which needs no network. That petition may never have been submitted.
 
+**What went wrong.** A model tester who reviewed it submitted three moves without starting a replica between them, and lost the tip again. So `submit` now
+refuses to replace a replica that answers while one that stays doesn't. It can only knock: where a firewall hides all three from it, nothing stops a hasty operator.
+
 **Cost.** Running `newsroom` a second time needs a witness that answers.
 
-**Tests.** `admit_newsroom` in the guide's test on real processes, and `a_petition_that_another_move_has_overtaken_is_refused`.
+**Tests.** `admit_newsroom` and `move_the_mailbox` in the guide's test on real processes, and `a_petition_that_another_move_has_overtaken_is_refused`.

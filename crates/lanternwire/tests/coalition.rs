@@ -69,7 +69,7 @@ impl Coalition {
 }
 
 fn found() -> Coalition {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(30).unwrap());
+    let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(34).unwrap());
     let mut it = Coalition { servers: Vec::new(), folder, ports };
     it.step("begin ceremony --name Test");
     // Edited as Notepad would save it.
@@ -119,7 +119,8 @@ fn invite_relays(it: &mut Coalition) {
     it.refused(&again, "used by another relay");
 }
 
-fn admit_newsroom(it: &mut Coalition) {
+/// Returns its replicas' options.
+fn admit_newsroom(it: &mut Coalition) -> [String; 3] {
     let [a, b, c, d, e] = [(); 5].map(|()| format!("--replica {}", it.address()));
     let at = |all: [&str; 3]| {
         format!("newsroom --genesis genesis.bin --name Post {} --out post", all.join(" "))
@@ -153,6 +154,45 @@ fn admit_newsroom(it: &mut Coalition) {
     assert!(it.step(&newsroom).contains("takes a new key"));
     admit(it);
     (1..=3).for_each(|replica| it.start(&format!("post/mailbox-{replica}")));
+    [a, b, c]
+}
+
+/// All three move, each to an empty disk, while a tip waits that the desk has not fetched.
+fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
+    let source = "source --timeout 120 --passphrase-file source.phrase";
+    passes(it.path(), &format!("{source} send --to Post stranded"));
+    let petition = |it: &Coalition, at: &[String; 3], file: &str| {
+        it.step(&format!("newsroom --genesis genesis.bin --name Post {} --out post", at.join(" ")));
+        fs::rename(it.path().join("post/newsroom.petition"), it.path().join(file)).unwrap();
+        for name in ["ada", "cleo"] {
+            it.step(&format!("endorse --home {name}/authority {file}"));
+        }
+        format!("coalition submit --wait --genesis genesis.bin {file}")
+    };
+    let new = [(); 3].map(|()| format!("--replica {}", it.address()));
+    let stale = petition(it, &[at[0].clone(), new[1].clone(), at[2].clone()], "stale");
+    for place in 0..3 {
+        let home = format!("post/mailbox-{}", place + 1);
+        at[place].clone_from(&new[place]);
+        passes(it.path(), &petition(it, &at, "move"));
+        it.stop(&home);
+        if place == 0 {
+            it.refused(&stale, "Move one at a time");
+            let hasty = petition(it, &[at[0].clone(), new[1].clone(), at[2].clone()], "hasty");
+            it.refused(&hasty, "doesn't answer");
+        }
+        fs::remove_dir_all(it.path().join(&home).join("data")).unwrap();
+        it.start(&home);
+        eventually("it is ready", || {
+            let status = run(it.path(), &format!("status --json --home {home}"));
+            serde_json::from_slice(&status.stdout)
+                .is_ok_and(|it: Value| it["node"]["ready"] == true)
+        });
+    }
+    let list = "desk --home desk --name editor --passphrase-file desk.phrase list";
+    eventually("the desk follows its replicas", || {
+        String::from_utf8_lossy(&run(it.path(), list).stdout).contains("stranded")
+    });
 }
 
 /// With ben down too, an epoch needs the new key's vote.
@@ -231,9 +271,10 @@ fn audit(it: &Coalition) {
 fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes_its_audit() {
     let mut it = found();
     invite_relays(&mut it);
-    admit_newsroom(&mut it);
+    let replicas = admit_newsroom(&mut it);
     replace_a_key(&mut it);
     carry_a_tip(&it);
+    move_the_mailbox(&mut it, replicas);
     audit(&it);
 }
 

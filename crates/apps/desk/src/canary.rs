@@ -5,7 +5,7 @@ use lanternwire_client::{Config, Mail, PhoneId, Phones};
 use lanternwire_crypto::{Digest, Identity, Secret};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::{Conversation, ThreadId};
-use lanternwire_protocol::{MailboxId, Network, Newsroom, Params, Round, Schedule};
+use lanternwire_protocol::{MailboxId, Network, Params, Roster, Round, Schedule};
 use serde::Serialize;
 
 /// The hashes of work done in one step, so that the desk stays responsive.
@@ -74,9 +74,9 @@ impl Canary {
         ours
     }
 
-    /// The newsroom as the newest directory lists it.
-    pub(crate) fn newsroom(&self) -> Option<&Newsroom> {
-        self.phone.as_ref()?.roster()?.newsroom(self.conversation.mailbox())
+    /// The newest directory.
+    pub(crate) fn roster(&self) -> Option<&Roster> {
+        self.phone.as_ref()?.roster()
     }
 
     pub(crate) fn handle(&mut self, input: Input, io: &mut Io) {

@@ -207,11 +207,14 @@ impl Desk {
         Ok(())
     }
 
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
     /// Turns to the replicas that the newest directory lists, if one has moved.
-    fn follow_replicas(&mut self, io: &mut Io) -> Result<(), Error> {
-        if let Some(listed) =
-            self.canary.newsroom().filter(|listed| **listed != self.settings.newsroom)
-        {
+    pub fn follow(&mut self, newest: &Roster, io: &mut Io) -> Result<(), Error> {
+        let listed = newest.newsroom(self.settings.mailbox);
+        if let Some(listed) = listed.filter(|listed| **listed != self.settings.newsroom) {
             let old = std::mem::replace(&mut self.settings.newsroom, listed.clone());
             self.inbox = self
                 .settings
@@ -317,7 +320,7 @@ impl Desk {
         also: impl FnOnce(&Self, &[Event], &mut Io) -> bool,
     ) -> Duration {
         // Only a failing disk stops this. That is reported already, and the next poll tries again.
-        self.follow_replicas(io).ok();
+        self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
         let wait = self.inbox.poll(io);
         self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);
         let round = self.inbox.summary().round;

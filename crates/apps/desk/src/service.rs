@@ -156,7 +156,7 @@ impl Service {
         &self,
         work: impl FnOnce(&mut Desk, &mut Io) -> Result<R, Error> + Send + 'static,
     ) -> Result<R, Error> {
-        let handle: Handle<Desk> = self.running().as_ref().ok_or(Error::Locked)?.handle();
+        let handle = self.handle()?;
         let other_releases = handle.traffic().map_err(|_| Error::Locked)?.other_releases;
         let informed = move |desk: &mut Desk, io: &mut Io| {
             desk.other_releases = other_releases;
@@ -189,6 +189,11 @@ impl Service {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
+    }
+
+    /// It stops working when the desk is locked.
+    pub fn handle(&self) -> Result<Handle<Desk>, Error> {
+        Ok(self.running().as_ref().ok_or(Error::Locked)?.handle())
     }
 
     fn running(&self) -> MutexGuard<'_, Option<Running<Desk>>> {

@@ -16,6 +16,9 @@ use super::{Genesis, Handed, Sponsor, name, now_ms, quoted, read_value, rng, wit
 
 const DAY_MS: u64 = 86_400_000;
 
+/// How long a replica has to take a connection.
+const KNOCK: std::time::Duration = std::time::Duration::from_secs(5);
+
 #[derive(clap::Args)]
 pub struct Newsroom {
     #[command(flatten)]
@@ -158,27 +161,30 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
 pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
     let petition = read(path)?;
     describe(network, &petition)?;
-    let hand_in = || {
+    let hand_in = |is_first: bool| {
         let change = match &petition {
             Petition::Relay(_) => {
                 bail!("this is an invitation; its volunteer runs `lanternwire init`")
             }
             Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
                 let listed = listed_replicas(&newest(network)?, newsroom.root);
-                replicas::check_move(&listed, &newsroom.replicas)?;
+                // Once the witnesses have it, a refusal here would not stop it.
+                let answers =
+                    |at: &Address| !is_first || lanternwire_node::connect(at, KNOCK).is_ok();
+                replicas::check_move(&listed, &newsroom.replicas, answers)?;
                 Change::Newsroom(sponsors.clone())
             }
             Petition::Seat(seat) => Change::Seat(seat.clone()),
         };
         witnesses::submit(network, &change).with_context(|| path.display().to_string())
     };
-    let mut handed = hand_in()?;
+    let mut handed = hand_in(true)?;
     if wait && handed != Handed::Applied {
         eprintln!("The witnesses have it. Waiting for the next document...");
     }
     while wait && handed != Handed::Applied {
         std::thread::sleep(network.params.rounds(3));
-        handed = hand_in()?;
+        handed = hand_in(false)?;
     }
     match handed {
         Handed::Applied => println!("It has taken effect."),

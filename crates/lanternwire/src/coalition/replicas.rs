@@ -3,7 +3,7 @@
 //! A stored tip is on two replicas, and a new one starts empty. So only one may change at a time,
 //! and each of the others keeps its key, its address and its place in the list.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use lanternwire_protocol::{Address, NodeId, Replica};
 
 /// What one place in the list becomes.
@@ -44,9 +44,25 @@ pub fn as_held(places: &[Place], held: &[Option<NodeId>]) -> Option<Vec<Replica>
     places.iter().zip(held).map(replica).collect()
 }
 
-/// Another move may have taken effect since a petition was made.
-pub fn check_move(listed: &[Replica], new: &[Replica]) -> Result<()> {
-    keeps_its_mail(listed, listed.iter().filter(|one| new.contains(one)).count())
+/// Another move may have taken effect since a petition was made, and its replica may not have been
+/// started. A replica that is dead can always be replaced.
+pub fn check_move(
+    listed: &[Replica],
+    new: &[Replica],
+    answers: impl Fn(&Address) -> bool,
+) -> Result<()> {
+    let (staying, leaving): (Vec<_>, Vec<_>) = listed.iter().partition(|one| new.contains(one));
+    keeps_its_mail(listed, staying.len())?;
+    if leaving.iter().any(|one| answers(&one.address))
+        && let Some(silent) = staying.iter().find(|one| !answers(&one.address))
+    {
+        bail!(
+            "the replica at {} doesn't answer, so the one that this replaces may hold mail that it \
+             lacks. Start it and wait until `lanternwire status` calls it ready, or replace it first",
+            super::quoted(&silent.address.to_string())
+        );
+    }
+    Ok(())
 }
 
 fn keeps_its_mail(listed: &[Replica], staying: usize) -> Result<()> {
@@ -98,7 +114,14 @@ mod tests {
 
     #[test]
     fn a_petition_that_another_move_has_overtaken_is_refused() {
-        assert!(check_move(&[1, 2, 3].map(replica), &[1, 5, 3].map(replica)).is_ok());
-        assert!(check_move(&[4, 2, 3].map(replica), &[1, 5, 3].map(replica)).is_err());
+        assert!(check_move(&[1, 2, 3].map(replica), &[1, 5, 3].map(replica), |_| true).is_ok());
+        assert!(check_move(&[4, 2, 3].map(replica), &[1, 5, 3].map(replica), |_| true).is_err());
+    }
+
+    #[test]
+    fn a_live_replica_is_not_replaced_while_another_is_silent_and_a_dead_one_is() {
+        let [listed, new] = [[1, 2, 3], [1, 5, 3]].map(|hosts| hosts.map(replica));
+        assert!(check_move(&listed, &new, |address| *address != at(1)).is_err());
+        assert!(check_move(&listed, &new, |address| *address == at(3)).is_ok());
     }
 }

@@ -14,6 +14,8 @@ use lanternwire_web::inert;
 use serde::Serialize;
 use serde_json::json;
 
+use super::witnesses::look_for_mailbox;
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Job {
     pub name: String,
@@ -70,6 +72,9 @@ struct Call {
     json: bool,
 }
 
+/// How long a mailbox may take before the desk looks for it elsewhere.
+const PROMPT: Duration = Duration::from_secs(3);
+
 const REPLY_WAITS: &str = "that is saved here, and reaches the mailbox when the desk next does";
 const KEY_WAITS: &str = "that is saved here, but sources write to the old key until the desk is \
     unlocked while two replicas of its mailbox answer; run this again then";
@@ -112,12 +117,12 @@ impl Action {
         service: &Service,
         call: Call,
         timeout: u64,
-        show_progress: bool,
+        is_alone: bool,
         is_wanted: impl FnOnce() -> std::io::Result<()>,
     ) -> Result<Done, Error> {
         let (patience, login, json) = (Duration::from_secs(timeout), call.login.clone(), call.json);
         let progress = |waiting| {
-            if show_progress && waiting > 1000 && std::io::stderr().is_terminal() {
+            if is_alone && waiting > 1000 && std::io::stderr().is_terminal() {
                 eprint!("Fetching tips: {waiting} to go \x1b[K\r");
             }
         };
@@ -125,9 +130,13 @@ impl Action {
         let shows_tips = matches!(self, Self::List(_) | Self::Read(_));
         // Whoever won't wait at all has asked for just what the desk has.
         let wants_all = shows_tips && timeout > 0;
+        // A desk that is served follows the directory by itself.
+        let desk = Some(service.handle()?).filter(|_| is_alone && timeout > 0);
+        let looking = desk.map(|desk| look_for_mailbox(desk, PROMPT.min(patience / 2)));
         // The file is written already, and should be on record as soon as it can be.
         let mut reached =
             matches!(self, Self::RecordBackup(_)) || service.settle(patience, progress)?;
+        drop(looking);
         is_wanted()?;
         let only_looks =
             matches!(self, Self::List(_) | Self::Export(..) | Self::Status | Self::Backup);

@@ -1,8 +1,11 @@
-//! What `desk init` asks the witnesses.
+//! What the desk's commands ask the witnesses.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use lanternwire_desk::Desk;
+use lanternwire_node::Handle;
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, NodeId, Roster};
 
@@ -14,6 +17,19 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub fn newest_directory(network: &Network) -> Result<Roster> {
     let why = "that key is no founding newsroom's, and only a witness knows if it joined later";
     Ok(Witnesses::find(network).context(why)?.newest)
+}
+
+/// A mailbox that is slow to answer may have moved. Unless the result is dropped within `wait`, the
+/// desk is told where the witnesses list it. Nothing waits for them.
+pub fn look_for_mailbox(desk: Handle<Desk>, wait: Duration) -> mpsc::Sender<()> {
+    let (answered, has_answered) = mpsc::channel();
+    std::thread::spawn(move || {
+        has_answered.recv_timeout(wait).err().filter(|why| *why == RecvTimeoutError::Timeout)?;
+        let network = desk.with(|desk, _| desk.network().clone()).ok()?;
+        let newest = Witnesses::find(&network).ok()?.newest;
+        desk.with(move |desk, io| desk.follow(&newest, io)).ok()?.ok()
+    });
+    answered
 }
 
 /// Whether a witness has a card that this root signed. If none answers, the new desk finds out at
