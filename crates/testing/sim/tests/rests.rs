@@ -20,6 +20,9 @@ fn run(name: &str, rounds: u32, more: &str) -> Report {
 fn finish(scenario: Scenario) -> Report {
     let name = scenario.name.clone();
     let mut simulation = Simulation::new(scenario).unwrap();
+    if simulation.cast().plan.scenario.traffic.phones > 10_000 {
+        simulation.use_threads();
+    }
     // It would otherwise run on to the next draw.
     simulation.settle_within(Duration::from_secs(160));
     let report = simulation.finish();
@@ -224,6 +227,11 @@ fn a_false_dispute_costs_its_signer_though_its_neighbour_has_just_had_a_setback(
 }
 
 #[test]
+fn the_worst_obstructor_stops_no_full_size_batches_and_gains_no_place() {
+    assert_eq!(misses_at_full_size("obstruct", |scenario| scenario), None);
+}
+
+#[test]
 #[ignore = "takes about six core-minutes for each behaviour"]
 fn no_obstructor_stops_full_size_batches_or_gains_a_place() {
     at_full_size(|scenario| scenario);
@@ -235,7 +243,6 @@ fn nor_does_one_that_is_an_entry() {
     at_full_size(|scenario| placed(scenario, as_entry));
 }
 
-/// Two relays of fifteen obstruct, under a load that gives two cascades 2,667 packets a round.
 /// `BEHAVIOURS` picks some, parted by spaces.
 fn at_full_size(seeded: fn(Scenario) -> Scenario) {
     let is_wanted = |name: &String| {
@@ -243,25 +250,27 @@ fn at_full_size(seeded: fn(Scenario) -> Scenario) {
     };
     let all = HostileRole::Relay.behaviours().iter().filter(|one| **one >= Behaviour::DrainAndStay);
     let names = Vec::from_iter(all.map(Behaviour::to_string).filter(is_wanted));
+    let check = |at| Vec::from_iter(misses_at_full_size(&names[at as usize], seeded));
+    let failures = run_seeds(0..names.len() as u64, threads(), check);
+    assert!(failures.is_empty(), "{:#?}", Vec::from_iter(failures.iter().map(|one| &one.broken)));
+}
+
+/// Two relays of fifteen obstruct, under a load that gives two cascades 2,667 packets a round.
+fn misses_at_full_size(name: &str, seeded: fn(Scenario) -> Scenario) -> Option<String> {
     let load = "traffic = { phones = 64032, real_phones = 24, rate = 1334, tip_share = 0.001 }\n\
                 limits = { relay_mbit_s = 250, rtt_ms = 80 }\n\
                 params = { max_batch = 32000, slot_rounds = 12 }\n";
-    let check = |at| {
-        let name = &names[at as usize];
-        let report = finish(seeded(scenario(name, 90, &(network(15) + load + &hostile(name, 2)))));
-        let (carriage, last) = (&report.carriage, confirmed_at_last(&report));
-        let figures = format!(
-            "{name}: {:.2} carrying, {:.3} confirmed and {last:.3} at last, {:.3} of places, {} rests",
-            carriage.carrying_cascades,
-            report.packets.confirmed_share,
-            carriage.hostile_placed_share,
-            report.sanctions.rested.len(),
-        );
-        println!("{figures}");
-        // Eleven relays are left if both rest, and make two cascades.
-        let holds = carriage.carrying_cascades >= 1.8 && carriage.hostile_placed_share <= 0.134;
-        Vec::from_iter((!holds).then_some(figures))
-    };
-    let failures = run_seeds(0..names.len() as u64, threads(), check);
-    assert!(failures.is_empty(), "{:#?}", Vec::from_iter(failures.iter().map(|one| &one.broken)));
+    let report = finish(seeded(scenario(name, 90, &(network(15) + load + &hostile(name, 2)))));
+    let (carriage, last) = (&report.carriage, confirmed_at_last(&report));
+    let figures = format!(
+        "{name}: {:.2} carrying, {:.3} confirmed and {last:.3} at last, {:.3} of places, {} rests",
+        carriage.carrying_cascades,
+        report.packets.confirmed_share,
+        carriage.hostile_placed_share,
+        report.sanctions.rested.len(),
+    );
+    println!("{figures}");
+    // Eleven relays are left if both rest, and make two cascades.
+    let holds = carriage.carrying_cascades >= 1.8 && carriage.hostile_placed_share <= 0.134;
+    (!holds).then_some(figures)
 }
