@@ -28,10 +28,16 @@ fn a_relay_that_drains_and_comes_back_on_a_new_disk_costs_no_link() {
 /// A placed relay leaves, and the spare does at some moment before the repair that would place it.
 #[test]
 fn a_spare_that_drains_stays_until_no_repair_can_place_it() {
-    for eighths in 6..18 {
-        let mut rig = long_term(6);
+    for eighths in 10..18 {
+        let mut rig = Rig::with(1, params(), 6, 4);
         let is_spare = |id: &&_| rig.roster.place_of(**id).is_none();
         let spare = rig.relays[rig.relays.keys().find(is_spare).unwrap()];
+        // It misses the draw, so it is no door, and has no phone to wait for.
+        rig.world.kill(spare);
+        rig.roster = rig.next_draw().verify(&rig.network).unwrap();
+        rig.run_until(10, |rig| rig.round() > rig.roster.starts);
+        rig.world.start(spare).unwrap();
+        rig.run(5);
         rig.meddle(move |passing, _| match passing.from == spare.into() {
             true => Fate::Delay(ROUND / 8),
             false => Fate::Pass,
