@@ -322,6 +322,7 @@ mod desk {
     mod fetching;
     mod keys;
     mod line;
+    mod months;
     mod released;
     mod replies;
     mod retention;
