@@ -41,6 +41,8 @@ class Plan:
     home: int
     is_wary: bool = False
     is_waking: bool = False
+    # Whether it begins at any door but its home.
+    strays: bool = False
 
 
 @dataclass(frozen=True)
@@ -152,6 +154,8 @@ class Try:
         if not (fresh := [door for door in doors if all(door.id != one.id for one in called)]):
             return None
         home = self.plan.home ^ int.from_bytes(self.certified.directory.term_seed[:2], "little")
+        if self.plan.strays:
+            home += random.randrange(1, max(len(fresh), 2))
         called.append(door := random.choice(fresh) if called else fresh[home % len(fresh)])
         self._lines[door] = asyncio.create_task(self._converse(door, request))
         return door

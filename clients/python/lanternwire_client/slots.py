@@ -50,8 +50,8 @@ class Slots:
         has_slept = self._last is None or self.round - self._last > SLEPT_SLOTS * params.slot_rounds
         self._last, self._waking = self.round, WAKING_SLOTS if has_slept else self._waking - 1
         group = Group.of(self.lane, certified.directory.params.lanes)
-        home, is_waking = random.getrandbits(16) if self.strays else self._home, self._waking > 0
-        plan = Plan(certified, self.round, group, mailbox, payload, home, self.is_wary, is_waking)
+        habits = self._home, self.is_wary, self._waking > 0, self.strays
+        plan = Plan(certified, self.round, group, mailbox, payload, *habits)
         one = Try(self.network, plan, self._kept)
         carried = await one.run()
         self._full = self._full + 1 if one.is_full else 0

@@ -49,6 +49,8 @@ pub struct Sender {
     /// Picks the door that it calls first. Without one, that is drawn for each try. It must not
     /// follow the service that doors give, or hostile entries could drive phones to hostile doors.
     pub home: Option<u16>,
+    /// Whether it begins at any door but that one.
+    pub strays: bool,
 }
 
 /// What a try starts from.

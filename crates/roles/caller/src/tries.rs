@@ -319,7 +319,11 @@ impl Try {
         // With the term in it, a phone's place among its doors doesn't link one term to the next.
         let term = u16::from_le_bytes([roster.term_seed.0[0], roster.term_seed.0[1]]);
         let chosen = match sender.home.filter(|_| is_first) {
-            Some(home) => fresh.nth(usize::from(home ^ term) % fresh.clone().count().max(1)),
+            Some(home) => {
+                let count = fresh.clone().count().max(1);
+                let away = if sender.strays { cx.io.rng.random_range(1..count.max(2)) } else { 0 };
+                fresh.nth((usize::from(home ^ term) + away) % count)
+            }
             None => fresh.choose(cx.io.rng),
         };
         let Some(&(door, ref address)) = chosen else { return false };

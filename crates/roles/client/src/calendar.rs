@@ -88,9 +88,9 @@ impl Calendar {
         Duration::from_millis(self.habits[phone.0 as usize].path_ms.into())
     }
 
-    pub fn sender(&self, phone: PhoneId, rng: &mut Rng) -> Sender {
+    pub fn sender(&self, phone: PhoneId) -> Sender {
         let Habit { home, strays, .. } = self.habits[phone.0 as usize];
-        Sender { number: phone.0, home: Some(if strays { rng.random() } else { home }) }
+        Sender { number: phone.0, home: Some(home), strays }
     }
 
     /// Whether its last slot found the network crowded.
@@ -99,7 +99,7 @@ impl Calendar {
     }
 
     /// A home can leave its phone no second call: by making it wary, by feigning a slow path, or by
-    /// showing a full placard. So a slot that got no place is followed by one at any door.
+    /// showing a full placard. So a slot that got no place is followed by one at another door.
     pub fn note_end(&mut self, phone: PhoneId, end: &End) {
         let habit = &mut self.habits[phone.0 as usize];
         habit.full = if matches!(end, End::Full) { habit.full % FULL_SLOTS + 1 } else { 0 };

@@ -141,7 +141,7 @@ impl Loops {
                 }
                 let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
                 let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
-                let sender = Sender { number: lane.into(), home: None };
+                let sender = Sender { number: lane.into(), home: None, strays: false };
                 let plan =
                     Plan { sender, roster, round, ends, group, path, is_wary, is_waking: false };
                 self.caller.begin(entry.id, plan, io);

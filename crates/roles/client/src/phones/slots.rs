@@ -40,7 +40,7 @@ impl Phones {
             let group = self.calendar.cohort(phone).group(&roster.params);
             let (path, is_wary) = (self.calendar.path(phone), self.calendar.is_wary(phone));
             let (ends, is_waking) = (clock.at(round + 1, 0), self.calendar.take(slot));
-            let sender = self.calendar.sender(phone, io.rng);
+            let sender = self.calendar.sender(phone);
             let plan = Plan { sender, roster, round, ends, group, path, is_wary, is_waking };
             self.flights.begin(slot, due, cargo, plan, io);
         }
