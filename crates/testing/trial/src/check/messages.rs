@@ -31,7 +31,10 @@ impl Run<'_> {
     /// A desk that stops between marking a tip and storing it lists it as recovered when it is back.
     /// No other desk has a reason to.
     pub fn recovered(&self) -> impl Iterator<Item = &(MessageId, Digest)> {
-        let has_faults = |desk: &Node| self.cast.plan.faults_of(*desk).next().is_some();
+        let has_faults = |desk: &Node| {
+            self.cast.plan.faults_of(*desk).next().is_some()
+                || self.record.outages.keys().any(|(node, ..)| node == desk)
+        };
         self.record.recovered.iter().filter(move |(_, desk)| has_faults(desk)).map(|(tip, _)| tip)
     }
 
