@@ -34,3 +34,14 @@ fn an_earlier_releases_journal_goes_on_in_a_segment_that_it_would_refuse() {
     Journal::<u8>::open_unread(disk, "log", 1).unwrap();
     assert_eq!(releases(disk), [1, RELEASE]);
 }
+
+#[test]
+#[should_panic(expected = "damage is taken for a newer release")]
+fn a_flipped_bit_in_a_journals_release_is_called_damage() {
+    let disk = &mut MemoryDisk::new();
+    Journal::<u8>::open_unread(disk, "log", 1).unwrap();
+    let [file] = &disk.list().unwrap()[..] else { panic!("a new journal has one segment") };
+    disk.write(file, RELEASE_AT, &[RELEASE | 16]).unwrap();
+    let opened = Journal::<u8>::open_unread(disk, "log", 1);
+    assert!(!matches!(opened, Err(Error::Newer { .. })), "damage is taken for a newer release");
+}

@@ -220,3 +220,25 @@ fn the_first_reply_of_a_newsroom_that_was_put_back_arrives_though_the_source_nev
     office.rig.run(10);
     assert_eq!(office.rig.replies(0, &mut source), ["two"], "a confirmed reply never came");
 }
+
+#[test]
+#[should_panic(expected = "a confirmed reply never came")]
+fn the_first_reply_arrives_though_the_desks_whole_folder_was_put_back_with_the_replicas() {
+    let mut office = office();
+    office.rig.sleep(6 * DAY, office.desk);
+    let (mut source, thread) = office.tip("tip");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.rig.run(8);
+    let mut nodes = Vec::from_iter(office.rig.replicas.iter().map(|one| one.0));
+    nodes.push(office.desk.0);
+    let old = Vec::from_iter(nodes.iter().map(|one| office.rig.world.disk(*one).clone()));
+    office.reply(thread, "one");
+    assert_eq!(office.rig.replies(0, &mut source), ["one"]);
+    nodes.iter().for_each(|one| office.rig.world.kill(*one));
+    nodes.into_iter().zip(old).for_each(|(one, disk)| office.rig.restart_on(one, disk));
+    office.rig.run(8);
+    office.reply(thread, "two");
+    office.rig.sleep(6 * DAY, office.desk);
+    office.rig.run(10);
+    assert_eq!(office.rig.replies(0, &mut source), ["two"], "a confirmed reply never came");
+}

@@ -282,19 +282,31 @@ fn a_flood_from_one_address_does_not_shut_out_the_phones_that_share_another() {
     assert_eq!(shared.iter().filter(|call| counter.is_accepted(**call)).count(), 20);
 }
 
-#[test]
-fn one_address_cannot_use_up_a_doors_collects() {
+/// One address asks a door 200 times for some packet, and then a phone asks once for its own.
+fn collect_after_a_flood(names_a_packet: bool) {
     let mut counter = Counter::new(100);
     let round = counter.rig.round();
     let sent = counter.packet(round);
     counter.submit(0, 1, round, sent.packet(0).into());
     counter.rig.run(1);
     let collect = |packet| Request::Collect { batch: sent.batch, packet };
-    (0..200).for_each(|_| _ = counter.send(1, 2, &collect(Default::default())));
+    let flood = collect(if names_a_packet { sent.digest(0) } else { Default::default() });
+    (0..200).for_each(|_| _ = counter.send(1, 2, &flood));
     counter.rig.run_for(ROUND / 16);
     let phone = counter.send(0, 2, &collect(sent.digest(0)));
     counter.rig.run(2);
-    assert!(counter.is_accepted(phone), "{:?}", counter.why(phone));
+    assert!(counter.is_accepted(phone), "the phone is refused: {:?}", counter.why(phone));
+}
+
+#[test]
+fn one_address_cannot_use_up_a_doors_collects() {
+    collect_after_a_flood(false);
+}
+
+#[test]
+#[should_panic(expected = "the phone is refused: Some(Busy)")]
+fn one_address_cannot_use_up_a_doors_answers_by_collecting_a_real_packet() {
+    collect_after_a_flood(true);
 }
 
 #[test]
