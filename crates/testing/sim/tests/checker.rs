@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 use lanternwire_protocol::{Digest, Epoch, NodeId, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
-    Cast, Charge, ChargeKind, Document, Node, Plan, Record, Report, Role, Run, Showing, Slots,
-    millis,
+    Cast, Charge, ChargeKind, Document, FaultKind, Node, Plan, Record, Report, Role, Run, Showing,
+    Slots, millis,
 };
 
 const SCENARIO: &str = r#"
@@ -146,6 +146,22 @@ fn a_recovered_tip_counts_as_shown_only_at_a_desk_that_had_a_fault_and_excuses_n
     assert!(!broken(true, 0).contains("shown") && !broken(true, 1).contains("shown"));
     assert!(broken(false, 0).contains("confirmed and never shown"));
     assert!(broken(true, 2).contains("shown twice"));
+}
+
+#[test]
+fn a_desk_that_was_only_cut_off_or_paused_has_no_reason_to_recover_a_tip() {
+    let is_lost_after = |kind| {
+        let report = check(|record, cast| {
+            let zero_ms = PASSED.2;
+            let desk = cast.plan.nodes_of(Role::Desk).next().unwrap();
+            let (_, tip) = record.shown.pop_first().unwrap();
+            record.recovered.insert(tip, desk);
+            record.outage(desk, kind, zero_ms + 3000, Some(zero_ms + 4000));
+        });
+        report.broken.concat().contains("confirmed and never shown")
+    };
+    assert!(is_lost_after(FaultKind::Partition) && is_lost_after(FaultKind::Pause));
+    assert!(!is_lost_after(FaultKind::Restart) && !is_lost_after(FaultKind::FullDisk));
 }
 
 #[test]

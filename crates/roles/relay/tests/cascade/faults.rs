@@ -133,6 +133,8 @@ fn a_wiped_relay_answers_from_its_neighbours_copies_and_is_back_in_the_next_epoc
         rig.run(1);
         assert_eq!(shown_receipts(&mut rig, hop, &batches), batches.iter().copied().collect());
         assert!(rig.status(hop)["advice"].as_str().unwrap().contains("mix key was lost"));
+        let refused = rig.tap().refusals.values().any(|reason| *reason == Reason::NoMixKey);
+        assert_eq!(refused, hop == 0, "only an entry refuses unasked, and the others drain");
         let why = if hop == 0 { "it lost its mix key" } else { "is draining" };
         assert!(rig.status(0)["cascades"][0]["why"].as_str().unwrap().contains(why));
         let epoch = rig.roster.epoch + 1;

@@ -29,11 +29,12 @@ impl Run<'_> {
     }
 
     /// A desk that stops between marking a tip and storing it lists it as recovered when it is back.
-    /// No other desk has a reason to.
+    /// So does one whose disk fails. No other desk has a reason to.
     pub fn recovered(&self) -> impl Iterator<Item = &(MessageId, Digest)> {
         let has_faults = |desk: &Node| {
-            self.cast.plan.faults_of(*desk).next().is_some()
-                || self.record.outages.keys().any(|(node, ..)| node == desk)
+            let planned = self.cast.plan.faults_of(*desk).map(|fault| fault.kind);
+            let real = self.record.outages.keys().filter(|one| one.0 == *desk).map(|one| one.1);
+            planned.chain(real).any(|kind| kind.stops() || kind.fails_disk())
         };
         self.record.recovered.iter().filter(move |(_, desk)| has_faults(desk)).map(|(tip, _)| tip)
     }
