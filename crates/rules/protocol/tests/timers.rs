@@ -42,7 +42,7 @@ fn table() -> String {
         ("hop", "The answers, with receipts from 1 to 4 hops further", format!("{} awake, and `T` times {}", list((1..HOPS).map(|far| rounds(schedule.patience(far)))), list((1..HOPS).map(|far| rounds(schedule.unseen(one_round, far))))), "Files a notice"),
         ("exit", "A mailbox", format!("{} awake, the slices' transit, and {} more for one of 6 MB", rounds(schedule.patience(0)), rounds(schedule.slice_work(6_000_000))), "Files a notice for the slice, and returns the rest"),
         ("hop", "Any wait", format!("the end of `r` + {}", Schedule::last_wait(R)), "No news puts off its notice any more"),
-        ("anyone", "Delivery", format!("`r` + {}", Schedule::DELIVERY_ROUNDS), "The packet has arrived, or gets a verdict"),
+        ("anyone", "Delivery", format!("`r` + {}", Schedule::DELIVERY_ROUNDS), "The packet has arrived, or is owed a verdict, which [may come later](promises.md)"),
         ("entry", "Answers held for phones", format!("the end of `r` + {}", Schedule::OVERDUE_FROM / 100), "Only the verdict can be shown"),
         ("phone", "An answer that a witness says is back", (f64::from(Schedule::LAST_CALL) / 100.0).to_string(), "Complains"),
         ("witness", "The notices of hops 1 to 5", format!("the end of `r` + {}", list(Hop::all().map(|hop| Schedule::last_notice(R, hop)))), "May report a hop that has filed none"),
