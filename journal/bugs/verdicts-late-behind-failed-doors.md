@@ -6,4 +6,4 @@
 - **Fix.** Every such phone asks by the ninth round, and waits a round and a quarter for an answer. Half a round was too little for an answer that a witness overtakes.
 - **Test.** Those seeds, kept as scenarios.
 - **Cost.** A stalled batch's phones reach the witnesses within three quarters of a round, and not over ten. Those that get `Busy` ask again a round later.
-- **Left.** If no witness is up either, the verdict is still late (seed 12001515). A phone could ask the entry, but would show it its address. Seed 11000381 is late too, and has one silent witness, which we take to have used up the phone's time.
+- **Left.** That was not enough when [the witnesses failed too](verdicts-late-behind-failed-witnesses.md).

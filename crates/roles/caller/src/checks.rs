@@ -144,7 +144,7 @@ impl Checks {
     }
 
     /// The same, if it says that the batch failed. A door that has seen it return owes the answer.
-    pub(crate) fn failure(&mut self, of: &Accepted, verdict: Verdict) -> Option<Arc<Verdict>> {
+    pub fn failure(&mut self, of: &Accepted, verdict: Verdict) -> Option<Arc<Verdict>> {
         let verdict = self.verdict(of.sent.batch, verdict, &of.roster)?;
         (!matches!(*verdict, Verdict::Returned(_))).then_some(verdict)
     }

@@ -10,7 +10,9 @@ use lanternwire_evidence::{Chain, Trees, trace_with};
 use lanternwire_machine::{CallId, Duration, Io, Rng, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Decline, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Receipt, Roster, Signed, Stall, Trail, Verdict};
+use lanternwire_protocol::{
+    BatchId, Evidence, Hop, Receipt, Roster, Schedule, Signed, Stall, Trail, Verdict,
+};
 
 use rand::Rng as _;
 
@@ -33,7 +35,7 @@ const SAMPLE: u32 = 32;
 
 pub struct Inquiries {
     errands: Errands<(BatchId, Need)>,
-    open: BTreeMap<Slot, (BatchId, Roster)>,
+    open: BTreeMap<Slot, Accepted>,
     traces: BTreeMap<BatchId, Trace>,
     /// Inquiries that have ended, for the caller to drain.
     pub decided: Vec<(Slot, Option<Arc<Verdict>>)>,
@@ -47,6 +49,8 @@ pub fn is_sampled(receipt: &Signed<Receipt>, rng: &mut Rng) -> bool {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
     Verdict(Slot),
+    /// The same from the entry, for a phone that doors and witnesses have both failed.
+    EntrysVerdict(Slot),
     /// A witness must hear of the verdict that the entry gave.
     Show(Slot),
     /// A trace's steps: the batch's directory, its trail and, if that ends early, its verdict.
@@ -71,19 +75,27 @@ impl Inquiries {
         Self { errands: Errands::new(first_call), open, traces, decided }
     }
 
-    /// Asks witnesses for the verdict on a packet's batch.
+    /// Asks witnesses for the verdict on a packet's batch. The entry is asked only at the last
+    /// moment, since that shows it the phone's address.
     pub fn ask(&mut self, slot: Slot, packet: &Accepted, view: &View, io: &mut Io) {
         let (receipt, batch) = (packet.receipt.signed.clone(), packet.sent.batch);
-        self.open.insert(slot, (batch, packet.roster.clone()));
+        self.open.insert(slot, packet.clone());
         let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
         let request = Request::Inquire(Box::new(receipt));
         self.errands.start((batch, Need::Verdict(slot)), &request, witnesses, 2 * view.patience());
+        if let (Ok(entry), Some(clock)) = (packet.roster.relay(&batch, Hop::ENTRY), view.clock) {
+            let (key, entry) = ((batch, Need::EntrysVerdict(slot)), entry.endpoint.public());
+            self.errands.start(key, &Request::Verdict(batch), vec![entry], 2 * view.patience());
+            self.errands
+                .delay(key, clock.at(batch.round, io.rng.random_range(Schedule::ENTRY_ASKED)));
+        }
     }
 
     /// Ends a slot's inquiry, if it has one.
     pub fn withdraw(&mut self, slot: Slot, io: &mut Io) {
-        if let Some((batch, _)) = self.open.remove(&slot) {
-            self.errands.finish((batch, Need::Verdict(slot)), io);
+        if let Some(Accepted { sent, .. }) = self.open.remove(&slot) {
+            self.errands.finish((sent.batch, Need::Verdict(slot)), io);
+            self.errands.finish((sent.batch, Need::EntrysVerdict(slot)), io);
         }
     }
 
@@ -136,14 +148,23 @@ impl Inquiries {
     ) {
         let pause = |(_, need)| match need {
             Need::Verdict(_) | Need::Show(_) | Need::LastResort => view.params().round(),
-            Need::Directory | Need::Trail => Duration::ZERO,
+            Need::EntrysVerdict(_) | Need::Directory | Need::Trail => Duration::ZERO,
         };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
         match (need, response) {
             (Need::Verdict(slot), Some(Response::Verdict(verdict))) => {
-                let roster = self.open.get(&slot).map(|(_, roster)| roster);
+                let roster = self.open.get(&slot).map(|packet| &packet.roster);
                 if let Some(verdict) = roster.and_then(|one| checks.verdict(batch, verdict, one)) {
                     self.withdraw(slot, io);
+                    self.decided.push((slot, Some(verdict)));
+                }
+            }
+            (Need::EntrysVerdict(slot), Some(Response::Verdict(verdict))) => {
+                if let Some(packet) = self.open.get(&slot).cloned()
+                    && let Some(verdict) = checks.failure(&packet, verdict)
+                {
+                    self.withdraw(slot, io);
+                    self.show(slot, &packet, &verdict, view, io);
                     self.decided.push((slot, Some(verdict)));
                 }
             }
@@ -249,10 +270,10 @@ impl Inquiries {
         for (batch, need) in self.errands.poll(io) {
             match need {
                 Need::Verdict(slot) => {
-                    self.open.remove(&slot);
+                    self.withdraw(slot, io);
                     self.decided.push((slot, None));
                 }
-                Need::Show(_) => {}
+                Need::EntrysVerdict(_) | Need::Show(_) => {}
                 Need::Trail => self.end_pass(batch, view, io),
                 Need::Directory | Need::LastResort => self.end_trace(batch, None, events, io),
             }

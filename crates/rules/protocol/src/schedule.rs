@@ -45,6 +45,8 @@ impl Schedule {
     pub const OVERDUE_FROM: u32 = Self::COLLECTED_FROM + 125;
     /// By then every phone that has neither an answer nor a verdict has asked a witness.
     pub const ASKED_BY: u32 = Self::OVERDUE_FROM + 75;
+    /// One that still has neither then asks the entry itself.
+    pub const ENTRY_ASKED: Range<u32> = Self::ASKED_BY + 25..Self::ASKED_BY + 50;
     /// One that is told that the batch is back keeps its calls open for this much longer.
     pub const LAST_CALL: u32 = 125;
     /// A witness asks a relay for this many rounds before it reports silence.
@@ -189,6 +191,10 @@ const _: () = {
     assert!(
         Schedule::OVERDUE_FROM + Schedule::LAST_CALL < 100 * Schedule::DELIVERY_ROUNDS as u32,
         "a door still holds a call whose answer is overdue, and its verdict is in time"
+    );
+    assert!(
+        Schedule::ENTRY_ASKED.end + 50 <= 100 * Schedule::DELIVERY_ROUNDS as u32,
+        "a call to the entry has half a round in which to bring a verdict in time"
     );
 };
 

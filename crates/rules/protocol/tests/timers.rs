@@ -34,6 +34,7 @@ fn table() -> String {
         ("phone", "Its answer", format!("`r` + {}", Schedule::COLLECTED_FROM / 100), "Asks another door, and half a round later a third"),
         ("phone", "Its answer from any door", format!("`r` + {}", f64::from(Schedule::OVERDUE_FROM) / 100.0), "A sample ask the witnesses"),
         ("phone", "The same, outside the sample", format!("by `r` + {}", Schedule::ASKED_BY / 100), "Asks the witnesses"),
+        ("phone", "A verdict from a door or a witness", format!("by `r` + {}", f64::from(Schedule::ENTRY_ASKED.end) / 100.0), "Asks the entry, once"),
         ("hops 2 to 5", "The latest batch", format!("the end of `r` + {}", list((1..HOPS).map(|link| Schedule::last_round(R, link)))), "Signs a refusal"),
         ("hop", "`T`", format!("{} for 2,700 packets, {} for 10,000, and at most {}", transit(2700), transit(10_000), Schedule::TRANSIT_ROUNDS), "The most that moving bytes put off a wait"),
         ("hop", "Between reminders", rounds(schedule.nudge()).to_string(), "Asks for what it is owed. The exit tries another replica, or a mate"),

@@ -53,20 +53,6 @@ fn a_verdict_comes_in_ten_rounds_though_a_line_keeps_being_cut() {
     keeps_every_promise(include_str!("seeds/open/9401277.toml"));
 }
 
-/// The entry has the verdict, and a phone never calls an entry.
-#[test]
-#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
-fn a_verdict_comes_in_ten_rounds_though_a_phones_doors_and_every_witness_are_down() {
-    keeps_every_promise(include_str!("seeds/open/12001515.toml"));
-}
-
-/// A phone asks one witness at a time, and has under two rounds left when it begins.
-#[test]
-#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
-fn a_verdict_comes_in_ten_rounds_though_a_phones_doors_are_down_and_one_witness_is_silent() {
-    keeps_every_promise(include_str!("seeds/open/11000381.toml"));
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();

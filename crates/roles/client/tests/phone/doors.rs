@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event, State};
 use lanternwire_machine::{Duration, NodeId};
-use lanternwire_protocol::wire::{Decline, Request, Response, Shown, Status};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response, Shown, Status};
 use lanternwire_protocol::{HOPS, Params, Placard, Round, Says, Signed, Token, codec};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
@@ -19,6 +19,8 @@ struct Calls {
     uploads: u32,
     collects: u32,
     inquiries: u32,
+    /// Those for a verdict that show no receipt, as go to an entry.
+    questions: u32,
     /// When the first of each was sent to a phone.
     answer_at: Option<Duration>,
     verdict_at: Option<Duration>,
@@ -28,6 +30,8 @@ struct Calls {
 enum Seen<'a> {
     Request(&'a Request),
     Response(&'a Response),
+    /// What it sends another server.
+    Link(&'a Message),
 }
 
 /// Gives `count` phones one slot each, in one round, and counts their calls. `fate` is given each
@@ -62,6 +66,7 @@ fn slots(
                     Request::Submit { .. } => calls.uploads += 1,
                     Request::Collect { .. } => calls.collects += 1,
                     Request::Inquire(_) => calls.inquiries += 1,
+                    Request::Verdict(_) => calls.questions += 1,
                     _ => {}
                 }
                 fate(passing.to, Seen::Request(&request))
@@ -74,6 +79,10 @@ fn slots(
                 }
                 fate(passing.from, Seen::Response(&response))
             }
+            (Via::Link, ..) => match codec::decode(passing.bytes) {
+                Ok(message) => fate(passing.from, Seen::Link(&message)),
+                Err(_) => Fate::Pass,
+            },
             _ => Fate::Pass,
         }
     });
@@ -235,6 +244,39 @@ fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
         _ => None,
     });
     assert_eq!(waits[0], 7 + calls.inquiries as u64, "it asks once a round from the eighth");
+}
+
+/// The exit's answers are lost, and no door passes the verdict on.
+#[test]
+fn a_phone_asks_the_entry_for_a_verdict_in_time_only_if_witnesses_fail_it_as_well_as_doors() {
+    for (witnesses, questions) in [(Fate::Pass, 0), (Fate::Lose, 20)] {
+        let (mut rig, doors) = cascade();
+        let (relays, mut sent, mut is_asked) = (doors.map(|id| rig.node(id)), None, false);
+        let (phones, calls) = one_slot(&mut rig, 20, move |server, seen| match seen {
+            Seen::Request(Request::Submit { batch, .. }) => {
+                sent = Some(*batch);
+                Fate::Pass
+            }
+            Seen::Request(Request::Inquire(_)) => witnesses,
+            Seen::Request(Request::Verdict(_)) => {
+                is_asked = true;
+                Fate::Pass
+            }
+            Seen::Response(Response::Verdict(_)) if relays.contains(&server) && !is_asked => {
+                Fate::Lose
+            }
+            Seen::Link(Message::Answers(one)) if Some(one.back.returns[0].body.batch) == sent => {
+                Fate::Lose
+            }
+            Seen::Link(Message::Forwarded(_)) => Fate::Lose,
+            _ => Fate::Pass,
+        });
+        let in_time = rig.phone(phones).count(|event| {
+            matches!(event, Event::Ended { slot, at, ending: Ending::Batch(_), .. }
+                if *at < slot.round + 10)
+        });
+        assert_eq!((in_time, calls.questions), (20, questions));
+    }
 }
 
 /// The hellos of one phone in each of three slots, none of which is answered.
