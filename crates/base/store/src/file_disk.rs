@@ -133,7 +133,6 @@ impl FileDisk {
         let path = self.path_of(name)?;
         self.open.remove(name);
         self.unsynced.remove(name);
-        self.times.removed(&path);
         Ok(path)
     }
 
@@ -198,6 +197,7 @@ impl Disk for FileDisk {
 
     fn rename(&mut self, from: &str, to: &str) -> Result<()> {
         let (from, to) = (self.forget(from)?, self.forget(to)?);
+        self.times.removed(&from);
         let renamed = fs::rename(from, &to);
         self.times.changed(&to);
         self.names_changed();
@@ -205,7 +205,9 @@ impl Disk for FileDisk {
     }
 
     fn remove(&mut self, name: &str) -> Result<()> {
-        match fs::remove_file(self.forget(name)?) {
+        let path = self.forget(name)?;
+        self.times.removed(&path);
+        match fs::remove_file(path) {
             Ok(()) => self.names_changed(),
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error),

@@ -1,6 +1,6 @@
 //! Folders that are private to one user, and times that give only the day.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{DirBuilder, File, Metadata};
 use std::io::{Error, ErrorKind, Result};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
@@ -33,14 +33,22 @@ fn make(path: &Path, mut sync: impl FnMut(&Path) -> Result<()>) -> Result<()> {
     path.ancestors().skip(1).take(new).try_for_each(&mut sync)
 }
 
-/// Cuts the time at which a file or folder was written down to its day, in UTC.
+/// Leaves only the day, in UTC, of the time at which a file or folder was written. A file's time
+/// that is a whole second has been drawn already, and stays, so that it doesn't look changed.
+pub fn blur(path: &Path) {
+    set_times(path, |file| (file.mtime_nsec() != 0).then(|| rand::random_range(..DAY as u32)));
+}
+
+/// Moves the time of writing to a `second` of its day, or a folder's to midnight.
 ///
 /// The time of reading becomes the coming midnight, because Linux leaves one in the future alone.
 /// A file system that keeps no times has none to hide, so a failure is ignored.
-pub fn blur(path: &Path) {
+pub(crate) fn set_times(path: &Path, second: impl FnOnce(&Metadata) -> Option<u32>) {
     let Ok(file) = path.symlink_metadata() else { return };
-    let midnight = |day: i64| TimeSpec::new((day * DAY) as _, 0);
-    let (read, written) = (midnight(today() + 1), midnight(file.mtime().div_euclid(DAY)));
+    let at = |day: i64, second: u32| TimeSpec::new((day * DAY + i64::from(second)) as _, 0);
+    let second = if file.is_dir() { Some(0) } else { second(&file) };
+    let day = file.mtime().div_euclid(DAY);
+    let (read, written) = (at(today() + 1, 0), second.map_or(TimeSpec::UTIME_OMIT, |s| at(day, s)));
     utimensat(nix::fcntl::AT_FDCWD, path, &read, &written, UtimensatFlags::NoFollowSymlink).ok();
 }
 

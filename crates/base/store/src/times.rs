@@ -3,9 +3,13 @@
 //! The time of change moves whenever the other times are set. So every file in use is blurred
 //! again on a steady beat and on closing, and it then says only when the program last ran. A birth
 //! is hidden by making the file beforehand, as a blank.
+//!
+//! The time of writing is a second of its day that is drawn anew at each write. Backup programs
+//! skip a file whose size and time are as they were.
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
+use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -35,7 +39,17 @@ pub struct Times {
 struct Watched {
     /// The day on which each path was last used. Files that others put in the folder aren't here.
     used: BTreeMap<PathBuf, i64>,
+    /// The seconds that are still to come for each file that has been written today.
+    seconds: BTreeMap<PathBuf, Seconds>,
     blanks: Option<Blanks>,
+}
+
+/// Every second of a day once, in a secret order. So a file doesn't go back to the time that its
+/// backup has, and two of its times don't say how many writes lay between them.
+#[derive(Debug, Default)]
+struct Seconds {
+    key: RandomState,
+    drawn: u32,
 }
 
 #[derive(Debug)]
@@ -67,14 +81,17 @@ impl Times {
         }
     }
 
-    /// Call this after changing a file, or the names in a folder.
+    /// Call this after changing a file.
     pub fn changed(&self, path: &Path) {
-        lock(&self.watched).used.insert(path.into(), today());
-        blur(path);
+        let watched = &mut *lock(&self.watched);
+        watched.used.insert(path.into(), today());
+        folder::set_times(path, |_| Some(watched.seconds.entry(path.into()).or_default().draw()));
     }
 
     pub fn removed(&self, path: &Path) {
-        lock(&self.watched).used.remove(path);
+        let watched = &mut *lock(&self.watched);
+        watched.used.remove(path);
+        watched.seconds.remove(path);
     }
 
     /// Keeps blurring a folder, however long it goes unused.
@@ -117,6 +134,20 @@ impl Drop for Times {
     }
 }
 
+impl Seconds {
+    /// A Feistel network over the 288 × 300 seconds, applied to a count.
+    fn draw(&mut self) -> u32 {
+        let (mut row, mut column) = (self.drawn / 300, self.drawn % 300);
+        self.drawn = (self.drawn + 1) % (288 * 300);
+        let step = |pass: u8, half: u32, len: u64| (self.key.hash_one((pass, half)) % len) as u32;
+        for pass in 0..4 {
+            row = (row + step(2 * pass, column, 288)) % 288;
+            column = (column + step(2 * pass + 1, row, 300)) % 300;
+        }
+        row * 300 + column
+    }
+}
+
 impl Blanks {
     /// Once a day, or when none is left: never after each use, which would date that use.
     fn restock(&mut self) {
@@ -139,9 +170,10 @@ impl Blanks {
 /// A file that was last used on an earlier day gets one more beat, and is then left alone.
 fn blur_all(watched: &Mutex<Watched>) {
     let paths: Vec<PathBuf> = {
-        let (used, today) = (&mut lock(watched).used, today());
+        let (Watched { used, seconds, .. }, today) = (&mut *lock(watched), today());
         let paths = used.keys().cloned().collect();
         used.retain(|_, day| *day >= today);
+        seconds.retain(|path, _| used.contains_key(path));
         paths
     };
     paths.iter().for_each(|path| blur(path));
@@ -156,6 +188,16 @@ mod tests {
     use std::os::unix::fs::MetadataExt;
 
     use super::*;
+
+    #[test]
+    fn no_second_comes_twice_and_none_follows_from_the_one_before() {
+        let mut seconds = Seconds::default();
+        let mut drawn = Vec::from_iter((0..86_400).map(|_| seconds.draw()));
+        let steps = drawn.windows(2).map(|pair| (86_400 + pair[1] - pair[0]) % 86_400);
+        assert!(std::collections::BTreeSet::from_iter(steps).len() > 50_000);
+        drawn.sort();
+        assert!(drawn.into_iter().eq(0..86_400));
+    }
 
     #[test]
     fn blanks_are_not_taken_in_the_order_of_their_births() {

@@ -23,9 +23,40 @@ fn seen(folder: &Path, names: &[&str]) -> Vec<(String, Metadata)> {
 #[track_caller]
 fn assert_whole_days(folder: &Path, names: &[&str]) {
     for (name, file) in seen(folder, names) {
-        let times = [(file.mtime(), file.mtime_nsec()), (file.atime(), file.atime_nsec())];
-        assert_eq!(times.map(|(s, ns)| (s % 86_400, ns)), [(0, 0); 2], "{name}");
+        assert_eq!((file.atime() % 86_400, file.atime_nsec(), file.mtime_nsec()), (0, 0, 0));
+        assert!(!file.is_dir() || file.mtime() % 86_400 == 0, "{name}");
     }
+}
+
+/// Times that were all left within moments are spread evenly over their day.
+#[track_caller]
+fn assert_any_hour(times: impl Iterator<Item = i64>) {
+    let mut hours = [0; 24];
+    times.for_each(|time| hours[(time % 86_400 / 3600) as usize] += 1);
+    let mean = hours.iter().sum::<u32>() / 24;
+    assert!(mean >= 100 && hours.iter().all(|n| (mean / 3..2 * mean).contains(n)), "{hours:?}");
+}
+
+#[test]
+fn a_files_time_of_writing_says_neither_when_nor_how_often() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, disk) = (folder.path(), &mut FileDisk::open(folder.path()).unwrap());
+    let time = |name: &str| path.join(name).metadata().unwrap().mtime();
+    let tries = || (0..2400).map(|number| number.to_string());
+    assert_any_hour(tries().map(|_| disk.write("often", 0, &[1]).map(|()| time("often")).unwrap()));
+    assert_any_hour(tries().map(|_| disk.truncate("often", 0).map(|()| time("often")).unwrap()));
+    assert_any_hour(tries().map(|name| {
+        fs::write(path.join(&name), []).unwrap();
+        disk.read(&name, 0, 0).map(|_| time(&name)).unwrap()
+    }));
+    assert_any_hour(tries().map(|name| {
+        disk.truncate(&name, 0)
+            .and_then(|()| {
+                let time = time(&name);
+                disk.remove(&name).map(|()| time)
+            })
+            .unwrap()
+    }));
 }
 
 #[test]
@@ -49,7 +80,7 @@ fn no_call_leaves_a_time_of_writing_or_reading_finer_than_the_day() {
 }
 
 #[test]
-fn a_file_from_an_earlier_version_is_cut_to_its_day_and_a_strangers_is_left_alone() {
+fn a_file_from_an_earlier_version_keeps_only_its_day_and_a_strangers_is_left_alone() {
     let folder = tempfile::tempdir().unwrap();
     let day = SystemTime::UNIX_EPOCH + Duration::from_secs(20_000 * 86_400);
     let moment = day + Duration::from_millis(40_000_123);
@@ -57,7 +88,8 @@ fn a_file_from_an_earlier_version_is_cut_to_its_day_and_a_strangers_is_left_alon
     files.iter().for_each(|file| file.set_modified(moment).unwrap());
     FileDisk::open(folder.path()).unwrap().read("ours", 0, 0).unwrap();
     assert_whole_days(folder.path(), &["ours"]);
-    assert_eq!(files.map(|file| file.metadata().unwrap().modified().unwrap()), [day, moment]);
+    let [ours, theirs] = files.map(|file| file.metadata().unwrap());
+    assert_eq!((ours.mtime() / 86_400, theirs.modified().unwrap()), (20_000, moment));
 }
 
 #[test]
@@ -127,7 +159,6 @@ fn a_journal_opens_on_a_read_only_disk() {
 
 /// Size and time are all that rsync compares, unless it is told otherwise.
 #[test]
-#[should_panic(expected = "a quick check would skip the file")]
 fn a_file_that_has_changed_looks_changed_to_a_backup_program() {
     let folder = tempfile::tempdir().unwrap();
     let disk = &mut FileDisk::open(folder.path()).unwrap();
@@ -137,4 +168,16 @@ fn a_file_that_has_changed_looks_changed_to_a_backup_program() {
         folder.path().join("value").metadata().map(|file| (file.len(), file.mtime())).unwrap()
     });
     assert!(looks[0] != looks[1] && looks[1] != looks[2], "a quick check would skip the file");
+}
+
+#[test]
+fn a_file_that_has_not_changed_keeps_its_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let time = || folder.path().join("value").metadata().unwrap().mtime();
+    let mut disk = FileDisk::open(folder.path()).unwrap();
+    snapshot::save(&mut disk, "value", 1, &7u8).unwrap();
+    let written = time();
+    drop(disk);
+    FileDisk::open(folder.path()).unwrap().read("value", 0, 1).unwrap();
+    assert_eq!(time(), written);
 }
