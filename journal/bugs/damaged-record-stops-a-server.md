@@ -7,6 +7,4 @@
 **Fix.** A replica's mail, receipts, papers and keys, and a witness's verdicts, proofs and keys, are salvaged. A journal passes over a bad record to the next whose checksum holds, and adds nothing to a damaged segment.
 The log names the file, and a replica's status tells of damaged mail. The usual catch-up fetches what is missing. A relay's ledger is not salvaged, since it must not forget what it signed.
 
-**What is left.** A read that the disk itself refuses still stops a start, and so does a journal's version number that damage has raised.
-
 **Tests.** `a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held`, `a_witness_starts_though_its_verdicts_keys_and_proofs_are_damaged_and_asks_again` and `a_wrong_byte_costs_only_the_record_that_it_is_in`.

@@ -80,9 +80,9 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         }
         let mut damage = None;
         match journal.recover(disk) {
-            Err(error @ Error::Damaged { .. }) => {
+            Err(error) if error.is_damage() => {
                 // What follows the damage may never have been synced, and is about to be acted on.
-                let last = journal.segment(disk, journal.end.segment)?;
+                let last = journal.lenient(disk, journal.end.segment)?;
                 let mark = last.header(disk, version).map_or(FIRST_RECORD, |(_, mark)| mark);
                 last.settle(disk, mark.min(last.len)..last.len)?;
                 let end = last.len.max(FIRST_RECORD);
@@ -92,9 +92,9 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
             recovered => recovered?,
         }
         for number in journal.segments() {
-            let mut note = |error| match error {
-                Error::Damaged { .. } => Ok(_ = damage.get_or_insert(error)),
-                error => Err(error),
+            let mut note = |error: Error| match error.is_damage() {
+                true => Ok(_ = damage.get_or_insert(error)),
+                false => Err(error),
             };
             journal.glean(disk, number, &mut visit, &mut note).or_else(note)?;
         }
@@ -110,7 +110,7 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         visit: &mut impl FnMut(Position, R),
         note: &mut impl FnMut(Error) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let segment = self.segment(disk, number)?;
+        let segment = self.lenient(disk, number)?;
         let header = segment.header(disk, self.version);
         let durable =
             header.map(|(_, durable)| durable).or_else(|error| note(error).map(|()| 0))?;
@@ -191,7 +191,8 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
         last.settle(disk, durable..self.end.offset)?;
         self.durable = self.end.offset;
         if outdated {
-            self.roll(disk)?;
+            // A full or read-only disk must not stop a start. The first record tries again.
+            self.roll(disk).ok();
         }
         Ok(())
     }
@@ -245,7 +246,7 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
     /// Like [`Journal::sync`], but it takes as long with nothing to sync.
     pub fn commit(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
         let file = self.file(self.end.segment);
-        let mark = segment::mark(self.end.segment, self.durable);
+        let mark = segment::mark(self.end.segment, self.version, self.durable);
         self.attempt(disk, |disk| {
             disk.write(&file, MARK_AT, &mark)?;
             disk.sync(&file)
@@ -332,9 +333,13 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
     fn segment(&self, disk: &mut dyn Disk, number: u64) -> Result<Segment, Error> {
         let file = self.file(number);
         match disk.size(&file).map_err(Error::disk(&file))? {
-            Some(len) => Ok(Segment { file, number, len }),
+            Some(len) => Ok(Segment { file, number, len, is_lenient: false }),
             None => Err(Error::damaged(&file, 0, "the file is missing")),
         }
+    }
+
+    fn lenient(&self, disk: &mut dyn Disk, number: u64) -> Result<Segment, Error> {
+        Ok(Segment { is_lenient: true, ..self.segment(disk, number)? })
     }
 }
 

@@ -82,7 +82,11 @@ pub fn open_cache<T>(
 
 /// The eight bytes that open every file: its kind, its release and the caller's version.
 fn preamble(magic: &[u8; 4], version: u16) -> Vec<u8> {
-    [&magic[..], &FORMAT.to_le_bytes(), &version.to_le_bytes()].concat()
+    preamble_of(magic, FORMAT, version)
+}
+
+fn preamble_of(magic: &[u8; 4], release: u16, version: u16) -> Vec<u8> {
+    [&magic[..], &release.to_le_bytes(), &version.to_le_bytes()].concat()
 }
 
 /// Checks a [`preamble`] and returns whether either of its numbers is behind.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Result};
+use std::ops::Range;
 
 use lanternwire_machine::{Disk, Rng};
 use rand::Rng as _;
@@ -23,6 +24,7 @@ struct File {
     bytes: Vec<u8>,
     unsynced: Vec<Change>,
     ever_synced: bool,
+    bad_sectors: Range<u64>,
 }
 
 /// An unsynced write or truncation, with what is needed to undo it.
@@ -53,6 +55,11 @@ impl MemoryDisk {
     /// While it is set, every read fails, as on a bad sector. Writes still work.
     pub fn set_unreadable(&mut self, unreadable: bool) {
         self.unreadable = unreadable;
+    }
+
+    /// A read that touches these bytes fails, until the file is replaced.
+    pub fn set_bad_sectors(&mut self, name: &str, bytes: Range<u64>) -> Result<()> {
+        self.file(name).map(|file| file.bad_sectors = bytes)
     }
 
     /// The total length of all files.
@@ -115,6 +122,10 @@ impl Disk for MemoryDisk {
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
         if self.unreadable {
             return Err(std::io::Error::other("a bad sector"));
+        }
+        let bad = &self.file(name)?.bad_sectors;
+        if offset.max(bad.start) < bad.end.min(offset + len as u64) {
+            return Err(nix::errno::Errno::EIO.into());
         }
         let rest = self.file(name)?.bytes.get(offset as usize..);
         rest.and_then(|rest| rest.get(..len)).map(Vec::from).ok_or(ErrorKind::UnexpectedEof.into())

@@ -2,7 +2,8 @@
 //!
 //! The mark is a length that was already durable when the mark was written. It is what tells a
 //! torn tail (bad bytes at or past the mark) from damage (bad bytes before it). Every checksum
-//! covers its own position, so bytes that were right somewhere else are wrong here.
+//! covers its own position, so bytes that were right somewhere else are wrong here. The mark's also
+//! covers the header, which tells a newer release's file from one whose numbers are damaged.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::ops::Range;
 use borsh::BorshSerialize;
 use lanternwire_machine::Disk;
 
-use crate::{Error, Position, check_preamble, preamble};
+use crate::{Error, FORMAT, Position, check_preamble, preamble, preamble_of};
 
 const MAGIC: &[u8; 4] = b"LWJN";
 pub const MARK_AT: u64 = 8;
@@ -19,15 +20,23 @@ pub const FIRST_RECORD: u64 = 20;
 pub const RECORD_HEADER: usize = 8;
 /// How much is copied at a time.
 const PIECE: u64 = 1 << 20;
+/// What a disk loses at a time.
+const SECTOR: u64 = 4096;
+/// The first release whose marks cover the header.
+const COVERED_SINCE: u16 = 4;
 
 /// The contents of a segment without records.
 pub fn empty(segment: u64, version: u16) -> Vec<u8> {
-    [preamble(MAGIC, version), mark(segment, FIRST_RECORD)].concat()
+    [preamble(MAGIC, version), mark(segment, version, FIRST_RECORD)].concat()
 }
 
-pub fn mark(segment: u64, durable: u64) -> Vec<u8> {
-    let durable = durable.to_le_bytes();
-    [&durable[..], &checksum(Position { segment, offset: MARK_AT }, &durable)].concat()
+pub fn mark(segment: u64, version: u16, durable: u64) -> Vec<u8> {
+    mark_under(&preamble(MAGIC, version), segment, durable)
+}
+
+fn mark_under(preamble: &[u8], segment: u64, durable: u64) -> Vec<u8> {
+    let (durable, at) = (durable.to_le_bytes(), Position { segment, offset: MARK_AT });
+    [&durable[..], &checksum(at, &[preamble, &durable].concat())].concat()
 }
 
 pub fn frame(at: Position, record: &impl BorshSerialize) -> std::io::Result<Vec<u8>> {
@@ -53,6 +62,8 @@ pub struct Segment {
     pub file: String,
     pub number: u64,
     pub len: u64,
+    /// Whether a sector that the disk refuses reads as zeros, like any other damage.
+    pub is_lenient: bool,
 }
 
 impl Segment {
@@ -62,14 +73,22 @@ impl Segment {
             return Err(Error::damaged(&self.file, self.len, "its header is cut short"));
         }
         let bytes = self.read(disk, 0, FIRST_RECORD as usize)?;
-        let outdated = check_preamble(&self.file, &bytes, MAGIC, known)?;
         let stored = &bytes[MARK_AT as usize..];
+        let durable = stored.first_chunk().map_or(0, |len| u64::from_le_bytes(*len));
+        let is_marked = (COVERED_SINCE..=FORMAT)
+            .flat_map(|release| (0..=known).map(move |one| preamble_of(MAGIC, release, one)))
+            .chain([Vec::new()])
+            .any(|preamble| mark_under(&preamble, self.number, durable) == stored);
+        let outdated = match check_preamble(&self.file, &bytes, MAGIC, known) {
+            Err(Error::Newer { .. }) if is_marked => {
+                let file = &self.file;
+                tracing::warn!(file, offset = 4, "a version number is damaged; check the disk");
+                true
+            }
+            checked => checked?,
+        };
         // The mark is overwritten in place, so a crash may tear it. It then promises nothing.
-        let durable = stored
-            .first_chunk()
-            .map(|len| u64::from_le_bytes(*len))
-            .filter(|&durable| mark(self.number, durable) == stored);
-        Ok((outdated, durable.unwrap_or(FIRST_RECORD)))
+        Ok((outdated, if is_marked { durable } else { FIRST_RECORD }))
     }
 
     /// The body of the record at `offset`, or `None` if no whole, correct record is there.
@@ -125,7 +144,11 @@ impl Segment {
             cut => cut.map_err(Error::disk(&self.file))?,
         }
         for at in tail.clone().step_by(PIECE as usize) {
-            let bytes = self.read(disk, at, PIECE.min(tail.end - at) as usize)?;
+            let bytes = match self.read_whole(disk, at, PIECE.min(tail.end - at) as usize) {
+                // Zeros must not take the place of what a later read may yet bring.
+                Err(error) if self.is_lenient && error.is_damage() => continue,
+                read => read?,
+            };
             match disk.write(&self.file, at, &bytes) {
                 // Where even an overwrite needs room, a server must still start: it owes answers.
                 Err(error) if error.kind() == ErrorKind::StorageFull => break,
@@ -136,6 +159,23 @@ impl Segment {
     }
 
     fn read(&self, disk: &mut dyn Disk, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
+        match self.read_whole(disk, offset, len) {
+            Err(error) if self.is_lenient && error.is_damage() => {}
+            read => return read,
+        }
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            let at = offset + bytes.len() as u64;
+            let piece = ((SECTOR - at % SECTOR) as usize).min(len - bytes.len());
+            bytes.extend(match self.read_whole(disk, at, piece) {
+                Err(error) if error.is_damage() => vec![0; piece],
+                read => read?,
+            });
+        }
+        Ok(bytes)
+    }
+
+    fn read_whole(&self, disk: &mut dyn Disk, offset: u64, len: usize) -> Result<Vec<u8>, Error> {
         disk.read(&self.file, offset, len).map_err(Error::disk(&self.file))
     }
 }

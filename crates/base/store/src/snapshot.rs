@@ -73,7 +73,7 @@ pub fn salvage<T: BorshDeserialize>(
     version: u16,
 ) -> Result<Option<T>, Error> {
     match load(disk, file, version) {
-        Err(error @ Error::Damaged { .. }) => {
+        Err(error) if error.is_damage() => {
             warn_of_damage(&error);
             Ok(None)
         }
@@ -82,9 +82,12 @@ pub fn salvage<T: BorshDeserialize>(
 }
 
 pub(crate) fn warn_of_damage(error: &Error) {
-    if let Error::Damaged { file, offset, what } = error {
-        tracing::warn!(file, offset, "{what}, so what it held is fetched again; check the disk");
-    }
+    let (file, offset, what) = match error {
+        Error::Damaged { file, offset, what } => (file, Some(offset), what.to_string()),
+        Error::Disk { file, cause } => (file, None, cause.to_string()),
+        Error::Newer { .. } => return,
+    };
+    tracing::warn!(file, offset, "{what}, so what it held is fetched again; check the disk");
 }
 
 /// Removes the file, if there is one.

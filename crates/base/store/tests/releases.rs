@@ -35,13 +35,53 @@ fn an_earlier_releases_journal_goes_on_in_a_segment_that_it_would_refuse() {
     assert_eq!(releases(disk), [1, RELEASE]);
 }
 
+const FIRST: &str = "log-0000000000.log";
+
+/// A journal of one record, as `release` writes it.
+fn journal_of(release: u8) -> MemoryDisk {
+    let mut disk = MemoryDisk::new();
+    let mut journal = Journal::open_unread(&mut disk, "log", 1).unwrap();
+    journal.append(&mut disk, &7_u8).and_then(|_| journal.sync(&mut disk)).unwrap();
+    disk.write(FIRST, RELEASE_AT, &[release]).unwrap();
+    let from = if release < 4 { 8 } else { 0 };
+    let covered = disk.read(FIRST, from, 16 - from as usize).unwrap();
+    let sum = crc32fast::hash(&[&[0; 8], &8_u64.to_le_bytes(), &covered[..]].concat());
+    disk.write(FIRST, 16, &sum.to_le_bytes()).unwrap();
+    disk
+}
+
+fn opened(disk: &mut MemoryDisk) -> Result<(Journal<u8>, Vec<u8>), Error> {
+    let mut seen = Vec::new();
+    Ok((Journal::open(disk, "log", 1, |_, record| seen.push(record))?, seen))
+}
+
 #[test]
-#[should_panic(expected = "damage is taken for a newer release")]
-fn a_flipped_bit_in_a_journals_release_is_called_damage() {
+fn a_flipped_bit_in_a_journals_release_or_version_costs_nothing() {
+    for (release, bit) in (1..=RELEASE).flat_map(|one| (0..32).map(move |bit| (one, bit))) {
+        let (disk, at) = (&mut journal_of(release), RELEASE_AT + bit / 8);
+        let byte = disk.read(FIRST, at, 1).unwrap()[0];
+        disk.write(FIRST, at, &[byte ^ (1 << (bit % 8))]).unwrap();
+        let (mut journal, _) = opened(disk).expect("damage is taken for a newer release");
+        journal.append(disk, &8).and_then(|_| journal.sync(disk)).unwrap();
+        assert_eq!(opened(disk).unwrap().1, [7, 8]);
+    }
+}
+
+#[test]
+fn a_later_releases_journal_asks_for_an_upgrade() {
+    assert!(matches!(opened(&mut journal_of(RELEASE + 1)), Err(Error::Newer { .. })));
     let disk = &mut MemoryDisk::new();
-    Journal::<u8>::open_unread(disk, "log", 1).unwrap();
-    let [file] = &disk.list().unwrap()[..] else { panic!("a new journal has one segment") };
-    disk.write(file, RELEASE_AT, &[RELEASE | 16]).unwrap();
-    let opened = Journal::<u8>::open_unread(disk, "log", 1);
-    assert!(!matches!(opened, Err(Error::Newer { .. })), "damage is taken for a newer release");
+    Journal::<u8>::open_unread(disk, "log", 2).unwrap();
+    assert!(matches!(opened(disk), Err(Error::Newer { found: 2, known: 1, .. })));
+}
+
+#[test]
+fn an_earlier_releases_journal_opens_on_a_full_disk() {
+    let disk = &mut journal_of(3);
+    disk.set_full(true);
+    let (mut journal, seen) = opened(disk).unwrap();
+    assert!(seen == [7] && journal.append(disk, &8).is_err());
+    disk.set_full(false);
+    journal.append(disk, &8).unwrap();
+    assert_eq!(releases(disk), [3, RELEASE]);
 }

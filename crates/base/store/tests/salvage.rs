@@ -41,8 +41,7 @@ fn goes_on(mut disk: MemoryDisk, lost: &[u8]) {
 #[test]
 fn a_wrong_byte_costs_only_the_record_that_it_is_in() {
     for (segment, file) in (0..).zip(written().list().unwrap()) {
-        // Bytes 4 to 7 name the release and the version.
-        for at in (0..4).chain(8..80u8) {
+        for at in 0..80u8 {
             let mut disk = written();
             let byte = disk.read(&file, at.into(), 1).unwrap()[0];
             disk.write(&file, at.into(), &[!byte]).unwrap();
@@ -59,6 +58,29 @@ fn a_file_that_is_cut_short_costs_only_what_is_gone() {
             disk.truncate(&file, len.into()).unwrap();
             let lost = (len.saturating_sub(20) / 20..3).map(|place| 3 * segment + place);
             goes_on(disk, &Vec::from_iter(lost));
+        }
+    }
+}
+
+#[test]
+fn a_sector_that_the_disk_refuses_costs_only_the_records_that_touch_it() {
+    for is_last in [false, true] {
+        for (sector, lost) in [(0, 0..2), (1, 1..3), (2, 2..5), (4, 5..6)] {
+            let disk = &mut MemoryDisk::new();
+            let (mut journal, _) = salvage(disk).unwrap();
+            (0..6).for_each(|number| _ = journal.append(disk, &vec![number; 3000]).unwrap());
+            journal.sync(disk).unwrap();
+            if !is_last {
+                journal.roll(disk).unwrap();
+            }
+            let file = "mail-0000000000.log";
+            disk.set_bad_sectors(file, sector * 4096..(sector + 1) * 4096).unwrap();
+            let (mut journal, seen) = salvage(disk).unwrap();
+            assert_eq!(seen, Vec::from_iter((0..6).filter(|number| !lost.contains(number))));
+            assert!(journal.is_damaged());
+            journal.append(disk, &vec![6]).and_then(|_| journal.sync(disk)).unwrap();
+            disk.set_bad_sectors(file, 0..0).unwrap();
+            assert_eq!(salvage(disk).unwrap().1, Vec::from_iter(0..7), "the fault has passed");
         }
     }
 }

@@ -87,7 +87,7 @@ impl Archive {
 
     fn intact(disk: &mut dyn Disk, epoch: Epoch) -> Result<Option<Arc<Document>>, store::Error> {
         match Self::load(disk, epoch) {
-            Err(store::Error::Damaged { .. }) => Ok(None),
+            Err(error) if error.is_damage() => Ok(None),
             loaded => Ok(loaded?.map(Arc::new)),
         }
     }

@@ -71,7 +71,7 @@ impl Clerk {
         let mut pool = Pool::default();
         let saved: Option<Vec<Item>> = match snapshot::load(io.disk, POOL_FILE, VERSION) {
             // Peers hold the same items.
-            Err(store::Error::Damaged { .. }) => None,
+            Err(error) if error.is_damage() => None,
             other => other?,
         };
         saved.into_iter().flatten().for_each(|item| _ = pool.offer(&ledger, me, item));

@@ -36,7 +36,7 @@ impl Seal {
     pub fn open(ledger: &Ledger, disk: &mut dyn Disk) -> Result<Self, store::Error> {
         let stored = match snapshot::load::<Document>(disk, DRAFT_FILE, VERSION) {
             // The votes lead to the same draft.
-            Err(store::Error::Damaged { .. }) => None,
+            Err(error) if error.is_damage() => None,
             other => other?,
         };
         let stored = stored.filter(|one| one.directory().previous == ledger.roster().digest());

@@ -134,7 +134,8 @@ fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
 
 #[test]
 fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() {
-    for name in ["kept", "recent", "receipts", "papers", "dated-keys"] {
+    let names = ["kept", "recent", "receipts", "papers", "dated-keys"];
+    for (name, is_refused) in names.into_iter().flat_map(|name| [(name, false), (name, true)]) {
         let (mut rig, desk) = newsroom();
         let mut conversation = rig.tip(0, "tip");
         rig.run(2);
@@ -147,7 +148,10 @@ fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() 
         let disk = rig.world.disk(replica);
         for file in disk.list().unwrap().iter().filter(|file| file.starts_with(name)) {
             let len = disk.size(file).unwrap().unwrap() as usize;
-            disk.write(file, 20, &vec![0x5a; len - 20]).unwrap();
+            match is_refused {
+                true => disk.set_bad_sectors(file, 20..len as u64).unwrap(),
+                false => disk.write(file, 20, &vec![0x5a; len - 20]).unwrap(),
+            }
         }
         rig.world.start(replica).unwrap();
         rig.run(3);

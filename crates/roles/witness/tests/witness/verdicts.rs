@@ -210,6 +210,23 @@ fn a_witness_s_status_tells_of_a_full_disk_for_as_long_as_it_is_full() {
 }
 
 #[test]
+fn a_witness_starts_though_its_disk_can_read_none_of_its_files_and_asks_again() {
+    use lanternwire_machine::Disk as _;
+    let mut net = Net::start("");
+    let (batch, witness) = (net.batch(), net.sim.node(Role::Witness.node(0)));
+    net.run(10);
+    net.sim.world.kill(witness);
+    let disk = net.sim.world.disk(witness);
+    for file in disk.list().unwrap() {
+        let len = disk.size(&file).unwrap().unwrap();
+        disk.set_bad_sectors(&file, 0..len).unwrap();
+    }
+    net.sim.world.start(witness).unwrap();
+    net.run(4);
+    assert!(matches!(net.outcome(&Request::Verdict(batch), 8), Some(Outcome::Returned { .. })));
+}
+
+#[test]
 fn a_witness_starts_though_its_verdicts_keys_and_proofs_are_damaged_and_asks_again() {
     use lanternwire_machine::Disk as _;
     let mut net = Net::start("");
