@@ -9,8 +9,6 @@ and the last fifth of a round's collects is kept for addresses that have made no
 
 Our test of the collects still failed after that: the entry also counted junk against the door's share of answers. It now counts only those that find a packet.
 
-**What is left.** An address that collects packets of its own can still use up a door's share of second copies of answers. Others then get verdicts there, and no answer. `one_address_cannot_use_up_a_doors_answers_by_collecting_a_real_packet` is expected to fail.
-
 **Cost.** A crowded port adds up its connections by address once in each step.
 
 **Tests.** `a_port_that_one_address_has_crowded_is_crowded_only_to_that_address`, `one_address_cannot_use_up_a_doors_collects` and `one_address_cannot_use_up_the_places_of_early_hellos`.

@@ -43,7 +43,8 @@ pub struct Requests {
     pub callers: u32,
     /// Each with its part. Their packets are in `packets`, in the same order.
     pub submits: Vec<(Ticket, u8)>,
-    pub collects: Vec<(Ticket, u8, Digest)>,
+    /// Each with whether it may take one of the door's answers. If not, it gets only a verdict.
+    pub collects: Vec<(Ticket, u8, Digest, bool)>,
     pub packets: Bytes,
 }
 

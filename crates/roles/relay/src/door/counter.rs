@@ -33,8 +33,9 @@ pub struct Counter {
     heaviest: u32,
     /// The calls that it has invited and that have not yet uploaded. Never iterated.
     expected: HashSet<RequestId>,
-    /// The addresses that have collected. Never iterated.
-    collectors: HashSet<Origin>,
+    /// How often each address has collected, never iterated, and how many of all those wanted answers.
+    collectors: HashMap<Origin, usize>,
+    answers: usize,
     taken: u32,
     /// Numbered from `first_ticket`.
     tickets: Vec<Option<Open>>,
@@ -54,6 +55,11 @@ pub fn first_timers_room(share: u32) -> u32 {
     (2 + share / 8).min(16) + share / 16
 }
 
+/// The answers that a door may collect in a round.
+pub fn most_answers(share: u32) -> u32 {
+    share.saturating_add(first_timers_room(share))
+}
+
 impl Counter {
     pub fn new(entry: NodeId, rng: &mut Rng) -> Self {
         Self {
@@ -68,7 +74,8 @@ impl Counter {
             origins: HashMap::new(),
             heaviest: 0,
             expected: HashSet::new(),
-            collectors: HashSet::new(),
+            collectors: HashMap::new(),
+            answers: 0,
             taken: 0,
             tickets: Vec::new(),
             // The entry may still hold tickets from before a restart.
@@ -167,15 +174,20 @@ impl Counter {
             Some(Says::Open(offer)) => offer.room as usize,
             _ => 0,
         };
-        // A fifth is kept for addresses that have not asked yet.
-        let most = most_taken(room, &cx.params());
-        let most = if self.collectors.contains(&origin) { most * 4 / 5 } else { most };
-        if self.tickets.len() - self.taken as usize >= most {
+        // An address may have a few times what is still left. So alone it leaves a fifth of the
+        // places and a third of the answers, and each that follows leaves as much of the rest.
+        let own = self.collectors.get(&origin).copied().unwrap_or(0);
+        let asked = self.tickets.len() - self.taken as usize;
+        if own >= 4 * most_taken(room, &cx.params()).saturating_sub(asked) {
             return Err(Decline::Busy);
         }
-        self.collectors.insert(origin);
+        let left = (most_answers(self.share) as usize).saturating_sub(self.answers);
+        let wants_answer = own <= 2 * left;
+        self.answers += usize::from(wants_answer);
+        self.collectors.insert(origin, own + 1);
         let ticket = self.hold(request, batch.part, cx);
-        self.gathered.0.collects.extend(ticket.map(|ticket| (ticket, batch.part, packet)));
+        let collect = ticket.map(|ticket| (ticket, batch.part, packet, wants_answer));
+        self.gathered.0.collects.extend(collect);
         Ok(())
     }
 

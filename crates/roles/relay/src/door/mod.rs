@@ -14,7 +14,7 @@ use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{BatchId, Epoch, Group, Hop, Order, Roster, Round, Schedule, codec};
 
 use self::counter::Counter;
-pub use self::counter::first_timers_room;
+pub use self::counter::{first_timers_room, most_answers};
 use crate::node::Cx;
 use crate::routes::{batches_of, lanes_of};
 use crate::signal::{Body, Signal};

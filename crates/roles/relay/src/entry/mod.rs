@@ -154,14 +154,17 @@ impl Entry {
             }
         }
         let mut joining = BTreeMap::<BatchId, (Vec<_>, Vec<_>)>::new();
-        for (ticket, part, packet) in collects {
+        for (ticket, part, packet, wants_answer) in collects {
             let Some(allowed) = shares.take_collect(door, &cx.params()) else { break };
+            let allowed = if wants_answer { allowed } else { Allowed::Verdict };
             let (waiter, batch) = (Waiter { door, ticket }, BatchId { part, ..first });
             if let Some(at) = self.audiences.get(&batch).and_then(|one| one.place_of(&packet)) {
-                shares.note_found(door);
                 let (seated, standing) = joining.entry(batch).or_default();
                 match allowed {
-                    Allowed::All => seated.push((waiter, at)),
+                    Allowed::All => {
+shares.note_found(door);
+seated.push((waiter, at));
+}
                     Allowed::Verdict => standing.push(waiter),
                 }
             } else if allowed == Allowed::Verdict {

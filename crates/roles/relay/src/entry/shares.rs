@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::{Doors, Params};
 
-use crate::door::first_timers_room;
+use crate::door::{first_timers_room, most_answers};
 use crate::room::most_taken;
 
 /// [`Shares::divide`] takes the part of the round that has been let in out of this.
@@ -86,7 +86,7 @@ impl Shares {
         if share.collects as usize > most_taken(self.room as usize, params) {
             return None;
         }
-        let has_room = share.found < share.packets + first_timers_room(share.packets);
+        let has_room = share.found < most_answers(share.packets);
         Some(if has_room { Allowed::All } else { Allowed::Verdict })
     }
 

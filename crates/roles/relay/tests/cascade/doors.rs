@@ -304,9 +304,31 @@ fn one_address_cannot_use_up_a_doors_collects() {
 }
 
 #[test]
-#[should_panic(expected = "the phone is refused: Some(Busy)")]
 fn one_address_cannot_use_up_a_doors_answers_by_collecting_a_real_packet() {
     collect_after_a_flood(true);
+}
+
+/// A quarter of a share is what each door gets when another of its lane's five has failed.
+#[test]
+fn beside_a_flood_for_many_real_packets_a_carrier_collects_a_quarter_of_a_doors_share() {
+    let mut counter = Counter::new(200);
+    let round = counter.rig.round();
+    let sent = [(); 12].map(|()| counter.packet(round));
+    for (caller, one) in sent.iter().enumerate() {
+        counter.submit(caller, 1, round, one.packet(0).into());
+    }
+    counter.rig.run(1);
+    let collect = |one: &Sent| Request::Collect { batch: one.batch, packet: one.digest(0) };
+    let flood = sent.iter().cycle().take(400).map(|one| counter.send(1, 2, &collect(one)));
+    let flood = Vec::from_iter(flood);
+    counter.rig.run_for(ROUND / 16);
+    let carrier = Vec::from_iter(sent[..10].iter().map(|one| counter.send(0, 2, &collect(one))));
+    counter.rig.run(2);
+    let answered = [flood, carrier].map(|calls| {
+        let last = calls.into_iter().filter_map(|call| counter.told(call).pop());
+        last.filter(|one| matches!(one, Response::Answered(_))).count()
+    });
+    assert!(answered[0] >= 30 && answered[1] == 10, "{answered:?}");
 }
 
 #[test]
