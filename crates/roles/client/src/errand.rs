@@ -1,8 +1,9 @@
 //! Asking servers in turn until one gives a good answer.
 //!
-//! An errand has one call open at a time. A server that fails, stays silent or gives an answer
-//! that the caller rejects costs only its turn. A turn grows while a long answer is coming, but
-//! only as a slow line would need it to, so a server can't hold an errand by trickling.
+//! A server that fails, stays silent or gives an answer that the caller rejects costs only its
+//! turn. A turn grows while a long answer is coming, as a slow line would need it to. Only another
+//! server can tell such a line from a server that trickles, so a turn that grows gets a rival: from
+//! the end of its patience until it is twice as old, again from four times that age, and so on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,10 +23,25 @@ struct Errand {
     request: Bytes,
     servers: VecDeque<Address>,
     patience: Duration,
-    call: Option<CallId>,
-    called: Steady,
-    /// When the open call is abandoned, or the next one is made.
+    call: Option<Call>,
+    /// Open only beside `call`, and in its window.
+    rival: Option<Call>,
+    /// When the next rival may be called. It has until `call` is twice as old.
+    window: Steady,
+    /// What rivals have brought while `call` was open, which the line had to carry too.
+    shared: usize,
+    /// The earliest that a next call is made.
+    rested: Steady,
     wake: Steady,
+}
+
+struct Call {
+    id: CallId,
+    server: Address,
+    began: Steady,
+    bytes: usize,
+    /// When it is abandoned.
+    until: Steady,
 }
 
 impl<K: Ord + Copy> Errands<K> {
@@ -35,30 +51,29 @@ impl<K: Ord + Copy> Errands<K> {
         Self { next_call: first_call, open, calls, wakes }
     }
 
-    fn set_wake(&mut self, key: K, wake: Steady) {
+    fn set_wake(&mut self, key: K) {
         if let Some(errand) = self.open.get_mut(&key) {
-            self.wakes.remove(&(std::mem::replace(&mut errand.wake, wake), key));
-            self.wakes.insert((wake, key));
+            self.wakes.remove(&(errand.wake, key));
+            errand.wake = errand.due();
+            self.wakes.insert((errand.wake, key));
         }
     }
 
     /// Does nothing if the errand is already open. The first call is made in the next `poll`.
     pub fn start(&mut self, key: K, request: &Request, servers: Vec<Address>, patience: Duration) {
-        let errand = self.open.entry(key).or_insert_with(|| Errand {
-            request: codec::encode(request),
-            servers: servers.into(),
-            patience,
-            call: None,
-            called: Steady::default(),
-            wake: Steady::default(),
+        self.open.entry(key).or_insert_with(|| {
+            let (request, servers) = (codec::encode(request), servers.into());
+            let (call, rival, window, shared, rested, wake) = Default::default();
+            Errand { request, servers, patience, call, rival, window, shared, rested, wake }
         });
-        self.wakes.insert((errand.wake, key));
+        self.set_wake(key);
     }
 
     /// Puts off an errand's next call.
     pub fn delay(&mut self, key: K, until: Steady) {
-        if self.open.get(&key).is_some_and(|errand| errand.call.is_none()) {
-            self.set_wake(key, until);
+        if let Some(errand) = self.open.get_mut(&key).filter(|errand| errand.call.is_none()) {
+            errand.rested = until;
+            self.set_wake(key);
         }
     }
 
@@ -72,12 +87,9 @@ impl<K: Ord + Copy> Errands<K> {
 
     /// Gives a call more time, since `bytes` of its response have come.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
-        if let Some((&key, errand)) =
-            self.calls.get(&call).and_then(|key| self.open.get_key_value(key))
-        {
-            let limit = download::limit(errand.patience, bytes, now - errand.called);
-            self.set_wake(key, errand.called + limit);
-        }
+        let Some(key) = self.owner(call) else { return };
+        self.open.entry(key).and_modify(|errand| errand.arriving(call, bytes, now));
+        self.set_wake(key);
     }
 
     /// Ends a call and names its errand, which moves to its next server after `pause` unless it
@@ -85,17 +97,21 @@ impl<K: Ord + Copy> Errands<K> {
     pub fn take(&mut self, call: CallId, pause: impl Fn(K) -> Duration, io: &mut Io) -> Option<K> {
         let key = self.calls.remove(&call)?;
         io.hang_up(call);
-        self.open.get_mut(&key)?.call = None;
-        self.set_wake(key, io.now.steady + pause(key));
+        let errand = self.open.get_mut(&key)?;
+        if errand.rival.take_if(|rival| rival.id == call).is_none() {
+            errand.pass_on(io.now.steady);
+        }
+        errand.rested = io.now.steady + pause(key);
+        self.set_wake(key);
         Some(key)
     }
 
     pub fn finish(&mut self, key: K, io: &mut Io) {
         let Some(errand) = self.open.remove(&key) else { return };
         self.wakes.remove(&(errand.wake, key));
-        if let Some(call) = errand.call {
-            self.calls.remove(&call);
-            io.hang_up(call);
+        for call in errand.call.into_iter().chain(errand.rival) {
+            self.calls.remove(&call.id);
+            io.hang_up(call.id);
         }
     }
 
@@ -106,22 +122,27 @@ impl<K: Ord + Copy> Errands<K> {
         let due = self.wakes.iter().take_while(|(wake, _)| *wake <= now);
         for key in BTreeSet::from_iter(due.map(|(_, key)| *key)) {
             let errand = self.open.get_mut(&key).expect("only open errands have a wake");
-            if let Some(call) = errand.call.take() {
+            for call in errand.abandon(now) {
                 self.calls.remove(&call);
                 io.hang_up(call);
             }
-            let Some(server) = errand.servers.pop_front() else {
-                self.finish(key, io);
-                failed.push(key);
-                continue;
-            };
-            let call = CallId(self.next_call);
-            self.next_call += 1;
-            self.calls.insert(call, key);
-            (errand.call, errand.called) = (Some(call), now);
-            io.call(call, server, errand.request.clone());
-            let wake = now + errand.patience;
-            self.set_wake(key, wake);
+            if errand.call.is_none() || (errand.rival.is_none() && errand.due() <= now) {
+                let Some(server) = errand.servers.pop_front() else {
+                    self.finish(key, io);
+                    failed.push(key);
+                    continue;
+                };
+                let id = CallId(self.next_call);
+                self.next_call += 1;
+                self.calls.insert(id, key);
+                io.call(id, server.clone(), errand.request.clone());
+                let until = now + errand.patience;
+                errand.rival = Some(Call { id, server, began: now, bytes: 0, until });
+                if errand.call.is_none() {
+                    errand.pass_on(now);
+                }
+            }
+            self.set_wake(key);
         }
         failed
     }
@@ -131,9 +152,64 @@ impl<K: Ord + Copy> Errands<K> {
     }
 }
 
+impl Errand {
+    /// When a call is next made or abandoned.
+    fn due(&self) -> Steady {
+        match (&self.call, &self.rival) {
+            (None, _) => self.rested,
+            (Some(call), Some(rival)) => call.until.min(rival.until).min(self.window_end(call)),
+            (Some(call), None) if self.servers.is_empty() => call.until,
+            (Some(call), None) => call.until.min(self.window.max(self.rested)),
+        }
+    }
+
+    fn window_end(&self, call: &Call) -> Steady {
+        self.window + (self.window - call.began)
+    }
+
+    fn arriving(&mut self, id: CallId, bytes: usize, now: Steady) {
+        let Some(call) = &mut self.call else { return };
+        let limit =
+            |one: &Call, bytes| one.began + download::limit(self.patience, bytes, now - one.began);
+        match self.rival.as_mut().filter(|rival| rival.id == id) {
+            Some(rival) => {
+                self.shared += bytes.saturating_sub(rival.bytes);
+                rival.bytes = rival.bytes.max(bytes);
+                // It has half of the line.
+                rival.until = limit(rival, 2 * bytes);
+            }
+            None => call.until = limit(call, bytes + self.shared),
+        }
+    }
+
+    /// The rival, if there is one, becomes the call.
+    fn pass_on(&mut self, now: Steady) {
+        (self.call, self.window, self.shared) = (self.rival.take(), now + self.patience, 0);
+    }
+
+    /// Ends the calls whose time is up, and names them.
+    fn abandon(&mut self, now: Steady) -> Vec<CallId> {
+        let mut ended =
+            Vec::from_iter(self.rival.take_if(|one| one.until <= now).map(|one| one.id));
+        let Some(call) = &self.call else { return ended };
+        let end = self.window_end(call);
+        if call.until <= now {
+            ended.push(call.id);
+            self.pass_on(now);
+        } else if end <= now {
+            self.window = now + (now - call.began);
+            if let Some(rival) = self.rival.take() {
+                ended.push(rival.id);
+                self.servers.push_back(rival.server);
+            }
+        }
+        ended
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use lanternwire_machine::{Now, Rng};
+    use lanternwire_machine::{Action, Now, Rng};
     use lanternwire_store::MemoryDisk;
     use rand::SeedableRng;
 
@@ -161,5 +237,56 @@ mod tests {
         assert_eq!(given_up(8000, 100), 100 + download::LONGEST_STALL.as_secs());
         assert_eq!(given_up(100, 1000), 9);
         assert_eq!(given_up(8000, 1000), 8 + download::LONGEST.as_secs());
+    }
+
+    /// The seconds that it takes to fetch 40,000 bytes over a `line` of so many a second. Each server
+    /// is honest, or sends junk without end at some rate. Calls share the line evenly.
+    fn fetched_after(line: usize, servers: &[Option<usize>]) -> usize {
+        let mut errands = Errands::new(0);
+        let address = |at: usize| format!("relay.example:{}", at + 1).parse::<Address>().unwrap();
+        let all = Vec::from_iter((0..servers.len()).map(address));
+        errands.start((), &Request::Keys, all.clone(), Duration::from_secs(2));
+        let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
+        let mut calls = BTreeMap::new();
+        for tenth in 0.. {
+            let steady = Steady(Duration::from_millis(100 * tenth as u64));
+            let (now, actions) = (Now { steady, ..Now::default() }, &mut Vec::new());
+            assert!(errands.poll(&mut Io { now, disk, rng, actions }).is_empty(), "it gave up");
+            for action in actions {
+                if let Action::Call { call, to, .. } = action {
+                    calls
+                        .insert(*call, (servers[all.iter().position(|one| one == to).unwrap()], 0));
+                }
+            }
+            calls.retain(|call, _| errands.owner(*call).is_some());
+            let share = line / calls.len();
+            assert!(calls.len() <= 2);
+            for (call, (junk, bytes)) in &mut calls {
+                *bytes += junk.unwrap_or(share).min(share) / 10;
+                if junk.is_none() && *bytes >= 40_000 {
+                    return tenth / 10;
+                } else if *bytes > 0 {
+                    errands.arriving(*call, *bytes, steady);
+                }
+            }
+        }
+        unreachable!()
+    }
+
+    #[test]
+    fn a_server_that_trickles_costs_only_its_turn() {
+        let (trickles, is_silent, fills) = (Some(2100), Some(0), Some(usize::MAX));
+        assert_eq!(fetched_after(1 << 20, &[trickles, None]), 2);
+        assert_eq!(fetched_after(1 << 20, &[fills, None]), 2);
+        assert_eq!(fetched_after(1 << 20, &[trickles, trickles, None]), 8);
+        assert_eq!(fetched_after(1 << 20, &[trickles, is_silent, None]), 8);
+        assert!(fetched_after(16_000, &[fills, None]) < 16);
+    }
+
+    #[test]
+    fn rivals_take_at_most_a_third_of_a_slow_line() {
+        for line in (2000..40_000).step_by(250) {
+            assert!(fetched_after(line, &[None; 7]) <= 60_000 / line, "{line}");
+        }
     }
 }

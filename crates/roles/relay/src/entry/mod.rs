@@ -162,9 +162,9 @@ impl Entry {
                 let (seated, standing) = joining.entry(batch).or_default();
                 match allowed {
                     Allowed::All => {
-shares.note_found(door);
-seated.push((waiter, at));
-}
+                        shares.note_found(door);
+                        seated.push((waiter, at));
+                    }
                     Allowed::Verdict => standing.push(waiter),
                 }
             } else if allowed == Allowed::Verdict {
