@@ -8,5 +8,3 @@
 so witnesses on a wrong date can't get such a directory made.
 
 **Test.** `a_server_that_was_paused_for_days_catches_up_once_a_directory_bears_the_witnesses_out`.
-
-**Limit.** If the others can't make a cascade without it, it stays out until its date is set or it restarts.

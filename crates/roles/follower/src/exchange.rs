@@ -93,7 +93,13 @@ impl Follower {
             self.clock.vouch(self.newest().starts);
         }
         if let Some(time) = pong.time {
-            self.clock.hear(seat, Steady(Duration::from_micros(pong.sent)), time, now);
+            self.clock.hear(
+                seat,
+                Steady(Duration::from_micros(pong.sent)),
+                time,
+                pong.is_unbroken,
+                now,
+            );
         }
         if pong.epoch > self.newest().epoch {
             // The first witness to mention it is asked alone, and all are if that one fails.
@@ -136,7 +142,7 @@ impl Follower {
         if let Some(seat) = seat
             && let Some(time) = self.own_time(now)
         {
-            self.clock.hear(seat, now.steady, time, now);
+            self.clock.hear(seat, now.steady, time, false, now);
         }
         self.hand_over_published(io);
     }

@@ -261,7 +261,9 @@ impl Follower {
             self.wall.hear_relay(from, ping.wall, now);
         }
         let (epoch, keys) = (self.newest().epoch, self.keys.digest);
-        Pong { sent: ping.sent, time: self.own_time(now), epoch, keys, ..Pong::default() }
+        let is_unbroken = self.wall.is_unbroken(&self.clock, self.newest(), now);
+        let (sent, time) = (ping.sent, self.own_time(now));
+        Pong { sent, time, epoch, keys, is_unbroken, ..Pong::default() }
     }
 
     pub fn status(&self, now: Now) -> Status {

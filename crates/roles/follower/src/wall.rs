@@ -83,6 +83,12 @@ impl WallClock {
         Known { round, leap: leap.filter(|leap| round < leap.to + day) }
     }
 
+    /// Whether the time has run for a day without a great leap, in this process or since its disk's.
+    pub(crate) fn is_unbroken(&self, clock: &RoundClock, newest: &Roster, now: Now) -> bool {
+        let goes_on = clock.is_locked() && self.at_start.is_some();
+        clock.has_run_a_day(now) || goes_on && self.known(clock, newest, now).leap.is_none()
+    }
+
     pub(crate) fn hear_relay(&mut self, relay: NodeId, wall: u64, now: Now) {
         let wall = i64::try_from(wall).unwrap_or(i64::MAX);
         self.relays.insert(relay, wall - micros(now.steady.0));

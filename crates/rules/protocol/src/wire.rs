@@ -86,6 +86,9 @@ pub struct Pong {
     pub bulletin: Option<Signed<Bulletin>>,
     /// If the sender is a second hop: its entry, and how that has served loops, the oldest round first.
     pub served: Option<(NodeId, Vec<Served>)>,
+    /// Whether its time has run for a day without a great leap. So a server that is far behind it
+    /// has been paused.
+    pub is_unbroken: bool,
 }
 
 /// How one witness's loops of one round have fared so far, at one entry and at all of them.

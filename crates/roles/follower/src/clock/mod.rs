@@ -35,8 +35,10 @@ pub struct RoundClock {
     steered: Option<i64>,
     booted: i64,
     majority: usize,
-    /// For each seat, the offset that it implies and when it was heard.
-    samples: BTreeMap<usize, (i64, i64)>,
+    /// When it was locked, or last made a great leap.
+    leapt: i64,
+    /// For each seat, the offset that it implies, when it was heard, and whether its time is unbroken.
+    samples: BTreeMap<usize, (i64, i64, bool)>,
     /// While it is unlocked or behind its wall clock, the offset that each placed relay's ping implies, and when.
     reminders: BTreeMap<NodeId, (i64, i64)>,
     /// Whether most of the placed relays have agreed on the time.
@@ -85,6 +87,7 @@ impl RoundClock {
             offset: wall_offset(now),
             floor: 0,
             steered: None,
+            leapt: 0,
             booted: micros(now.steady.0),
             majority: network.seats.len() / 2 + 1,
             samples: BTreeMap::new(),
@@ -136,6 +139,11 @@ impl RoundClock {
         self.astray
     }
 
+    /// Whether it has been locked for a day, and made no great leap in that time.
+    pub(crate) fn has_run_a_day(&self, now: Now) -> bool {
+        self.is_locked() && micros(now.steady.0) - self.leapt > GREAT_LEAP
+    }
+
     /// Notes the round in which a directory with cascades starts.
     pub(crate) fn vouch(&mut self, starts: Round) {
         self.vouched = Some(self.start + self.span(starts.0));
@@ -179,15 +187,15 @@ impl RoundClock {
     }
 
     /// Takes a seat's `time`, in microseconds since 1970, in answer to a question sent at `sent`.
-    pub fn hear(&mut self, seat: usize, sent: Steady, time: u64, now: Now) {
+    pub fn hear(&mut self, seat: usize, sent: Steady, time: u64, is_unbroken: bool, now: Now) {
         let (sent, at) = (micros(sent.0), micros(now.steady.0));
         // A slow answer, or one read after a pause, says little about the present.
         if !(0..=self.round.max(500_000) / 2).contains(&(at - sent)) {
             return;
         }
         let told = micros(Duration::from_micros(time));
-        self.samples.insert(seat, (told - sent.midpoint(at), at));
-        self.samples.retain(|_, (_, heard)| at - *heard <= FRESH_ROUNDS * self.round);
+        self.samples.insert(seat, (told - sent.midpoint(at), at, is_unbroken));
+        self.samples.retain(|_, (_, heard, _)| at - *heard <= FRESH_ROUNDS * self.round);
         if self.samples.len() >= self.majority {
             let offsets = self.samples.values().map(|sample| sample.0);
             let (median, agreeing) = median(offsets, self.round.max(AGREEMENT));
@@ -219,8 +227,15 @@ impl RoundClock {
         if !self.is_locked() {
             (self.offset, self.reminded) = (median, true);
         } else if borne_out - self.offset > self.round {
-            self.offset = borne_out;
+            self.step(borne_out, at);
         }
+    }
+
+    fn step(&mut self, offset: i64, at: i64) {
+        if !self.is_locked() || offset - self.offset > GREAT_LEAP {
+            self.leapt = at;
+        }
+        self.offset = offset;
     }
 
     /// It steps only when a majority of all seats agree: the median of the first few to answer
@@ -228,20 +243,22 @@ impl RoundClock {
     fn steer(&mut self, target: i64, agreed: bool, now: Now) {
         let (error, at) = (target - self.offset, micros(now.steady.0));
         let is_great = |change: i64| change.abs() > GREAT_LEAP;
-        // After a long pause both of this server's own clocks are behind, and only a directory
-        // bears the witnesses out.
-        let is_vouched =
-            error > 0 && self.vouched.is_some_and(|then| !is_great(target + at - then));
+        // After a long pause both of this server's own clocks are behind. A directory bears the
+        // witnesses out, and so does their having lived through that time.
+        let unbroken = self.samples.values().filter(|one| one.2 && !is_great(one.0 - target));
+        let is_vouched = error > 0
+            && (unbroken.count() >= self.majority
+                || self.vouched.is_some_and(|then| !is_great(target + at - then)));
         self.astray = self.is_locked()
             && is_great(error)
             && is_great(target - wall_offset(now))
             && !is_vouched;
         match self.steered {
             None if !agreed => return,
-            None => self.offset = target,
+            None => self.step(target, at),
             Some(_) if self.astray => return,
             // The steady clock stood still, as it does in a suspended virtual machine.
-            Some(_) if agreed && error > 2 * self.round => self.offset = target,
+            Some(_) if agreed && error > 2 * self.round => self.step(target, at),
             Some(last) => {
                 self.floor = self.reading(at);
                 let most = (at - last).min(self.round) / SLEW;

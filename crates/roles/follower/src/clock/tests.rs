@@ -25,7 +25,7 @@ fn woken(clock: &RoundClock, wall: i64) -> Now {
 
 fn hear_witnesses(clock: &mut RoundClock, told: i64, wall: i64) -> Round {
     let (now, time) = (woken(clock, wall), (clock.start + told).unsigned_abs());
-    (0..4).for_each(|seat| clock.hear(seat, now.steady, time, now));
+    (0..4).for_each(|seat| clock.hear(seat, now.steady, time, false, now));
     clock.round(now)
 }
 
