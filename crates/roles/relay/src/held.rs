@@ -106,11 +106,8 @@ impl HeldBatch {
         !self.is_waiting() && self.save_at.is_none()
     }
 
-    /// `newest` is the round of the last batch that this hop took.
-    pub fn is_held(&self, now: Round, newest: Round) -> bool {
+    pub fn is_held(&self, now: Round) -> bool {
         let until = match self.returned_in().filter(|_| self.parcels.is_empty()) {
-            // Batches still come, so the previous hop could have asked again by now.
-            Some(returned) if newest > returned => returned + 1,
             Some(returned) => returned + RESEND_ROUNDS,
             None => Schedule::last_held(self.chain.batch().round),
         };

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use lanternwire_evidence::{Chain, check_verdict};
 use lanternwire_machine::{NodeId, Origin};
 use lanternwire_protocol::wire::{Decline, Message};
-use lanternwire_protocol::{BatchId, Epoch, Hop, Round, Trail, Verdict, codec};
+use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Round, Trail, Verdict, codec};
 use lanternwire_signer::Record;
 
 use crate::held::HeldBatch;
+use crate::loops::Loops;
 use crate::node::Cx;
 use crate::placement::Placement;
 
@@ -44,7 +45,8 @@ pub enum Asker {
 }
 
 impl Lookup {
-    /// Takes a neighbour's copy of a trail that a disk fault has lost.
+    /// Takes a neighbour's copy of a trail that a restart or a disk fault has lost. If the batch
+    /// never came back, this is the first sight of what became of this relay's loops.
     pub fn take_copy(&mut self, from: NodeId, copy: Trail, cx: &mut Cx) -> Option<()> {
         let batch = *self.fetching.get_key_value(&copy.batch)?.0;
         let place = cx.node.place(&batch).filter(|place| place.has(from))?;
@@ -57,6 +59,11 @@ impl Lookup {
         let saved = cx.node.trails.save(&batch, [&codec::encode(chain.trail())[..]], cx.io.disk);
         cx.node.stored(saved);
         let page = cx.page(&batch);
+        if chain.returned(place.hop).is_none() {
+            for proof in Loops::recall(&place, &receipt.body, cx).examine(&chain, &[]) {
+                place.announce(&Message::Evidence(Evidence::Proof(proof)), cx);
+            }
+        }
         if page.receipt.is_none() {
             cx.note(Record::Receipt(receipt));
         }

@@ -6,10 +6,10 @@
 use lanternwire_crypto::Rng;
 use lanternwire_evidence::{Chain, Examined, examine};
 use lanternwire_protocol::packet::{Route, Sent, answer_len, build_all};
-use lanternwire_protocol::{BatchId, Hop, KeyRing, Proof};
+use lanternwire_protocol::{BatchId, Hop, KeyRing, Proof, Receipt};
 use rand::seq::IndexedRandom;
 
-use crate::node::Place;
+use crate::node::{Cx, Place};
 
 #[derive(Default)]
 pub struct Loops(Vec<Sent>);
@@ -34,6 +34,12 @@ impl Loops {
         let mut loops = build_all(params, &routes.collect::<Vec<_>>(), rng);
         let packets = loops.iter_mut().map(Sent::take_packet).collect();
         (Self(loops), packets)
+    }
+
+    /// Those that an earlier run put into the batch of its receipt. None if the mix key is lost.
+    pub fn recall(place: &Place, own: &Receipt, cx: &Cx) -> Self {
+        let derive = |mut rng| Self::derive(place, own.batch, cx.node.follower.keys(), &mut rng).0;
+        cx.node.signer.own_randomness(own).map(derive).unwrap_or_default()
     }
 
     /// Proofs against the hops that harmed a loop. `answers` are those to this hop's output, or

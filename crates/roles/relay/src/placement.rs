@@ -257,8 +257,7 @@ impl Placement {
         for batch in self.batches.keys().copied().collect::<Vec<_>>() {
             wait = wait.min(self.mind_batch(batch, cx));
         }
-        let newest = self.batches.last_key_value().map_or(cx.round, |(batch, _)| batch.round);
-        self.batches.retain(|_, held| held.is_held(cx.round, newest));
+        self.batches.retain(|_, held| held.is_held(cx.round));
         self.mind_stowage(cx);
         self.early.tidy(&self.place, cx.round);
         wait.min(self.mind_ready(cx)).min(self.mind_entry(cx))

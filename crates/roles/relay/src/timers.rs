@@ -3,7 +3,7 @@
 use lanternwire_machine::{Awake, Duration, Now};
 use lanternwire_protocol::Params;
 
-/// The most rounds for which answers are held after their return, in case they must be sent again.
+/// The rounds for which answers are held after their return, in case they must be sent again.
 pub const RESEND_ROUNDS: u64 = 6;
 
 /// The shortest wait that a relay asks its driver for.

@@ -148,6 +148,11 @@ impl<M: Mixer + ?Sized> Signer<M> {
         Some(Pile::new(layer, self.keys.secret(layer.mix_key)?))
     }
 
+    /// What [`Self::mix`] gave `add` for the batch of this receipt, while its mix key is held.
+    pub fn own_randomness(&self, own: &Receipt) -> Option<Rng> {
+        Some(self.pile(Layer::of(own))?.own_randomness(own.input))
+    }
+
     /// Peels and shuffles a batch, and signs and syncs its receipt. `add` makes the relay's own
     /// packets from randomness that the same batch always gives, and that no other relay knows.
     ///

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a packet's digest and what it peeled to come from the same bytes, and stay together.
 
-use lanternwire_crypto::merkle::Tree;
+use lanternwire_crypto::merkle::{Commitment, Tree};
 use lanternwire_crypto::{MixSecret, Rng};
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
@@ -36,6 +36,11 @@ impl Pile {
 
     pub fn layer(&self) -> &Layer {
         &self.layer
+    }
+
+    pub(crate) fn own_randomness(&self, input: Commitment) -> Rng {
+        let about = codec::bare(&(self.layer.batch, input));
+        Rng::from_seed(Digest::of("lanternwire/1/loops", &[self.secret.as_bytes(), &about]).0)
     }
 
     pub fn add(&mut self, packet: Bytes) -> Digest {
@@ -110,8 +115,7 @@ impl Input {
     }
 
     pub(crate) fn own_randomness(&self) -> Rng {
-        let about = codec::bare(&(self.pile.layer.batch, self.tree.commitment()));
-        Rng::from_seed(Digest::of("lanternwire/1/loops", &[self.pile.secret.as_bytes(), &about]).0)
+        self.pile.own_randomness(self.tree.commitment())
     }
 
     /// What each of the tree's leaves peels to.

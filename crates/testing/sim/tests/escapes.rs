@@ -4,7 +4,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_protocol::{Epoch, HOPS, codec};
+use lanternwire_protocol::{Epoch, Evidence, HOPS, codec};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Document, Record, Role, Run, Scenario, millis};
 use lanternwire_world::{Fate, Node, Passing, Via};
@@ -172,6 +172,23 @@ fn escapes(scenario: Scenario, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
     let before = Run::new(&stage.cast, &record, zero_ms).escaped().len();
     doctor(&mut record);
     [before, Run::new(&stage.cast, &record, zero_ms).escaped().len()]
+}
+
+/// Nobody honest then sees anything but one true receipt, and a message that was lost.
+#[test]
+#[should_panic(expected = "the equivocator escaped")]
+fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
+    let scenario = placed(5, ("equivocate", 1), "", |hops| hops == [3]);
+    let mut simulation = Simulation::new(scenario).unwrap();
+    let cheat = Node::from(simulation.node(*simulation.cast().plan.hostile.keys().next().unwrap()));
+    // Its true receipts go on with its batches.
+    simulation.watch(move |passing| match message(passing).filter(|_| passing.from == cheat) {
+        Some(Message::Progress(_) | Message::Evidence(Evidence::Receipt(_))) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    let sanctions = simulation.finish().sanctions;
+    assert!(!sanctions.cheats.is_empty());
+    assert!(!sanctions.expelled.is_empty(), "the equivocator escaped");
 }
 
 #[test]

@@ -32,25 +32,11 @@ fn keeps_every_promise(scenario: &str) {
     assert!(broken.is_empty(), "it broke {kinds:?}: {broken:#?}");
 }
 
-/// Only a packet's sender has the secret that a proof needs.
-#[test]
-#[should_panic(expected = r#"it broke ["cheats that escaped"]"#)]
-fn a_dropper_is_expelled_though_it_harmed_only_loops_whose_senders_lost_their_disks() {
-    keeps_every_promise(include_str!("seeds/open/9200606.toml"));
-}
-
 /// Nobody honest ever holds the bytes that a proof needs.
 #[test]
 #[should_panic(expected = r#"it broke ["cheats that escaped"]"#)]
 fn a_garbler_is_expelled_though_the_hop_before_it_passes_no_answer_on() {
     keeps_every_promise(include_str!("seeds/open/9403487.toml"));
-}
-
-/// Each piece that gets through puts off the notice, up to the hop's last timer.
-#[test]
-#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
-fn a_verdict_comes_in_ten_rounds_though_a_line_keeps_being_cut() {
-    keeps_every_promise(include_str!("seeds/open/9401277.toml"));
 }
 
 #[test]

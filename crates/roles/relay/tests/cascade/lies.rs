@@ -143,6 +143,31 @@ fn a_relays_own_loop_convicts_with_no_witness_in_reach() {
     assert!(rig.status(0)["cascades"][0]["why"].as_str().unwrap().contains("signed a lie"));
 }
 
+/// The batch holds only relays' loops. Their senders stop before any answer is due, and stay away
+/// until it is too late to mix the batch again.
+#[test]
+fn a_relays_own_loop_convicts_though_that_relay_stopped_while_it_was_out() {
+    let mut rig = Rig::with(1, Params { witness_loops: 0, ..params() }, 10, 12);
+    rig.world.with(rig.phones, |phones, _| phones.set_awake(|_, _| false));
+    rig.run(3);
+    rig.meddle(|_, message| match message {
+        Message::Answers(_) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.corrupt([(2, Plan { once: true, ..Plan::new(AckThenDrop) })]);
+    while rig.score(2).harmed == 0 {
+        rig.world.run_for(ROUND / 8);
+    }
+    rig.world.run_for(ROUND / 8);
+    let senders = [0, 1].map(|hop| rig.at(hop));
+    senders.iter().for_each(|one| rig.world.kill(*one));
+    rig.world.run_for(ROUND * 8);
+    assert!(rig.tap().proofs.is_empty());
+    senders.iter().for_each(|one| rig.world.start(*one).unwrap());
+    rig.world.run_for(ROUND * 8);
+    assert_eq!(Vec::from_iter(rig.tap().proofs.keys().copied()), [rig.id(2)]);
+}
+
 #[test]
 fn only_a_relays_own_loop_convicts_a_garbler_whose_batch_doesnt_return() {
     at_each(2..HOPS, |hop| {

@@ -253,6 +253,21 @@ fn losing_any_one_message_costs_no_link() {
 }
 
 #[test]
+fn answers_that_are_lost_three_times_are_sent_again_though_later_batches_have_come() {
+    let mut rig = Rig::new(1);
+    rig.run_into_round(ROUND / 2);
+    let (second, batch, mut lost) = (rig.at(1).into(), rig.roster.batch(0, rig.round()), 0..3);
+    rig.meddle(move |passing, message| {
+        let is_picked = matches!(message, Message::Answers(one)
+            if passing.from == second && one.back.returns[0].body.batch == batch);
+        if is_picked && lost.next().is_some() { Fate::Lose } else { Fate::Pass }
+    });
+    rig.run(12);
+    rig.assert_spotless();
+    assert!(rig.status(1)["resends"].as_u64().unwrap() >= 3);
+}
+
+#[test]
 fn a_witness_cant_make_a_relay_sign_anything_by_asking() {
     let mut rig = Rig::new(1);
     rig.run(20);
