@@ -29,6 +29,24 @@ fn replicas_that_get_their_old_disks_back_after_empty_ones_store_tips_again() {
     survives(4, 9, fault);
 }
 
+/// The desk gave the empty disks new keys, and keeps no copy. Only it can sign others.
+#[test]
+#[should_panic(expected = "the exit gave up on mailbox 4")]
+fn replicas_that_get_their_old_disks_back_store_tips_though_their_desk_is_away() {
+    let faults = r#"{ at_s = 1, kind = "old_disk_after_empty", role = "mailbox", count = 3, for_s = 3 },
+        { at_s = 3.7, kind = "kill", role = "newsroom", count = 1, for_s = 30 }"#;
+    survives(4, 21, faults);
+}
+
+/// Their phones send them again, but only after five to ten days.
+#[test]
+#[should_panic(expected = "confirmed and never shown")]
+fn tips_are_shown_though_every_replica_that_held_them_loses_its_disk_while_the_desk_is_away() {
+    let faults = r#"{ at_s = 1, kind = "kill", role = "newsroom", count = 1, for_s = 4 },
+        { at_s = 4, kind = "wipe_disk", role = "mailbox", count = 3, for_s = 0.3 }"#;
+    survives(4, 9, faults);
+}
+
 #[test]
 fn a_desk_that_is_restored_from_one_backup_after_another_opens_every_tip() {
     survives(4, 15, r#"{ at_s = 3, kind = "restore", role = "newsroom", count = 1, every_s = 2 }"#);

@@ -3,11 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Mutex;
 
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_sim::{Simulation, run_seeds, threads};
-use lanternwire_trial::{Report, Role};
+use lanternwire_trial::{Report, Role, Scenario};
 use lanternwire_world::{Fate, Node, Via};
 
 use crate::network::{ROUND, adversary, scenario};
@@ -110,16 +111,38 @@ fn malformed_and_replayed_requests_and_mute_or_two_faced_witnesses_harm_nothing(
     assert_eq!((report.sanctions.cuts.len(), report.messages.messages_arrived_share), (0, 1.0));
 }
 
+/// One phone in 36 meets both liars first, and needs about 30 rounds. The epoch outlasts that, so
+/// only a phone that waits for a document can miss one.
 #[test]
 fn a_witness_that_claims_a_conviction_does_not_make_the_real_one_miss_a_document() {
     let cheats = adversary("relay", "ack_then_drop", 1, "once = true")
         + &adversary("authority", "censor", 2, "");
+    let waits = Mutex::new(Vec::new());
     let failures = run_seeds(1..13, threads(), |seed| {
-        let (report, _) = run(seed, &(cheats.clone() + NO_LOOPS), "complaints");
-        let documents = report.sanctions.documents_to_expulsion;
-        Vec::from_iter(documents.filter(|count| *count > 1).map(|count| format!("took {count}")))
+        let mut scenario =
+            Scenario::parse(&scenario(seed, 30, &(cheats.clone() + NO_LOOPS))).unwrap();
+        scenario.network.epoch_rounds = 60;
+        let Report { mut broken, sanctions, timing, .. } =
+            Simulation::new(scenario).unwrap().finish();
+        let documents = sanctions.documents_to_expulsion;
+        broken.extend(documents.filter(|count| *count > 1).map(|count| format!("took {count}")));
+        waits.lock().unwrap().extend(timing.rounds_to_proof);
+        broken
     });
     assert!(failures.is_empty(), "{failures:?}");
+    let waits = waits.into_inner().unwrap();
+    assert!(waits.iter().filter(|rounds| **rounds < 30).count() >= 9, "{waits:?}");
+}
+
+/// A complaint takes several slots, and the reports for the next document are nearly due.
+#[test]
+#[should_panic(expected = "it took 2 documents")]
+fn a_drop_that_only_a_phone_sees_late_in_an_epoch_is_expelled_at_the_next() {
+    let cheat = adversary("relay", "ack_then_drop", 1, "once = true");
+    let late = cheat.replace("from_s = 2", "from_s = 16");
+    let report = Simulation::of(&scenario(1, 40, &(late + NO_LOOPS))).finish();
+    let documents = report.sanctions.documents_to_expulsion.unwrap();
+    assert!(documents == 1, "it took {documents} documents");
 }
 
 #[test]

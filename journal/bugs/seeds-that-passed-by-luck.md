@@ -1,0 +1,17 @@
+# Seeds that passed by luck
+
+A change to any digest deals every seed anew, so a kept seed can pass with its cause still there. A model reviewer listed these. Each cause now has a test that doesn't depend on the deal.
+
+| Seed | Cause | Can it be mended? | Test |
+| --- | --- | --- | --- |
+| 9405253 | An equivocator's second receipt reached only a dead relay | [No](cheats-that-leave-no-proof.md) | `an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody`, expected to fail |
+| 9404721 | Both copies of a confirmed tip were lost before the desk had fetched it | No server has it. A third copy would stop all tips while one replica is down, and three disks can be lost too. Its phone sends it again days later | `tips_are_shown_though_every_replica_that_held_them_loses_its_disk_while_the_desk_is_away`, expected to fail |
+| 9601794 | All three replicas lost the key that phones sealed to, while the desk was away | Only the desk can sign another. If a replica could, whoever broke into one could keep a key for ever. The verdicts that name them are true | `replicas_that_get_their_old_disks_back_store_tips_though_their_desk_is_away`, expected to fail |
+| 9 of the witness's test of false convictions | The phone met both lying witnesses first, which takes about 30 rounds, and the epoch had just that many left | No. A drop can come in an epoch's last round, and a complaint that went faster than the phone's slots would give it away | `a_drop_that_only_a_phone_sees_late_in_an_epoch_is_expelled_at_the_next`, expected to fail |
+| 12000913, 12001169, 12001649 | See below | It has been | `a_cascade_that_hears_long_afterwards_that_its_epoch_has_ended_carries_its_last_batch` |
+
+The test of false convictions was itself wrong: one deal in 36 failed it on sound code, and it makes twelve. Its epoch is now 60 rounds, so that only a phone that waits for a document misses one. It also asks
+that nine of the twelve proofs come within the old 30 rounds.
+
+The last three ended in `TooLate` at the second hop. In each the authorities' disks failed or they restarted, and the refusal came seven rounds or more after the start of the next epoch.
+In 0.3.0 a second hop that heard of an epoch long after its start counted the old one's end from that start, and refused the batch that the entry had already begun. It now counts from the newest batch that it holds.
