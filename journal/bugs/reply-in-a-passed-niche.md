@@ -12,8 +12,7 @@ notes the era in which it began, and that era's unseen replies go once more in a
 **What went wrong.** Our first test passed without the fix: the backup still owed a read receipt, and that letter took the passed niche.
 
 **What is left.** Without a tip the reply is up to five days late. If the desk's folder is put back as files, with its register, only a tip brings the reply: `the_first_reply_arrives_though_the_desks_whole_folder_was_put_back_with_the_replicas` is expected to fail.
-A reply that is posted again comes after those written later, and so `a_reply_that_the_mailbox_lost_is_shown_before_those_written_after_it` is too.
 
 **Cost.** Each unseen reply of a desk's first five days takes a second letter.
 
-**Tests.** `a_reply_that_a_tip_has_passed_over_goes_again` and `the_first_reply_of_a_newsroom_that_was_put_back_arrives_though_the_source_never_writes_again`.
+**Tests.** `a_reply_that_a_tip_has_passed_over_goes_again_and_is_shown_in_its_place` and `the_first_reply_of_a_newsroom_that_was_put_back_arrives_though_the_source_never_writes_again`.

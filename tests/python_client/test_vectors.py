@@ -22,6 +22,7 @@ from lanternwire_client.documents import Certified, read_genesis
 from lanternwire_client.lanes import Group, cascade_order, doors_of
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
+from lanternwire_client.phone import Thread
 from lanternwire_client.placards import Offer
 from lanternwire_client.signed import verifies
 from lanternwire_client.verdicts import verify_exhibit
@@ -264,6 +265,13 @@ def test_the_poll_matches_and_its_reply_is_read_once():
     assert isinstance(letter, messages.Letter)
     assert letter.reply == messages.Reply(reply["id"], reply["text"])
     assert collector.take(parcel) is False
+
+
+def test_a_late_reply_goes_ahead_of_those_that_name_it():
+    thread, ids = Thread(1), [bytes([written] * 16) for written in range(3)]
+    for written in (2, 0, 1, 0):
+        thread.add(messages.Reply(ids[written], str(written)), [id[:4] for id in ids[:written]])
+    assert ([reply.text for reply in thread.replies], thread.awaited) == (["0", "1", "2"], [])
 
 
 @pytest.mark.parametrize("payload", MESSAGES["rejected_payloads"])

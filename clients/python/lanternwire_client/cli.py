@@ -13,7 +13,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
-from .codec import VERSION, Invalid, decode_file, encode, require
+from .codec import VERSION, Invalid, decode_padded, encode, require
 from .documents import read_genesis
 from .network import Network
 from .phone import Phone, Thread, find_mailbox
@@ -22,7 +22,10 @@ from .verdicts import Exhibit, verify_exhibit
 
 def load(file: Path) -> Thread:
     try:
-        thread: Thread = decode_file(file.read_bytes(), Thread)
+        data = file.read_bytes()
+        require(data[:1] == VERSION, "it doesn't start with version 1")
+        # A file of an earlier release ends before its last list.
+        thread: Thread = decode_padded(data[1:] + bytes(4), Thread)
     except Invalid as error:
         raise Invalid(f"{file} is not a conversation's file: {error}") from None
     return thread
@@ -83,6 +86,7 @@ async def read(network: Network, arguments: Namespace) -> object:
     finally:
         with changing(arguments.thread) as stored:
             stored.wanted, stored.replies = thread.wanted, thread.replies
+            stored.awaited = thread.awaited
     return [reply.text for reply in thread.replies]
 
 

@@ -163,6 +163,9 @@ class Niche:
         return digest("tag", inner, encode(round - round % PERIOD_ROUNDS % slot_rounds, U64))[:16]
 
 
+ReplyName = Annotated[bytes, 4]
+
+
 @dataclass(frozen=True)
 class Reply:
     id: Bytes16
@@ -173,6 +176,7 @@ class Reply:
 class Letter:
     opened: list[Bytes16]
     reply: Reply | None
+    earlier: list[ReplyName]
 
 
 class Collector:
@@ -219,7 +223,7 @@ class Collector:
         cipher = AESGCM(digest("letter-key", self.key))
         try:
             plain = cipher.decrypt(parcel.name[4:], sealed, encode(niche))
-            letter: Letter = decode_padded(plain, Letter)
+            letter: Letter = decode_padded(plain + bytes(4), Letter)
         except (InvalidTag, Invalid):
             return False
         return letter

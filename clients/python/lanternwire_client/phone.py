@@ -15,6 +15,7 @@ from .messages import (
     Parcel,
     Payload,
     Reply,
+    ReplyName,
     Stored,
     Tip,
     cover,
@@ -30,6 +31,14 @@ from .verdicts import ReceiptExhibit
 FREE_MISSES = 4
 
 
+@dataclass(frozen=True)
+class Awaited:
+    """A reply that has yet to come, and a later one that has."""
+
+    name: ReplyName
+    by: ReplyName
+
+
 @dataclass
 class Thread:
     """All that a source keeps. Whoever has it can read the replies and write as that source."""
@@ -42,6 +51,17 @@ class Thread:
     tips: U32 = 0
     wanted: list[Niche] = field(default_factory=list)
     replies: list[Reply] = field(default_factory=list)
+    awaited: list[Awaited] = field(default_factory=list)
+
+    def add(self, reply: Reply, earlier: list[bytes]) -> None:
+        """Puts a new reply ahead of any that were written after it."""
+        held = [each.id[:4] for each in self.replies]
+        if any(reply.id == each.id for each in self.replies):
+            return
+        later = [held.index(each.by) for each in self.awaited if each.name == reply.id[:4]]
+        self.replies.insert(min(later, default=len(held)), reply)
+        self.awaited = [each for each in self.awaited if each.name != reply.id[:4]]
+        self.awaited += [Awaited(name, reply.id[:4]) for name in earlier if name not in held]
 
 
 def find_mailbox(network: Network, newsroom: str) -> int:
@@ -98,8 +118,8 @@ class Phone:
             found = isinstance(answer, Parcel) and collector.take(answer)
             if isinstance(found, Letter):
                 thread.wanted = list(collector.wanted.values())
-                if found.reply and all(found.reply.id != each.id for each in thread.replies):
-                    thread.replies.append(found.reply)
+                if found.reply:
+                    thread.add(found.reply, found.earlier)
             elif not found:
                 if answer == Nothing() and (not wait or len(thread.replies) > known):
                     return

@@ -195,11 +195,8 @@ impl Desk {
     fn resume(&mut self) -> Result<(), Error> {
         self.owed.read.iter().for_each(|(thread, tip)| self.inbox.mark_read(thread, *tip));
         self.owed.deleted.iter().for_each(|tip| self.inbox.mark_deleted(*tip));
-        for thread in self.store.all() {
-            for reply in thread.messages.iter().filter(|one| one.state == State::Queued) {
-                self.inbox.reply(&thread.key, reply.id, &reply.text)?;
-                self.queued.insert(reply.id, thread.id);
-            }
+        for id in self.store.ids(|it| it.messages.iter().any(|one| one.state == State::Queued)) {
+            self.post(id, |_| true)?;
         }
         if self.vault.0.len() > 1 {
             self.rewrite_all();

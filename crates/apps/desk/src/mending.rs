@@ -1,21 +1,54 @@
-//! Posting again the replies and read receipts that a source can't have had.
+//! Posting replies, and posting again those and the read receipts that a source can't have had.
 
 use lanternwire_inbox::Shown;
-use lanternwire_message::{Era, MessageId, ThreadId};
+use lanternwire_message::{Earlier, Era, MessageId, Reply, ThreadId};
 
 use crate::desk::Desk;
 use crate::thread::{Message, State, Thread};
+use crate::{Day, Error};
 
 impl Desk {
+    /// Hands the inbox those of a thread's queued replies that pass the test.
+    pub(crate) fn post(
+        &mut self,
+        id: ThreadId,
+        test: impl Fn(MessageId) -> bool,
+    ) -> Result<(), Error> {
+        let thread = self.store.get(id).ok_or(Error::NoThread)?;
+        for reply in self.replies(thread, |one| one.state == State::Queued && test(one.id)) {
+            self.queued.insert(reply.id, id);
+            self.inbox.reply(&thread.key, reply)?;
+        }
+        Ok(())
+    }
+
+    /// Those of a thread's unseen replies that pass the test. Each names the ones before it, in
+    /// whichever part they are.
+    fn replies(&self, thread: &Thread, test: impl Fn(&Message) -> bool) -> Vec<Reply> {
+        let is_unseen = |one: &&Message| matches!(one.state, State::Queued | State::Stored);
+        let older = self.store.of_source(thread.key.id()).filter(|part| part.order < thread.order);
+        let mut older = Vec::from_iter(older);
+        older.sort_by_key(|part| part.order);
+        let before = older.iter().flat_map(|part| &part.messages).filter(is_unseen);
+        let (mut before, mut replies) = (Vec::from_iter(before.map(|one| one.id)), Vec::new());
+        for one in thread.messages.iter().filter(is_unseen) {
+            if test(one) {
+                let earlier = Earlier::of(before.iter().rev().copied());
+                replies.push(Reply { id: one.id, text: one.text.clone(), earlier });
+            }
+            before.push(one.id);
+        }
+        replies
+    }
+
     /// A thread's newest part goes first, since each call puts its replies ahead of the last's.
     pub(crate) fn mend(&mut self) {
         let mut threads: Vec<&Thread> = self.store.all().collect();
         threads.sort_by_key(|thread| std::cmp::Reverse(thread.order));
         for thread in threads {
-            let those = |state| thread.messages.iter().filter(move |one| one.state == state);
-            let unseen = Vec::from_iter(those(State::Stored).map(|one| (one.id, &*one.text)));
-            let read: Vec<MessageId> = those(State::Read).map(|one| one.id).collect();
-            self.inbox.mend(&thread.key, &unseen, &read);
+            let unseen = self.replies(thread, |one| one.state == State::Stored);
+            let read = thread.messages.iter().filter(|one| one.state == State::Read);
+            self.inbox.mend(&thread.key, &unseen, &Vec::from_iter(read.map(|one| one.id)));
         }
     }
 
@@ -25,18 +58,21 @@ impl Desk {
         let Some(round) = self.inbox.summary().round.filter(|_| tip.seen.is_whole()) else {
             return;
         };
-        let params = self.network.params;
-        let oldest = Era(Era::of(&params, round).0.saturating_sub(Era::LIFE - 1));
-        let oldest = self.day_of(oldest.start(&params));
-        let Some(Thread { key, messages, .. }) = self.store.get_mut(id) else { return };
+        let oldest = self.first_day_kept(Era::of(&self.network.params, round));
+        let Some(Thread { messages, .. }) = self.store.get_mut(id) else { return };
         let is_news = |one: &Message| one.state == State::Stored && tip.seen.has(one.id);
-        let last = messages.iter().rposition(is_news).unwrap_or(0);
+        let (last, mut passed) = (messages.iter().rposition(is_news).unwrap_or(0), Vec::new());
         for one in &mut messages[..last] {
-            let is_passed = one.state == State::Stored && !is_news(one) && one.day >= oldest;
-            if is_passed && self.inbox.reply(key, one.id, &one.text).is_ok() {
+            if one.state == State::Stored && !is_news(one) && one.day >= oldest {
                 one.state = State::Queued;
-                self.queued.insert(one.id, id);
+                passed.push(one.id);
             }
         }
+        self.post(id, |reply| passed.contains(&reply)).expect("each has been posted before");
+    }
+
+    /// A letter that was posted before this day has expired.
+    pub(crate) fn first_day_kept(&self, now: Era) -> Day {
+        self.day_of(Era(now.0.saturating_sub(Era::LIFE - 1)).start(&self.network.params))
     }
 }

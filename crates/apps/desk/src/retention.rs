@@ -75,8 +75,7 @@ impl Desk {
 
     /// A reply's day tells when it first went, and the inbox whether it has gone again since.
     fn expire_replies(&mut self, now: Era) {
-        let oldest = Era(now.0.saturating_sub(Era::LIFE - 1)).start(&self.network.params);
-        let (oldest, live) = (self.day_of(oldest), self.inbox.live_replies());
+        let (oldest, live) = (self.first_day_kept(now), self.inbox.live_replies());
         let is_gone = |one: &Message| {
             one.state == State::Stored && one.day < oldest && !live.contains(&one.id)
         };

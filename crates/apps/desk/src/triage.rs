@@ -117,11 +117,11 @@ impl Desk {
         // A disk that failed half way has kept some, and those must go.
         for (id, reply) in &new {
             if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
-                self.inbox.reply(&thread.key, reply.id, &reply.text)?;
-                self.queued.insert(reply.id, *id);
+                let source = thread.key.id();
+                self.post(*id, |queued| queued == reply.id)?;
                 // Of several tips, any may have come while the reply was being written.
                 if self
-                    .parts(thread.key.id())
+                    .parts(source)
                     .flat_map(|part| &part.messages)
                     .filter(|one| one.is_tip())
                     .count()

@@ -5,17 +5,24 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_client::{MessageId, State, ThreadId};
+use lanternwire_message::Order;
 use lanternwire_protocol::packet::Sent;
 use zeroize::Zeroize;
 
 use crate::Draft;
 use crate::phrase::Seed;
 
+const LATE: &str = "It was delayed, and came after a reply that the newsroom wrote later.";
+
 pub type History = BTreeMap<ThreadId, Record>;
+
+/// Only for the conversations that have had a reply.
+pub type Orders = BTreeMap<ThreadId, Order>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Record {
     pub seed: Seed,
+    /// As they arrived.
     pub messages: Vec<Message>,
     /// The last packet of the source's that an entry accepted, for a trace.
     pub last_packet: Option<Arc<Sent>>,
@@ -25,7 +32,7 @@ pub struct Record {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Notes {
     pub drafts: Vec<Draft>,
-    /// How many of each conversation's replies have been shown.
+    /// How many of each conversation's replies have been shown, in the order of arrival.
     pub seen: BTreeMap<ThreadId, u32>,
 }
 
@@ -42,8 +49,11 @@ pub struct Thread {
     /// From 1.
     pub id: u32,
     pub newsroom: String,
+    /// Replies stand in the order in which they were written.
     pub messages: Vec<Message>,
-    /// Replies that have come since `mark_seen`.
+    /// For each reply in `messages`, its number from 1 in the order of arrival, counting cleared ones.
+    pub arrivals: Vec<u32>,
+    /// Replies that have come since `mark_seen`: those with the highest `arrivals`.
     pub unseen: u32,
     /// Replies that came before those in `messages`, and have been cleared.
     pub cleared_replies: u32,
@@ -61,6 +71,12 @@ impl Thread {
         self.messages.iter().filter(|one| one.state == Progress::Received).count() as u32
     }
 
+    /// The number up to which all replies have been shown, once the first `replies` in `messages` have.
+    pub(crate) fn seen_through(&self, replies: u32) -> u32 {
+        let first_unshown = self.arrivals.iter().skip(replies as usize).min();
+        first_unshown.map_or(self.cleared_replies + self.replies(), |number| number - 1)
+    }
+
     /// The source's messages that the newsroom doesn't have whole yet.
     pub fn leaving(&self) -> usize {
         self.messages.iter().filter(|one| one.is_leaving()).count()
@@ -72,7 +88,8 @@ impl Thread {
 pub struct Message {
     pub text: String,
     pub state: Progress,
-    /// What stopped the last packet that failed, until the message is stored.
+    /// What stopped the last packet that failed, until the message is stored. For a reply, that it
+    /// came after a later one.
     pub hindrance: Option<String>,
 }
 
@@ -166,6 +183,21 @@ impl Record {
             own.into_iter().filter(|one| !one.is_leaving() && one.state != Progress::Failed);
         delivered.chain(replies.into_iter().take(seen)).for_each(|one| one.text.zeroize());
     }
+}
+
+/// The messages that are not cleared, as they were written, and the replies' numbers.
+pub fn arrange(arrived: Vec<Message>, order: &Order) -> (Vec<Message>, Vec<u32>) {
+    let mut numbers = 1..;
+    let numbered = arrived.into_iter().map(|mut one| {
+        let number = if one.is_own() { None } else { numbers.next() };
+        if number.is_some_and(|number| order.is_late(number)) {
+            one.hindrance = Some(LATE.to_owned());
+        }
+        (number, one)
+    });
+    let (numbers, messages): (Vec<_>, _) =
+        order.arrange(numbered).into_iter().filter(|(_, one)| !one.is_cleared()).unzip();
+    (messages, numbers.into_iter().flatten().collect())
 }
 
 pub fn find(history: &mut History, id: MessageId) -> Option<&mut Message> {

@@ -146,10 +146,7 @@ impl Source {
 
     /// Notes that the first `replies` of those that `threads` gave have been shown.
     pub fn mark_seen(&self, thread: u32, replies: u32) -> Result<(), SourceError> {
-        self.with(move |phone, _| {
-            let cleared = phone.record(id(thread))?.cleared_replies();
-            phone.mark_seen(id(thread), cleared.saturating_add(replies))
-        })
+        self.with(move |phone, _| phone.mark_shown(id(thread), replies))
     }
 
     /// Makes room by erasing the messages that the newsroom has, and the replies that were seen.
@@ -260,7 +257,7 @@ impl Source {
             .map_or(Ok(()), |why| Err(SourceError::NotKept(why)))
     }
 
-    /// Like `mark_seen`, but it counts cleared replies too, so that a clearing since the screen was
+    /// Like `mark_seen`, but by a number of `arrivals`, so that a clearing since the screen was
     /// made changes nothing. It waits for the disk.
     #[cfg(feature = "page")]
     pub(crate) fn mark_seen_through(&self, thread: u32, reply: u32) -> Result<(), SourceError> {

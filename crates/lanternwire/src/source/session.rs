@@ -281,13 +281,12 @@ impl Session {
 fn transcript(Thread { id, newsroom, messages, .. }: &Thread) -> String {
     let mut words = format!("Conversation {id}, with {newsroom}\n");
     for message in messages {
-        words += &match message.state {
-            Progress::Received => format!("\n{newsroom}:\n"),
-            state => {
-                let why = message.hindrance.as_deref().unwrap_or_default();
-                format!("\n{}\n", format!("You ({}): {why}", state.label()).trim_end())
-            }
+        let why = message.hindrance.as_deref().unwrap_or_default();
+        let heading = match message.state {
+            Progress::Received => format!("{newsroom}: {why}"),
+            state => format!("You ({}): {why}", state.label()),
         };
+        words += &format!("\n{}\n", heading.trim_end());
         words.extend(message.text.lines().map(|line| format!("    {line}\n")));
     }
     words + "\n"

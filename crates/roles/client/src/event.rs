@@ -103,6 +103,9 @@ pub enum Event {
         thread: ThreadId,
         mailbox: MailboxId,
         text: String,
+        /// These two give it its place: see [`Order`](lanternwire_message::Order).
+        id: lanternwire_message::MessageId,
+        earlier: lanternwire_message::Earlier,
     },
 }
 

@@ -250,20 +250,17 @@ impl Inbox {
     }
 
     /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
-    /// again under the same `id`, and the source still sees it once.
-    pub fn reply(&mut self, thread: &ThreadKey, id: MessageId, text: &str) -> Result<(), BadText> {
-        check_text(text)?;
-        self.outbox.queue(
-            thread,
-            Letter { read: Vec::new(), reply: Some(Reply { id, text: text.to_owned() }) },
-        );
+    /// again under the same id, and the source still sees it once.
+    pub fn reply(&mut self, thread: &ThreadKey, reply: Reply) -> Result<(), BadText> {
+        check_text(&reply.text)?;
+        self.outbox.queue(thread, Letter { read: Vec::new(), reply: Some(reply) });
         Ok(())
     }
 
     /// After [`Event::LettersLost`]: posts again those of a thread's stored replies that were lost,
     /// its read receipts and the letters that share a niche, and closes the gaps that would hide
     /// later ones. `unseen` and the `read` tips are oldest first.
-    pub fn mend(&mut self, thread: &ThreadKey, unseen: &[(MessageId, &str)], read: &[MessageId]) {
+    pub fn mend(&mut self, thread: &ThreadKey, unseen: &[Reply], read: &[MessageId]) {
         self.outbox.mend(thread, (unseen, read), &self.lost, &self.register, self.era());
     }
 

@@ -137,7 +137,7 @@ impl Outbox {
     pub(crate) fn mend(
         &mut self,
         thread: &ThreadKey,
-        (unseen, read): (&[(MessageId, &str)], &[MessageId]),
+        (unseen, read): (&[Reply], &[MessageId]),
         lost: &BTreeSet<MessageId>,
         register: &Register,
         now: Era,
@@ -171,11 +171,11 @@ impl Outbox {
         }
         let waiting = self.waiting(thread);
         safe.extend(waiting.replies.iter().map(|reply| Content::Reply(reply.id)));
-        for &(id, text) in unseen.iter().rev() {
-            let reply = Content::Reply(id);
-            let is_lost = doubtful.contains(&reply) || doubtful.contains(&Content::Unknown);
-            if is_lost && !safe.contains(&reply) {
-                waiting.replies.push_front(Reply { id, text: text.to_owned() });
+        for reply in unseen.iter().rev() {
+            let content = Content::Reply(reply.id);
+            let is_lost = doubtful.contains(&content) || doubtful.contains(&Content::Unknown);
+            if is_lost && !safe.contains(&content) {
+                waiting.replies.push_front(reply.clone());
             }
         }
         if !gaps.is_subset(&waiting.gaps) {
@@ -348,7 +348,7 @@ mod tests {
             (Outbox::new(Params::default(), vec![NodeId([1; 32]); 3]), [name].into());
         let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
         let io = &mut Io { now: Default::default(), disk, rng, actions: &mut Vec::new() };
-        let owed = (&[(reply, "Thank you.")][..], &[][..]);
+        let owed = (&[Reply::new(reply, "Thank you.")][..], &[][..]);
         let posted = [(); 3].map(|()| {
             outbox.mend(&thread, owed, &lost, &register, era);
             outbox.post(&register, Round(0), io);

@@ -4,7 +4,7 @@
 //! A reply is handed out once, provided that the caller stores the conversation before showing it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret};
@@ -42,7 +42,8 @@ pub enum Polled {
     Nothing,
     /// Part of a parcel. Poll again.
     Piece,
-    /// Authenticated, and without any reply that was handed out before. Another may wait.
+    /// Authenticated, and without any reply that was handed out before, or the name of one.
+    /// Another may wait.
     Letter(Letter),
 }
 
@@ -218,6 +219,10 @@ impl Conversation {
         self.next.insert(niche.era, niche.number.saturating_add(1));
         letter.reply =
             letter.reply.filter(|reply| self.shown.insert(reply.id, niche.era).is_none());
+        if let Some(reply) = &mut letter.reply {
+            let shown = BTreeSet::from_iter(self.shown.keys().map(|id| id.start()));
+            reply.earlier.0.retain(|name| !shown.contains(name));
+        }
         self.last_reply = letter.reply.as_ref().map(|reply| reply.id).or(self.last_reply);
         Polled::Letter(letter)
     }

@@ -9,7 +9,7 @@ use lanternwire_protocol::{Params, Round, codec};
 use zeroize::Zeroizing;
 
 use crate::payload::{pad, short, unpad};
-use crate::{Era, Fragment, MessageId, Piece, TagRatchet, ThreadKey, period};
+use crate::{Earlier, Era, Fragment, MessageId, Piece, TagRatchet, ThreadKey, period};
 
 const CHECK_LEN: usize = 8;
 
@@ -26,6 +26,8 @@ pub struct Reply {
     /// Chosen at random by the desk, which may post one reply twice.
     pub id: MessageId,
     pub text: String,
+    /// Empty, which is what padding reads as, in a letter of an earlier release.
+    pub earlier: Earlier,
 }
 
 #[derive(
@@ -48,6 +50,13 @@ pub struct Parcel {
 
 impl Letter {
     pub const MAX_READ: usize = 64;
+}
+
+impl Reply {
+    /// One that names no earlier reply.
+    pub fn new(id: MessageId, text: &str) -> Self {
+        Self { id, text: text.to_owned(), earlier: Earlier::default() }
+    }
 }
 
 impl Parcel {
@@ -108,12 +117,10 @@ impl ThreadKey {
     }
 
     pub(crate) fn open(&self, niche: Niche, name: MessageId, whole: &[u8]) -> Option<Letter> {
-        unpad(&Zeroizing::new(aead::open(
-            &self.letter_key(),
-            nonce(&name),
-            &codec::bare(&niche),
-            whole,
-        )?))
+        let plain = aead::open(&self.letter_key(), nonce(&name), &codec::bare(&niche), whole);
+        let plain = Zeroizing::new(plain?);
+        // A letter of an earlier release may have too little padding to stand for an empty list.
+        unpad(&Zeroizing::new([&plain[..], &[0; size_of::<u32>()]].concat()))
     }
 
     /// The letter in a whole parcel, for a desk that must post it again.

@@ -145,6 +145,11 @@ impl MessageId {
     pub fn random(rng: &mut Rng) -> Self {
         Self(rng.random())
     }
+
+    /// What names it in a list.
+    pub(crate) fn start(self) -> [u8; 4] {
+        *self.0.first_chunk().expect("4 of 16")
+    }
 }
 
 impl fmt::Display for MessageId {

@@ -78,8 +78,7 @@ impl Seen {
     const FORMER_MOST: usize = 32;
 
     pub(crate) fn of(newest_first: impl IntoIterator<Item = MessageId>) -> Self {
-        let start = |id: MessageId| *id.0.first_chunk().expect("4 of 16");
-        Self(newest_first.into_iter().take(Self::MOST).map(start).collect())
+        Self(newest_first.into_iter().take(Self::MOST).map(MessageId::start).collect())
     }
 
     /// Whether the phone had room to name every reply that it meant to.

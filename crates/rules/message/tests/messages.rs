@@ -63,10 +63,7 @@ impl Pair {
 }
 
 fn letter(read: MessageId) -> Letter {
-    Letter {
-        read: vec![read],
-        reply: Some(Reply { id: MessageId([4; 16]), text: "Thank you.".into() }),
-    }
+    Letter { read: vec![read], reply: Some(Reply::new(MessageId([4; 16]), "Thank you.")) }
 }
 
 #[test]
@@ -124,7 +121,8 @@ fn each_true_piece_hastens_the_next_poll_once_and_no_other_piece_does() {
     let mut pair = pair();
     pair.params.room_out = 250;
     let tip = pair.write(TEXT).unwrap();
-    let reply = Reply { id: MessageId([4; 16]), text: "x".repeat(MAX_TEXT) };
+    let earlier = Earlier::of([MessageId([5; 16]); Earlier::MOST]);
+    let reply = Reply { id: MessageId([4; 16]), text: "x".repeat(MAX_TEXT), earlier };
     let longest = Letter { read: vec![tip.id; Letter::MAX_READ], reply: Some(reply) };
     let parcel = pair.parcel(&pair.open(&tip).thread, &longest);
     let pieces: Vec<Fragment> =
@@ -174,7 +172,7 @@ fn a_tip_names_each_of_seventy_replies() {
     let (thread, era) = (pair.open(&tip).thread, Era::of(&pair.params, NOW));
     let ids = Vec::from_iter((0..70).map(|_| MessageId::random(&mut pair.rng)));
     for (number, id) in (0..).zip(&ids) {
-        let letter = Letter { read: Vec::new(), reply: Some(Reply { id: *id, text: "x".into() }) };
+        let letter = Letter { read: Vec::new(), reply: Some(Reply::new(*id, "x")) };
         let parcel = thread.seal(&pair.params, Niche { era, number }, &letter, NOW, &mut pair.rng);
         assert_eq!(pair.phone.take(pair.answer(&parcel)), Polled::Letter(letter));
     }

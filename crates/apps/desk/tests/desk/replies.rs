@@ -1,6 +1,18 @@
 //! Replies that the mailbox loses, and which ones the desk calls seen.
 
+use lanternwire_message::{Letter, Order};
+
 use super::*;
+
+/// The replies in these letters, as a phone arranges them.
+fn as_shown(letters: Vec<Letter>) -> Vec<String> {
+    let (mut order, mut arrived) = (Order::default(), Vec::new());
+    for (number, reply) in (1..).zip(letters.into_iter().filter_map(|one| one.reply)) {
+        order.take(number, reply.id, reply.earlier);
+        arrived.push((Some(number), reply.text));
+    }
+    order.arrange(arrived).into_iter().map(|(_, text)| text).collect()
+}
 
 /// Replicas 0 and 1 lose their disks, with all that was posted while replica 2 was down.
 fn lose(office: &mut Office, meanwhile: impl FnOnce(&mut Office)) {
@@ -197,18 +209,17 @@ fn put_back_past_a_reply(office: &mut Office) -> (lanternwire_message::Conversat
 }
 
 #[test]
-fn a_reply_that_a_tip_has_passed_over_goes_again() {
+fn a_reply_that_a_tip_has_passed_over_goes_again_and_is_shown_in_its_place() {
     let mut office = office();
     let (mut source, thread) = put_back_past_a_reply(&mut office);
     office.reply(thread, "two");
     office.reply(thread, "three");
-    let mut got = office.rig.replies(0, &mut source);
+    let mut got = office.rig.letters(0, &mut source);
     let follow_up = office.rig.write(&mut source, "follow-up");
     assert!(office.rig.store(0, &follow_up));
     office.rig.run(6);
-    got.extend(office.rig.replies(0, &mut source));
-    got.sort();
-    assert_eq!(got, ["three", "two"]);
+    got.extend(office.rig.letters(0, &mut source));
+    assert_eq!(as_shown(got), ["two", "three"]);
 }
 
 #[test]

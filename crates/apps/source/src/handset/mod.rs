@@ -26,10 +26,10 @@ use self::news::Postscript;
 pub use self::writing::check_message;
 use crate::connection::Signs;
 use crate::drafts::Waiting;
-use crate::history::{History, Notes, Record};
+use crate::history::{self, History, Notes, Orders, Record};
 use crate::recent::Recent;
 use crate::vault::{Contents, Key, Salt, Vault};
-use crate::{Connection, Message, SourceError, Thread, Trace, wipe};
+use crate::{Connection, SourceError, Thread, Trace, wipe};
 
 /// A slot has ended within this many rounds, however many repairs came meanwhile.
 const SLOT_LIFE_ROUNDS: u64 = 64;
@@ -73,12 +73,13 @@ pub struct Handset {
 }
 
 /// What a vault holds. Zeros follow it, so an older one reads as having none of the last fields.
-type Stored = (Mail, History, Notes, Option<Digest>, Sealings);
+type Stored = (Mail, History, Notes, Option<Digest>, Sealings, Orders);
 
 struct Unlocked {
     key: Key,
     history: History,
     notes: Notes,
+    orders: Orders,
     /// What the disk will hold once `recent` is written.
     noted: Contents,
 }
@@ -176,8 +177,8 @@ impl Handset {
         self.postscript = None;
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
-        let (history, notes, noted) = Default::default();
-        self.unlocked = Some(Unlocked { key, history, notes, noted });
+        let (history, notes, orders, noted) = Default::default();
+        self.unlocked = Some(Unlocked { key, history, notes, orders, noted });
         // No change can follow a damaged vault, and such a phone is unlike others already.
         if std::mem::take(&mut self.damaged) {
             self.save(io).ok();
@@ -194,8 +195,10 @@ impl Handset {
         }
         let mut noted = self.recover(&key).ok_or(SourceError::WrongPassphrase)?;
         let contents = &mut noted.chain(std::io::repeat(0));
-        let (mut stored, history, notes, network, sealings) = Stored::deserialize_reader(contents)
-            .map_err(|_| SourceError::system("this vault is from a newer Lanternwire; upgrade"))?;
+        let (mut stored, history, notes, network, sealings, orders) =
+            Stored::deserialize_reader(contents).map_err(|_| {
+                SourceError::system("this vault is from a newer Lanternwire; upgrade")
+            })?;
         // A mailbox's number stands for another newsroom in another network. An older vault names
         // no network, but each of its conversations has done work for one.
         let own = self.network.id();
@@ -210,7 +213,8 @@ impl Handset {
         self.phones.mail(ME).unlock(stored.with_sealings(sealings));
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
         let news = Postscript::read(&self.vault, &key);
-        (self.unlocked, self.postscript) = (Some(Unlocked { key, history, notes, noted }), None);
+        self.unlocked = Some(Unlocked { key, history, notes, orders, noted });
+        self.postscript = None;
         self.catch_up(news);
         self.file_drafts();
         self.phones.poll_now(ME);
@@ -289,7 +293,8 @@ impl Handset {
     }
 
     pub(crate) fn threads(&self) -> Result<Vec<Thread>, SourceError> {
-        let Unlocked { history, notes, .. } = self.unlocked.as_ref().ok_or(SourceError::Locked)?;
+        let Unlocked { history, notes, orders, .. } =
+            self.unlocked.as_ref().ok_or(SourceError::Locked)?;
         let mail = self.phones.mail_of(ME);
         let shown = |id: ThreadId, record: &Record| {
             let mut messages = record.messages.clone();
@@ -297,21 +302,25 @@ impl Handset {
             for (_, one) in (0..).zip(own).filter(|(number, _)| mail.is_unsealed(id, *number)) {
                 one.hindrance = Some(UNSEALED.to_owned());
             }
-            messages.into_iter().filter(|one: &Message| !one.is_cleared()).collect()
+            history::arrange(messages, orders.get(&id).unwrap_or(&Default::default()))
         };
-        let thread = |(id, record): (&ThreadId, &Record)| Thread {
-            id: id.0 + 1,
-            newsroom: self
-                .roster()
-                .newsroom(record.seed.mailbox)
-                .map(|one| one.name.clone())
-                .unwrap_or_default(),
-            messages: shown(*id, record),
-            cleared_replies: record.cleared_replies(),
-            unseen: record.replies().skip(notes.seen(*id)).count() as u32,
-            mailbox_down: self.phones.mailboxes_down(ME).contains(&record.seed.mailbox),
-            busy: !self.full && mail.is_busy_with(*id),
-            looked: mail.has_looked(*id),
+        let thread = |(id, record): (&ThreadId, &Record)| {
+            let (messages, arrivals) = shown(*id, record);
+            Thread {
+                id: id.0 + 1,
+                newsroom: self
+                    .roster()
+                    .newsroom(record.seed.mailbox)
+                    .map(|one| one.name.clone())
+                    .unwrap_or_default(),
+                messages,
+                arrivals,
+                cleared_replies: record.cleared_replies(),
+                unseen: record.replies().skip(notes.seen(*id)).count() as u32,
+                mailbox_down: self.phones.mailboxes_down(ME).contains(&record.seed.mailbox),
+                busy: !self.full && mail.is_busy_with(*id),
+                looked: mail.has_looked(*id),
+            }
         };
         Ok(history.iter().map(thread).collect())
     }

@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::*;
+use crate::Message;
 use crate::drafts::Place;
 use crate::phrase::{Seed, normalised};
 use crate::{Draft, Progress};

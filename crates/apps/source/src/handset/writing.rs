@@ -106,7 +106,13 @@ impl Handset {
         self.phones.seal_next(ME, text_of, io)
     }
 
-    /// Notes that a conversation's first `seen` replies have been shown, counting cleared ones.
+    /// Notes that the first `replies` of those that [`Handset::threads`] gives have been shown.
+    pub(crate) fn mark_shown(&mut self, thread: ThreadId, replies: u32) -> Result<(), SourceError> {
+        let shown = self.threads()?.into_iter().find(|one| one.id == thread.0.wrapping_add(1));
+        self.mark_seen(thread, shown.ok_or(Refused::UnknownThread)?.seen_through(replies))
+    }
+
+    /// Notes that the first `seen` replies to arrive have been shown, counting cleared ones.
     pub(crate) fn mark_seen(&mut self, thread: ThreadId, seen: u32) -> Result<(), SourceError> {
         let replies = self.record(thread)?.replies().count() as u32;
         let held = self.open_vault()?.notes.seen.entry(thread).or_default();
@@ -124,6 +130,7 @@ impl Handset {
         let open = self.open_vault()?;
         open.history.remove(&thread).ok_or(Refused::UnknownThread)?;
         open.notes.seen.remove(&thread);
+        open.orders.remove(&thread);
         self.phones.mail(ME).remove(thread);
         self.withdraw_traces(io);
         let own = self.drafts()?.into_iter().filter(|one| one.is_at(Place::Thread(thread.0 + 1)));

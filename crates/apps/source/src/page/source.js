@@ -38,7 +38,7 @@ function reportSeen() {
     if (box.top >= top && box.top <= innerHeight) looked.add(end.dataset.unseen);
   }
   let through = 0;
-  for (const { dataset } of ends) {
+  for (const { dataset } of ends.sort((a, b) => a.dataset.unseen - b.dataset.unseen)) {
     if (!looked.has(dataset.unseen)) break;
     through = Number(dataset.unseen);
   }

@@ -325,6 +325,7 @@ pub fn thread(
     notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
     let (status, unseen) = (source.status()?, unseen_numbers(thread));
+    let opens_at = thread.arrivals.iter().find(|number| unseen.contains(number));
     let actions = html! {
         footer {
             (then("look", "Look for replies", "link"))
@@ -340,7 +341,7 @@ pub fn thread(
             // Without scripts, all that is known to have been shown is where the screen opened.
             @if let (Some(first), Some(last)) = (unseen.clone().next(), unseen.clone().next_back()) {
                 noscript {
-                    @if notice.is_none() { input type="hidden" name="opened_at" value=(first); }
+                    @if notice.is_none() && opens_at == Some(&first) { input type="hidden" name="opened_at" value=(first); }
                     input type="hidden" name="last_reply" value=(last);
                     (then("seen", "I have read these replies", "wide"))
                 }
@@ -353,7 +354,7 @@ pub fn thread(
     Ok(screen(&title(thread), Frame::Editing, body))
 }
 
-/// Replies are numbered from 1, and keep their numbers when earlier ones are cleared.
+/// Replies are numbered from 1 as they arrive, and keep their numbers when earlier ones are cleared.
 fn unseen_numbers(thread: &Thread) -> std::ops::Range<u32> {
     let end = thread.cleared_replies + thread.replies() + 1;
     end - thread.unseen..end
@@ -362,8 +363,8 @@ fn unseen_numbers(thread: &Thread) -> std::ops::Range<u32> {
 /// With `focus`, the screen opens at the first new reply, or else at the end.
 pub fn messages(status: &Status, thread: &Thread, focus: bool) -> Markup {
     let is_reply = |place: &usize| thread.messages[*place].state == Progress::Received;
-    let places = (0..thread.messages.len()).rev().filter(is_reply);
-    let new: BTreeMap<_, _> = places.zip(unseen_numbers(thread).rev()).collect();
+    let numbered = (0..thread.messages.len()).filter(is_reply).zip(&thread.arrivals);
+    let new = BTreeMap::from_iter(numbered.filter(|one| unseen_numbers(thread).contains(one.1)));
     let first_new = new.keys().next().copied();
     let here = html! { @if focus { span.here tabindex="-1" autofocus {} } };
     html! {
@@ -373,6 +374,7 @@ pub fn messages(status: &Status, thread: &Thread, focus: bool) -> Markup {
                 @if first_new == Some(place) { (here) }
                 (text(&message.text))
                 @if theirs { p.from data-unseen=[new.get(&place)] { bdi { (thread.newsroom) } } } @else { (steps(message)) }
+                @if let Some(late) = message.hindrance.as_ref().filter(|_| theirs) { p.notice.warn.small { (late) } }
             }
         }
         (health_when_open(status))

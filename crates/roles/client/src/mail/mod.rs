@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
-use lanternwire_message::{Answer, Conversation, Era, Polled, SealedTip};
+use lanternwire_message::{Answer, Conversation, Era, Polled, Reply, SealedTip};
 use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
 use rand::Rng as _;
 
@@ -505,9 +505,9 @@ impl Thread {
             kept.reach(State::Stored, id, number, cx);
             kept.reach(State::Read, id, number, cx);
         }
-        if let Some(reply) = letter.reply {
-            let (phone, mailbox) = (cx.phone, self.mailbox);
-            cx.events.push(Event::Reply { phone, thread: id, mailbox, text: reply.text });
+        let (phone, thread, mailbox) = (cx.phone, id, self.mailbox);
+        if let Some(Reply { id, text, earlier }) = letter.reply {
+            cx.events.push(Event::Reply { phone, thread, mailbox, text, id, earlier });
         }
     }
 }

@@ -178,9 +178,8 @@ impl Rig {
         let tip = self.shown.borrow()[0].clone();
         self.world.with(self.desks[0], |desk, io| {
             desk.0.mark_read(&tip.thread, tip.id);
-            desk.0
-                .reply(&tip.thread, lanternwire_message::MessageId::random(io.rng), text)
-                .unwrap();
+            let id = lanternwire_message::MessageId::random(io.rng);
+            desk.0.reply(&tip.thread, lanternwire_message::Reply::new(id, text)).unwrap();
         });
     }
 }

@@ -86,7 +86,10 @@ impl Desk {
     fn reply(&self, rig: &mut Rig, id: u8, text: &str) {
         let thread = self.tips()[0].thread.clone();
         rig.world.with(self.node, |reader, _| {
-            reader.inbox.reply(&thread, MessageId([id; 16]), text).unwrap()
+            reader
+                .inbox
+                .reply(&thread, lanternwire_message::Reply::new(MessageId([id; 16]), text))
+                .unwrap()
         });
     }
 

@@ -6,6 +6,7 @@ mod sending;
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_mailbox::Mailbox;
+use lanternwire_message::Reply;
 use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{Params, codec};
 use lanternwire_relay::Relay;
@@ -135,7 +136,8 @@ impl Rig {
     fn answer(&mut self, tip: usize, text: &str) {
         let thread = self.shown.borrow()[tip].thread.clone();
         self.world.with(self.desk, |desk, io| {
-            desk.0.reply(&thread, lanternwire_message::MessageId::random(io.rng), text).unwrap();
+            let id = lanternwire_message::MessageId::random(io.rng);
+            desk.0.reply(&thread, Reply::new(id, text)).unwrap();
         });
         self.run(4);
     }

@@ -1,5 +1,6 @@
 //! Looking for replies, and when a look is over.
 
+use lanternwire_message::Earlier;
 use lanternwire_protocol::wire::Response;
 
 use super::*;
@@ -12,6 +13,12 @@ impl Rig {
         let replies =
             self.thread(0).messages.into_iter().filter(|one| one.state == Progress::Received);
         replies.map(|one| one.text).collect()
+    }
+
+    fn post(&mut self, reply: Reply) {
+        let thread = self.shown.borrow()[0].thread.clone();
+        self.world.with(self.desk, |desk, _| desk.0.reply(&thread, reply).unwrap());
+        self.run(4);
     }
 
     fn lose_answers(&mut self) {
@@ -29,6 +36,12 @@ impl Rig {
     fn pieces(&mut self) -> usize {
         self.with(|phone, _| phone.conversation(ThreadId(0)).unwrap().pieces_held())
     }
+}
+
+/// The reply that a desk writes after so many others.
+fn reply(after: u8, text: &str) -> Reply {
+    let id = |written| lanternwire_message::MessageId([written; 16]);
+    Reply { earlier: Earlier::of((0..after).map(id)), ..Reply::new(id(after), text) }
 }
 
 #[test]
@@ -130,23 +143,40 @@ fn replies_from_either_side_of_a_seventh_era_come_in_the_order_written() {
 }
 
 #[test]
-#[should_panic(expected = r#"left: ["do not come", "come"]"#)]
 fn a_reply_that_the_mailbox_lost_is_shown_before_those_written_after_it() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     rig.stop();
-    let (thread, lost) = (rig.shown.borrow()[0].thread.clone(), Default::default());
-    rig.world.with(rig.desk, |desk, _| desk.0.reply(&thread, lost, "come").unwrap());
-    rig.run(4);
+    let (thread, lost) = (rig.shown.borrow()[0].thread.clone(), reply(0, "come"));
+    rig.post(lost.clone());
     for replica in rig.replicas.clone() {
         rig.world.kill(replica);
         *rig.world.disk(replica) = Default::default();
     }
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.start(replica).unwrap());
     rig.run(30);
-    rig.answer(0, "do not come");
-    rig.world.with(rig.desk, |desk, _| desk.0.mend(&thread, &[(lost, "come")], &[]));
+    rig.post(reply(1, "do not come"));
+    rig.world.with(rig.desk, |desk, _| desk.0.mend(&thread, &[lost], &[]));
     rig.run(10);
     rig.start();
     assert_eq!(rig.look(), ["come", "do not come"]);
+}
+
+#[test]
+fn a_late_reply_stays_unseen_and_uncleared_until_it_has_itself_been_shown() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.post(reply(1, "do not come"));
+    assert_eq!(rig.look(), ["do not come"]);
+    rig.stop();
+    rig.post(reply(0, "come"));
+    rig.start();
+    assert_eq!(rig.look(), ["come", "do not come"]);
+
+    // For the screen that was made before it came.
+    rig.with(|phone, _| phone.mark_shown(ThreadId(0), 1).and(phone.clear(ThreadId(0)))).unwrap();
+    let Thread { messages, unseen, .. } = rig.thread(0);
+    assert!(unseen > 0 && messages[0].text == "come" && messages[0].hindrance.is_some());
+    rig.with(|phone, _| phone.mark_shown(ThreadId(0), 2)).unwrap();
+    assert_eq!(rig.thread(0).unseen, 0);
 }
