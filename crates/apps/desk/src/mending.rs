@@ -42,11 +42,14 @@ impl Desk {
     }
 
     /// A thread's newest part goes first, since each call puts its replies ahead of the last's.
+    /// A reply that is past its time stays out, since its phone may have forgotten showing it.
     pub(crate) fn mend(&mut self) {
+        let oldest = self.first_day_kept(self.inbox.era());
         let mut threads: Vec<&Thread> = self.store.all().collect();
         threads.sort_by_key(|thread| std::cmp::Reverse(thread.order));
         for thread in threads {
-            let unseen = self.replies(thread, |one| one.state == State::Stored);
+            let unseen =
+                self.replies(thread, |one| one.state == State::Stored && one.day >= oldest);
             let read = thread.messages.iter().filter(|one| one.state == State::Read);
             self.inbox.mend(&thread.key, &unseen, &Vec::from_iter(read.map(|one| one.id)));
         }
@@ -55,10 +58,10 @@ impl Desk {
     /// Call it before a tip's word is taken. A phone reads in order, so a reply that it has passed
     /// over lies in a niche that it had already read, before the newsroom was put back to a copy.
     pub(crate) fn repost_passed(&mut self, id: ThreadId, tip: &Shown) {
-        let Some(round) = self.inbox.summary().round.filter(|_| tip.seen.is_whole()) else {
+        if !tip.seen.is_whole() {
             return;
-        };
-        let oldest = self.first_day_kept(Era::of(&self.network.params, round));
+        }
+        let oldest = self.first_day_kept(self.inbox.era());
         let Some(Thread { messages, .. }) = self.store.get_mut(id) else { return };
         let is_news = |one: &Message| one.state == State::Stored && tip.seen.has(one.id);
         let (last, mut passed) = (messages.iter().rposition(is_news).unwrap_or(0), Vec::new());

@@ -108,6 +108,10 @@ impl Feed {
         listing.next.run != self.cursor.run
     }
 
+    pub(crate) fn runs_since(&self, saved: Cursor) -> bool {
+        saved.run == self.cursor.run
+    }
+
     /// `may_fetch` is false until the desk knows what it has shown before.
     pub(crate) fn take_listing(
         &mut self,

@@ -370,7 +370,8 @@ impl Inbox {
         matches!(key, Key::Fragment { tip, .. } if self.has(tip.name))
     }
 
-    fn era(&self) -> Era {
+    /// Era 0 until the replicas have told the round, and they do that before any tip is shown.
+    pub fn era(&self) -> Era {
         Era::of(&self.config.network.params, self.status.round.unwrap_or_default())
     }
 }

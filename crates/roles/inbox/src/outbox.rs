@@ -9,8 +9,8 @@
 //! A restored desk may fill a niche again while the replicas that hold it are away. A phone gets only
 //! one of such rivals, so the desk fetches them all, opens them, and posts each in a niche of its own.
 //!
-//! If the replicas were put back too, nothing shows which niches a phone has passed. So the unseen
-//! replies of a register's first era go once more in a later one.
+//! If the desk and the replicas were put back together, nothing shows which niches a phone has
+//! passed. Whenever that can't be ruled out, the era's unseen replies go once more in a later one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -158,7 +158,7 @@ impl Outbox {
             if lost.contains(&name) && register.holders(name) < copies {
                 gaps.insert(niche);
                 doubtful.extend(contents);
-            } else if register.blind(now) == Some(niche.era) {
+            } else if register.blind(now).any(|era| era == niche.era) {
                 doubtful.extend(contents.into_iter().filter(|one| *one != Content::Unknown));
             } else if let [only] = contents[..] {
                 safe.insert(only);

@@ -58,8 +58,8 @@ pub(crate) enum Name {
     Parcel(MessageId, u32),
     /// One that shares its niche, and whose letter has been stored again in another.
     Reposted(MessageId, u32),
-    /// In this era the register began. An earlier copy of the desk may have filled any of its niches.
-    Blind,
+    /// A phone may have passed niches of this era that neither the register nor a replica knows of.
+    Blind(Era),
     /// The latest era by which it has dropped names.
     Horizon,
 }
@@ -127,16 +127,10 @@ impl Register {
         self.cursors.get(&replica).copied().unwrap_or_default()
     }
 
-    /// Notes the era, if nothing has been saved yet.
-    pub(crate) fn begin(&mut self, now: Era) {
-        if self.cursors.is_empty() {
-            self.add(Name::Blind, now);
-        }
-    }
-
-    /// The era in which it began, once that is over and until its letters expire.
-    pub(crate) fn blind(&self, now: Era) -> Option<Era> {
-        self.names.get(&Name::Blind).copied().filter(|era| *era < now && !era.has_expired(now))
+    /// The blind eras that are over, until their letters expire.
+    pub(crate) fn blind(&self, now: Era) -> impl Iterator<Item = Era> {
+        let eras = self.names.range(Name::Blind(Era(0))..Name::Blind(now)).map(|(_, era)| *era);
+        eras.filter(move |era| !era.has_expired(now))
     }
 
     /// It no longer knows which of the tips that had expired by this era were shown.

@@ -173,7 +173,6 @@ impl Inbox {
             if self.publisher.renew(&mut self.config, &mut self.feeds, time, io.rng) {
                 self.events.push(Event::KeysChanged);
             }
-            self.register.begin(self.era());
             self.audit(io.now.steady);
             if self.feeds.iter().any(|feed| feed.reported) {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
@@ -227,7 +226,9 @@ impl Inbox {
             let waited = now - *self.listed_at.get_or_insert(now);
             self.caught_up =
                 listed == self.feeds.len() || waited >= self.config.network.params.round();
-
+            if self.caught_up && self.may_be_put_back() {
+                self.register.add(Name::Blind(self.era()), self.era());
+            }
             for (tip, era) in self.register.taken().filter(|_| self.caught_up) {
                 let mark = self.config.keys.mark(Mark::Shown, tip);
                 if !self.register.has(Name::Mark(mark)) && !era.has_expired(self.era()) {
@@ -236,6 +237,14 @@ impl Inbox {
             }
         }
         self.caught_up
+    }
+
+    /// The register may be an old copy. Any letter that it lacks is still listed, if all replicas but
+    /// one have run since it was saved without a start or a loss.
+    fn may_be_put_back(&self) -> bool {
+        let is_unbroken =
+            |feed: &&Feed| feed.listed && feed.runs_since(self.register.cursor(feed.replica));
+        self.feeds.len() - self.feeds.iter().filter(is_unbroken).count() >= copies(self.feeds.len())
     }
 
     /// Looks for lost and hidden letters whenever a replica has gone, come back or listed everything
@@ -254,7 +263,7 @@ impl Inbox {
                 wanted.extend(Vec::from_iter(rivals.iter().filter(|key| !wanted.contains(key))));
             }
             self.audited = (whole, self.era());
-            if !self.lost.is_empty() || self.register.blind(self.era()).is_some() {
+            if !self.lost.is_empty() || self.register.blind(self.era()).next().is_some() {
                 self.events.push(Event::LettersLost);
             }
         }

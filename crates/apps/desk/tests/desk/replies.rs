@@ -233,7 +233,6 @@ fn the_first_reply_of_a_newsroom_that_was_put_back_arrives_though_the_source_nev
 }
 
 #[test]
-#[should_panic(expected = "a confirmed reply never came")]
 fn the_first_reply_arrives_though_the_desks_whole_folder_was_put_back_with_the_replicas() {
     let mut office = office();
     office.rig.sleep(6 * DAY, office.desk);
@@ -252,4 +251,26 @@ fn the_first_reply_arrives_though_the_desks_whole_folder_was_put_back_with_the_r
     office.rig.sleep(6 * DAY, office.desk);
     office.rig.run(10);
     assert_eq!(office.rig.replies(0, &mut source), ["two"], "a confirmed reply never came");
+}
+
+#[test]
+fn a_reply_goes_again_only_if_two_replicas_restarted_while_the_desk_was_closed() {
+    const ERA: u64 = 300;
+    for restarted in [1, 2] {
+        let mut rig = Rig::new(Params { keep_rounds: 6 * ERA, ..Params::default() });
+        let (disk, _) = crate::office::new_desk(&mut rig);
+        let mut office = crate::office::office_on(rig, disk, "ada", PASSPHRASE);
+        office.rig.run(ERA);
+        let (mut source, thread) = office.tip("tip");
+        office.rig.world.kill(office.desk);
+        for place in 0..restarted {
+            office.rig.world.kill(office.rig.replicas[place]);
+            office.rig.world.start(office.rig.replicas[place]).unwrap();
+        }
+        office.rig.run(8);
+        office.rig.world.start(office.desk).unwrap();
+        office.reply(thread, "reply");
+        office.rig.run(2 * ERA);
+        assert_eq!(office.rig.letters(0, &mut source).len(), restarted);
+    }
 }

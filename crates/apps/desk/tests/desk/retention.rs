@@ -73,8 +73,10 @@ fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
     office.pass(6);
     let (source, thread) = office.tip("tip");
     office.reply(thread, "reply");
-    for (days, state) in [(29, State::Stored), (13, State::Expired)] {
-        office.pass(days);
+    // Every machine restarts in between, so it goes again on its 28th day, and never after that.
+    for (days, state) in [(29, State::Stored), (28, State::Stored), (13, State::Expired)] {
+        office.leap(days - 1);
+        office.pass(1);
         let waits = !office.rig.replies(0, &mut source.clone()).is_empty();
         assert_eq!((office.states(thread)[1], waits), (state, state == State::Stored));
     }
