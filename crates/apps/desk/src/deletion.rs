@@ -10,7 +10,7 @@ use lanternwire_message::ThreadId;
 
 use crate::pseudonym::Pseudonym;
 use crate::search::{MAX_ROWS, Words, row};
-use crate::thread::{Grace, Message, Thread};
+use crate::thread::{Grace, Thread};
 use crate::{Desk, Error, Folder, Login, Query, Row};
 
 /// The threads that a deletion would take, as they stood when someone was asked to confirm it.
@@ -68,7 +68,9 @@ impl Desk {
         for_good: bool,
     ) -> Result<Deletion, Error> {
         let named = self.those(threads, |_| true).into_iter().filter_map(|id| self.store.get(id));
-        let is_followed_up = |one: &Thread| one.messages[1..].iter().any(Message::is_unread);
+        let is_followed_up = |one: &Thread| {
+            one.unread() > 0 && one.messages.iter().filter(|it| it.is_tip()).count() > 1
+        };
         let spare =
             |one: &Thread| one.order > as_of || (for_good && !one.deleted && is_followed_up(one));
         Ok(Deletion::of(named.collect(), spare, &self.member(login)?.name))

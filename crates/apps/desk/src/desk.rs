@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Identity, MixSecret, Secret};
 use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox};
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
-use lanternwire_message::{MessageId, ThreadId, ThreadKey};
+use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey};
 use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
 use rand::Rng as _;
@@ -58,8 +58,8 @@ pub struct Desk {
     opened: Steady,
     /// Whether the mailbox has had time to answer.
     pub(crate) waited: bool,
-    /// The day on which retention last ran.
-    pub(crate) swept: Option<Day>,
+    /// When retention last ran.
+    pub(crate) swept: Option<(Day, Era)>,
     /// What the driver last knew of the replicas that it can't reach.
     pub(crate) other_releases: OtherReleases,
 }

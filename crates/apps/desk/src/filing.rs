@@ -42,9 +42,10 @@ impl Desk {
             let messages = self.store.get_mut(part).into_iter().flat_map(|part| &mut part.messages);
             messages.filter(|one| is_news(one)).for_each(|one| one.state = State::Seen);
         }
+        let written = self.day_of(tip.written.start(&self.network.params)).min(self.today);
         if let Some(thread) = self.store.get_mut(id) {
             thread.order = self.order;
-            return thread.add_tip(message, tip.number);
+            return thread.add_tip(message, tip.number, written);
         }
         let part = self.parts(source).max_by_key(|one| one.order);
         let thread = Thread {

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
-use lanternwire_message::Era;
+use lanternwire_message::{Era, ThreadKey};
 
 use crate::thread::{Grace, Message, State, Thread};
 use crate::{Day, Desk};
@@ -29,12 +29,13 @@ impl Desk {
         if self.certain.replace(today).is_some_and(|before| before < today) {
             self.store.scrub(io.disk);
         }
-        if self.swept != Some(today) {
+        let era = Era::of(&self.network.params, confirmed);
+        if self.swept != Some((today, era)) {
             // A full disk is reported already, and the next change tries again.
             self.gather(io).ok();
-            self.swept = Some(today);
+            self.swept = Some((today, era));
             self.erase_due(today);
-            self.expire_replies(Era::of(&self.network.params, confirmed));
+            self.expire_replies(era);
             self.attend(self.day_of(confirmed));
         }
     }
@@ -73,17 +74,21 @@ impl Desk {
         self.forget(&erased);
     }
 
-    /// A reply's day tells when it first went, and the inbox whether it has gone again since.
+    /// A reply's day tells when it first went, and the inbox whether it has gone again since. On the
+    /// day of an era's turn only the inbox can tell, unless another copy of the desk posted it.
     fn expire_replies(&mut self, now: Era) {
         let (oldest, live) = (self.first_day_kept(now), self.inbox.live_replies());
-        let is_gone = |one: &Message| {
-            one.state == State::Stored && one.day < oldest && !live.contains(&one.id)
+        let is_gone = |one: &Message, key: &ThreadKey| {
+            one.state == State::Stored
+                && one.day <= oldest
+                && !live.contains(&one.id)
+                && (one.day < oldest || self.inbox.knows_every_letter(key))
         };
-        for id in self.store.ids(|thread| thread.messages.iter().any(is_gone)) {
-            let messages = &mut self.store.get_mut(id).expect("it was just found").messages;
+        for id in self.store.ids(|it| it.messages.iter().any(|one| is_gone(one, &it.key))) {
+            let Thread { key, messages, .. } = self.store.get_mut(id).expect("it was just found");
             messages
                 .iter_mut()
-                .filter(|one| is_gone(one))
+                .filter(|one| is_gone(one, key))
                 .for_each(|one| one.state = State::Expired);
         }
     }

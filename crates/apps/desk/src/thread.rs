@@ -165,9 +165,9 @@ impl Thread {
         100 + self.notes.len() + self.messages.iter().map(|one| 40 + one.text.len()).sum::<usize>()
     }
 
-    /// Adds a tip, ahead of any unread ones that its phone wrote later.
-    pub(crate) fn add_tip(&mut self, tip: Message, number: u32) {
-        self.messages.insert(place_of(number, &self.messages), tip);
+    /// Adds a tip, ahead of any that its phone wrote later. It was `written` on that day or after.
+    pub(crate) fn add_tip(&mut self, tip: Message, number: u32, written: Day) {
+        self.messages.insert(place_of(number, written, &self.messages), tip);
     }
 
     pub(crate) fn write_notes(&mut self, by: &str, notes: &str) {
@@ -262,15 +262,18 @@ impl Thread {
 }
 
 /// A restored phone counts in a run of its own. A number that comes twice is from a phone that was
-/// put back to a copy, and says nothing of the order.
-fn place_of(number: u32, messages: &[Message]) -> usize {
+/// put back to a copy, and says nothing of the order. Nor does one that came before the tip can have
+/// been `written`.
+fn place_of(number: u32, written: Day, messages: &[Message]) -> usize {
     let number_of =
         |one: &Message| if let Author::Source(held) = one.from { Some(held) } else { None };
     let is_new = messages.iter().all(|one| number_of(one) != Some(number));
     let follows = |other: u32| other > number && (other ^ number) >> Tip::COUNT_BITS == 0;
-    let is_later =
-        |one: &&Message| is_new && one.is_unread() && number_of(one).is_some_and(follows);
-    messages.len() - messages.iter().rev().take_while(is_later).count()
+    let is_later = |(_, one): &(usize, &Message)| {
+        is_new && one.day >= written && number_of(one).is_some_and(follows)
+    };
+    let tips = messages.iter().enumerate().filter(|(_, one)| one.is_tip());
+    tips.rev().take_while(is_later).last().map_or(messages.len(), |(place, _)| place)
 }
 
 impl Message {
@@ -327,7 +330,7 @@ mod tests {
                 state: State::Unread,
                 text: String::new(),
             };
-            place_of(number, &Vec::from_iter(held.iter().map(tip)))
+            place_of(number, Day(0), &Vec::from_iter(held.iter().map(tip)))
         };
         let [second_phone, third_phone] = [9, 4].map(|run| run << Tip::COUNT_BITS);
         assert_eq!(place(&[0, 2, 3], 1), 1);

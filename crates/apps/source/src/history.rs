@@ -12,6 +12,7 @@ use zeroize::Zeroize;
 use crate::Draft;
 use crate::phrase::Seed;
 
+const CLEARED: &str = "You have cleared its text.";
 const LATE: &str = "It was delayed, and came after a reply that the newsroom wrote later.";
 
 pub type History = BTreeMap<ThreadId, Record>;
@@ -88,8 +89,8 @@ impl Thread {
 pub struct Message {
     pub text: String,
     pub state: Progress,
-    /// What stopped the last packet that failed, until the message is stored. For a reply, that it
-    /// came after a later one.
+    /// What stopped the last packet that failed, until the message is stored. After that, why it
+    /// failed or has no text. For a reply, that it came after a later one.
     pub hindrance: Option<String>,
 }
 
@@ -148,6 +149,11 @@ impl Message {
         matches!(self.state, Progress::Queued | Progress::Accepted)
     }
 
+    /// Whether its source may have to send it again.
+    pub(crate) fn has_miscarried(&self) -> bool {
+        matches!(self.state, Progress::Failed | Progress::Expired)
+    }
+
     /// A cleared message keeps its place, since messages are found by their numbers.
     pub(crate) fn is_cleared(&self) -> bool {
         self.text.is_empty()
@@ -179,24 +185,27 @@ impl Record {
     pub fn clear(&mut self, seen: usize) {
         let (replies, own): (Vec<_>, Vec<_>) =
             self.messages.iter_mut().partition(|message| message.state == Progress::Received);
-        let delivered =
-            own.into_iter().filter(|one| !one.is_leaving() && one.state != Progress::Failed);
+        let delivered = own.into_iter().filter(|one| !one.is_leaving() && !one.has_miscarried());
         delivered.chain(replies.into_iter().take(seen)).for_each(|one| one.text.zeroize());
     }
 }
 
-/// The messages that are not cleared, as they were written, and the replies' numbers.
+/// The messages as they were written, and the replies' numbers. A cleared one is left out, unless
+/// it has miscarried since.
 pub fn arrange(arrived: Vec<Message>, order: &Order) -> (Vec<Message>, Vec<u32>) {
-    let mut numbers = 1..;
+    let (mut numbers, is_shown) = (1.., |one: &Message| !one.is_cleared() || one.has_miscarried());
     let numbered = arrived.into_iter().map(|mut one| {
         let number = if one.is_own() { None } else { numbers.next() };
         if number.is_some_and(|number| order.is_late(number)) {
             one.hindrance = Some(LATE.to_owned());
+        } else if one.is_cleared() {
+            let why = one.hindrance.iter().map(String::as_str).chain([CLEARED]);
+            one.hindrance = Some(Vec::from_iter(why).join(" "));
         }
         (number, one)
     });
     let (numbers, messages): (Vec<_>, _) =
-        order.arrange(numbered).into_iter().filter(|(_, one)| !one.is_cleared()).unzip();
+        order.arrange(numbered).into_iter().filter(|(_, one)| is_shown(one)).unzip();
     (messages, numbers.into_iter().flatten().collect())
 }
 

@@ -148,7 +148,8 @@ pub enum State {
     Stored,
     /// A journalist has opened it, so the phone keeps its fragments no longer.
     Read,
-    /// It expired before the mailbox had all of it.
+    /// It expired before the mailbox had all of it, or it can't be sealed for a desk that has taken
+    /// the newsroom over.
     Failed,
     /// It was stored, the mailbox holds it no longer, and no word has come that it was opened.
     Expired,

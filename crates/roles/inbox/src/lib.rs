@@ -26,7 +26,8 @@ use lanternwire_mailbox::papers;
 use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::{MAX_WANTED, Talk, copies};
 use lanternwire_message::{
-    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, ThreadKey, check_text,
+    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, TAKE_OVER, ThreadKey,
+    check_text,
 };
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -41,7 +42,7 @@ pub use keys::{DeskKeys, Recovery, TooManyBackups};
 pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
 use outbox::Outbox;
 use publisher::Publisher;
-use register::{Name, Register};
+use register::{Content, Name, Register};
 
 pub struct Config {
     pub network: Network,
@@ -142,6 +143,7 @@ pub struct Status {
     pub tips_shut: usize,
     /// The newsroom's card is another desk's, so new tips go to that one.
     pub displaced: bool,
+    /// How many cards came before it.
     pub card_serial: Option<u32>,
     pub card_lapses: Option<Round>,
     /// The round in which the mailbox runs out of dated keys.
@@ -325,6 +327,14 @@ impl Inbox {
         self.register.replies(Era::of(&self.config.network.params, self.confirmed.round()))
     }
 
+    /// Whether this disk knows what is in each letter of a thread that the mailbox has yet to drop.
+    pub fn knows_every_letter(&self, thread: &ThreadKey) -> bool {
+        let now = Era::of(&self.config.network.params, self.confirmed.round());
+        self.register.niches(thread, now).all(|(_, name)| {
+            self.register.contents(name).next().is_some_and(|one| one != Content::Unknown)
+        })
+    }
+
     pub fn keys(&self) -> &DeskKeys {
         &self.config.keys
     }
@@ -344,7 +354,7 @@ impl Inbox {
             threads_posting: self.outbox.threads(),
             tips_shut: self.register.shut(),
             displaced: self.publisher.is_displaced(&self.config),
-            card_serial: card.map(|card| card.serial),
+            card_serial: card.map(|card| card.serial % TAKE_OVER),
             card_lapses: card.map(|card| card.lapses),
             keys_until: last.map(|last| {
                 Round(last.saturating_add(1).saturating_mul(self.config.network.params.key_rounds))

@@ -143,16 +143,9 @@ impl Outbox {
         now: Era,
     ) {
         let (id, copies) = (thread.id(), copies(self.replicas.len()));
-        let used = |era| {
-            let niches = (0..).map(move |number| Niche { era: Era(era), number });
-            let named = niches.map(|niche| (niche, thread.niche_name(niche)));
-            let is_used =
-                move |name| register.is_filled(name, copies) || register.holders(name) > 0;
-            named.take_while(move |(_, name)| is_used(*name))
-        };
         let (mut gaps, mut doubtful, mut safe) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for (niche, name) in (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(used) {
+        for (niche, name) in register.niches(thread, now) {
             self.repost(thread, niche, name);
             let contents = Vec::from_iter(register.contents(name));
             if lost.contains(&name) && register.holders(name) < copies {

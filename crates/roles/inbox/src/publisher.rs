@@ -13,6 +13,7 @@ use lanternwire_machine::{Io, Rng};
 use lanternwire_mailbox::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_mailbox::papers::{Papers, Spares};
 use lanternwire_mailbox::talk::{Talk, copies};
+use lanternwire_message::TAKE_OVER;
 use lanternwire_protocol::{NewsroomCard, Round, Signed};
 
 use crate::Config;
@@ -102,10 +103,9 @@ impl Publisher {
         if self.held_back.is_some() || self.stands_aside(config) {
             return changed;
         }
-        let next = self
-            .next_card
-            .take()
-            .filter(|card| is_wanted(&card.body, config) && card.body.serial == self.next_serial());
+        let next = self.next_card.take().filter(|card| {
+            is_wanted(&card.body, config) && card.body.serial == self.next_serial(config)
+        });
         if next.as_ref().is_some_and(|card| self.is_spared(card, config)) {
             match self.is_held(feeds) {
                 true => self.publish(Papers { card: next, spares: None }, config, feeds),
@@ -145,13 +145,14 @@ impl Publisher {
         is_new || changed
     }
 
-    fn next_serial(&self) -> u32 {
-        self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(1))
+    fn next_serial(&self, config: &Config) -> u32 {
+        let step = 1 + if self.is_displaced(config) { TAKE_OVER } else { 0 };
+        self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(step))
     }
 
     fn new_card(&self, config: &mut Config, lapses: Round, rng: &mut Rng) -> Signed<NewsroomCard> {
         let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
-        let serial = self.next_serial();
+        let serial = self.next_serial(config);
         let (reading_key, desks) = (config.keys.issue(lapses, work_bits, rng), Vec::new());
         let card = NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits, desks };
         Signed::new(card, &config.keys.root())

@@ -13,7 +13,7 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, NodeId};
 use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::Cursor;
-use lanternwire_message::{Era, MessageId};
+use lanternwire_message::{Era, MessageId, Niche, ThreadKey};
 use lanternwire_protocol::Params;
 use lanternwire_store::{Error, Journal};
 
@@ -169,6 +169,19 @@ impl Register {
         self.names.range(all).filter_map(|(name, _)| match name {
             Name::Filled(_, content) => Some(*content),
             _ => None,
+        })
+    }
+
+    /// A thread's unexpired niches that have held a letter, oldest first, each with its name.
+    pub(crate) fn niches(
+        &self,
+        thread: &ThreadKey,
+        now: Era,
+    ) -> impl Iterator<Item = (Niche, MessageId)> {
+        (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(move |era| {
+            let niches = (0..).map(move |number| Niche { era: Era(era), number });
+            let named = niches.map(move |niche| (niche, thread.niche_name(niche)));
+            named.take_while(|(_, name)| self.is_filled(*name, 1))
         })
     }
 

@@ -27,4 +27,6 @@ pub use payload::{Answer, Fragment, MessageId, Payload, Poll, unpad};
 pub use pieces::{Assembly, MAX_WHOLE, Piece};
 pub use tag::{PERIOD, Tag, TagRatchet, period, tag_round};
 pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
-pub use tip::{BadText, Heading, MAX_TEXT, SealedTip, Seen, Tip, check_text};
+pub use tip::{
+    BadText, Heading, MAX_TEXT, SealedTip, Seen, TAKE_OVER, Tip, check_text, take_overs,
+};

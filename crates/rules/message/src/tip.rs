@@ -16,6 +16,9 @@ pub const MAX_TEXT: usize = 64 * 1024;
 /// The eras in which a tip may still be sent. The rest of its life is the desk's time to look.
 const SENDING_ERAS: u64 = 4;
 
+/// What a desk adds to a card's serial, besides 1, if it lacks the key of the card that it replaces.
+pub const TAKE_OVER: u32 = 1 << 16;
+
 /// What the desk finds inside.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tip {
@@ -60,6 +63,11 @@ pub enum BadText {
     Empty,
     #[error("the message takes {0} bytes and the limit is {MAX_TEXT}; send it in several parts")]
     TooLong(usize),
+}
+
+/// A tip that was sealed before the last of these may never be opened.
+pub fn take_overs(card: &NewsroomCard) -> u32 {
+    card.serial / TAKE_OVER
 }
 
 pub fn check_text(text: &str) -> Result<(), BadText> {

@@ -56,3 +56,17 @@ fn a_colleagues_line_stays_theirs_however_often_another_adds_to_the_notes() {
     note("Never phone.\nReceived.").unwrap();
     assert!(matches!(note("Received."), Err(Error::ColleaguesNotes)));
 }
+
+#[test]
+fn a_late_tip_stands_before_its_correction_though_that_has_been_read_and_answered() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    let late = office.rig.write(&mut source, "it was Smith");
+    office.follow_up(&mut source, "it was not");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.reply(thread, "who?");
+    assert!(office.rig.store(0, &late));
+    office.rig.run(2);
+    assert_eq!(office.texts(thread), ["first", "it was Smith", "it was not", "who?"]);
+    assert_eq!(office.previews(Folder::Unread, ""), ["it was Smith"]);
+}

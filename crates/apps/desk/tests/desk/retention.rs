@@ -91,3 +91,25 @@ fn a_desk_that_was_locked_for_too_long_says_that_tips_may_have_expired() {
     office.restart();
     assert!(office.warns("may have expired"));
 }
+
+#[test]
+fn a_reply_from_the_day_of_an_eras_turn_is_called_expired_with_the_era_that_it_went_in() {
+    let keep_rounds = Params::default().keep_rounds / 60 * 61;
+    let params = Params { keep_rounds, ..Params::default() };
+    let turn = |era| params.rounds(lanternwire_message::Era(era).start(&params).0);
+    for (at, state) in [(turn(1) - DAY / 48, State::Expired), (turn(1) + DAY / 48, State::Stored)] {
+        let mut rig = Rig::new(params);
+        let (disk, _) = crate::office::new_desk(&mut rig);
+        let mut office = crate::office::office_on(rig, disk, "ada", PASSPHRASE);
+        let (_, thread) = office.tip("tip");
+        office.rig.sleep(at - office.rig.world.elapsed(), office.desk);
+        office.reply(thread, "reply");
+        // A restored desk has only the reply's day and the mailbox's listing to go by.
+        let backup = office.backup();
+        office.rig.world.kill(office.desk);
+        office.rig.sleep(turn(7) + DAY - at, office.desk);
+        office.restore(&backup);
+        office.rig.run(10);
+        assert_eq!(office.states(thread)[1], state);
+    }
+}

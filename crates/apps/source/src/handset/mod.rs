@@ -40,6 +40,8 @@ const BREATH: Duration = Duration::from_millis(1);
 const UNSEALED: &str =
     "It waits for the newsroom's current key, and can be sealed to that only while unlocked.";
 
+const STRANDED: &str = "The newsroom has changed to a desk that can't open it.";
+
 const ME: PhoneId = PhoneId(0);
 
 pub struct Handset {
@@ -299,8 +301,14 @@ impl Handset {
         let shown = |id: ThreadId, record: &Record| {
             let mut messages = record.messages.clone();
             let own = messages.iter_mut().filter(|one| one.is_own());
-            for (_, one) in (0..).zip(own).filter(|(number, _)| mail.is_unsealed(id, *number)) {
-                one.hindrance = Some(UNSEALED.to_owned());
+            let card = self.phones.likely_card(record.seed.mailbox).ok().flatten();
+            for (number, one) in (0..).zip(own) {
+                let is_stranded = card.is_some_and(|card| mail.is_stranded(id, number, card));
+                if mail.is_unsealed(id, number) {
+                    one.hindrance = Some(UNSEALED.to_owned());
+                } else if is_stranded && one.has_miscarried() {
+                    one.hindrance = Some(STRANDED.to_owned());
+                }
             }
             history::arrange(messages, orders.get(&id).unwrap_or(&Default::default()))
         };

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
-use lanternwire_message::{Answer, Conversation, Era, Polled, Reply, SealedTip};
+use lanternwire_message::{Answer, Conversation, Era, Polled, Reply, SealedTip, take_overs};
 use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
 use rand::Rng as _;
 
@@ -78,6 +78,9 @@ struct Kept {
     /// `None` if it is sealed for good.
     #[borsh(skip)]
     sealing: Option<Sealing>,
+    /// Those of the card that it is sealed to.
+    #[borsh(skip)]
+    take_overs: u32,
 }
 
 /// A fragment that relays keep from its mailbox costs one slot, this many times in a row. After that
@@ -207,6 +210,10 @@ impl Mail {
         least.map(|(_, conversation)| conversation.drop_pieces())
     }
 
+    fn find(&self, thread: ThreadId, number: u32) -> Option<&Kept> {
+        self.threads.get(&thread)?.kept.get(&number)
+    }
+
     fn kept_mut(&mut self, thread: ThreadId, number: u32) -> Option<&mut Kept> {
         self.threads.get_mut(&thread)?.kept.get_mut(&number)
     }
@@ -259,7 +266,7 @@ impl Mail {
 
     /// The state of a message that the desk has not read.
     pub fn state(&self, thread: ThreadId, number: u32) -> Option<State> {
-        Some(self.threads.get(&thread)?.kept.get(&number)?.state)
+        Some(self.find(thread, number)?.state)
     }
 
     pub(crate) fn write(
@@ -272,7 +279,8 @@ impl Mail {
         let conversation = thread.conversation.as_mut().ok_or(Refused::UnknownThread)?;
         let card = cx.view.card(thread.mailbox, cx.round)?;
         let tip = conversation.write(cx.view.params(), card, cx.round, text, cx.rng)?;
-        Ok(thread.keep(id, tip, None, cx))
+        let take_overs = take_overs(card);
+        Ok(thread.keep(id, tip, (None, take_overs), cx))
     }
 
     /// Lets each conversation send `quick` unanswered polls, and as many fragments, without delay.
@@ -329,7 +337,7 @@ impl Mail {
         Some(Cargo::new(thread.mailbox, purpose, &payload))
     }
 
-    /// Gives up on tips that have expired, and queues again those left unread for an era.
+    /// Gives up on tips that have expired or are stranded, and queues again those left unread for an era.
     fn age(&mut self, cx: &mut Context) {
         let (confirmed, params) = (cx.view.confirmed.round(), cx.view.params());
         for (id, thread) in &mut self.threads {
@@ -338,10 +346,11 @@ impl Mail {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), card);
                 }
-                if confirmed >= kept.tip.send_by && kept.is_dated() {
+                let is_stranded = card.is_some_and(|card| kept.is_stranded(card));
+                if is_stranded || confirmed >= kept.tip.send_by && kept.is_dated() {
                     kept.unconfirmed.clear();
                     (kept.tip.bytes, kept.sealing) = (Vec::new(), None);
-                    if kept.state < State::Stored {
+                    if is_stranded || kept.state < State::Stored {
                         kept.reach(State::Failed, *id, *number, cx);
                     } else if kept.state == State::Stored && confirmed >= kept.tip.expires(params) {
                         kept.reach(State::Expired, *id, *number, cx);
@@ -409,11 +418,12 @@ impl Thread {
         &mut self,
         thread: ThreadId,
         tip: SealedTip,
-        sealing: Option<Sealing>,
+        (sealing, take_overs): (Option<Sealing>, u32),
         cx: &mut Context,
     ) -> MessageId {
         let (state, unconfirmed) = (State::Queued, BTreeMap::new());
-        let mut kept = Kept { tip, state, unconfirmed, left: false, again: NEVER, sealing };
+        let mut kept =
+            Kept { tip, state, unconfirmed, left: false, again: NEVER, sealing, take_overs };
         kept.queue(cx.view.params(), cx.round);
         let id = MessageId { phone: cx.phone, thread, number: self.written };
         self.kept.insert(id.number, kept);

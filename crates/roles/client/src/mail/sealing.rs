@@ -3,12 +3,13 @@
 //! A message is sealed as soon as it is written, by whatever the phone then knows, since the phone
 //! may be locked before it knows better. None of it leaves until the card and the date have been
 //! borne out. Until the desk has read it, it is sealed afresh whenever its key is replaced.
+//! One that can't be has failed, if the new key is a desk's that lacks the old.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
-use lanternwire_message::{Era, Fragment, Heading, SealedTip};
+use lanternwire_message::{Era, Fragment, Heading, SealedTip, take_overs};
 use lanternwire_protocol::{NewsroomCard, Params, codec};
 
 use super::{Context, Kept, Mail};
@@ -19,7 +20,7 @@ const WORK_STEP: u64 = 2048;
 
 /// What a host stores beside [`Mail`], whose own format has no place for it.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Sealings(BTreeMap<(ThreadId, u32), Sealing>);
+pub struct Sealings(BTreeMap<(ThreadId, u32), (Option<Sealing>, u32)>);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Sealing {
@@ -42,6 +43,10 @@ impl Kept {
         self.sealing.as_ref().is_none_or(|sealing| sealing.is_checked)
     }
 
+    pub(super) fn is_stranded(&self, card: &NewsroomCard) -> bool {
+        self.sealing.is_none() && take_overs(card) > self.take_overs
+    }
+
     /// Compares it with the present era, and with the card that is known to be current.
     pub(super) fn check(&mut self, params: &Params, now: Era, card: Option<&NewsroomCard>) {
         let Some(sealing) = self.sealing.as_mut().filter(|one| !one.is_checked) else { return };
@@ -58,8 +63,9 @@ impl Kept {
 impl Mail {
     pub fn sealings(&self) -> Sealings {
         let all = self.threads.iter().flat_map(|(id, thread)| {
-            let kept = thread.kept.iter();
-            kept.filter_map(|(number, kept)| Some(((*id, *number), kept.sealing.clone()?)))
+            let kept =
+                thread.kept.iter().filter(|(_, it)| it.sealing.is_some() || it.take_overs > 0);
+            kept.map(|(number, kept)| ((*id, *number), (kept.sealing.clone(), kept.take_overs)))
         });
         Sealings(all.collect())
     }
@@ -68,7 +74,7 @@ impl Mail {
     pub fn with_sealings(mut self, Sealings(all): Sealings) -> Self {
         for ((thread, number), sealing) in all {
             if let Some(kept) = self.kept_mut(thread, number) {
-                kept.sealing = Some(sealing);
+                (kept.sealing, kept.take_overs) = sealing;
             }
         }
         self
@@ -76,8 +82,13 @@ impl Mail {
 
     /// Whether a message has yet to be sealed at all.
     pub fn is_unsealed(&self, thread: ThreadId, number: u32) -> bool {
-        let kept = self.threads.get(&thread).and_then(|thread| thread.kept.get(&number));
-        kept.and_then(|kept| kept.sealing.as_ref()).is_some_and(|sealing| sealing.key.is_none())
+        let sealing = self.find(thread, number).and_then(|kept| kept.sealing.as_ref());
+        sealing.is_some_and(|sealing| sealing.key.is_none())
+    }
+
+    /// Whether it is sealed for good, to a key that this card's desk may lack.
+    pub fn is_stranded(&self, thread: ThreadId, number: u32, card: &NewsroomCard) -> bool {
+        self.find(thread, number).is_some_and(|kept| kept.is_stranded(card))
     }
 
     /// Makes a place for a text of `len` bytes.
@@ -94,7 +105,7 @@ impl Mail {
         let bytes = vec![0; SealedTip::fragments_for(params, len) * Fragment::room_in(params)];
         let room = SealedTip { id: Default::default(), send_by: heading.send_by(params), bytes };
         let sealing = Sealing { heading, key: None, is_dated: false, is_checked: false };
-        Ok(thread.keep(id, room, Some(sealing), cx))
+        Ok(thread.keep(id, room, (Some(sealing), 0), cx))
     }
 
     pub(crate) fn next_to_seal(&mut self, cx: &mut Context) -> Option<MessageId> {
@@ -132,6 +143,7 @@ impl Mail {
         let sealing = kept.sealing.as_mut().filter(|_| conversation.work(card, WORK_STEP))?;
         kept.tip = conversation.seal(params, card, sealing.heading, text, cx.rng);
         (sealing.key, sealing.is_checked) = (key_of(card), false);
+        kept.take_overs = take_overs(card);
         kept.queue(params, cx.round);
         if std::mem::take(&mut thread.resend.out) {
             thread.resend.due = cx.round;

@@ -57,28 +57,52 @@ fn an_unread_tip_is_sealed_afresh_to_a_new_key_and_is_shown_once() {
 
 #[test]
 fn a_tip_that_only_a_lost_desk_could_open_reaches_its_successor() {
-    strand_a_tip(|_| ());
+    let mut rig = strand_a_tip(|_| ());
+    rig.until(60, "it arrives", |rig| rig.tips() == ["stranded"]);
+    rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+    rig.rotate();
+    rig.stop();
+    rig.start();
+    rig.run(20);
+    assert!(rig.thread(0).messages.is_empty(), "a plain change of key fails no cleared tip");
 }
 
 #[test]
 #[should_panic(expected = "it arrives")]
 fn such_a_tip_arrives_even_if_its_text_has_been_cleared() {
-    strand_a_tip(|phone| phone.clear(ThreadId(0)).unwrap());
+    let mut rig = strand_a_tip(|rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap());
+    rig.until(60, "it arrives", |rig| rig.tips() == ["stranded"]);
 }
 
-fn strand_a_tip(once_stored: fn(&mut Handset)) {
-    let mut rig = Rig::new(params());
+#[test]
+fn a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_again() {
+    let cleared = |rig: &mut Rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+    for once_stored in [cleared, |rig: &mut Rig| rig.run(4 * ERA + 50)] {
+        let mut rig = strand_a_tip(once_stored);
+        rig.until(60, "its source is told", |rig| {
+            rig.thread(0).messages.first().is_some_and(|one| one.state == Progress::Failed)
+        });
+        rig.stop();
+        rig.start();
+        let tip = rig.thread(0).messages.remove(0);
+        assert!(tip.state == Progress::Failed && tip.hindrance.unwrap().starts_with(STRANDED));
+    }
+}
+
+/// The desk is lost, a tip to it is stored, and a desk with other keys takes over.
+fn strand_a_tip(once_stored: fn(&mut Rig)) -> Rig {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
     let root = rig.coalition.newsrooms[0].root.clone();
     rig.world.kill(rig.desk);
     rig.send("stranded");
     rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
-    rig.with(|phone, _| once_stored(phone));
+    once_stored(&mut rig);
     rig.desk = add_desk(&mut rig.world, &rig.coalition.network, &root, 8, &rig.shown);
     rig.world.with(rig.desk, |desk, io| *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng));
     rig.run(10);
     assert!(rig.tips().is_empty());
     rig.world.with(rig.desk, |desk, _| desk.0.keys_mut().take_over());
-    rig.until(60, "it arrives", |rig| rig.tips() == ["stranded"]);
+    rig
 }
 
 #[test]
@@ -172,11 +196,17 @@ fn a_sleep_of_any_length_by_the_devices_clock_fails_no_tip() {
 }
 
 #[test]
-fn the_source_is_told_of_a_tip_that_expires_unopened() {
+fn the_source_is_told_of_a_tip_that_expires_unopened_and_clearing_hides_that_at_no_time() {
     let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
     rig.world.kill(rig.desk);
     rig.send("unseen");
+    let cleared = rig.send("cleared first");
     rig.run(6 * ERA);
     assert_eq!(rig.state(), Progress::Stored);
+    rig.with(|phone, _| phone.clear(cleared)).unwrap();
     rig.until(2 * ERA, "it expires", |rig| rig.state() == Progress::Expired);
+    rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+    let shown =
+        [0, 1].map(|thread| rig.thread(thread).messages.pop().map(|it| (it.state, it.text)));
+    assert_eq!(shown, ["unseen", ""].map(|text| Some((Progress::Expired, text.to_owned()))));
 }
