@@ -4,8 +4,10 @@
 //! never believed, and its process id is never signalled.
 
 use std::fs::{File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +16,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 const FILE: &str = "run.json";
+const RETRY: Duration = Duration::from_secs(1);
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Process {
@@ -26,16 +29,53 @@ pub struct Process {
     pub listening: Listening,
 }
 
+/// A thread holds the file's lock for as long as this lives.
+pub struct Announced {
+    _until_dropped: mpsc::Sender<()>,
+}
+
 impl Process {
-    /// Says that this process runs the server, until the returned file is closed.
-    pub fn announce(home: &Path, listening: Listening) -> std::io::Result<File> {
-        let mut file = File::create(home.join(FILE))?;
+    /// Says that this process runs the server, until the result is dropped.
+    pub fn announce(home: &Path, listening: Listening) -> Announced {
+        Self::announce_by(home, listening, |file, text| file.write_all_at(text, 0))
+    }
+
+    /// A full disk must not keep a server from starting, so it goes on trying beside the server.
+    fn announce_by(
+        home: &Path,
+        listening: Listening,
+        mut write: impl FnMut(&File, &[u8]) -> std::io::Result<()> + Send + 'static,
+    ) -> Announced {
         let (pid, release) = (std::process::id(), Some(lanternwire_machine::RELEASE));
         let own = Self { pid, namespace: own_namespace(), release, listening };
-        file.write_all(&serde_json::to_vec(&own)?)?;
-        file.lock()?;
-        [&home.join(FILE), home].into_iter().for_each(lanternwire_store::folder::blur);
-        Ok(file)
+        let (home, mut held) = (home.to_owned(), None);
+        let mut attempt = move || {
+            let (path, mut options) = (home.join(FILE), File::options());
+            let file: &File = match &held {
+                Some(file) => file,
+                None => held.insert(options.write(true).create(true).truncate(false).open(&path)?),
+            };
+            // The old text is written over, since a full disk may not give its block back.
+            let text = serde_json::to_vec(&own)?;
+            let written = write(file, &text);
+            file.set_len(if written.is_ok() { text.len() as u64 } else { 0 })?;
+            file.lock()?;
+            [&path, &home].into_iter().for_each(|path| lanternwire_store::folder::blur(path));
+            written
+        };
+        let mut outcome = attempt();
+        if let Err(error) = &outcome {
+            tracing::warn!("`status` and `drain` can't reach me until I can write {FILE}: {error}");
+        }
+        let (announced, dropped) = mpsc::channel();
+        std::thread::spawn(move || {
+            while outcome.is_err() && dropped.recv_timeout(RETRY) == Err(RecvTimeoutError::Timeout)
+            {
+                outcome = attempt();
+            }
+            dropped.recv().ok();
+        });
+        Announced { _until_dropped: announced }
     }
 
     /// Whether a server has ever had all of its ports in this home.
@@ -50,7 +90,15 @@ impl Process {
             file => match file.as_ref().map(File::try_lock_shared) {
                 Ok(Ok(())) => Ok(None),
                 Ok(Err(TryLockError::Error(error))) => Err(error.into()),
-                _ => Ok(Some(serde_json::from_reader(file?)?)),
+                _ => {
+                    let text = std::io::read_to_string(file?)?;
+                    ensure!(
+                        !text.is_empty(),
+                        "the server is running, but its disk is too full or too faulty for it to \
+                         write this file; make room, and ask again"
+                    );
+                    Ok(Some(serde_json::from_str(&text)?))
+                }
             },
         };
         find().with_context(|| format!("can't read {}", path.display()))
@@ -98,7 +146,51 @@ pub fn drain(home: &Path) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
     use super::*;
+
+    /// With the file that an earlier run left.
+    fn used_home() -> tempfile::TempDir {
+        let home = tempfile::tempdir().unwrap();
+        let earlier = serde_json::json!({ "pid": i32::MAX, "namespace": "x".repeat(500) });
+        std::fs::write(home.path().join(FILE), earlier.to_string()).unwrap();
+        home
+    }
+
+    #[test]
+    fn a_server_that_restarts_on_a_full_disk_is_found() {
+        let home = used_home();
+        let write = |file: &File, text: &[u8]| match file.metadata()?.len() {
+            0 => Err(ErrorKind::StorageFull.into()),
+            _ => file.write_all_at(text, 0),
+        };
+        let _announced = Process::announce_by(home.path(), Listening::default(), write);
+        let found = Process::find(home.path()).unwrap().unwrap();
+        assert_eq!((found.pid, found.namespace), (std::process::id(), own_namespace()));
+        assert_eq!(found.release, Some(lanternwire_machine::RELEASE));
+    }
+
+    #[test]
+    fn a_server_that_can_write_nothing_is_called_running_and_is_found_once_there_is_room() {
+        let (home, is_full) = (used_home(), Arc::new(AtomicBool::new(true)));
+        let seen = is_full.clone();
+        let write = move |file: &File, text: &[u8]| match seen.load(Ordering::SeqCst) {
+            true => Err(ErrorKind::StorageFull.into()),
+            false => file.write_all_at(text, 0),
+        };
+        let _announced = Process::announce_by(home.path(), Listening::default(), write);
+        let told = format!("{:#}", Process::find(home.path()).err().unwrap());
+        assert!(told.contains("is running, but its disk is too full"), "{told}");
+        is_full.store(false, Ordering::SeqCst);
+        let found = (0..6000).find_map(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            Process::find(home.path()).ok()
+        });
+        assert_eq!(found.flatten().map(|one| one.pid), Some(std::process::id()));
+    }
 
     #[test]
     fn a_process_id_from_another_namespace_is_not_signalled() {

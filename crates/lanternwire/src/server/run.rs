@@ -64,9 +64,7 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
         open(io)
     })?;
     tend(node.handle())?;
-    // A full disk must not keep a server from starting: it still owes answers.
-    let _announced = Process::announce(&home.path, node.handle().listening)
-        .inspect_err(|error| tracing::warn!("`status` and `drain` won't find me: {error}"));
+    let _announced = Process::announce(&home.path, node.handle().listening);
     let (role, id) = (home.settings.role, home.identity.id());
     tracing::info!(%id, version = env!("CARGO_PKG_VERSION"), "the {role} has started");
     tell_systemd(NotifyState::Ready);
