@@ -23,6 +23,8 @@ pub struct Keys {
     unsaved: bool,
     /// The round in which each key and card came, or was read from the disk.
     came: BTreeMap<Signature, Round>,
+    /// The ring by those rounds, so that a short answer is as cheap to make as it is to send.
+    arrivals: BTreeMap<Round, Bundle>,
 }
 
 impl Keys {
@@ -41,6 +43,14 @@ impl Keys {
             (self.message, self.response, self.unsaved) = (None, None, true);
             let came = |one| (one, self.came.get(&one).copied().unwrap_or(round));
             self.came = self.ring.signatures().map(came).collect();
+            let Bundle { keys, cards } = self.ring.bundle();
+            self.arrivals.clear();
+            for key in keys {
+                self.arrivals.entry(self.came[&key.signature]).or_default().keys.push(key);
+            }
+            for card in cards {
+                self.arrivals.entry(self.came[&card.signature]).or_default().cards.push(card);
+            }
         }
     }
 
@@ -63,14 +73,56 @@ impl Keys {
 
     /// The same, less what came before `round`.
     pub fn response_since(&self, round: Round) -> Bytes {
-        let (mut bundle, is_new) = (self.ring.bundle(), |one| self.came[&one] >= round);
-        bundle.keys.retain(|key| is_new(key.signature));
-        bundle.cards.retain(|card| is_new(card.signature));
+        let mut bundle = Bundle::default();
+        for (_, Bundle { keys, cards }) in self.arrivals.range(round..) {
+            bundle.keys.extend_from_slice(keys);
+            bundle.cards.extend_from_slice(cards);
+        }
         codec::encode(&Response::Keys(bundle))
     }
 
     pub fn save(&mut self, disk: &mut dyn Disk) {
         self.unsaved =
             self.unsaved && snapshot::save(disk, FILE, VERSION, &self.ring.bundle()).is_err();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use lanternwire_crypto::HybridSecret;
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::Rng;
+    use lanternwire_protocol::{MailboxId, MailboxKey, Params, Signed};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn an_answer_with_no_keys_is_cheaper_than_a_copy_of_the_ring() {
+        let spec = Spec::named(Params::default(), 31, 5, 1);
+        let Coalition { network, authorities, .. } =
+            Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        let (roster, mut keys) = (Roster::founding(&network), Keys::default());
+        let key = HybridSecret::from_seed([1; 32]).public();
+        for (seat, one) in (0..).zip(&authorities) {
+            let (network, mailbox) = (network.id(), MailboxId(seat));
+            let of = |period| MailboxKey { network, mailbox, period, serial: 0, key: key.clone() };
+            let signed = [0, 1].map(|period| Signed::new(of(period), &one.witness)).to_vec();
+            keys.merge(Bundle { keys: signed, cards: Vec::new() }, &roster, Round(seat.into()));
+        }
+        for (round, count) in [(0, 62), (30, 2), (31, 0)] {
+            let told = codec::decode(&keys.response_since(Round(round)));
+            assert!(matches!(told, Ok(Response::Keys(bundle)) if bundle.keys.len() == count));
+        }
+        // The best of many tries doesn't depend on what else the machine is doing.
+        let best = |work: &dyn Fn() -> usize| {
+            let time = |_| (Instant::now(), std::hint::black_box(work())).0.elapsed();
+            (0..2000).map(time).min().unwrap()
+        };
+        let empty = best(&|| keys.response_since(Round(31)).len());
+        let copy = best(&|| std::hint::black_box(keys.ring.bundle()).keys.len());
+        assert!(2 * empty < copy, "{empty:?} and {copy:?}");
     }
 }

@@ -13,7 +13,7 @@ use lanternwire_machine::{Awake, Duration, NodeId, Now};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::{BatchId, HOPS, Params, Round, Slice};
 
-use crate::intake::{is_timely, may_bring};
+use crate::intake::{Opened, is_timely, may_bring};
 
 /// The slices that one sender may have waiting. More are ignored.
 const MAX_EACH: usize = 64;
@@ -44,6 +44,7 @@ pub struct Backlog {
 pub struct Waiting {
     pub from: NodeId,
     pub slice: Box<Slice>,
+    pub opened: Opened,
     since: Awake,
     /// When its sender last sent it.
     asked: Awake,
@@ -66,8 +67,8 @@ impl Backlog {
         let batch = &slice.receipt.body.batch;
         let entitled = roster.is_none_or(|roster| may_bring(from, batch, roster, follower));
         let short = borsh::object_length(&slice.path).is_ok_and(|len| len <= MAX_PATH_BYTES);
-        let new =
-            Waiting { from, slice, since: now.awake, asked: now.awake, known: roster.is_some() };
+        let (opened, known) = (Opened::default(), roster.is_some());
+        let new = Waiting { from, slice, opened, since: now.awake, asked: now.awake, known };
         let admitted = timely && entitled && short && self.admit(new);
         self.refused += u64::from(!admitted);
     }
@@ -130,20 +131,40 @@ impl Backlog {
     }
 
     /// The slice that is most worth opening, of those whose batches are `openable`. Senders that
-    /// have had the least go first, so that one exit can't keep the others out.
-    pub fn next(&mut self, now: Awake, openable: impl Fn(&BatchId) -> bool) -> Option<Waiting> {
+    /// have had the least go first, so that one exit can't keep the others out. Slices that are longer
+    /// than a turn go one at a time: side by side, in an overload, none would be finished.
+    pub(crate) fn next(
+        &mut self,
+        now: Awake,
+        openable: impl Fn(&BatchId) -> bool,
+    ) -> Option<Waiting> {
         let rank = |one: &Waiting| {
             let batch = one.slice.receipt.body.batch;
             let claimed =
                 self.claimed.iter().any(|all| all.contains(&(batch.strand(), batch.round)));
-            let passed_on = now - one.since > self.nudge();
+            let passed_on = now - one.since > self.nudge() && !one.is_begun();
             (claimed, one.is_carried(), passed_on, self.taken.get(&one.from), Reverse(one.since))
         };
+        let is_able = |one: &Waiting| openable(&one.slice.receipt.body.batch);
+        let is_busy = self.waiting.iter().any(|one| one.is_begun() && is_able(one));
+        let must_wait = |one: &Waiting| {
+            is_busy && !one.is_begun() && one.unopened(&self.params) > self.packets_a_turn()
+        };
         let all = self.waiting.iter().enumerate();
-        let able = all.filter(|(_, one)| openable(&one.slice.receipt.body.batch));
+        let able = all.filter(|(_, one)| is_able(one) && !must_wait(one));
         let next = self.waiting.remove(able.min_by_key(|(_, one)| rank(one))?.0);
-        *self.taken.entry(next.from).or_default() += next.cost(&self.params);
+        *self.taken.entry(next.from).or_default() += self.cost(&next);
         Some(next)
+    }
+
+    /// Takes back a slice that its turn did not finish.
+    pub(crate) fn put_back(&mut self, begun: Waiting) {
+        self.waiting.push(begun);
+    }
+
+    /// The work of a slice's next turn, in packets.
+    pub(crate) fn cost(&self, next: &Waiting) -> usize {
+        next.unopened(&self.params).min(self.packets_a_turn()) + OVERHEAD
     }
 
     /// Whether a slice has waited over a quarter of a round, within the last round.
@@ -151,7 +172,7 @@ impl Backlog {
         self.last_late.is_some_and(|at| now - at < self.params.round())
     }
 
-    /// The packets to open in one poll, unless one slice has more. With 4 s rounds they take about
+    /// The packets to open in one poll, or up to twice that. With 4 s rounds they take about
     /// an eightieth of a round, and still share a replica's sync among many.
     pub fn packets_a_turn(&self) -> usize {
         (self.params.round_ms as usize / 4).max(128)
@@ -167,9 +188,12 @@ impl Backlog {
 }
 
 impl Waiting {
-    /// The work of opening it, in packets.
-    pub fn cost(&self, params: &Params) -> usize {
-        self.slice.packets.len() / packet_len(params, HOPS) + OVERHEAD
+    pub(crate) fn unopened(&self, params: &Params) -> usize {
+        self.slice.packets.len() / packet_len(params, HOPS) - self.opened.0.len()
+    }
+
+    fn is_begun(&self) -> bool {
+        !self.opened.0.is_empty()
     }
 
     /// How long its sender waits: an exit for a round, or a little longer for a large slice, and a
@@ -213,6 +237,7 @@ mod tests {
         Waiting {
             from: exit.id(),
             slice: Box::new(slice),
+            opened: Opened::default(),
             since: at(ms),
             asked: at(ms),
             known: true,
@@ -266,6 +291,25 @@ mod tests {
         let mut backlog = holding(flood.chain([slice(2, 0, 0)]));
         assert!(!backlog.admit(slice(1, 999, 500)));
         assert_eq!(drain(&mut backlog, 500)[..3], [1, 2, 1]);
+    }
+
+    #[test]
+    fn long_slices_go_one_at_a_time_and_short_ones_between_their_turns() {
+        let (params, turn) = (Params::default(), holding([]).packets_a_turn());
+        let long = |cascade, ms| {
+            let mut one = slice(cascade, 0, ms);
+            one.slice.packets = vec![0; 3 * turn * packet_len(&params, HOPS)].into();
+            one
+        };
+        let (mut backlog, mut order) = (holding([long(1, 2), long(2, 1), slice(3, 0, 0)]), vec![]);
+        while let Some(mut next) = backlog.next(at(2), |_| true) {
+            order.push(next.slice.receipt.body.batch.cascade);
+            if next.unopened(&params) > turn {
+                next.opened.0.extend((0..turn).map(|_| None));
+                backlog.put_back(next);
+            }
+        }
+        assert_eq!(order, [1, 3, 1, 1, 2, 2, 2]);
     }
 
     /// Three replicas that can each open one slice in 250 ms get 120% of that, from exits that try

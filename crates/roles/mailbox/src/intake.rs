@@ -1,32 +1,32 @@
 //! From a slice to its signed delivery, for a newsroom's replica and a witness alike.
 //!
 //! A slice is opened only if the exit's receipt proves it. A repeated slice gets the same bytes
-//! again, and its payloads don't reach the owner twice.
-
-use std::collections::{BTreeMap, VecDeque};
+//! again, and its payloads don't reach the owner twice. A long one is decrypted over several turns,
+//! and its payloads are all answered in the last.
 
 use lanternwire_crypto::merkle::Commitment;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Bytes, Io};
+use lanternwire_machine::{Bytes, Io, Now};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::{self, Peeled};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Roster, Round, Schedule, Signed, Slice,
-    codec,
+    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Params, Roster, Round, Schedule,
+    Signed, Slice, codec,
 };
 
+use crate::backlog::{Backlog, Waiting};
 use crate::dated::DatedKeys;
-
-/// The memory for deliveries that may be asked for again. Past it, the oldest are forgotten.
-const MAX_REMEMBERED: usize = 64 << 20;
+use crate::deliveries::Deliveries;
 
 pub struct Intake {
     identity: Identity,
-    deliveries: BTreeMap<SliceId, Bytes>,
-    by_age: VecDeque<SliceId>,
-    remembered: usize,
+    deliveries: Deliveries,
 }
+
+/// A slice's first packets, as earlier turns have decrypted them.
+#[derive(Default)]
+pub struct Opened(pub(crate) Vec<Option<Peeled>>);
 
 /// A batch, and a digest of the exit's receipt and the run of packets.
 pub type SliceId = (BatchId, Digest);
@@ -54,14 +54,44 @@ pub enum BadSlice {
 
 impl Intake {
     pub fn new(identity: Identity) -> Self {
-        Self { identity, deliveries: BTreeMap::new(), by_age: VecDeque::new(), remembered: 0 }
+        Self { identity, deliveries: Deliveries::default() }
+    }
+
+    /// The next slice that [`Intake::take`] can finish at once, unless the turn is `spent`. On the
+    /// way it decrypts a part of any longer one.
+    pub fn next(
+        &self,
+        (backlog, spent): (&mut Backlog, &mut usize),
+        follower: &Follower,
+        keys: &DatedKeys,
+        now: Now,
+        openable: impl Fn(&BatchId) -> bool,
+    ) -> Option<Waiting> {
+        let (params, turn) = (&follower.network().params, backlog.packets_a_turn());
+        while *spent < turn {
+            let mut next = backlog.next(now.awake, &openable)?;
+            *spent += backlog.cost(&next);
+            let (Waiting { from, slice, .. }, done) = (&next, next.opened.0.len());
+            let is_new = || {
+                check(*from, slice, follower, keys, follower.round(now))
+                    .is_ok_and(|(id, _)| self.deliveries.get(&id).is_none())
+            };
+            if next.unopened(params) <= turn || (done == 0 && !is_new()) {
+                return Some(next);
+            }
+            let packets = &packets_of(slice, params)[done..done + turn];
+            let opened = open(&slice.receipt.body.batch, keys, packets);
+            next.opened.0.extend(opened);
+            backlog.put_back(next);
+        }
+        None
     }
 
     /// Checks and opens a slice from one of its cascade or a witness, has `answer` answer each payload, and
     /// signs for the answers. The caller sends the message once what it promised is true.
     pub fn take(
         &mut self,
-        (from, slice): (NodeId, &Slice),
+        (from, slice, Opened(mut opened)): (NodeId, &Slice, Opened),
         follower: &Follower,
         keys: &DatedKeys,
         io: &mut Io,
@@ -69,20 +99,16 @@ impl Intake {
     ) -> Result<Taken, BadSlice> {
         let (params, batch) = (&follower.network().params, slice.receipt.body.batch);
         let now = follower.round(io.now);
-        let packets: Vec<&[u8]> = slice.packets.chunks(packet::packet_len(params, HOPS)).collect();
-        let listed = check(from, slice, &packets, follower, keys, now)?;
-        let receipt = slice.receipt.digest();
-        let id = (batch, Digest::of("lanternwire/1/slice", &[&receipt.0, &listed.root.0]));
+        let (id, listed) = check(from, slice, follower, keys, now)?;
         if let Some(message) = self.deliveries.get(&id) {
             return Ok(Taken { id, message: message.clone(), packets: 0 });
         }
 
-        let len = packet::answer_len(params, HOPS);
+        let (packets, len) = (packets_of(slice, params), packet::answer_len(params, HOPS));
+        opened.extend(open(&batch, keys, &packets[opened.len()..]));
         let (mut answers, mut plain) =
             (vec![0; len * packets.len()], vec![0; params.room_out.into()]);
-        for (opened, sealed) in
-            open(&batch, keys, &packets).into_iter().zip(answers.chunks_mut(len))
-        {
+        for (opened, sealed) in opened.into_iter().zip(answers.chunks_mut(len)) {
             if let Some(Peeled { packet, key }) = opened {
                 let said = Payload::decode(&packet).map_or(Answer::Nothing, |one| answer(one, io));
                 said.encode_into(&mut plain, io.rng);
@@ -91,33 +117,22 @@ impl Intake {
         }
         let digests: Vec<Digest> = answers.chunks(len).map(packet::answer_digest).collect();
         let (mailbox, answered) = (slice.mailbox, Commitment::of(&digests));
+        let receipt = slice.receipt.digest();
         let delivery = Delivery { batch, mailbox, receipt, packets: listed, answers: answered };
         let signed = Box::new(Signed::new(delivery, &self.identity));
         let message = codec::encode(&Message::Delivery(signed, answers.into()));
-        self.remember(id, message.clone(), now);
+        self.deliveries.remember(slice.receipt.signer, id, message.clone(), now);
         Ok(Taken { id, message, packets: packets.len() })
     }
 
     /// The deliveries signed lately for a batch, in reply to `Produce`.
     pub fn deliveries(&self, batch: BatchId) -> impl Iterator<Item = (&SliceId, &Bytes)> {
-        self.deliveries.range((batch, Digest([0; 32]))..=(batch, Digest([0xff; 32])))
+        self.deliveries.of(batch)
     }
 
     /// Drops a delivery whose promise could not be kept, so that the slice is taken afresh.
     pub fn forget(&mut self, id: &SliceId) {
-        self.remembered -= self.deliveries.remove(id).map_or(0, |message| message.len());
-    }
-
-    fn remember(&mut self, id: SliceId, message: Bytes, now: Round) {
-        while let Some(&oldest) = self.by_age.front()
-            && (oldest.0.round + Schedule::SLICE_ROUNDS < now || self.remembered > MAX_REMEMBERED)
-        {
-            self.by_age.pop_front();
-            self.forget(&oldest);
-        }
-        self.remembered += message.len();
-        self.by_age.push_back(id);
-        self.deliveries.insert(id, message);
+        self.deliveries.forget(id);
     }
 }
 
@@ -125,7 +140,6 @@ pub(crate) fn is_timely(slice: Round, now: Round) -> bool {
     slice.0.abs_diff(now.0) <= Schedule::SLICE_ROUNDS
 }
 
-/// Returns the commitment to the slice's own digests. Cheap checks come first.
 /// A slice comes from its exit, by way of another relay of its cascade, or by way of a witness.
 pub(crate) fn may_bring(
     from: NodeId,
@@ -137,19 +151,24 @@ pub(crate) fn may_bring(
         || follower.newest().is_witness(from)
 }
 
+fn packets_of<'a>(slice: &'a Slice, params: &Params) -> Vec<&'a [u8]> {
+    slice.packets.chunks(packet::packet_len(params, HOPS)).collect()
+}
+
+/// Returns the slice's name, and the commitment to its own digests. Cheap checks come first.
 fn check(
     from: NodeId,
     slice: &Slice,
-    packets: &[&[u8]],
     follower: &Follower,
     keys: &DatedKeys,
     now: Round,
-) -> Result<Commitment, BadSlice> {
+) -> Result<(SliceId, Commitment), BadSlice> {
     let (params, receipt) = (&follower.network().params, &slice.receipt.body);
     if !is_timely(receipt.batch.round, now) {
         return Err(BadSlice::OutOfTime);
     }
     let roster = follower.roster(receipt.batch.epoch).ok_or(BadSlice::UnknownEpoch)?;
+    let packets = packets_of(slice, params);
     let shaped = receipt.hop == Hop::EXIT
         && slice.mailbox == keys.mailbox()
         && may_bring(from, &receipt.batch, roster, follower)
@@ -162,7 +181,9 @@ fn check(
     let digests: Vec<Digest> = packets.iter().map(|one| packet::packet_digest(HOPS, one)).collect();
     let proved = digests.iter().all(|digest| packet::mailbox_of(digest) == slice.mailbox)
         && slice.path.proves(&receipt.output, &digests);
-    proved.then(|| Commitment::of(&digests)).ok_or(BadSlice::Invalid)
+    let listed = proved.then(|| Commitment::of(&digests)).ok_or(BadSlice::Invalid)?;
+    let name = Digest::of("lanternwire/1/slice", &[&slice.receipt.digest().0, &listed.root.0]);
+    Ok(((receipt.batch, name), listed))
 }
 
 /// Tries the period's keys in turn on the packets that are still shut.

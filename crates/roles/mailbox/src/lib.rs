@@ -13,6 +13,7 @@ mod capacity;
 mod catch_up;
 mod commit;
 pub mod dated;
+mod deliveries;
 mod depot;
 pub mod intake;
 mod kept;
@@ -29,11 +30,11 @@ pub mod talk;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::{Confirmed, Follower};
-use lanternwire_machine::{Duration, Input, Io, Machine, NodeId, Peer, Steady};
+use lanternwire_machine::{Allowance, Duration, Input, Io, Machine, NodeId, Peer, Steady};
 use lanternwire_message::{Era, period};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, Schedule, codec,
+    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, Schedule, bulk, codec,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -58,6 +59,11 @@ const CHECKPOINT_ROUNDS: u64 = 16;
 /// The most marks that wait in memory for a failing disk.
 const MAX_UNWRITTEN: usize = 10_000;
 
+/// The bytes that are decoded for a witness in a round, apart from slices. Any other server has only
+/// short things to say, and gets one part in [`OTHERS_SHARE`].
+const DECODED_BYTES: u64 = 16 << 20;
+const OTHERS_SHARE: u64 = 256;
+
 pub struct Config {
     pub network: Network,
     pub identity: Identity,
@@ -71,6 +77,8 @@ pub struct Mailbox {
     /// Why the store would not open, and when to try again.
     unopened: Option<(Error, Steady)>,
     retired: Retired,
+    /// What each server has had decoded in a round.
+    decoded: (Round, Allowance<NodeId>),
     hears_witnesses: bool,
     wall_error_ms: i64,
 }
@@ -140,8 +148,17 @@ impl Mailbox {
     pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
         let follower = Follower::open(network, identity.id(), io);
         let (replica, unopened, retired, hears_witnesses, wall_error_ms) = Default::default();
-        let mut mailbox =
-            Self { follower, identity, replica, unopened, retired, hears_witnesses, wall_error_ms };
+        let decoded = (Round(0), Allowance::new(DECODED_BYTES));
+        let mut mailbox = Self {
+            follower,
+            identity,
+            replica,
+            unopened,
+            retired,
+            decoded,
+            hears_witnesses,
+            wall_error_ms,
+        };
         mailbox.find_place(io)?;
         Ok(mailbox)
     }
@@ -149,6 +166,20 @@ impl Mailbox {
     /// Whether it has caught up and holds a key and a card for the present.
     pub fn is_ready(&self) -> bool {
         self.report().ready
+    }
+
+    /// Charges a server for a message, and says whether to decode it.
+    fn may_decode(&mut self, from: NodeId, bytes: &[u8], io: &Io) -> bool {
+        if bulk::is_opaque(bytes) {
+            return true;
+        }
+        let ((round, allowance), now) = (&mut self.decoded, self.follower.round(io.now));
+        if std::mem::replace(round, now) != now {
+            allowance.renew();
+        }
+        let price = if self.follower.newest().is_witness(from) { 1 } else { OTHERS_SHARE };
+        allowance.charge(from, price * bytes.len() as u64);
+        allowance.has_room(&from)
     }
 
     fn find_place(&mut self, io: &mut Io) -> Result<(), Error> {
@@ -173,6 +204,9 @@ impl Machine for Mailbox {
     fn handle(&mut self, input: Input, io: &mut Io) {
         match input {
             Input::Peer { from, bytes } => {
+                if !self.may_decode(from, &bytes, io) {
+                    return;
+                }
                 let message =
                     codec::decode(&bytes).ok().and_then(|one| self.follower.handle(from, one, io));
                 let (Some(replica), Some(message)) = (&mut self.replica, message) else { return };

@@ -29,16 +29,16 @@ impl Replica {
         let (mut records, mut owed, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
         self.backlog.keep_time(self.totals.round, io.now.awake);
         let able = self.may_answer() && self.backlog.waiting() > 0 && !self.commits.is_full();
-        let (mut opened, most) = (0, self.backlog.packets_a_turn());
+        let (mut spent, most) = (0, self.backlog.packets_a_turn());
         let mut unread = false;
-        while able && !unread && opened < most {
+        while able && !unread {
             let openable = |batch: &BatchId| {
                 follower.roster(batch.epoch).is_some()
                     && self.keys.secrets(batch.round).next().is_some()
             };
-            let Some(next) = self.backlog.next(io.now.awake, openable) else { break };
-            opened += next.cost(&params);
-            let Waiting { from: to, slice, .. } = next;
+            let turn = (&mut self.backlog, &mut spent);
+            let next = self.intake.next(turn, follower, &self.keys, io.now, openable);
+            let Some(Waiting { from: to, slice, opened, .. }) = next else { break };
             let round = slice.receipt.body.batch.round;
             let answer = |payload, io: &mut Io| match payload {
                 Payload::Tip(fragment) => {
@@ -62,7 +62,7 @@ impl Replica {
                     Answer::Nothing
                 }
             };
-            match self.intake.take((to, &slice), follower, &self.keys, io, answer) {
+            match self.intake.take((to, &slice, opened), follower, &self.keys, io, answer) {
                 // "Nothing" would be a wrong answer. With none, the exit asks another replica.
                 Ok(taken) if unread => self.intake.forget(&taken.id),
                 Ok(taken) => {
@@ -80,7 +80,7 @@ impl Replica {
             self.commit(records, owed, io);
         }
         repeats.into_iter().for_each(|again| self.commits.repeat(again, io));
-        opened >= most
+        spent >= most
     }
 
     fn commit(&mut self, records: Vec<Record>, owed: Vec<Withheld>, io: &mut Io) {

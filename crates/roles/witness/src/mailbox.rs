@@ -8,7 +8,7 @@ use lanternwire_mailbox::backlog::{Backlog, Waiting};
 use lanternwire_mailbox::dated::DatedKeys;
 use lanternwire_mailbox::intake::Intake;
 use lanternwire_message::{Answer, Docket, MessageId, Payload};
-use lanternwire_protocol::{Bundle, Finding, Identity, MailboxId, Params, Slice};
+use lanternwire_protocol::{BatchId, Bundle, Finding, Identity, MailboxId, Params, Slice};
 
 use crate::charges::Charges;
 use crate::event::{Event, Events};
@@ -79,19 +79,20 @@ impl Mailbox {
         io: &mut Io,
     ) -> Duration {
         self.backlog.keep_time(station.round, io.now.awake);
-        let (follower, mut opened) = (&station.follower, 0);
-        while opened < self.backlog.packets_a_turn() {
-            let next = self.backlog.next(io.now.awake, |one| follower.roster(one.epoch).is_some());
-            let Some(next) = next else { return Duration::MAX };
-            opened += next.cost(&follower.network().params);
-            self.answer_slice(&next, station, charges, events, io);
+        let (follower, mut spent) = (&station.follower, 0);
+        let is_held = |batch: &BatchId| follower.roster(batch.epoch).is_some();
+        while let Some(keys) = &self.keys
+            && let turn = (&mut self.backlog, &mut spent)
+            && let Some(next) = self.intake.next(turn, follower, keys, io.now, is_held)
+        {
+            self.answer_slice(next, station, charges, events, io);
         }
-        Duration::ZERO
+        if spent < self.backlog.packets_a_turn() { Duration::MAX } else { Duration::ZERO }
     }
 
     fn answer_slice(
         &mut self,
-        Waiting { from, slice, .. }: &Waiting,
+        Waiting { from, slice, opened, .. }: Waiting,
         station: &Station,
         charges: &Charges,
         events: &mut Events,
@@ -113,9 +114,11 @@ impl Mailbox {
                 finding
             })
         };
-        if let Ok(taken) = self.intake.take((*from, slice), &station.follower, keys, io, answer) {
+        if let Ok(taken) =
+            self.intake.take((from, &slice, opened), &station.follower, keys, io, answer)
+        {
             self.packets += taken.packets as u64;
-            io.send(*from, taken.message);
+            io.send(from, taken.message);
         }
     }
 }

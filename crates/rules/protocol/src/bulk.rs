@@ -60,6 +60,11 @@ impl Urgency {
     }
 }
 
+/// Whether decoding a message is little more than copying it.
+pub fn is_opaque(bytes: &[u8]) -> bool {
+    matches!(bytes, [VERSION, SLICE | PRIVATE, ..])
+}
+
 pub fn is_forwarded(bytes: &[u8]) -> bool {
     matches!(bytes, [VERSION, FORWARDED, ..])
 }

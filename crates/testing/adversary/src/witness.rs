@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, NodeId};
 use lanternwire_mailbox::dated::DatedKeys;
-use lanternwire_mailbox::intake::Intake;
+use lanternwire_mailbox::intake::{Intake, Opened};
 use lanternwire_message::Docket;
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{
@@ -107,10 +107,16 @@ impl HostileWitness {
     fn fob_off(&mut self, from: NodeId, slice: &Slice, io: &mut Io) {
         let follower = self.witness.follower();
         let Ok(keys) = DatedKeys::open(follower.network(), slice.mailbox, io) else { return };
-        let taken = self.intake.take((from, slice), follower, &keys, io, |payload, io| {
-            let lie = if io.rng.random() { Finding::Convicted } else { Finding::NoFault };
-            self.docket.answer(payload, |_, _| Some(lie))
-        });
+        let taken = self.intake.take(
+            (from, slice, Opened::default()),
+            follower,
+            &keys,
+            io,
+            |payload, io| {
+                let lie = if io.rng.random() { Finding::Convicted } else { Finding::NoFault };
+                self.docket.answer(payload, |_, _| Some(lie))
+            },
+        );
         if let Ok(taken) = taken {
             io.send(from, taken.message);
         }

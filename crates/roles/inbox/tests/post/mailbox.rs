@@ -520,7 +520,6 @@ fn a_desk_does_not_count_on_the_keys_of_a_replica_that_has_gone() {
 }
 
 #[test]
-#[should_panic(expected = "one slice held the thread")]
 fn a_slice_that_is_longer_than_a_turn_is_opened_over_several() {
     use lanternwire_machine::{Input, Machine};
     let (mut rig, _desk) = newsroom();
@@ -533,4 +532,51 @@ fn a_slice_that_is_longer_than_a_turn_is_opened_over_several() {
         replica.report().packets as usize
     });
     assert!(opened.unwrap() <= turn, "one slice held the thread");
+    rig.run(1);
+    assert_eq!(rig.world.status(rig.replicas[0])["packets"], turn + 1);
+}
+
+#[test]
+fn every_packet_of_a_long_slice_gets_its_own_answer() {
+    let (mut rig, desk) = newsroom();
+    let turn = lanternwire_mailbox::backlog::Backlog::new(rig.params).packets_a_turn();
+    let mut payloads = vec![Payload::Loop; 2 * turn];
+    for number in 0..20 {
+        let mut conversation = rig.conversation();
+        let tip = rig.write(&mut conversation, &number.to_string());
+        payloads.extend(rig.fragments(&tip));
+    }
+    let answers = rig.ask(0, &payloads).unwrap();
+    let (loops, tips) = answers.split_at(2 * turn);
+    assert!(loops.iter().all(|one| *one == Answer::Nothing));
+    assert!(tips.iter().all(|one| *one == Answer::Stored));
+    rig.run(4);
+    assert_eq!(desk.shown().len(), 20);
+}
+
+#[test]
+fn a_relay_that_sends_much_to_decode_has_only_its_slices_read_for_that_round() {
+    let (mut rig, _desk) = newsroom();
+    let (exit, to) = (rig.exit, rig.coalition.newsrooms[0].replicas[0].id());
+    let is_answered = Rc::new(std::cell::Cell::new(false));
+    let seen = is_answered.clone();
+    rig.world.watch(move |passing| {
+        let is_keys = matches!(codec::decode(passing.bytes), Ok(Message::Keys(_)));
+        seen.update(|seen| seen || is_keys && passing.to == exit.into());
+        Fate::Pass
+    });
+    let is_heard_after = |rig: &mut Rig, junk: usize| {
+        is_answered.set(false);
+        rig.world.with(exit, |_, io| {
+            io.send(to, vec![0; junk].into());
+            io.send(to, codec::encode(&Message::WantKeys));
+        });
+        rig.world.run_for(rig.params.round() / 8);
+        is_answered.get()
+    };
+    assert!(is_heard_after(&mut rig, 1000));
+    assert!(!is_heard_after(&mut rig, 100_000));
+    assert!(rig.ask(0, &[Payload::Loop]).is_some());
+    rig.run(1);
+    assert!(is_heard_after(&mut rig, 1000));
 }
