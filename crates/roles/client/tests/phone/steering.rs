@@ -1,10 +1,13 @@
 //! An entry that tells a phone its own story about which mailboxes are down.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use lanternwire_client::{Config, Event, Phones};
 use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_protocol::wire::Response;
+use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Identity, MailboxId, Return, Signed, codec};
-use lanternwire_world::Place;
+use lanternwire_world::{Fate, Handle, Place, Via};
 
 use crate::rig::{Rig, params};
 
@@ -37,8 +40,7 @@ impl Machine for Misled {
     }
 }
 
-#[test]
-fn an_entry_can_not_steer_a_phone_away_from_a_newsroom() {
+fn misled() -> (Rig, Handle<Misled>) {
     let mut rig = Rig::new(params(), 5);
     let (relays, shunned) = (rig.coalition.relays.clone(), rig.newsroom());
     let config = Config { phones: 20, ..Config::new(rig.coalition.network.clone()) };
@@ -47,6 +49,13 @@ fn an_entry_can_not_steer_a_phone_away_from_a_newsroom() {
         Phones::open(config.clone(), io).map(|phones| Misled { phones, relays, shunned })
     });
     rig.until(60, "the phones connect", |rig| rig.world.get(misled).unwrap().phones.ready());
+    (rig, misled)
+}
+
+#[test]
+fn an_entry_can_not_steer_a_phone_away_from_a_newsroom() {
+    let (mut rig, misled) = misled();
+    let shunned = rig.newsroom();
     let mut sent_there = || {
         rig.run(15);
         let there =
@@ -57,4 +66,21 @@ fn an_entry_can_not_steer_a_phone_away_from_a_newsroom() {
     // Complaints come in bursts, so one spell of 15 rounds says little.
     let spells = [(); 4].map(|()| sent_there().unwrap());
     assert!(spells.iter().sum::<usize>() > 4 * 10 && !spells.contains(&0), "{spells:?}");
+}
+
+/// Such a call shows the entry an address that the door had hidden, and only the misled make it.
+#[test]
+#[should_panic(expected = "the phones called")]
+fn a_list_that_only_the_entry_has_signed_makes_no_phone_call_the_cascade() {
+    let (mut rig, misled) = misled();
+    let calls = Rc::new(Cell::new(0));
+    let seen = calls.clone();
+    rig.world.watch(move |passing| {
+        let asks = matches!(codec::decode(passing.bytes), Ok(Request::Statements(_)));
+        let is_call = passing.from == misled.into() && matches!(passing.via, Via::Request(_));
+        seen.update(|count| count + u32::from(asks && is_call));
+        Fate::Pass
+    });
+    rig.run(15);
+    assert_eq!(calls.get(), 0, "the phones called");
 }

@@ -1,6 +1,6 @@
 //! What bulletins list as closed.
 
-use lanternwire_machine::{Input, Machine};
+use lanternwire_machine::{Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, Evidence, Hop, Notice, Owed, Placard, Reason, Refusal, Round, Says, Signed, codec,
@@ -58,6 +58,24 @@ fn a_round_that_most_of_its_cohort_has_joined_is_not_listed() {
     whisper_closed(&mut net, round);
     net.sim.run_to(net.sim.time().unwrap() + ROUND / 4);
     assert_eq!(net.total("listed_cascades"), 0);
+}
+
+/// With two hostile seats, one honest listing is all that a hostile door needs to move a phone.
+#[test]
+#[should_panic(expected = "the witnesses list differently")]
+fn a_placard_that_is_timed_for_the_last_moment_is_listed_by_all_witnesses_or_none() {
+    let mut net = Net::start("");
+    for early in (1..12).map(Duration::from_millis) {
+        let round = net.round() + 2;
+        while net.round() < round {
+            net.sim.world.run_for(Duration::from_millis(1));
+        }
+        net.sim.world.run_for(ROUND / 4 - early);
+        whisper_closed(&mut net, round);
+        net.sim.world.run_for(ROUND / 4);
+        let listers = net.total("listed_cascades");
+        assert!([0, 9].contains(&listers), "the witnesses list differently: {listers}, {early:?}");
+    }
 }
 
 #[test]
