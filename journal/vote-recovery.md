@@ -41,9 +41,14 @@ and now gets one.
 | Way out | Why, or why not |
 | --- | --- |
 | **Six, unless it started before the agreement could** | Chosen. Two silent liars leave exactly six peers, so they can't stop it alone |
-| The same for every number of seats | With 3*f* + 1 it needs a liar's answer. One silent seat of four and one restart would stop every epoch and expulsion for good, so those sizes keep the older rule |
-| Its own witness remembers that it has voted | It helps only if the witness isn't restored with it, and an operator's backup will often hold both |
+| **The same for every number of seats** | Chosen, later. With 3*f* + 1 it needs a liar's answer, so those sizes first kept the older rule, and its fork |
+| Its own witness stores that it has voted | An operator's backup will often hold both |
+| **Its own witness remembers that in memory** | Chosen, later. No backup holds memory, and a witness that restarts knows that it doesn't know. It ends the wait unless both restart together |
+| A lease on the disk: no vote until some time after it shows the wish | Every repair would wait as long as a restart takes, and safety would rest on clocks |
 | The relays remember | Every agreement would wait on a majority of 300 volunteers, through servers that authorities don't admit |
+
+In numbers: with *c* seats down a quorum is at most *n* − *c*, and two quorums must share more than the *f* liars and the one that forgets. So *n* > *f* + 1 + 2*c*, which
+nine seats with two liars and three down miss by one, as do four with one and one. What is left of the wait can't be removed without something that a backup doesn't put back.
 
 ## For what
 

@@ -33,6 +33,8 @@ pub struct Liaison {
     /// Each relay's refusal for a full disk, and when it came, until that relay offers again.
     full_disks: BTreeMap<NodeId, (Lapse, Awake)>,
     hearings: Hearings,
+    /// The last epoch on which its own authority may have begun. It must never be stored.
+    begun: Option<Epoch>,
     next_tick: Steady,
     ticks: u64,
     /// The network's time at the last poll, if it was known.
@@ -47,6 +49,7 @@ impl Liaison {
             offered: BTreeMap::new(),
             full_disks: BTreeMap::new(),
             hearings: Hearings::default(),
+            begun: None,
             next_tick: io.now.steady,
             ticks: 0,
             time: None,
@@ -68,7 +71,8 @@ impl Liaison {
         }
         match codec::decode(private).ok()? {
             Talk::Hello(hello) if hello.network == self.clerk.ledger.network().id() => {
-                if self.clerk.greeted(from, &hello, io.now) {
+                let is_news = self.remember(from, &hello);
+                if self.clerk.greeted(from, &hello, io.now) || is_news {
                     self.greet(from, io);
                 }
                 self.clerk.resend(from, &hello, io);
@@ -261,11 +265,24 @@ impl Liaison {
         seats.find(|seat| seat.witness == self.clerk.me).map(|seat| seat.authority)
     }
 
+    /// Notes how far its own authority has gone. Returns whether that is news.
+    fn remember(&mut self, from: NodeId, hello: &Hello) -> bool {
+        let is_news = Some(from) == self.own_authority()
+            && hello.echo == self.clerk.boot
+            && hello.begun > self.begun
+            && (hello.has_recovered || self.begun.is_some());
+        if is_news {
+            self.begun = hello.begun;
+        }
+        is_news
+    }
+
     fn greet(&self, to: NodeId, io: &mut Io) {
-        let live = (Some(to) == self.own_authority()).then(|| self.live(io.now));
+        let is_own = Some(to) == self.own_authority();
+        let (live, begun) = (is_own.then(|| self.live(io.now)), self.begun.filter(|_| is_own));
         let network_ms =
             self.time.map(|(time, at)| (time + (io.now.steady - at)).as_millis() as u64);
-        let hello = Hello { live, network_ms, ..self.clerk.hello(to, io.now) };
+        let hello = Hello { live, begun, network_ms, ..self.clerk.hello(to, io.now) };
         io.send(to, Talk::Hello(Box::new(hello)).to_message());
     }
 

@@ -53,6 +53,10 @@ pub struct Hello {
     pub epoch: Epoch,
     /// From a witness to its own authority: which of that document's members are live.
     pub live: Option<Bits>,
+    /// Between an authority and its own witness: the last epoch on which the authority may have begun.
+    pub begun: Option<Epoch>,
+    /// From an authority: whether it has recovered its votes, so that `begun` covers its earlier starts too.
+    pub has_recovered: bool,
     /// From an authority that has reported or seen a vote for the next epoch: all it has to say.
     pub ballot: Option<Ballot>,
 }

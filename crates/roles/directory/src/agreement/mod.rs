@@ -111,6 +111,10 @@ impl Agreement {
         Ok(std::mem::take(&mut self.unsynced))
     }
 
+    pub fn is_on_disk(&self) -> bool {
+        self.on_disk
+    }
+
     pub fn has_begun(&self) -> bool {
         self.on_disk || !self.tally.is_empty() || self.seal.has_draft()
     }

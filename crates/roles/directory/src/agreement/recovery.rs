@@ -10,11 +10,11 @@
 //! 3. Otherwise it votes for nothing in every view that it could have reached, waits until six
 //!    peers have left those views behind, and takes the latest of their locks.
 //!
-//! Until six answer it sits out, unless it started before this agreement could begin. Then it has
-//! no vote to forget, and after a wait five will do.
+//! Until six answer it sits out, unless it started before this agreement could begin, or its witness
+//! remembers that it had not begun. Then it has no vote to forget, and after a wait five will do.
 //!
-//! With 4, 7 or any 3f + 1 seats that rule would need a liar's answer, so liars could stop every
-//! epoch after one restart. There it holds only for a disk that is known to be out of date.
+//! With 4, 7 or any 3f + 1 seats the number takes in a liar, whose silence then keeps it out. That
+//! is a wait, where any smaller number would allow a fork.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,8 +23,8 @@ use lanternwire_machine::Steady;
 use lanternwire_protocol::{Digest, Epoch, Network, NodeId};
 
 use super::Agreement;
+use crate::Ledger;
 use crate::talk::{Ballot, Hello};
-use crate::{Document, Ledger};
 
 /// How long to wait for the last peer.
 const PATIENCE_ROUNDS: u64 = 5;
@@ -40,7 +40,6 @@ pub struct Recovery {
     short_since: Option<Steady>,
     /// The last epoch that the disk showed it to have begun on.
     pub remembered: Epoch,
-    disk_is_old: bool,
     /// Whether five peers won't do.
     pub is_strict: bool,
 }
@@ -79,18 +78,14 @@ impl Recovery {
         self.answers.insert(seat, Answer { epoch: hello.epoch, begun });
     }
 
-    /// Votes for an epoch that has its document no longer matter. An authority syncs before it
-    /// reports, so a report of its own that its disk knows nothing of shows the disk to be old.
-    pub fn epoch_ended(&mut self, document: &Document, me: NodeId) {
-        let reported = document.record.basis.reports.iter().any(|(one, _)| one.signer == me);
-        self.disk_is_old |= reported && document.epoch() > self.remembered;
+    /// Votes for an epoch that has its document no longer matter.
+    pub fn epoch_ended(&mut self) {
         if self.stage != Stage::Asking {
             self.stage = Stage::Done;
         }
     }
 
-    /// `may_have_voted` says that this process started after reports for the next epoch, which may
-    /// be a repair, could first be made.
+    /// `may_have_voted` says that an earlier process may have begun on the next epoch.
     pub fn advance(
         &mut self,
         ledger: &Ledger,
@@ -99,9 +94,7 @@ impl Recovery {
         now: Steady,
     ) {
         let (network, epoch) = (ledger.network(), ledger.epoch());
-        let honest_peers = network.seats.len() - 1 - network.liars();
-        self.is_strict =
-            may_have_voted && (self.disk_is_old || Self::peers(network) <= honest_peers);
+        self.is_strict = may_have_voted;
         if self.stage == Stage::Done {
             return;
         }

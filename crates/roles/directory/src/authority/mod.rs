@@ -2,6 +2,7 @@
 //!
 //! It has no public port, and admits only the authorities and witnesses of its newest document.
 
+mod pledge;
 mod receiving;
 mod reporting;
 mod status;
@@ -16,10 +17,11 @@ use lanternwire_machine::{Action, Input, Io, Machine, Now, Peer, Steady};
 use lanternwire_protocol::{Digest, Epoch, Identity, Network, NodeId, Round};
 use lanternwire_store as store;
 
-use crate::agreement::{Agreement, Recovery};
+use crate::agreement::{Agreement, Recovery, Stage};
 use crate::clerk::{Clerk, tick};
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Ledger};
+use pledge::Pledge;
 use reporting::{Holdup, Reporting};
 
 /// Epochs whose agreement times are kept for the status.
@@ -31,6 +33,7 @@ pub struct Authority {
     reporting: Reporting,
     agreement: Agreement,
     recovery: Recovery,
+    pledge: Pledge,
     /// The newest epoch that its disk showed, at the start, to have a document.
     certified: Epoch,
     started: Steady,
@@ -89,14 +92,14 @@ impl Authority {
         {
             return Err(OpenError::Mixed);
         }
-        let (agreement, mut recovery) = Agreement::open(&clerk.ledger, io.disk)?;
-        recovery.epoch_ended(clerk.ledger.latest(), clerk.me);
+        let (agreement, recovery) = Agreement::open(&clerk.ledger, io.disk)?;
         let authority = Self {
             keys: Keys { identity, beacon, share },
             reporting: Reporting::default(),
             certified: Archive::last_filed(io.disk).max(recovery.remembered - 1),
             agreement,
             recovery,
+            pledge: Pledge::default(),
             started: io.now.steady,
             offset_ms: None,
             clerk,
@@ -130,6 +133,23 @@ impl Authority {
     fn has_stepped_back(&self) -> bool {
         self.ledger().epoch() < self.certified.max(self.clerk.search.found())
             && !self.agreement.seal.has_draft()
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.recovery.stage == Stage::Done
+    }
+
+    /// Whether it may take any part in agreeing on the next epoch. Its disk shows that it has only
+    /// once its witness has allowed that.
+    fn may_begin(&self) -> bool {
+        self.agreement.is_on_disk()
+            || self.pledge.allows(self.ledger().next_epoch(), self.has_recovered())
+    }
+
+    fn ask_to_begin(&mut self) {
+        if self.pledge.ask(self.ledger().next_epoch()) {
+            self.to_greet.insert(self.own_witness());
+        }
     }
 
     fn own_witness(&self) -> NodeId {
@@ -196,7 +216,7 @@ impl Authority {
         }
         self.agreement = Agreement::new(self.ledger());
         self.reporting.next_epoch();
-        self.recovery.epoch_ended(&document, self.clerk.me);
+        self.recovery.epoch_ended();
         self.greet_all();
         let witness = seats[usize::from(self.keys.seat())].body.witness;
         if self.clerk.contact(witness, io.now).is_some_and(|one| one.epoch + 1 == epoch) {
@@ -208,11 +228,17 @@ impl Authority {
     }
 
     fn greet(&mut self, io: &mut Io) {
-        let ledger = &self.clerk.ledger;
+        if self.agreement.has_begun() {
+            self.ask_to_begin();
+        }
+        let (ledger, has_recovered) = (&self.clerk.ledger, self.has_recovered());
+        let (speaks, begun) =
+            (self.agreement.has_begun() && self.may_begin(), self.pledge.begun(ledger.epoch()));
         for to in std::mem::take(&mut self.to_greet) {
-            let begun = self.agreement.has_begun() && ledger.seat_of(to).is_some();
-            let ballot = begun.then(|| self.agreement.ballot(ledger, self.keys.seat()));
-            let hello = Hello { ballot, ..self.clerk.hello(to, io.now) };
+            let has_ballot = speaks && ledger.seat_of(to).is_some();
+            let ballot = has_ballot.then(|| self.agreement.ballot(ledger, self.keys.seat()));
+            let begun = (to == self.own_witness()).then_some(begun);
+            let hello = Hello { ballot, begun, has_recovered, ..self.clerk.hello(to, io.now) };
             io.send(to, Talk::Hello(Box::new(hello)).to_message());
         }
     }

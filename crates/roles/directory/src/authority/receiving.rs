@@ -59,6 +59,9 @@ impl Authority {
         if restarted || seat.is_none() {
             self.to_greet.insert(from);
         }
+        if from == self.own_witness() && hello.echo == self.clerk.boot {
+            self.pledge.hear(&hello);
+        }
         if let Some(live) = hello.live.as_ref().filter(|_| from == self.own_witness())
             && hello.epoch == self.ledger().epoch()
         {

@@ -55,8 +55,8 @@ impl Authority {
         let ledger = &self.clerk.ledger;
         let started = self.time(io.now).saturating_sub(io.now.steady - self.started);
         // A round early, in case the network's time has moved.
-        let may_have_voted =
-            started >= self.clerk.params().rounds((earliest_report_round(ledger) - 1).0);
+        let is_late = started >= self.clerk.params().rounds((earliest_report_round(ledger) - 1).0);
+        let may_have_voted = is_late && !self.pledge.is_first_at(ledger.next_epoch());
         self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }
 
@@ -94,9 +94,10 @@ impl Authority {
 
     /// Syncs, and then sends the votes that were waiting for that. Returns whether it could.
     fn sync(&mut self, io: &mut Io) -> bool {
+        self.ask_to_begin();
         // The last epoch's votes and draft stay until its document has taken their place.
         self.clerk.archive.flush(io.disk);
-        if self.clerk.archive.is_behind() {
+        if self.clerk.archive.is_behind() || !self.may_begin() {
             return false;
         }
         let synced = self.agreement.sync(&self.clerk.ledger, self.keys.seat(), io.disk);

@@ -1,7 +1,7 @@
 //! The attack that vote recovery exists to stop.
 
 use lanternwire_adversary::authority::Behaviour::{Equivocate, Silent};
-use lanternwire_directory::talk::Step;
+use lanternwire_directory::talk::{Step, Talk};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::Epoch;
 use lanternwire_store::MemoryDisk;
@@ -82,20 +82,29 @@ fn a_forgotten_lock_comes_back_from_the_one_peer_that_holds_it() {
     assert_eq!(rig.documents[&Epoch(2)].record.basis.digest().to_string(), decision);
 }
 
+fn restarts_among_silent_liars(seats: usize) {
+    let liars: Vec<_> = (0..(seats - 1) / 3).map(|seat| (seat + 1, Silent)).collect();
+    let mut rig = Rig::new(3, spec(seats, 10), &liars);
+    rig.next_within(3);
+    rig.run_to_reports(Duration::ZERO);
+    rig.run(Duration::from_millis(5));
+    rig.crash([0]);
+    rig.start([0]);
+    rig.next_within(3);
+    rig.next();
+    assert_eq!(rig.status(0)["state"], "waiting for the next epoch", "{seats} seats");
+}
+
 #[test]
 fn liars_that_answer_nothing_can_not_keep_a_restarted_authority_out() {
-    for seats in 4..=10 {
-        let liars: Vec<_> = (0..(seats - 1) / 3).map(|seat| (seat + 1, Silent)).collect();
-        let mut rig = Rig::new(3, spec(seats, 10), &liars);
-        rig.next_within(3);
-        rig.run_to_reports(Duration::ZERO);
-        rig.run(Duration::from_millis(5));
-        rig.crash([0]);
-        rig.start([0]);
-        rig.next_within(3);
-        rig.next();
-        assert_eq!(rig.status(0)["state"], "waiting for the next epoch", "{seats} seats");
-    }
+    [5, 6, 8, 9].into_iter().for_each(restarts_among_silent_liars);
+}
+
+/// With 4, 7 or 10 seats, to go on without a liar's answer would allow a fork.
+#[test]
+#[should_panic(expected = "stuck after epoch")]
+fn a_liar_of_four_that_answers_nothing_can_not_keep_a_restarted_seat_out() {
+    restarts_among_silent_liars(4);
 }
 
 #[test]
@@ -115,10 +124,36 @@ fn an_authority_that_restarts_after_a_lone_report_counts_towards_the_next_quorum
     rig.next_within(TERM / EPOCH_ROUNDS + 1);
 }
 
+/// A network with no seat to spare, after the authority of seat 0 has been down for `rounds`.
+/// Its witness stays up.
+fn restarted_with_none_to_spare(seats: usize, rounds: u32, is_wiped: bool) -> Rig {
+    let mut rig = started(seats, 11, &[]);
+    rig.run(ROUND * 10);
+    rig.crash(rig.coalition.network.quorum()..seats);
+    let authority = rig.authorities[0];
+    rig.world.crash(authority.0);
+    if is_wiped {
+        *rig.world.disk(authority) = MemoryDisk::new();
+    }
+    rig.run(ROUND * rounds);
+    rig.world.start(authority.0).unwrap();
+    rig
+}
+
+#[test]
+fn six_authorities_go_on_when_one_of_them_restarts() {
+    for (seats, rounds, is_wiped) in
+        [(9, 0, false), (9, TERM, true), (4, 0, true), (4, TERM, false)]
+    {
+        let mut rig = restarted_with_none_to_spare(seats, rounds, is_wiped);
+        rig.next_within(TERM / EPOCH_ROUNDS + 2);
+    }
+}
+
 /// It can't tell this from the attack above, and waits. See `journal/vote-recovery.md`.
 #[test]
 #[should_panic(expected = "stuck after epoch 1")]
-fn six_authorities_go_on_when_one_of_them_restarts() {
+fn six_seats_go_on_when_one_of_them_restarts_both_its_servers() {
     let mut rig = started(9, 11, &[]);
     rig.run(ROUND * 10);
     rig.crash([0, 6, 7, 8]);
@@ -126,22 +161,73 @@ fn six_authorities_go_on_when_one_of_them_restarts() {
     rig.next_within(TERM / EPOCH_ROUNDS + 2);
 }
 
-/// With four seats it can't wait for the third peer, or one silent liar could stop every epoch.
-#[test]
-#[should_panic(expected = "two documents")]
-fn one_liar_of_four_and_a_disk_put_back_within_an_epoch_make_no_second_quorum() {
-    let mut rig = Rig::new(1, spec(4, 10), &[(2, Equivocate)]);
+/// The fewest honest seats certify epoch 2 with the liars. Seat 0 and the liars are then put back,
+/// and find themselves with the seats that were cut off.
+fn is_kept_out_of_a_second_quorum(seats: usize) {
+    let liars = 1..=(seats - 1) / 3;
+    let lies: Vec<_> = liars.clone().map(|seat| (seat, Equivocate)).collect();
+    let mut rig = Rig::new(1, spec(seats, 10), &lies);
+    let quorum = rig.coalition.network.quorum();
     rig.next();
-    let copies = rig.seats([1, 2]).into_iter().map(|node| (node, rig.world.disk(node).clone()));
-    let copies: Vec<_> = copies.collect();
-    rig.world.partition(rig.seats([3]));
-    rig.next_within(3);
-    rig.crash([1, 2]);
-    copies.into_iter().for_each(|(node, disk)| *rig.world.disk(node) = disk);
+    let forgetful = rig.seats(0..=*liars.end());
+    let copies = Vec::from_iter(forgetful.iter().map(|node| rig.world.disk(*node).clone()));
+    rig.world.partition(rig.seats(quorum..seats));
+    rig.next_within(4);
+
+    forgetful.iter().for_each(|node| rig.world.crash(*node));
+    forgetful.iter().zip(copies).for_each(|(node, disk)| *rig.world.disk(*node) = disk);
     rig.world.heal();
-    rig.world.partition(rig.seats([0]));
-    rig.start([1, 2]);
+    rig.world.partition(rig.seats(liars.end() + 1..quorum));
+    forgetful.iter().for_each(|node| rig.world.start(*node).unwrap());
     rig.run(EPOCH * 6);
+    assert_eq!(rig.epoch_at(seats - 1), Epoch(1), "{seats} seats");
+    rig.world.heal();
+    rig.next_within(4);
+}
+
+#[test]
+fn the_most_liars_and_a_seat_put_back_within_an_epoch_make_no_second_quorum_at_any_size() {
+    (4..=10).for_each(is_kept_out_of_a_second_quorum);
+}
+
+/// Three of four seats are up, and no precommit arrives. The authority of seat 0 is then put back.
+fn put_back_during_an_agreement(is_witness_told: bool) -> Rig {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    rig.crash([3]);
+    let [authority, witness] = rig.seat(0);
+    let copy = rig.world.disk(authority).clone();
+    rig.world.watch(move |one| match Talk::from_message(one.bytes) {
+        Some(Talk::Hello(hello)) if one.to == witness && hello.begun == Some(Epoch(2)) => {
+            if is_witness_told {
+                Fate::Pass
+            } else {
+                Fate::Lose
+            }
+        }
+        _ if has_precommits(one.bytes) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.run_to_reports(Duration::ZERO);
+    rig.run(ROUND);
+    let has_reported = rig.status(1)["missing_reports"].as_array().unwrap().len() == 1;
+    assert_eq!(has_reported, is_witness_told);
+    rig.world.crash(authority);
+    *rig.world.disk(authority) = copy;
+    rig.run(ROUND);
+    rig.world.watch(|_| Fate::Pass);
+    rig.world.start(authority).unwrap();
+    rig.run(EPOCH * 2);
+    rig
+}
+
+#[test]
+fn an_authority_takes_no_part_until_its_witness_knows_and_is_then_vouched_for_no_more() {
+    assert!(put_back_during_an_agreement(false).epoch_at(0) > Epoch(1));
+    let mut rig = put_back_during_an_agreement(true);
+    assert!(rig.status(0)["state"].as_str().unwrap().contains("sits out"));
+    rig.start([3]);
+    rig.next_within(3);
 }
 
 pub fn has_precommits(message: &[u8]) -> bool {

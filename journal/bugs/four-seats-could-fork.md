@@ -1,0 +1,14 @@
+# With 4, 7 or 10 seats, one disk that was put back could fork the directory
+
+**Found by** the model that wrote the recovery of votes, and shown by a test with the most liars allowed and a partition.
+
+**Cause.** To keep silent liars from stopping it, a restarted authority at those sizes went on with one answer too few.
+
+**Fix.** Every size waits for the full number. That alone made any restart stall a network with one of four seats down, as it did with three of nine.
+So an authority's witness now remembers, in memory only, whether it has begun on an epoch, and an authority that had not goes on with a bare quorum. See `../vote-recovery.md`.
+
+**Tests.** `the_most_liars_and_a_seat_put_back_within_an_epoch_make_no_second_quorum_at_any_size`, `six_authorities_go_on_when_one_of_them_restarts`,
+and `an_authority_takes_no_part_until_its_witness_knows_and_is_then_vouched_for_no_more`.
+
+**Cost.** One round trip to its witness before an authority's first report. With no seat to spare, a restart of both servers, or one during an agreement, waits for another seat, which at those sizes may be a liar.
+Two tests of that are expected to fail.
