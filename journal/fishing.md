@@ -52,9 +52,25 @@ The rows for a chosen term follow packets through its 900 rounds. The 3.8 counte
 Free damage can't be held to twice chance while every broken cascade is rebuilt within four rounds. Its four survivors must go into new fives, each with about
 three times the chance, and the enemy can ask again two rounds later. It has a catch in about ten rounds, so only a limit on asking, or a reset nearly that often, would do.
 
-The last design in the table has that limit, and keeps every enemy at about twice chance or less. We didn't take it, because the eleventh relay to die in a
-stint would leave four sound ones idle for up to 100 rounds, and ten free lapses would bring that about. It is the one to take if anonymity under floods
-comes to matter more than the four rounds.
+## The ration
+
+The last design in the table has that limit, and we have since taken it, with three changes that other enemies forced. With seed 1:
+
+| The enemy | Unrationed | Six in a stint |
+| --- | --- | --- |
+| Spends nine days' lapses | 2.8 | 1.4 |
+| Floods a dozen | 4.1 | 1.7 |
+| Floods twenty at a time | about 4.8 | 5.1 |
+
+- **A reset counts too.** The enemy knows the draw, so it floods its best cascades as the stint begins. That one repair alone gives about twice chance.
+- **A plain ration is worse than none.** The enemy spends it, and then takes one relay out of each of the 52 cascades that it has a share in. Nothing is rebuilt, and its own cascade
+  carries a ninth of the packets where it carried a sixtieth: by that count 29 times chance, for 52 free lapses. So the ration gives way once a quarter of the cascades are missing.
+- **Past the ration, a repair goes back to the draw** if that has more cascades. Otherwise a dozen floods at a time would add up to that quarter.
+
+An enemy that can break a quarter of the cascades at once, again and again, therefore fishes as before. Lapses run out too soon for that, and floods don't. We see no way round it:
+either its damage is rebuilt, which is a new chance, or it isn't, which drives phones to the cascades that it spares. The price has gone from two floods at once to eighteen.
+
+The ration costs capacity. With 17 of 300 relays dead in as many cascades, 49 run where 56 could, until the relays return or the next draw.
 
 ## Cuts
 

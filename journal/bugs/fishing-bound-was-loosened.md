@@ -1,8 +1,13 @@
-# The anonymity suite passed enemies that beat its aim
+# An enemy could buy a wholly hostile cascade, and the suite passed it
 
-**Found by** a model that compared the checks with their history. Two enemies that buy a wholly hostile cascade had bounds of 3.3 and 4.5 times chance, where the aim is 2.1.
+**Found by** a model that compared the checks with their history. Two enemies held a whole cascade 2.8 and 3.9 times as often as chance. The aim is 2.1, and their bounds had been set to what was measured.
 
-**Cause.** The bounds had been set to what was measured.
+**Cause.** Each rebuilt cascade makes five new fives, and a lapse or a flood bought any number of them.
 
-**Not fixed.** The one design that meets the aim rations repairs, and lets an enemy idle sound relays: see `../fishing.md`. It needs new state in the record, and was not attempted.
-Both rows now name 2.1 and are marked `missed`. The suite fails if either meets it, or passes its old bound.
+**Fix.** A stint rebuilds six cascades for damage that nobody paid for, unless a quarter are missing. Both enemies now meet 2.1. `../fishing.md` has the designs, and the plain ration that failed.
+
+**Tests.** `a_stint_rebuilds_six_cascades_for_nothing_and_the_rest_come_back_with_their_relays`, `the_ration_never_keeps_a_quarter_of_the_cascades_closed`, and the anonymity suite, whose control has no ration.
+
+**Cost.** One byte in the record. Up to a quarter of the cascades can stay broken until their relays return, or the next draw.
+
+**Still open.** An enemy that floods twenty relays at a time gets 5.1. Its row is marked `missed`.

@@ -150,10 +150,10 @@ impl BorshDeserialize for Document {
         if certified.directory.params.rules != Rules::FIRST {
             record.conduct = Vec::deserialize_reader(reader)?;
         }
-        record.rests = match certified.directory.params.rules {
-            Rules::FIRST | Rules::SECOND => Rests::default(),
-            Rules::THIRD => ThirdRests::deserialize_reader(reader)?.into(),
-            _ => Rests::deserialize_reader(reader)?,
+        (record.rests, record.term.rebuilt) = match certified.directory.params.rules {
+            Rules::FIRST | Rules::SECOND => Default::default(),
+            Rules::THIRD => (ThirdRests::deserialize_reader(reader)?.into(), 0),
+            _ => BorshDeserialize::deserialize_reader(reader)?,
         };
         Ok(Self { certified, record })
     }
@@ -184,7 +184,7 @@ impl Record {
             Rules::FIRST => codec::bare(self),
             Rules::SECOND => codec::bare(&(self, &self.conduct)),
             Rules::THIRD => codec::bare(&(self, &self.conduct, ThirdRests::from(&self.rests))),
-            _ => codec::bare(&(self, &self.conduct, &self.rests)),
+            _ => codec::bare(&(self, &self.conduct, &self.rests, self.term.rebuilt)),
         }
     }
 

@@ -12,7 +12,7 @@ use lanternwire_protocol::{
     Silence, fold,
 };
 
-use crate::build::{Grounds, Judge, charge, draw, notice_rounds, repair};
+use crate::build::{Grounds, Judge, charge, draw, ids, notice_rounds, repair};
 use crate::released::{First, Second, Third};
 use crate::{Candidate, Cut, Item, Ledger, Record, Rest, Settled};
 
@@ -112,7 +112,7 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
     fn repair(
         &self,
         ledger: &Ledger,
-        record: &Record,
+        record: &mut Record,
         from: &[Candidate],
         starts: Round,
         seed: &Digest,
@@ -122,7 +122,19 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
         let running = restored.as_ref().unwrap_or(&last.cascades);
         let mut arrivals: BTreeSet<_> = from.iter().map(|one| one.entry.id).collect();
         last.relays().for_each(|(listed, _)| _ = arrivals.remove(&listed));
-        repair(running, ledger.most_cascades(), from, &arrivals, &record.cuts, seed)
+        let pairs = record.rests.resting.iter().filter(|rest| rest.with.is_some());
+        let out: BTreeSet<_> = pairs.flat_map(|one| one.ends()).chain(record.expelled()).collect();
+        let fives = match restored {
+            Some(_) => record.term.drawn.clone(),
+            None => last.cascades.iter().map(ids).collect(),
+        };
+        let paid = fives.iter().filter(|five| five.iter().any(|id| out.contains(id))).count();
+        if ledger.begins_stint(starts) {
+            record.term.rebuilt = 0;
+        }
+        record.term.ration(running, from, paid, |running, most| {
+            repair(running, most.min(ledger.most_cascades()), from, &arrivals, &record.cuts, seed)
+        })
     }
 }
 

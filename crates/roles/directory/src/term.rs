@@ -22,6 +22,9 @@ pub struct Term {
     pub drawn: Vec<[NodeId; HOPS]>,
     /// The epochs that were repairs, in rising order, for some terms.
     pub repairs: Vec<Epoch>,
+    /// How much of this stint's [ration](Self::RATION) is spent. Rules 1 to 3 have none.
+    #[borsh(skip)]
+    pub rebuilt: u8,
 }
 
 impl Term {
@@ -85,10 +88,15 @@ impl Ledger {
         self.next_epoch().0.saturating_sub(epoch.0) <= self.rulebook.cut_epochs()
     }
 
-    /// Whether a repair that starts in this round would start from the draw's cascades.
-    pub(crate) fn resets(&self, starts: Round) -> bool {
+    /// Whether a repair that starts in this round would be the first of its stint.
+    pub(crate) fn begins_stint(&self, starts: Round) -> bool {
         let (last, rounds) = (self.roster(), self.network().params.epoch_rounds);
         let stint = |round: Round| (round + rounds - last.due().0).0 / Term::stint(rounds);
-        stint(starts) > stint(last.starts) && self.record().term.is_patched(&last.cascades)
+        stint(starts) > stint(last.starts)
+    }
+
+    /// Whether it would start from the draw's cascades.
+    pub(crate) fn resets(&self, starts: Round) -> bool {
+        self.begins_stint(starts) && self.record().term.is_patched(&self.roster().cascades)
     }
 }

@@ -41,7 +41,7 @@ impl Damage {
             cascade.iter().all(|relay| serves(relay.id) && !must_answer(ledger, &record, relay.id))
         };
         let working: Vec<_> = last.cascades.iter().filter(works).cloned().collect();
-        let after = ledger.rulebook.repair(ledger, &record, &candidates, starts, &last.seed);
+        let after = ledger.rulebook.repair(ledger, &mut record, &candidates, starts, &last.seed);
         let joins = changes::has_room(&record)
             && grounds.items.iter().any(|(subject, _)| matches!(subject, Subject::Ticket(_)));
         if after.len() > working.len()

@@ -7,6 +7,7 @@ mod damage;
 mod grounds;
 mod parting;
 mod placement;
+mod ration;
 mod repair;
 mod rests;
 mod sanctions;
@@ -63,10 +64,11 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     let candidates = candidates(ledger, &record, &grounds.live);
     if let Some(starts) = repair {
         directory.cascades =
-            ledger.rulebook.repair(ledger, &record, &candidates, starts, &directory.seed);
+            ledger.rulebook.repair(ledger, &mut record, &candidates, starts, &directory.seed);
     } else {
         directory.cascades = ledger.rulebook.draw(candidates, &record.cuts, &directory.seed);
         record.term.drawn = directory.cascades.iter().map(ids).collect();
+        record.term.rebuilt = 0;
     }
 
     if directory.params.rules.has_third_layout() {
@@ -111,7 +113,7 @@ fn unplaced(
     record.members.iter().filter_map(listed).collect()
 }
 
-fn ids(cascade: &Cascade) -> [NodeId; HOPS] {
+pub(crate) fn ids(cascade: &Cascade) -> [NodeId; HOPS] {
     cascade.each_ref().map(|relay| relay.id)
 }
 

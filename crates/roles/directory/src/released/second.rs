@@ -91,7 +91,7 @@ impl Rulebook for Second {
     fn repair(
         &self,
         ledger: &Ledger,
-        record: &Record,
+        record: &mut Record,
         from: &[Candidate],
         _: Round,
         seed: &Digest,

@@ -56,7 +56,7 @@ impl Rulebook for Third {
     fn repair(
         &self,
         ledger: &Ledger,
-        record: &Record,
+        record: &mut Record,
         from: &[Candidate],
         _: Round,
         seed: &Digest,

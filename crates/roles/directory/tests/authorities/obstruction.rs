@@ -136,27 +136,56 @@ fn of_300_relays_60_obstructors_leave_34_cascades_and_100_leave_18() {
 
 #[test]
 fn each_relay_that_a_flood_lets_go_anchors_a_new_cascade_of_its_own() {
-    let (mut chain, mut stopped) = (Chain::new(0), BTreeSet::new());
-    // One that was stopped a second time would take a short rest.
-    let mut spent = BTreeSet::new();
     for turn in 0..20 {
+        let mut chain = Chain::new(0);
+        // A whole cascade leaves nothing to rebuild, and so leaves the ration for the next repair.
+        let back =
+            BTreeSet::from(chain.ledger.roster().cascades[turn].each_ref().map(|one| one.id));
+        chain.agree(chain.ledger.roster().starts + 1, Vec::new(), &back);
         let last = chain.ledger.roster().clone();
-        let back = stopped;
-        let fresh = |one: &Cascade| {
-            let from_turn = one.iter().cycle().skip(turn).take(HOPS);
-            Some((from_turn.map(|relay| relay.id).find(|id| !spent.contains(id))?, one.clone()))
-        };
-        let broken: Vec<_>;
-        (stopped, broken) = last.cascades.iter().filter_map(fresh).take(10).unzip();
-        spent.extend(stopped.iter().copied());
+        let broken = &last.cascades[turn..turn + HOPS];
+        let stopped = broken.iter().map(|one| one[turn % HOPS].id).collect();
         chain.agree(last.starts + 1, Vec::new(), &stopped);
         let now = &chain.ledger.roster().cascades;
-        assert_eq!(now.len(), 58);
-        let working = last.cascades.len() - broken.len();
-        for new in now[working..].iter().filter(|_| turn > 0) {
+        assert_eq!(now.len(), 59);
+        for new in &now[last.cascades.len() - broken.len()..] {
             assert_eq!(new.iter().filter(|relay| back.contains(&relay.id)).count(), 1);
             assert!(new.iter().all(|relay| !broken.as_flattened().contains(relay)));
         }
+    }
+}
+
+/// Stops one more relay in each of so many cascades, and gives the cascades that the repair has.
+fn stop_more(chain: &mut Chain, stopped: &mut BTreeSet<NodeId>, cascades: usize) -> usize {
+    let last = chain.ledger.roster().clone();
+    stopped.extend(last.cascades.iter().take(cascades).map(|one| one[0].id));
+    chain.agree(last.starts + 1, Vec::new(), stopped);
+    chain.ledger.roster().cascades.len()
+}
+
+#[test]
+fn a_stint_rebuilds_six_cascades_for_nothing_and_the_rest_come_back_with_their_relays() {
+    let (mut chain, mut stopped) = (Chain::new(0), BTreeSet::new());
+    let drawn = chain.ledger.roster().clone();
+    assert_eq!([5, 5, 3].map(|more| stop_more(&mut chain, &mut stopped, more))[..2], [59, 56]);
+    assert!(chain.ledger.roster().cascades.len() <= 53);
+    chain.agree(chain.ledger.roster().starts + 1, Vec::new(), &BTreeSet::new());
+    assert_eq!(chain.ledger.roster().cascades, drawn.cascades);
+
+    let firsts = |from: usize| drawn.cascades[from..from + 5].iter().map(|one| one[1].id).collect();
+    chain.agree(chain.ledger.roster().starts + 1, Vec::new(), &firsts(20));
+    assert_eq!(chain.ledger.roster().cascades.len(), 55);
+    chain.agree(drawn.starts + Term::stint(drawn.params.epoch_rounds), Vec::new(), &firsts(20));
+    assert_eq!(chain.ledger.roster().cascades.len(), 59);
+}
+
+/// An enemy could otherwise spend the ration, and then close every cascade but its own.
+#[test]
+fn the_ration_never_keeps_a_quarter_of_the_cascades_closed() {
+    let (mut chain, mut stopped) = (Chain::new(0), BTreeSet::new());
+    for more in [10, 4, 4, 4, 4, 30, 4, 4, 4] {
+        let cascades = stop_more(&mut chain, &mut stopped, more);
+        assert!(4 * cascades > 3 * ((RELAYS - stopped.len()) / HOPS), "{cascades}");
     }
 }
 

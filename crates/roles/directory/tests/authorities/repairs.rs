@@ -205,11 +205,23 @@ fn a_repair_parts_the_ends_of_cut_links_and_moves_nobody_to_another_cascade() {
     assert!(!is_repair(&next(&mut rig)));
 }
 
+/// No order parts them otherwise. See `journal/bugs/cuts-can-choose-the-exit.md`.
+#[test]
+#[should_panic(expected = "the exit has changed")]
+fn cuts_between_middle_relays_make_none_of_them_the_exit() {
+    let mut rig = started(4, 20, &[]);
+    let exit = rig.place(4).2.id();
+    [1, 2].into_iter().for_each(|hop| _ = cut_after(&mut rig, 0, hop));
+    assert!(next(&mut rig).directory().cascades[0][4].id == exit, "the exit has changed");
+}
+
 #[test]
 fn no_document_has_the_ends_of_a_cut_link_as_neighbours() {
     let mut rig = started(4, 31, &[]);
     for turn in 0..24 {
-        (0..6).for_each(|cascade| _ = cut_after(&mut rig, cascade, (turn + cascade as usize) % 4));
+        for cascade in 0..rig.latest().directory().cascades.len() {
+            cut_after(&mut rig, cascade as u16, (turn + cascade) % 4);
+        }
         rig.relays.borrow_mut().down.clear();
         if turn % 3 == 0 {
             stop(&mut rig, 1);
@@ -270,7 +282,8 @@ fn relays_that_come_and_go_are_followed_by_repairs_and_never_put_off_the_draw() 
     while documents.len() == 1 || is_repair(&rig.latest()) {
         // A reset may come before they are missed.
         let are_missed = placed(&rig.latest()).is_disjoint(&rig.relays.borrow().down);
-        if are_missed && std::mem::take(&mut rig.relays.borrow_mut().down).is_empty() {
+        if are_missed {
+            rig.relays.borrow_mut().down.clear();
             stop(&mut rig, 15);
         }
         documents.push(next(&mut rig));
