@@ -305,6 +305,11 @@ class KeyRing:
         signatures = encode([one.signature for one in held], list[Signature])
         return digest("key-ring", signatures)[:8]
 
+    def disown(self, directory: Directory) -> None:
+        """Forgets what was signed by a key that has been replaced."""
+        self.keys = {at: key for at, key in self.keys.items() if _is_owners(key, directory)}
+        self.cards = {at: card for at, card in self.cards.items() if _is_owners(card, directory)}
+
     def absorb(self, bundle: Bundle, directory: Directory, round: int) -> None:
         period = round // directory.params.key_rounds
         for key in bundle.keys:
@@ -320,12 +325,15 @@ class KeyRing:
 Published = Signed[MailboxKey] | Signed[NewsroomCard]
 
 
+def _is_owners(one: Published, directory: Directory) -> bool:
+    owners, mailbox = directory.owners, one.body.mailbox
+    return mailbox < len(owners) and one.signer == owners[mailbox]
+
+
 def _improves(new: Published, held: Published | None, directory: Directory) -> bool:
-    owners, mailbox = directory.owners, new.body.mailbox
     return (
         new.body.network == directory.network
-        and mailbox < len(owners)
-        and new.signer == owners[mailbox]
+        and _is_owners(new, directory)
         and (not held or (new.body.serial, new.signature) > (held.body.serial, held.signature))
         and new.authentic
     )

@@ -203,6 +203,7 @@ class Network:
         for old in held.values():
             require(new.supersedes(old) or old.supersedes(new), "the directory undoes a change")
         self.held = sorted([*self.held, update], key=lambda each: each.directory.epoch)[-2:]
+        self.ring.disown(self.newest)
         return True
 
     def _has_keys(self) -> bool:

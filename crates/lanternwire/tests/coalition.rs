@@ -69,7 +69,7 @@ impl Coalition {
 }
 
 fn found() -> Coalition {
-    let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(34).unwrap());
+    let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(37).unwrap());
     let mut it = Coalition { servers: Vec::new(), folder, ports };
     it.step("begin ceremony --name Test");
     // Edited as Notepad would save it.
@@ -233,6 +233,33 @@ fn carry_a_tip(it: &Coalition) {
     assert!(!passes(it.path(), &format!("{desk} status")).contains("Another desk"));
 }
 
+/// The old desk and its replicas stay up, as a thief's would.
+fn replace_the_root_key(it: &mut Coalition) {
+    let at = [(); 3].map(|()| format!("--replica {}", it.address())).join(" ");
+    let newsroom = format!("newsroom --genesis genesis.bin --replace-root {at} --name");
+    it.refused(&format!("coalition {newsroom} Post --out post"), "name a new folder");
+    it.refused(&format!("coalition {newsroom} Pots --out anew"), "no newsroom is listed");
+    assert!(it.step(&format!("{newsroom} Post --out anew")).contains("REPLACES the root key"));
+    let submit = "submit --wait --genesis genesis.bin anew/newsroom.petition";
+    for name in ["ada", "cleo", "dev-new"] {
+        it.refused(&format!("coalition {submit}"), "and needs 3");
+        it.step(&format!("endorse --home {name}/authority anew/newsroom.petition"));
+    }
+    it.step(submit);
+    (1..=3).for_each(|replica| it.start(&format!("anew/mailbox-{replica}")));
+    let desk = "desk --home third --name editor --passphrase-file desk.phrase";
+    passes(
+        it.path(),
+        &format!("{desk} init --genesis genesis.bin --key anew/root.key --work-bits 0"),
+    );
+    passes(it.path(), &format!("{desk} status"));
+    passes(it.path(), "source --timeout 120 --passphrase-file source.phrase reply 1 afterwards");
+    eventually("the new desk shows it", || {
+        String::from_utf8_lossy(&run(it.path(), &format!("{desk} list")).stdout)
+            .contains("afterwards")
+    });
+}
+
 fn audit(it: &Coalition) {
     assert!(passes(it.path(), "audit --genesis genesis.bin --save copy").contains("PASSED"));
     assert!(
@@ -275,6 +302,7 @@ fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes
     replace_a_key(&mut it);
     carry_a_tip(&it);
     move_the_mailbox(&mut it, replicas);
+    replace_the_root_key(&mut it);
     audit(&it);
 }
 

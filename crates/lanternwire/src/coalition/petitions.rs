@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternwire_directory::Ledger;
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
-use lanternwire_protocol::{Address, Admission, Change, Network, NodeId, Replica, Round, codec};
+use lanternwire_protocol::{
+    Address, Admission, Change, Network, NodeId, Replica, Round, Succession, codec, fold,
+};
 
 use super::keys::Keys;
 use super::replicas::{self, Place};
@@ -32,6 +34,9 @@ pub struct Newsroom {
     /// The newsroom's private folder. Name the same one again to move one replica
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Take the place of the listed newsroom of this name, whose root key is stolen or lost. Name a new folder
+    #[arg(long)]
+    replace_root: bool,
 }
 
 impl Newsroom {
@@ -44,9 +49,16 @@ impl Newsroom {
         );
         let keys = Keys(&self.out);
         let is_again = self.out.join("root.key").exists();
+        let asks = is_again || self.replace_root;
+        let ledger = if asks { newest(&network)? } else { Ledger::founding(&network) };
+        let replaces = self.replace_root.then(|| root_of(&ledger, &self.name)).transpose()?;
         let root_key = keys.first_root()?;
         let root = root_key.id();
-        let ledger = if is_again { newest(&network)? } else { Ledger::founding(&network) };
+        ensure!(
+            replaces != Some(root),
+            "{} holds the root key that is listed now; name a new folder with --out",
+            self.out.display()
+        );
         let listed = listed_replicas(&ledger, root);
         let admit = |replicas| {
             let newsroom =
@@ -88,7 +100,14 @@ impl Newsroom {
             replicas.push(replica);
         }
         let path = self.out.join("newsroom.petition");
-        let mut petition = Petition::Newsroom { admission: admit(replicas), sponsors: Vec::new() };
+        let admission = admit(replicas);
+        let mut petition = match replaces {
+            None => Petition::Newsroom { admission, sponsors: Vec::new() },
+            Some(replaces) => Petition::Succession {
+                succession: Succession { admission, replaces },
+                sponsors: Vec::new(),
+            },
+        };
         petition.endorse(&root_key);
         files::write(&path, &codec::encode(&petition))?;
         if !is_again {
@@ -102,6 +121,14 @@ impl Newsroom {
 fn newest(network: &Network) -> Result<Ledger> {
     let ledger = Witnesses::find(network).and_then(|found| found.ledger(network));
     ledger.context("can't learn where the replicas are now")
+}
+
+fn root_of(ledger: &Ledger, name: &str) -> Result<NodeId> {
+    let newsrooms = || ledger.roster().newsrooms.iter();
+    // The first release let two newsrooms have names that fold alike.
+    let exact = newsrooms().find(|one| one.name == name);
+    let named = exact.or_else(|| newsrooms().find(|one| fold(&one.name) == fold(name)));
+    Ok(named.with_context(|| format!("no newsroom is listed as {}", quoted(name)))?.root)
 }
 
 /// None if no directory has that newsroom yet.
@@ -174,6 +201,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool) -> Result<()> {
                 replicas::check_move(&listed, &newsroom.replicas, answers)?;
                 Change::Newsroom(sponsors.clone())
             }
+            Petition::Succession { sponsors, .. } => Change::Succession(sponsors.clone()),
             Petition::Seat(seat) => Change::Seat(seat.clone()),
         };
         witnesses::submit(network, &change).with_context(|| path.display().to_string())
@@ -211,10 +239,26 @@ fn round_at(network: &Network, ms: u64) -> Round {
 
 /// What it asks for, and what to do with it next.
 fn describe(network: &Network, petition: &Petition) -> Result<String> {
-    let next = |signed: usize, then: &str| match network.some_honest().saturating_sub(signed) {
+    let wanted = match petition {
+        Petition::Succession { .. } => network.quorum(),
+        _ => network.some_honest(),
+    };
+    let next = |signed: usize, then: &str| match wanted.saturating_sub(signed) {
         0 => format!("It has enough signatures. Next: {then}."),
         1 => "Next: 1 more authority runs `lanternwire coalition endorse` on it.".to_owned(),
         more => format!("Next: {more} more authorities run `lanternwire coalition endorse` on it."),
+    };
+    let admits = |admission: &Admission, signers: Vec<NodeId>, besides: String| {
+        let newsroom = &admission.newsroom;
+        let at: Vec<_> =
+            newsroom.replicas.iter().map(|one| quoted(&one.address.to_string())).collect();
+        let (name, root, at) = (quoted(&newsroom.name), newsroom.root, at.join(", "));
+        let signed = signers.iter().filter(|signer| **signer != root).count();
+        let next = next(signed, "`lanternwire coalition submit`");
+        let text = format!(
+            "a petition for the newsroom {name}, at {at},\nwith the root key {root}.\n{besides}{next}"
+        );
+        (admission.network == network.id(), text)
     };
     let (ours, text) = match petition {
         Petition::Relay(ticket) => {
@@ -232,16 +276,14 @@ fn describe(network: &Network, petition: &Petition) -> Result<String> {
             (invitation.network == network.id(), text)
         }
         Petition::Newsroom { admission, sponsors } => {
-            let newsroom = &admission.newsroom;
-            let at: Vec<_> =
-                newsroom.replicas.iter().map(|one| quoted(&one.address.to_string())).collect();
-            let (name, root, at) = (quoted(&newsroom.name), newsroom.root, at.join(", "));
-            let signed = sponsors.iter().filter(|one| one.signer != root).count();
-            let next = next(signed, "`lanternwire coalition submit`");
-            let text = format!(
-                "a petition for the newsroom {name}, at {at},\nwith the root key {root}.\n{next}"
+            admits(admission, sponsors.iter().map(|one| one.signer).collect(), String::new())
+        }
+        Petition::Succession { succession: Succession { admission, replaces }, sponsors } => {
+            let besides = format!(
+                "It REPLACES the root key {replaces}, and gets that newsroom's sources. \
+                 Confirm both keys with the newsroom.\n"
             );
-            (admission.network == network.id(), text)
+            admits(admission, sponsors.iter().map(|one| one.signer).collect(), besides)
         }
         Petition::Seat(seat) => {
             let (name, serial) = (quoted(&seat.body.name), seat.body.serial);

@@ -312,6 +312,7 @@ impl View {
         let before = self.newest().epoch;
         let held = self.directories.take(response, phone, &self.network, io.disk);
         if self.newest().epoch > before {
+            self.keys.disown_cards(self.directories.newest());
             (self.reachable.0, self.directory_taken) = (None, io.now.awake);
             (self.directory.wanted, self.directory.misses) = (false, 0);
             self.errands.finish(Need::Directory, io);

@@ -1,13 +1,14 @@
-//! Who may change the coalition: new relays, new newsrooms and new keys for a seat.
+//! Who may change the coalition: new relays, new newsrooms, and new keys for a newsroom or a seat.
 //!
 //! A relay or a newsroom needs enough sponsors to include an honest authority, so liars alone
 //! can't fill the network with their own. A seat answers only to its offline root key.
+//! To take a newsroom's mailbox from its root key needs a quorum.
 
 use std::collections::BTreeSet;
 
 use lanternwire_protocol::{
-    Admission, Change, Digest, MAX_MAILBOXES, MAX_RELAYS, Newsroom, Seat, Signed, Statement, codec,
-    fold,
+    Admission, Change, Digest, MAX_MAILBOXES, MAX_RELAYS, Newsroom, Seat, Signed, Statement,
+    Succession, codec, fold,
 };
 
 use crate::Ledger;
@@ -57,6 +58,7 @@ pub(crate) fn asks_the_same(one: &Change, other: &Change) -> bool {
             one.body == other.body
         }
         (Change::Newsroom(one), Change::Newsroom(other)) => one[0].body == other[0].body,
+        (Change::Succession(one), Change::Succession(other)) => one[0].body == other[0].body,
         _ => one == other,
     }
 }
@@ -91,6 +93,7 @@ impl Ledger {
         match &mut change {
             Change::Relay { invitations, .. } => trim(self, invitations),
             Change::Newsroom(admissions) => trim(self, admissions),
+            Change::Succession(successions) => trim(self, successions),
             Change::Seat(_) => {}
         }
         change
@@ -125,27 +128,53 @@ impl Ledger {
                     Ok(Subject::Ticket(invitation.ticket))
                 }
             }
-            Change::Newsroom(admissions) => self.newsroom_subject(self.common(admissions)?),
+            Change::Newsroom(all) => {
+                self.newsroom_subject(self.common(all)?, &self.roster().newsrooms)
+            }
+            Change::Succession(all) => self.succession_subject(self.common(all)?),
             Change::Seat(seat) => self.seat_subject(seat),
         }
     }
 
     pub(crate) fn check_sponsors(&self, change: &Change) -> Result<(), BadChange> {
+        let some_honest = self.network().some_honest();
         let forged = |_| BadChange::Malformed("its signature is not valid");
         match change {
             Change::Relay { invitations, redemption } => {
                 redemption.check().map_err(forged)?;
-                self.sponsored(invitations)
+                self.sponsored(invitations, some_honest)
             }
-            Change::Newsroom(admissions) => self.sponsored(admissions),
+            Change::Newsroom(admissions) => self.sponsored(admissions, some_honest),
+            Change::Succession(all) => self.sponsored(all, self.network().quorum()),
             Change::Seat(seat) => seat.check().map(drop).map_err(forged),
         }
     }
 
-    fn newsroom_subject(&self, admission: &Admission) -> Result<Subject, BadChange> {
+    /// The old replicas keep the old root's card, and may be its thief's, so none of them stays.
+    fn succession_subject(&self, succession: &Succession) -> Result<Subject, BadChange> {
+        let Succession { admission, replaces } = succession;
+        let mut listed = self.roster().newsrooms.clone();
+        let is_new = listed.iter().all(|one| one.root != admission.newsroom.root);
+        let old = listed.iter_mut().find(|one| one.root == *replaces && is_new);
+        let Some(old) = old.filter(|_| self.rulebook.rules().has_fourth_layout()) else {
+            let has_applied = listed.contains(&admission.newsroom);
+            return Err(if has_applied { BadChange::Applied } else { BadChange::Replaced });
+        };
+        let stays = |id| old.replicas.iter().any(|one| one.id == id);
+        if admission.newsroom.replicas.iter().any(|one| stays(one.id)) {
+            return Err(BadChange::Malformed("a new root key needs new keys for its replicas"));
+        }
+        old.root = admission.newsroom.root;
+        self.newsroom_subject(admission, &listed).map(|_| Subject::Newsroom(*replaces))
+    }
+
+    fn newsroom_subject(
+        &self,
+        admission: &Admission,
+        listed: &[Newsroom],
+    ) -> Result<Subject, BadChange> {
         self.is_ours(admission.network)?;
         let Newsroom { name, root, replicas } = &admission.newsroom;
-        let listed = &self.roster().newsrooms;
         if !self.is_name(name)
             || !(1..=MAX_REPLICAS).contains(&replicas.len())
             || !replicas.iter().all(|replica| replica.address.is_well_formed())
@@ -217,12 +246,12 @@ impl Ledger {
         alike.then_some(first).ok_or(BadChange::Malformed("its sponsors signed different things"))
     }
 
-    fn sponsored<T: Statement>(&self, signed: &[Signed<T>]) -> Result<(), BadChange> {
+    fn sponsored<T: Statement>(&self, signed: &[Signed<T>], want: usize) -> Result<(), BadChange> {
         let seats: BTreeSet<_> = signed
             .iter()
             .filter_map(|one| self.seat_of(one.signer).filter(|_| one.check().is_ok()))
             .collect();
-        let (got, want) = (seats.len(), self.network().some_honest());
+        let got = seats.len();
         (got >= want).then_some(()).ok_or(BadChange::Sponsors { got, want })
     }
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_protocol::{
     Admission, BadGenesis, Change, Identity, Invitation, Network, NodeId, Redemption, Round, Seat,
-    Signed, SignedGenesis, Statement,
+    Signed, SignedGenesis, Statement, Succession,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,6 +16,11 @@ pub enum Petition {
         sponsors: Vec<Signed<Admission>>,
     },
     Seat(Signed<Seat>),
+    /// The new root signs first, likewise.
+    Succession {
+        succession: Succession,
+        sponsors: Vec<Signed<Succession>>,
+    },
 }
 
 /// All that a volunteer needs to enrol one relay. Whoever holds it can use it, once.
@@ -41,6 +46,7 @@ impl Petition {
                     && ticket.network().is_ok_and(|own| own.id() == network)
             }
             Self::Newsroom { admission, sponsors } => hold(admission, sponsors),
+            Self::Succession { succession, sponsors } => hold(succession, sponsors),
             Self::Seat(seat) => seat.check().is_ok(),
         }
     }
@@ -54,6 +60,7 @@ impl Petition {
         match self {
             Self::Relay(ticket) => add(&ticket.invitation, &mut ticket.sponsors, authority),
             Self::Newsroom { admission, sponsors } => add(admission, sponsors, authority),
+            Self::Succession { succession, sponsors } => add(succession, sponsors, authority),
             Self::Seat(_) => {}
         }
     }

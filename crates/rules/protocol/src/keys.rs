@@ -64,9 +64,9 @@ impl KeyRing {
         let current = |key: &Signed<MailboxKey>| {
             key.body.period.abs_diff(period) <= 1 && owns(key.signer, key.body.mailbox)
         };
-        let before = self.keys.len();
+        let (mut changed, before) = (self.disown_cards(directory), self.keys.len());
         self.keys.retain(|_, key| current(key));
-        let mut changed = self.keys.len() != before;
+        changed |= self.keys.len() != before;
         let mailboxes = usize::from(directory.mailbox_count());
         for key in bundle.keys.into_iter().take(3 * mailboxes) {
             if key.body.network == directory.network && current(&key) {
@@ -83,6 +83,13 @@ impl KeyRing {
             }
         }
         changed
+    }
+
+    /// Forgets the cards of root keys that have been replaced. Returns whether there were any.
+    pub fn disown_cards(&mut self, directory: &Directory) -> bool {
+        let before = self.cards.len();
+        self.cards.retain(|mailbox, card| directory.mailbox_owner(*mailbox) == Some(card.signer));
+        self.cards.len() != before
     }
 
     pub fn key(&self, mailbox: MailboxId, period: u64) -> Option<&HybridKey> {

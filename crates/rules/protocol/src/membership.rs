@@ -10,6 +10,7 @@ crate::statements! {
     Invitation => "invitation",
     Redemption => "redemption",
     Admission => "admission",
+    Succession => "succession",
 }
 
 /// A relay that the coalition has let in. A cascade holds at most one of an operator's.
@@ -67,23 +68,32 @@ pub struct Admission {
     pub newsroom: Newsroom,
 }
 
+/// An authority's "this newsroom takes the place and the mailbox of the one with that root key."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Succession {
+    pub admission: Admission,
+    pub replaces: NodeId,
+}
+
 /// A change to the coalition. It carries its own authority, so anyone may hand it to a witness.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Change {
     Relay { invitations: Vec<Signed<Invitation>>, redemption: Signed<Redemption> },
     Newsroom(Vec<Signed<Admission>>),
     Seat(Signed<Seat>),
+    Succession(Vec<Signed<Succession>>),
 }
 
 impl Change {
     /// Whether every id that it brings in [is sound](NodeId::is_sound).
     pub fn has_sound_ids(&self) -> bool {
+        let is_sound = |Admission { newsroom: Newsroom { root, replicas, .. }, .. }: &Admission| {
+            root.is_sound() && replicas.iter().all(|replica| replica.id.is_sound())
+        };
         match self {
             Self::Relay { redemption, .. } => redemption.body.relay.is_sound(),
-            Self::Newsroom(admissions) => admissions.iter().all(|admission| {
-                let Newsroom { root, replicas, .. } = &admission.body.newsroom;
-                root.is_sound() && replicas.iter().all(|replica| replica.id.is_sound())
-            }),
+            Self::Newsroom(all) => all.iter().all(|one| is_sound(&one.body)),
+            Self::Succession(all) => all.iter().all(|one| is_sound(&one.body.admission)),
             Self::Seat(seat) => seat.body.has_sound_ids(),
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_protocol::{
     Admission, Change, Directory, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Seat, Signed,
+    Succession,
 };
 
 use crate::change::admission_digest;
@@ -33,6 +34,7 @@ pub(super) fn apply(
             (Change::Newsroom(admissions), _) => {
                 admit(ledger, directory, record, &admissions[0].body)
             }
+            (Change::Succession(all), _) => succeed(ledger, directory, record, &all[0].body),
             (Change::Seat(seat), Subject::Seat(at)) => seats.push((at, seat)),
             _ => unreachable!("a change fills a slot of its own kind"),
         }
@@ -66,6 +68,17 @@ fn admit(ledger: &Ledger, directory: &mut Directory, record: &mut Record, admiss
         None => return,
     }
     record.admitted.push(admission_digest(admission));
+}
+
+/// The new root key takes the old one's place, and so its mailbox and its sources' conversations.
+fn succeed(ledger: &Ledger, directory: &mut Directory, record: &mut Record, change: &Succession) {
+    let (new, mut listed) = (&change.admission.newsroom, directory.newsrooms.clone());
+    let is_new = listed.iter().all(|one| one.root != new.root);
+    listed.iter_mut().filter(|one| one.root == change.replaces).for_each(|one| one.root = new.root);
+    if is_new && !ledger.takes_a_name(new, &listed) {
+        directory.newsrooms = listed;
+        admit(ledger, directory, record, &change.admission);
+    }
 }
 
 /// A seat is out until its new servers start. So one changes at a time, and only while a quorum of

@@ -1,7 +1,7 @@
 //! Relays, newsrooms and new keys join a running network, and only with the right signatures.
 
 use lanternwire_directory::{BadChange, Conduct};
-use lanternwire_founding::{AuthorityKeys, Petition, Ticket};
+use lanternwire_founding::{AuthorityKeys, Beacon, Petition, Ticket};
 use lanternwire_protocol::*;
 use lanternwire_world::Fate;
 
@@ -312,15 +312,55 @@ fn the_signature_of_a_replaced_key_spoils_no_invitation() {
     assert_eq!(rig.hand_in(0, trimmed), Ok(()));
 }
 
-/// No change withdraws a root key, so whoever has stolen one keeps the newsroom's name.
+/// Gives the first newsroom the root `new`, whose key is its one replica's too.
+fn succession(rig: &Rig, new: NodeId, sponsors: usize) -> Change {
+    let old = rig.latest().directory().newsrooms[0].clone();
+    let Change::Newsroom(signed) = admission(rig, &old.name, new, 1) else { unreachable!() };
+    let succession = Succession { admission: signed[0].body.clone(), replaces: old.root };
+    let sign = |keys: &AuthorityKeys| Signed::new(succession.clone(), &keys.authority);
+    Change::Succession(rig.coalition.authorities[..sponsors].iter().map(sign).collect())
+}
+
 #[test]
-#[should_panic(expected = "another newsroom has that name")]
-fn the_coalition_can_give_a_newsroom_a_new_root_key() {
+fn a_quorum_can_give_a_newsroom_a_new_root_key_and_nobody_can_replay_that() {
     let mut rig = Rig::new(1, spec(4, 5), &[]);
-    let name = rig.next().directory().newsrooms[0].name.clone();
+    let old = rig.next().directory().newsrooms[0].clone();
     let root = Identity::generate(rig.world.rng()).id();
-    rig.hand_in(0, admission(&rig, &name, root, 1)).unwrap();
-    assert_eq!(rig.next().directory().newsrooms[0].root, root);
+    let (few, change) = (succession(&rig, root, 2), succession(&rig, root, 3));
+    assert_eq!(rig.hand_in(0, few), Err(BadChange::Sponsors { got: 2, want: 3 }));
+    let keeps_a_replica = succession(&rig, old.replicas[0].id, 3);
+    assert!(matches!(rig.hand_in(0, keeps_a_replica), Err(BadChange::Malformed(_))));
+    rig.hand_in(0, change.clone()).unwrap();
+    let listed = rig.next().directory().newsrooms.clone();
+    assert_eq!(Vec::from_iter(listed.iter().map(|one| (&one.name, one.root))), [(&old.name, root)]);
+    assert_eq!(rig.hand_in(0, change.clone()), Err(BadChange::Applied));
+    assert!(rig.hand_in(0, admission(&rig, &old.name, old.root, 1)).is_err());
+
+    rig.hand_in(0, succession(&rig, old.root, 3)).unwrap();
+    rig.next();
+    assert_eq!(rig.hand_in(0, change), Err(BadChange::Replaced));
+}
+
+/// The genesis fixes the key, and no change deals its shares again.
+#[test]
+#[should_panic(expected = "the old shares still give the seed")]
+fn shares_that_were_stolen_before_every_seat_changed_its_keys_foretell_no_seed() {
+    let mut rig = Rig::new(1, spec(4, 5), &[]);
+    rig.next();
+    let stolen = rig.coalition.authorities.clone();
+    for (at, old) in stolen.iter().enumerate() {
+        let [authority, witness] = [(); 2].map(|()| Identity::generate(rig.world.rng()));
+        let first = rig.coalition.network.seats[at].body.clone();
+        let seat = Seat { serial: 1, authority: authority.id(), witness: witness.id(), ..first };
+        rig.add_seat(AuthorityKeys { authority, witness, ..old.clone() }, None);
+        rig.hand_in(at, Change::Seat(Signed::new(seat, &old.root))).unwrap();
+        assert_eq!(rig.next().directory().seats[at].body.serial, 1);
+        rig.next();
+    }
+    let (beacon, next) = (Beacon::of(&rig.coalition.network).unwrap(), rig.latest().epoch() + 1);
+    let parts = (0..).zip(&stolen).map(|(seat, keys)| (seat, beacon.sign(&keys.beacon, next)));
+    let foretold = beacon.combine(next, &mut parts.collect());
+    assert!(foretold != Some(rig.next().record.beacon), "the old shares still give the seed");
 }
 
 #[test]
