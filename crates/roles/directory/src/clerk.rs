@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternwire_machine::{Allowance, Io, Now, Steady};
+use lanternwire_machine::{Io, Now, Steady};
 use lanternwire_protocol::{Epoch, Network, NodeId, Params};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
+use crate::budget::{Budget, Work};
 use crate::pool::{Pool, Unwanted};
 use crate::search::Search;
 use crate::talk::{Hello, Talk};
@@ -21,11 +22,6 @@ const VERSION: u16 = 1;
 const ITEMS_A_MESSAGE: usize = 1000;
 const DOCUMENTS_A_REQUEST: u64 = 8;
 
-/// What each peer may spend in a tick, so that a liar can't keep us from the others. A message
-/// costs 1, and 1 more for each `COST_BYTES`. Past the allowance, messages are dropped unread.
-const ALLOWANCE: u64 = 256;
-const COST_BYTES: usize = 64 << 10;
-
 pub(crate) struct Clerk {
     pub me: NodeId,
     pub ledger: Ledger,
@@ -33,7 +29,7 @@ pub(crate) struct Clerk {
     pub archive: Archive,
     pub boot: u64,
     contacts: BTreeMap<NodeId, Contact>,
-    pub allowance: Allowance<NodeId>,
+    pub budget: Budget,
     /// The pool's items before this number have been sent to everyone once.
     pushed: u64,
     next_push: Steady,
@@ -83,7 +79,7 @@ impl Clerk {
             pool,
             boot: io.rng.random_range(1..=u64::MAX),
             contacts: BTreeMap::new(),
-            allowance: Allowance::new(ALLOWANCE),
+            budget: Budget::new(),
             pushed: 0,
             next_push: io.now.steady,
             asked: None,
@@ -98,7 +94,7 @@ impl Clerk {
 
     /// Charges a message to its sender. Returns whether it is to be read.
     pub fn hears(&mut self, from: NodeId, message: &[u8]) -> bool {
-        self.allowance.take(from, 1 + (message.len() / COST_BYTES) as u64)
+        self.budget.take_bytes(from, Work::Hearing, message)
     }
 
     /// The peer, if it has been heard lately.
@@ -143,11 +139,22 @@ impl Clerk {
     }
 
     /// Sends an authority the items that its greeting shows it to lack. A witness takes none.
-    pub fn resend(&self, to: NodeId, hello: &Hello, io: &mut Io) {
+    pub fn resend(&mut self, to: NodeId, hello: &Hello, io: &mut Io) {
         let is_lacking = hello.echo == self.boot && hello.cursor < self.pushed;
-        if is_lacking && self.ledger.seat_of(to).is_some() {
-            self.send_items(to, hello.cursor, io);
+        if is_lacking
+            && self.ledger.seat_of(to).is_some()
+            && self.budget.take(to, Work::Serving, Budget::HEAVY)
+            && let Some(items) = self.items_for(to, hello.cursor)
+        {
+            self.serve(to, &items, io);
         }
+    }
+
+    /// Sends a peer what it has asked for, and charges it for that.
+    pub fn serve(&mut self, to: NodeId, talk: &Talk, io: &mut Io) {
+        let message = talk.to_message();
+        self.budget.take_bytes(to, Work::Serving, &message);
+        io.send(to, message);
     }
 
     /// Sends new items to every authority, and writes what must outlive a restart. A burst of
@@ -167,14 +174,14 @@ impl Clerk {
         }
         if waiting {
             for to in self.ledger.authorities().filter(|to| *to != self.me) {
-                self.send_items(to, self.pushed, io);
+                self.items_for(to, self.pushed).inspect(|items| io.send(to, items.to_message()));
             }
             self.pushed = self.pool.next();
         }
         Duration::MAX
     }
 
-    fn send_items(&self, to: NodeId, from: u64, io: &mut Io) {
+    fn items_for(&self, to: NodeId, from: u64) -> Option<Talk> {
         let seat = self.ledger.roster().seats.iter().find(|seat| seat.body.authority == to);
         let own_authority = seat.is_some_and(|seat| seat.body.witness == self.me);
         let is_witness = self.ledger.roster().is_witness(self.me);
@@ -184,19 +191,27 @@ impl Clerk {
         let end = items.get(ITEMS_A_MESSAGE).map_or(self.pool.next(), |(number, _)| *number);
         // A cursor that lags only for lack of such items is put right by the next greeting.
         if items.is_empty() && from == self.pushed {
-            return;
+            return None;
         }
         let items = items.into_iter().take(ITEMS_A_MESSAGE).map(|(_, item)| item.clone()).collect();
-        io.send(to, Talk::Items { boot: self.boot, from, to: end, items }.to_message());
+        Some(Talk::Items { boot: self.boot, from, to: end, items })
     }
 
-    /// Stops at the first false item, which no honest peer would send.
+    /// Stops at the first false item, which no honest peer would send. Its own witness has no budget,
+    /// or hostile relays could use that up, and keep out what only that witness can tell.
     pub fn take_items(&mut self, sender: NodeId, boot: u64, span: (u64, u64), items: Vec<Item>) {
+        let seat = self.ledger.roster().seat_of_witness(sender);
+        let is_own = seat.is_some_and(|seat| seat.body.authority == self.me);
+        if !is_own && !self.budget.has_room(sender, Work::Items) {
+            return;
+        }
+        let (looks, checked) = (items.len(), self.pool.checks);
         for item in items.into_iter().take(ITEMS_A_MESSAGE) {
             if self.pool.offer(&self.ledger, sender, item) == Unwanted::False {
-                return;
+                return self.budget.exhaust(sender, Work::Items);
             }
         }
+        self.budget.charge_items(sender, Work::Items, looks, self.pool.checks - checked);
         if let Some(contact) = self.contacts.get_mut(&sender)
             && contact.boot == boot
             && span.0 <= contact.cursor
@@ -207,11 +222,14 @@ impl Clerk {
 
     /// Takes the next document. Returns whether it was that.
     pub fn take_document(&mut self, from: NodeId, document: Arc<Document>) -> bool {
-        if !self.archive.has_room() || self.ledger.append(document.clone()).is_err() {
+        let is_worth_checking = self.archive.has_room()
+            && document.epoch() == self.ledger.next_epoch()
+            && (from == self.me || self.budget.take(from, Work::Documents, Budget::HEAVY));
+        if !is_worth_checking || self.ledger.append(document.clone()).is_err() {
             return false;
         }
         self.source = Some(from);
-        self.allowance.forgive(&from);
+        self.budget.forgive(from);
         self.archive.push(document);
         self.pool.review(&self.ledger);
         let seats = &self.ledger.roster().seats;
@@ -256,8 +274,9 @@ impl Clerk {
     }
 
     /// Stores an old document in place of a damaged one, if the next in the chain names it.
-    pub fn mend(&mut self, document: &Document, io: &mut Io) {
+    pub fn mend(&mut self, from: NodeId, document: &Document, io: &mut Io) {
         if self.archive.damaged() == Some(document.epoch())
+            && self.budget.take(from, Work::Documents, Budget::HEAVY)
             && let Some(next) = self.hand_out(document.epoch() + 1, io)
             && let Ok(roster) = document.verify(self.ledger.network())
             && roster.digest() == next.directory().previous
@@ -266,18 +285,19 @@ impl Clerk {
         }
     }
 
-    /// A peer may read onward as fast as it likes, but go back only once a tick.
+    /// A peer may read onward as far as its budget goes, but go back only once a tick.
     pub fn serve_documents(&mut self, to: NodeId, first: Epoch, io: &mut Io) {
         let pace = tick(self.params()) / 2;
         let Some(contact) = self.contacts.get_mut(&to) else { return };
-        if first < contact.served.1 && io.now.steady - contact.served.0 < pace {
+        let is_hasty = first < contact.served.1 && io.now.steady - contact.served.0 < pace;
+        if is_hasty || !self.budget.has_room(to, Work::Serving) {
             return;
         }
         let beyond = self.ledger.next_epoch().min(first + DOCUMENTS_A_REQUEST);
         contact.served = (io.now.steady, beyond);
         for epoch in first.0..beyond.0 {
             let Some(document) = self.hand_out(Epoch(epoch), io) else { return };
-            io.send(to, Talk::Document(document).to_message());
+            self.serve(to, &Talk::Document(document), io);
         }
     }
 

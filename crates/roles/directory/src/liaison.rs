@@ -79,7 +79,7 @@ impl Liaison {
             }
             Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
             Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
-                self.clerk.mend(&old, io);
+                self.clerk.mend(from, &old, io);
             }
             Talk::Document(document) if self.clerk.take_document(from, document.clone()) => {
                 return Some(document);
@@ -107,7 +107,7 @@ impl Liaison {
         self.clerk.catch_up(false, io);
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
-            self.clerk.allowance.renew();
+            self.clerk.budget.renew();
             self.clerk.tend_archive(io);
             if let Some(now) = self.clerk.pool.round {
                 self.hearings.retain(|dispute| counted(&self.clerk.ledger, dispute, now).is_some());

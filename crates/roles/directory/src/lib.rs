@@ -9,6 +9,7 @@ mod archive;
 mod audit;
 mod authority;
 mod basis;
+mod budget;
 mod build;
 mod change;
 mod clerk;

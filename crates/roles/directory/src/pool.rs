@@ -26,6 +26,8 @@ pub(crate) struct Pool {
     pub round: Option<Round>,
     /// Whether [`Pool::to_save`] has changed since this was last cleared.
     pub unsaved: bool,
+    /// How many items have had the costly check.
+    pub checks: usize,
 }
 
 #[derive(Debug)]
@@ -66,6 +68,7 @@ impl Pool {
         {
             return Unwanted::Held;
         }
+        self.checks += 1;
         if !ledger.is_authentic(&item) {
             return Unwanted::False;
         }
@@ -189,6 +192,7 @@ impl Pool {
         if voided.is_empty() {
             return Unwanted::Idle;
         }
+        self.checks += 1;
         if !ledger.is_authentic(answer) {
             return Unwanted::False;
         }

@@ -4,6 +4,7 @@ use lanternwire_machine::{NodeId, Now, Steady};
 use lanternwire_protocol::{BatchId, Bulletin, Consensus, Signed};
 
 use crate::Follower;
+use crate::exchange::Spending;
 
 #[derive(Default)]
 pub struct Selection {
@@ -26,7 +27,10 @@ impl Follower {
     pub(crate) fn take_bulletin(&mut self, from: NodeId, bulletin: Signed<Bulletin>, now: Now) {
         if let Some(heard) = self.heard.get_mut(&from) {
             heard.pong.bulletin = Some(bulletin);
-            self.bulletins.until = now.steady;
+            // Choosing again is costly. Past its allowance, its news waits for the next choice.
+            if self.allowance.take((from, Spending::Bulletins), 1) {
+                self.bulletins.until = now.steady;
+            }
         }
     }
 

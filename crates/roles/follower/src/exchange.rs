@@ -4,15 +4,25 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::wire::{Message, Ping, Pong, Response};
-use lanternwire_protocol::{Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
+use lanternwire_protocol::{Bundle, Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
 use rand::seq::IteratorRandom;
 
 use crate::clock::micros;
 use crate::{Follower, Heard};
 
-/// Directories and key rings that one peer may send or ask for between two pings. The rest are
-/// dropped, and an honest peer asks again.
+/// What one peer may cost between two pings, in each kind. The rest is dropped, and an honest peer
+/// asks again.
 pub const ALLOWANCE: u64 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spending {
+    Bulletins,
+    Directories,
+    Keys,
+    WantedDirectories,
+    WantedKeys,
+}
+
 /// The longest gap between pings while a server has no time or no cascades.
 const EAGER: Duration = Duration::from_millis(500);
 
@@ -24,22 +34,19 @@ impl Follower {
             Message::Bulletin(bulletin) => self.take_bulletin(from, bulletin, io.now),
             Message::Directory(certified) => self.take_directory(from, *certified, io),
             Message::WantDirectory(epoch) => {
-                if let Some(roster) =
-                    self.roster(epoch).cloned().filter(|_| self.allowance.take(from, 1))
+                // Every relay may ask every other, whose line its cascade needs.
+                let cost = if self.newest().is_witness(self.me) { 1 } else { ALLOWANCE / 2 };
+                if self.roster(epoch).is_some()
+                    && self.allowance.take((from, Spending::WantedDirectories), cost)
                 {
-                    send_directory(&roster, [from], io);
+                    self.roster(epoch).inspect(|roster| send_directory(roster, [from], io));
                 }
             }
-            Message::Keys(bundle) => {
-                if self.newest().place_of(from).is_none() && self.allowance.take(from, 1) {
-                    self.keys.merge(bundle, self.shelf.newest(), self.clock.round(io.now));
-                    if let Some(heard) = self.heard.get_mut(&from) {
-                        heard.fetched = Some(heard.pong.keys);
-                    }
-                }
-            }
+            Message::Keys(bundle) => self.take_keys(from, bundle, io),
             Message::WantKeys => {
-                if self.allowance.take(from, 1) {
+                if self.newest().is_witness(self.me)
+                    && self.allowance.take((from, Spending::WantedKeys), ALLOWANCE)
+                {
                     io.send(from, self.keys.message());
                 }
             }
@@ -78,11 +85,36 @@ impl Follower {
 
     fn take_directory(&mut self, from: NodeId, certified: Certified, io: &mut Io) {
         let epoch = certified.directory.epoch;
-        if self.shelf.lacks(epoch)
-            && self.allowance.take(from, 1)
-            && certified.verify(&self.network).is_ok_and(|roster| self.adopt(roster, io))
-        {
+        let account = (from, Spending::Directories);
+        if !self.shelf.lacks(epoch) || !self.allowance.take(account, 1) {
+            return;
+        }
+        let Ok(roster) = certified.verify(&self.network) else {
+            return self.allowance.charge(account, ALLOWANCE);
+        };
+        if self.adopt(roster, io) {
             self.ask_for_older(from, io);
+        }
+    }
+
+    /// A witness may send any keys, and a replica those of its own mailbox. Nobody else has any to send.
+    fn take_keys(&mut self, from: NodeId, mut bundle: Bundle, io: &mut Io) {
+        let roster = self.shelf.newest();
+        if !self.allowance.take((from, Spending::Keys), 1) {
+            return;
+        }
+        if !roster.is_witness(from) {
+            let newsrooms = roster.newsroom_mailboxes();
+            let own = newsrooms.filter(|(_, one)| one.replicas.iter().any(|one| one.id == from));
+            let own = BTreeSet::from_iter(own.map(|(mailbox, _)| mailbox));
+            bundle.keys.retain(|key| own.contains(&key.body.mailbox));
+            bundle.cards.retain(|card| own.contains(&card.body.mailbox));
+            bundle.keys.truncate(3 * own.len());
+            bundle.cards.truncate(own.len());
+        }
+        self.keys.merge(bundle, roster, self.clock.round(io.now));
+        if let Some(heard) = self.heard.get_mut(&from) {
+            heard.fetched = Some(heard.pong.keys);
         }
     }
 

@@ -59,7 +59,7 @@ pub struct Follower {
     heard: BTreeMap<NodeId, Heard>,
     bulletins: bulletins::Selection,
     /// Costly messages taken from each peer since the last ping.
-    allowance: Allowance<NodeId>,
+    allowance: Allowance<(NodeId, exchange::Spending)>,
     next_ping: Steady,
     next_key_fetch: Steady,
     /// When a witness first spoke of an epoch that is still not held.

@@ -1,5 +1,6 @@
-//! A follower believes enough seats, and not enough keys.
+//! A follower believes enough seats, and not enough keys, and gives no one peer much of its time.
 
+use lanternwire_crypto::HybridSecret;
 use lanternwire_follower::Follower;
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Io, Now, Rng};
@@ -73,4 +74,45 @@ fn a_seat_that_has_just_changed_its_witness_key_is_heard_once() {
     assert_eq!(follower.standing(now), Standing::Unknown);
     follower.handle(authorities[1].witness.id(), lie(), io);
     assert_eq!(follower.standing(now), expelled);
+}
+
+/// The messages that a server sends to a relay that asks the same thing a hundred times.
+fn answers(is_witness: bool, question: impl Fn() -> Message) -> usize {
+    let rng = &mut Rng::seed_from_u64(1);
+    let Coalition { network, authorities, relays, .. } =
+        Coalition::generate(Spec::named(Params::default(), 4, 5, 1), rng).unwrap();
+    let me = if is_witness { authorities[0].witness.id() } else { relays[0].id() };
+    let (now, disk) = (Now::default(), &mut MemoryDisk::new());
+    let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };
+    let mut follower = Follower::open(network, me, io);
+    io.actions.clear();
+    (0..100).for_each(|_| _ = follower.handle(relays[1].id(), question(), io));
+    io.actions.len()
+}
+
+#[test]
+fn a_relay_gets_one_key_ring_a_round_from_a_witness_and_little_from_another_relay() {
+    assert_eq!([true, false].map(|one| answers(one, || Message::WantKeys)), [1, 0]);
+    assert_eq!([true, false].map(|one| answers(one, || Message::WantDirectory(Epoch(0)))), [8, 2]);
+}
+
+#[test]
+fn keys_are_checked_only_if_a_witness_or_their_own_replica_sends_them() {
+    let rng = &mut Rng::seed_from_u64(1);
+    let Coalition { network, relays, newsrooms, authorities, .. } =
+        Coalition::generate(Spec::named(Params::default(), 4, 5, 2), rng).unwrap();
+    let key = HybridSecret::from_seed([1; 32]).public();
+    let body =
+        MailboxKey { network: network.id(), mailbox: MailboxId(4), period: 0, serial: 0, key };
+    let bundle = Bundle { keys: vec![Signed::new(body, &newsrooms[0].root)], cards: Vec::new() };
+    let senders =
+        [&relays[1], &newsrooms[1].replicas[0], &newsrooms[0].replicas[0], &authorities[1].witness];
+    let taken = senders.map(|sender| {
+        let (now, disk) = (Now::default(), &mut MemoryDisk::new());
+        let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };
+        let mut follower = Follower::open(network.clone(), authorities[0].witness.id(), io);
+        follower.handle(sender.id(), Message::Keys(bundle.clone()), io);
+        follower.keys().key(MailboxId(4), 0).is_some()
+    });
+    assert_eq!(taken, [false, false, true, true]);
 }

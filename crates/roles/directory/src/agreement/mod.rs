@@ -42,6 +42,8 @@ pub(crate) struct Agreement {
     proposals: BTreeMap<u8, Proposal>,
     bases: BTreeMap<Digest, Checked>,
     authentic: HashSet<Digest>,
+    /// How many items have passed the costly check here.
+    pub checks: usize,
     engine: Option<Engine>,
     /// Own votes that wait for the disk.
     unsynced: Vec<Signed<Vote>>,
@@ -64,6 +66,7 @@ impl Agreement {
             proposals: BTreeMap::new(),
             bases: BTreeMap::new(),
             authentic: HashSet::new(),
+            checks: 0,
             engine: None,
             unsynced: Vec::new(),
             on_disk: false,
@@ -216,6 +219,9 @@ impl Agreement {
         if self.authentic.len() > MAX_AUTHENTIC {
             self.authentic.clear();
         }
-        basis.check(ledger, want, &mut self.authentic).ok()
+        let known = self.authentic.len();
+        let checked = basis.check(ledger, want, &mut self.authentic).ok();
+        self.checks += self.authentic.len() - known;
+        checked
     }
 }

@@ -261,7 +261,7 @@ impl Machine for Authority {
         self.now = io.now;
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
-            self.clerk.allowance.renew();
+            self.clerk.budget.renew();
             self.clerk.tend_archive(io);
             self.asked.clear();
             self.greet_all();

@@ -6,10 +6,8 @@ use lanternwire_protocol::NodeId;
 
 use super::Authority;
 use super::reporting::report_round;
+use crate::budget::{Budget, Work};
 use crate::talk::{Hello, Talk};
-
-/// What a report, a basis or a request for one takes from its sender's allowance.
-const HEAVY: u64 = 16;
 
 impl Authority {
     pub(super) fn receive(&mut self, from: NodeId, bytes: &[u8], io: &mut Io) {
@@ -30,7 +28,7 @@ impl Authority {
             }
             (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),
             (Some(Talk::Document(old)), _) if old.epoch() < self.ledger().epoch() => {
-                self.clerk.mend(&old, io);
+                self.clerk.mend(from, &old, io);
             }
             (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
@@ -81,10 +79,11 @@ impl Authority {
     }
 
     fn take_from_authority(&mut self, from: NodeId, seat: u8, talk: Talk, io: &mut Io) {
-        if !matches!(talk, Talk::Ballot(_)) {
-            self.clerk.allowance.charge(from, HEAVY);
+        let work = if matches!(talk, Talk::WantBasis(_)) { Work::Serving } else { Work::Reports };
+        if !matches!(talk, Talk::Ballot(_)) && !self.clerk.budget.take(from, work, Budget::HEAVY) {
+            return;
         }
-        let ledger = &self.clerk.ledger;
+        let (ledger, checked) = (&self.clerk.ledger, self.agreement.checks);
         match talk {
             Talk::Ballot(ballot) => self.agreement.take_ballot(ledger, seat, *ballot),
             Talk::Report(report) => {
@@ -99,10 +98,11 @@ impl Authority {
             Talk::Basis(basis) => self.agreement.take_basis(ledger, basis),
             Talk::WantBasis(digest) => {
                 if let Some(basis) = self.agreement.basis(&digest) {
-                    io.send(from, Talk::Basis(basis.clone()).to_message());
+                    self.clerk.serve(from, &Talk::Basis(basis.clone()), io);
                 }
             }
             _ => {}
         }
+        self.clerk.budget.charge_items(from, Work::Reports, 0, self.agreement.checks - checked);
     }
 }

@@ -3,6 +3,7 @@
 
 mod agreement;
 mod audit;
+mod budgets;
 mod changes;
 mod charges;
 mod disks;
