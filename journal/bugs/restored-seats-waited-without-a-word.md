@@ -6,6 +6,10 @@
 
 **Fix.** An authority that misses its relays asks their public ports for the newest directory. If that is later than its own, it agrees on nothing and says that it has lost documents.
 
-**Test.** `seats_that_are_behind_the_relays_find_that_out_and_say_so`.
+The next document needs the last one's record, which only seats kept, so that alone left a stall. Ten relays now keep a copy of each document, and a witness that is behind them asks for it.
 
-**Still open.** The next document needs the last one's record, which only seats and auditors keep. `seats_that_are_behind_the_relays_go_on` is expected to fail.
+We considered going on without the lost records. That would undo their expulsions, leave a hole in every audit, and fork the chain if anybody held a later directory.
+
+**Tests.** `seats_that_are_behind_the_relays_go_on` and `seats_that_are_behind_relays_without_copies_find_that_out_and_say_so`.
+
+**Cost.** Ten more downloads of each document, and up to 1,024 files at a relay, of about 100 KB each in a network of 300.

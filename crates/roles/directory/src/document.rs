@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
+use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BadDirectory, Certified, Digest, Directory, Epoch, Member, Network, NodeId, Proof, Roster,
     Rules, Standing, codec,
@@ -119,6 +120,16 @@ impl Document {
         covered.then_some(roster).ok_or(BadDocument::Record)
     }
 
+    /// As it goes to a relay that keeps a copy.
+    pub(crate) fn to_message(&self) -> Message {
+        let record = self.record.encode(self.directory().params.rules);
+        Message::Record(Box::new(self.certified.clone()), record.into())
+    }
+
+    pub(crate) fn from_parts(certified: &Certified, record: &[u8]) -> Option<Self> {
+        codec::decode(&[&codec::encode(certified), record].concat()).ok()
+    }
+
     pub fn directory(&self) -> &Directory {
         &self.certified.directory
     }
@@ -176,7 +187,7 @@ impl Record {
     }
 
     pub fn digest(&self, rules: Rules) -> Digest {
-        Digest::of("lanternwire/1/record", &[&self.encode(rules)])
+        Directory::record_digest(&self.encode(rules))
     }
 
     fn encode(&self, rules: Rules) -> Vec<u8> {

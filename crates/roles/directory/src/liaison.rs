@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
-use lanternwire_protocol::wire::Ping;
+use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::{
-    Change, Dispute, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence, codec,
+    Certified, Change, Dispute, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence,
+    codec,
 };
 use lanternwire_store as store;
 
@@ -89,6 +90,34 @@ impl Liaison {
         None
     }
 
+    /// Sends a relay a document to keep.
+    pub fn lend(&mut self, relay: NodeId, epoch: Epoch, io: &mut Io) {
+        if let Some(document) = self.clerk.hand_out(epoch, io) {
+            io.send(relay, codec::encode(&document.to_message()));
+        }
+    }
+
+    /// Takes a relay's copy. Returns whether it was the next document.
+    pub fn take_back(
+        &mut self,
+        relay: NodeId,
+        certified: &Certified,
+        record: &[u8],
+        io: &mut Io,
+    ) -> bool {
+        let is_taken = certified.directory.epoch == self.clerk.ledger.next_epoch()
+            && Document::from_parts(certified, record)
+                .is_some_and(|one| self.clerk.take_document(self.clerk.me, Arc::new(one)));
+        if is_taken {
+            self.ask_for_copy(relay, io);
+        }
+        is_taken
+    }
+
+    fn ask_for_copy(&self, relay: NodeId, io: &mut Io) {
+        io.send(relay, codec::encode(&Message::WantRecord(self.clerk.ledger.next_epoch())));
+    }
+
     /// Takes every `Input::Reply`. Returns any new document, checked.
     pub fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Arc<Document>> {
         let clerk = &mut self.clerk;
@@ -126,6 +155,10 @@ impl Liaison {
     /// Notes a relay's ping. One without a descriptor asks not to be placed.
     pub fn heard(&mut self, relay: NodeId, ping: Ping, io: &mut Io) {
         let Ping { time, descriptor, pleas, .. } = ping;
+        // It has a directory that no seat may have any more.
+        if descriptor.as_ref().is_some_and(|one| one.body.epoch > self.clerk.ledger.next_epoch()) {
+            self.ask_for_copy(relay, io);
+        }
         let since = self.live_since(relay, io.now).flatten();
         let Clerk { pool, ledger, .. } = &mut self.clerk;
         match descriptor.filter(|descriptor| descriptor.signer == relay) {

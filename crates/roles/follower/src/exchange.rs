@@ -19,6 +19,7 @@ pub enum Spending {
     Bulletins,
     Directories,
     Keys,
+    Records,
     WantedDirectories,
     WantedKeys,
 }
@@ -27,7 +28,7 @@ pub enum Spending {
 const EAGER: Duration = Duration::from_millis(500);
 
 impl Follower {
-    /// Takes pongs, bulletins, directories, keys and requests for them. Gives back any other message.
+    /// Takes pongs, bulletins, directories, records, keys and requests for them. Gives back any other message.
     pub fn handle(&mut self, from: NodeId, message: Message, io: &mut Io) -> Option<Message> {
         match message {
             Message::Pong(pong) => self.take_pong(from, pong, io),
@@ -49,6 +50,9 @@ impl Follower {
                 {
                     io.send(from, self.keys.message());
                 }
+            }
+            Message::WantRecord(_) | Message::Record(..) => {
+                return self.exchange_record(from, message, io);
             }
             other => return Some(other),
         }
@@ -177,6 +181,7 @@ impl Follower {
             self.clock.hear(seat, now.steady, time, false, now);
         }
         self.hand_over_published(io);
+        self.fetch_record(io);
     }
 
     fn hand_over_published(&self, io: &mut Io) {

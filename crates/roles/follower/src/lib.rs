@@ -9,6 +9,7 @@ mod clock;
 mod confirmed;
 mod exchange;
 mod keys;
+mod records;
 mod seeker;
 mod shelf;
 mod wall;
@@ -28,6 +29,7 @@ use clock::OwnTime;
 pub use clock::RoundClock;
 pub use confirmed::Confirmed;
 use keys::Keys;
+use records::Records;
 pub use seeker::Seeker;
 use shelf::Shelf;
 use wall::{Asker, WallClock};
@@ -50,6 +52,7 @@ pub struct Follower {
     /// Whether the log has said that the wall clock is refused.
     warned: bool,
     shelf: Shelf,
+    records: Records,
     seeker: Seeker,
     keys: Keys,
     descriptor: Option<Signed<Descriptor>>,
@@ -78,7 +81,7 @@ struct Heard {
 }
 
 impl Follower {
-    /// Reads the files `directory-*`, `key-ring`, `last-time` and `wall-error`, and admits the
+    /// Reads the files `directory-*`, `record-*`, `key-ring`, `last-time` and `wall-error`, and admits the
     /// servers that they list.
     pub fn open(network: Network, me: NodeId, io: &mut Io) -> Self {
         let shelf = Shelf::open(&network, io.disk);
@@ -89,6 +92,7 @@ impl Follower {
         let follower = Self {
             keys: Keys::open(io.disk, shelf.newest(), round),
             period: network.params.key_period(round),
+            records: Records::open(io.disk),
             own_time: OwnTime::default(),
             seeker: Seeker::new(SEEKING, me.0[0], &network, io.now),
             wall,

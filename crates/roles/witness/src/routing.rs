@@ -35,6 +35,12 @@ impl Witness {
                     self.take_document(io);
                 }
             }
+            Message::WantRecord(epoch) => station.liaison.lend(from, epoch, io),
+            Message::Record(certified, record) => {
+                if station.liaison.take_back(from, &certified, &record, io) {
+                    self.take_document(io);
+                }
+            }
             Message::Slice(slice) if station.seat() == Some(slice.mailbox.0.into()) => {
                 self.mailbox.offer(from, slice, station, io.now);
             }

@@ -102,6 +102,11 @@ impl Directory {
         Digest::of("lanternwire/1/directory", &[&codec::bare(self)])
     }
 
+    /// What `record` is, for a record with these bytes.
+    pub fn record_digest(record: &[u8]) -> Digest {
+        Digest::of("lanternwire/1/record", &[record])
+    }
+
     /// The round in which the next epoch is due.
     pub fn due(&self) -> Round {
         self.starts + self.params.epoch_rounds

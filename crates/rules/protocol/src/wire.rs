@@ -55,6 +55,9 @@ pub enum Message {
     Bulletin(Signed<Bulletin>),
     /// Along a cascade, and from any of its relays to witnesses, so that showing one binds its signer.
     Dispute(Box<Signed<crate::Dispute>>),
+    /// Between a witness and a relay, either way: a document, as its directory and its record's bytes.
+    WantRecord(Epoch),
+    Record(Box<Certified>, Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
