@@ -79,11 +79,8 @@ impl Agreement {
     /// come before any vote.
     pub fn open(ledger: &Ledger, disk: &mut dyn Disk) -> Result<(Self, Recovery), store::Error> {
         let mut agreement = Self { seal: Seal::open(ledger, disk)?, ..Self::new(ledger) };
-        let stored = match snapshot::load::<Stored>(disk, VOTES_FILE, VERSION) {
-            // No worse than an empty disk, which recovery allows for.
-            Err(store::Error::Damaged { .. }) => None,
-            other => other?,
-        };
+        // Damage is no worse than an empty disk, which recovery allows for.
+        let stored = snapshot::salvage::<Stored>(disk, VOTES_FILE, VERSION)?;
         let recovery = Recovery::new(stored.as_ref().map_or(Epoch(0), |(ballot, _)| ballot.epoch));
         if let Some((ballot, lock)) = stored.filter(|(one, _)| one.epoch == ledger.next_epoch()) {
             agreement.on_disk = true;

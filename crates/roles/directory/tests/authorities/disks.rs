@@ -79,3 +79,15 @@ fn an_old_document_that_has_rotted_is_fetched_again_unasked() {
         }
     }
 }
+
+#[test]
+fn an_authority_whose_votes_lie_on_a_bad_sector_starts_and_votes_again() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    rig.crash([0]);
+    rig.world.disk(rig.authorities[0]).set_bad_sectors("votes", 0..1).unwrap();
+    rig.start([0]);
+    rig.next();
+    rig.crash([1]);
+    rig.next_within(3);
+}
