@@ -181,7 +181,7 @@ impl Follower {
             self.clock.hear(seat, now.steady, time, false, now);
         }
         self.hand_over_published(io);
-        self.fetch_record(io);
+        self.tend_records(io);
     }
 
     fn hand_over_published(&self, io: &mut Io) {

@@ -3,11 +3,11 @@
 //! The next document is built from the last one's record. If every seat is put back to a backup,
 //! only these copies can bring them up to the directory that the network is running on.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Disk, Io, NodeId};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Certified, Directory, Epoch, HOPS, Roster, codec};
+use lanternwire_protocol::{Certified, Directory, Epoch, HOPS, Roster, Round, codec};
 use lanternwire_store::snapshot;
 use rand::seq::IteratorRandom;
 
@@ -23,31 +23,47 @@ const KEPT: usize = 1024;
 const FILE: &str = "record-";
 const VERSION: u16 = 1;
 
-/// The epochs whose records are on the disk.
-pub struct Records(BTreeSet<Epoch>);
+/// The epochs whose records are on the disk, each with the round in which it starts.
+pub struct Records(BTreeMap<Epoch, Round>);
 
 impl Records {
     pub fn open(disk: &mut dyn Disk) -> Self {
-        let epoch_of = |name: &String| name.strip_prefix(FILE)?.parse().ok().map(Epoch);
-        Self(disk.list().unwrap_or_default().iter().filter_map(epoch_of).collect())
+        let parse = |name: &String| {
+            let (epoch, starts) = name.strip_prefix(FILE)?.split_once('-')?;
+            Some((Epoch(epoch.parse().ok()?), Round(starts.parse().ok()?)))
+        };
+        Self(disk.list().unwrap_or_default().iter().filter_map(parse).collect())
     }
 
     /// One that can't be written is fetched again.
     fn save(&mut self, roster: &Roster, record: &Bytes, disk: &mut dyn Disk) {
-        if self.0.len() >= KEPT
-            && let Some(oldest) = self.0.pop_first()
-        {
-            let _ = snapshot::remove(disk, &file(oldest));
+        let name = file(roster.epoch, roster.starts);
+        if snapshot::save(disk, &name, VERSION, &(roster.certified(), record)).is_ok() {
+            self.0.insert(roster.epoch, roster.starts);
         }
-        if snapshot::save(disk, &file(roster.epoch), VERSION, &(roster.certified(), record)).is_ok()
+    }
+
+    fn load(&self, epoch: Epoch, disk: &mut dyn Disk) -> Option<(Certified, Bytes)> {
+        snapshot::load(disk, &file(epoch, *self.0.get(&epoch)?), VERSION).ok()?
+    }
+
+    fn forget_old(&mut self, newest: &Roster, disk: &mut dyn Disk) {
+        while let Some((&epoch, &starts)) = self.0.first_key_value()
+            && (self.0.len() > KEPT || is_old(starts, newest))
+            && snapshot::remove(disk, &file(epoch, starts)).is_ok()
         {
-            self.0.insert(roster.epoch);
+            self.0.pop_first();
         }
     }
 }
 
-fn file(epoch: Epoch) -> String {
-    format!("{FILE}{}", epoch.0)
+fn file(epoch: Epoch, starts: Round) -> String {
+    format!("{FILE}{}-{}", epoch.0, starts.0)
+}
+
+/// By the directories, so that no wrong clock erases one.
+fn is_old(starts: Round, newest: &Roster) -> bool {
+    starts + newest.params.keep_rounds < newest.starts
 }
 
 /// The first relays that a directory lists keep its record. If it lists too few, any relay does.
@@ -59,12 +75,14 @@ fn keeps(roster: &Roster, relay: NodeId) -> bool {
 impl Follower {
     fn lacks_record(&self, roster: &Roster) -> bool {
         self.descriptor.is_some()
-            && !self.records.0.contains(&roster.epoch)
+            && !self.records.0.contains_key(&roster.epoch)
+            && !is_old(roster.starts, self.newest())
             && keeps(roster, self.me)
     }
 
-    /// Asks a witness for the newest record that it should keep and doesn't.
-    pub(crate) fn fetch_record(&self, io: &mut Io) {
+    /// Forgets old records, and asks a witness for the newest record that it should keep and doesn't.
+    pub(crate) fn tend_records(&mut self, io: &mut Io) {
+        self.records.forget_old(self.shelf.newest(), io.disk);
         let mut recent = self.rosters().rev().take(KEPT / 2);
         let Some(epoch) = recent.find(|one| self.lacks_record(one)).map(|one| one.epoch) else {
             return;
@@ -90,9 +108,8 @@ impl Follower {
             Message::WantRecord(epoch) if is_witness => {
                 return self.roster(epoch).filter(|one| keeps(one, from)).map(|_| message);
             }
-            Message::WantRecord(epoch) if is_from_witness && self.records.0.contains(&epoch) => {
-                let held = snapshot::load::<(Certified, Bytes)>(io.disk, &file(epoch), VERSION);
-                let (certified, record) = held.ok()??;
+            Message::WantRecord(epoch) if is_from_witness => {
+                let (certified, record) = self.records.load(epoch, io.disk)?;
                 io.send(from, codec::encode(&Message::Record(Box::new(certified), record)));
             }
             Message::Record(certified, record) if is_from_witness => {

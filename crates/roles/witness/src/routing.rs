@@ -37,7 +37,8 @@ impl Witness {
             }
             Message::WantRecord(epoch) => station.liaison.lend(from, epoch, io),
             Message::Record(certified, record) => {
-                if station.liaison.take_back(from, &certified, &record, io) {
+                let is_next = station.liaison.take_back(from, &certified, &record, io);
+                if is_next {
                     self.take_document(io);
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use lanternwire_directory::talk::Talk;
 use lanternwire_machine::{Disk, Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{HOPS, Params, Round, codec};
@@ -62,6 +63,7 @@ fn a_cascade_that_hears_long_afterwards_that_its_epoch_has_ended_carries_its_las
             passing.at < hears
                 && authorities.contains(&passing.from)
                 && !authorities.contains(&passing.to)
+                && !matches!(Talk::from_message(passing.bytes), Some(Talk::Hello(_)))
         });
         rig.run_for(hears - rig.world.elapsed());
         let epoch = rig.roster.epoch + 1;
