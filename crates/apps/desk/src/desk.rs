@@ -292,7 +292,11 @@ impl Desk {
     fn write(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
         self.write_settings(io)?;
         // Erasing threads is how a full disk gets room, so it doesn't wait on this file.
-        let owed = if self.unsaved.owed { self.vault.save(OWED, &self.owed, io) } else { Ok(()) };
+        let owed = if self.unsaved.owed {
+            self.vault.save(OWED, &self.owed, io).map(drop)
+        } else {
+            Ok(())
+        };
         self.unsaved.owed = owed.is_err();
         self.store.save(&self.vault, io).and(owed)?;
         if self.unsaved.restored {

@@ -91,6 +91,13 @@ impl Desk {
                 "{canary}. Sources may not be getting through: check the coalition's status page."
             ));
         }
+        if self.store.has_mended {
+            warnings.push(
+                "A file of threads was damaged or missing, and its second copy has replaced it. \
+                 Check the disk, and make a backup."
+                    .into(),
+            );
+        }
         warnings.extend(self.store.damaged.iter().map(|file| {
             format!(
                 "Some threads were lost in a damaged or missing file. Tips that the mailbox still held are \

@@ -3,8 +3,9 @@
 //! A change rewrites its page whole. There is no journal and no index on disk, so what is erased
 //! is in no file once its page is saved. New threads fill new pages, so a flood rewrites little.
 //!
-//! Each page has an empty file for a tally, by which its loss is noticed. A list of the pages would
-//! need room on the disk to forget one, and erasing is how a full disk gets room.
+//! Each page has a twin: a second file with the same bytes, written after the first. Either stands
+//! in for the other. A twin that can't be written is emptied, so that it never holds what has been
+//! erased, and still shows that its page should be there.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -13,10 +14,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_forget::wiping;
 use lanternwire_machine::{Disk, Io};
 use lanternwire_message::ThreadId;
+use lanternwire_store::snapshot;
 
 use crate::Error;
 use crate::thread::Thread;
-use crate::vault::{Later, Vault};
+use crate::vault::{Later, Sealed, Vault};
 
 /// A page takes no new threads past this size.
 const PAGE_BYTES: usize = 256 << 10;
@@ -27,7 +29,7 @@ const MAX_THREADS: usize = 8;
 
 const PREFIX: &str = "threads-";
 
-const TALLY: &str = "page-";
+const TWIN: &str = "page-";
 
 /// Goes before the name of a page that no longer opens.
 const DAMAGED: &str = "damaged-";
@@ -39,72 +41,72 @@ pub(crate) struct Store {
     /// For each source, those of its threads that don't have its own id.
     others: HashMap<ThreadId, BTreeSet<ThreadId>>,
     unsaved: BTreeSet<u32>,
-    tallied: BTreeSet<u32>,
     /// The page that takes new threads, and its size so far.
     filling: (u32, usize),
     /// Rises with every change, so that a page in a browser knows when to refresh.
     pub(crate) version: u64,
     /// The files of pages that have been set aside.
     pub(crate) damaged: Vec<String>,
+    /// A page was read from its twin.
+    pub(crate) has_mended: bool,
 }
 
 #[derive(Clone, Default)]
 struct Page(Vec<Thread>);
 
 impl Store {
-    /// A damaged or missing page is set aside, so that it doesn't keep anyone from the others. Before that,
-    /// `refetch` is called, to have the mailbox's tips offered again.
+    /// A page that neither file gives is set aside, so that it doesn't keep anyone from the others.
+    /// Before that, `refetch` is called, to have the mailbox's tips offered again.
     pub(crate) fn open(
         vault: &Vault,
         disk: &mut dyn Disk,
         refetch: impl Fn(&mut dyn Disk) -> Result<(), lanternwire_store::Error>,
     ) -> Result<Self, Error> {
-        let (mut sealed, mut damaged, mut tallied) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
+        // Each page, and the file that would be set aside for it.
+        let (mut listed, mut store) = (BTreeMap::new(), Self::default());
         for name in disk.list()? {
             if let Some(page) = page_of(&name) {
-                match Vault::read(&name, disk) {
-                    Err(Error::Damaged(_)) => sealed.insert(page, None),
-                    read => sealed.insert(page, Some(read?)),
-                };
+                listed.insert(page, name);
+            } else if let Some(page) = number(&name, TWIN) {
+                listed.entry(page).or_insert(name);
             } else if name.strip_suffix(".new").and_then(page_of).is_some() {
                 // A file that a crash left half replaced may hold what has since been erased.
                 disk.remove(&name)?;
             } else if name.starts_with(DAMAGED) {
-                damaged.push(name);
-            } else {
-                tallied.extend(number(&name, TALLY));
+                store.damaged.push(name);
             }
         }
-        let missing =
-            Vec::from_iter(tallied.iter().copied().filter(|page| !sealed.contains_key(page)));
-        let sealed = Vec::from_iter(sealed);
+        let (mut found, mut lost) = (Vec::new(), Vec::new());
+        for (page, remains) in listed {
+            match (read(&file(page), disk)?, read(&twin(page), disk)?) {
+                (Some(first), second) => found.push((page, second.as_ref() != Some(&first), first)),
+                (None, Some(second)) => {
+                    found.push((page, false, second));
+                    store.unsaved.insert(page);
+                    store.has_mended = true;
+                }
+                (None, None) => lost.push((page, remains)),
+            }
+        }
         // A page that is whole and yet doesn't open means that the keys are wrong, not the page.
-        let opened = in_parallel(&sealed, |(page, sealed)| {
-            sealed.as_ref().map(|sealed| Ok((*page, vault.open(&file(*page), sealed)?)))
-        });
-        let pages: BTreeMap<u32, Page> =
-            opened.into_iter().flatten().collect::<Result<_, Error>>()?;
-        let unreadable = sealed.iter().filter(|(_, sealed)| sealed.is_none());
-        let lost = unreadable.map(|(page, _)| (*page, file(*page)));
-        for (page, remains) in lost.chain(missing.into_iter().map(|page| (page, tally(page)))) {
+        let opened = in_parallel(&found, |(page, _, sealed)| vault.open(&file(*page), sealed));
+        let opened: Vec<Page> = opened.into_iter().collect::<Result<_, Error>>()?;
+        for (page, remains) in lost {
             let names = (1..).map(|count| format!("{DAMAGED}{}-{count}", file(page)));
             let aside =
-                names.into_iter().find(|name| !damaged.contains(name)).expect("one is free");
+                names.into_iter().find(|name| !store.damaged.contains(name)).expect("one is free");
             refetch(disk)?;
             disk.rename(&remains, &aside)?;
-            disk.remove(&tally(page))?;
-            tallied.remove(&page);
-            damaged.push(aside);
+            disk.remove(&twin(page))?;
+            store.damaged.push(aside);
         }
-        let filling = pages
-            .last_key_value()
-            .map(|(page, Page(threads))| (*page, threads.iter().map(Thread::size).sum()));
-        let mut store =
-            Self { filling: filling.unwrap_or_default(), tallied, damaged, ..Self::default() };
-        for (page, threads) in pages {
+        for ((page, needs_twin, sealed), threads) in found.into_iter().zip(opened) {
+            if needs_twin && keep_twin(page, &sealed, disk).is_err() {
+                store.unsaved.insert(page);
+            }
+            store.filling = (page, threads.0.iter().map(Thread::size).sum());
             threads.0.iter().for_each(|thread| store.index(thread, page));
             store.pages.insert(page, threads);
-            store.keep_tally(page, disk);
         }
         Ok(store)
     }
@@ -137,26 +139,18 @@ impl Store {
         }
     }
 
-    /// Without room for it, the page's next write or the next unlock tries again.
-    fn keep_tally(&mut self, page: u32, disk: &mut dyn Disk) {
-        let name = tally(page);
-        if !self.tallied.contains(&page)
-            && disk.write(&name, 0, &[]).and_then(|()| disk.sync(&name)).is_ok()
-        {
-            self.tallied.insert(page);
-        }
-    }
-
-    /// Has the next save write again any page whose file has gone bad.
+    /// Has the next save write again any page of which a file has gone bad.
     pub(crate) fn scrub(&mut self, disk: &mut dyn Disk) {
+        let mut is_bad = |name: &String| Vault::read(name, disk).is_err();
+        let pages = self.pages.keys().copied();
         self.unsaved
-            .extend(self.pages.keys().filter(|page| Vault::read(&file(**page), disk).is_err()));
+            .extend(pages.filter(|page| [file(*page), twin(*page)].iter().any(&mut is_bad)));
     }
 
     /// Writes every page, from memory, to another disk.
     pub(crate) fn copy(&self, vault: &Vault, io: &mut Io) -> Result<(), lanternwire_store::Error> {
         let mut pages = self.pages.iter().filter(|(_, threads)| !threads.0.is_empty());
-        pages.try_for_each(|(page, threads)| vault.save(&file(*page), threads, io))
+        pages.try_for_each(|(page, threads)| vault.save(&file(*page), threads, io).map(drop))
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = &Thread> {
@@ -265,13 +259,12 @@ impl Store {
     ) -> Result<(), lanternwire_store::Error> {
         let file = file(page);
         if self.pages[&page].0.is_empty() {
-            self.tallied.remove(&page);
-            (io.disk.remove(&tally(page)).and_then(|()| io.disk.remove(&file)))
+            (io.disk.remove(&twin(page)).and_then(|()| io.disk.remove(&file)))
                 .map_err(|cause| lanternwire_store::Error::Disk { file, cause })?;
             self.pages.remove(&page);
         } else {
-            vault.save(&file, &self.pages[&page], io)?;
-            self.keep_tally(page, io.disk);
+            let sealed = vault.save(&file, &self.pages[&page], io)?;
+            keep_twin(page, &sealed, io.disk)?;
         }
         self.unsaved.remove(&page);
         Ok(())
@@ -319,8 +312,30 @@ fn file(page: u32) -> String {
     format!("{PREFIX}{page:08}")
 }
 
-fn tally(page: u32) -> String {
-    format!("{TALLY}{page:08}")
+fn twin(page: u32) -> String {
+    format!("{TWIN}{page:08}")
+}
+
+/// `None` if the file is damaged or missing.
+fn read(name: &str, disk: &mut dyn Disk) -> Result<Option<Sealed>, Error> {
+    match Vault::read(name, disk) {
+        Err(Error::Damaged(_)) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Fails only if the twin may still hold older threads. Without room, a later write or unlock tries again.
+fn keep_twin(
+    page: u32,
+    sealed: &Sealed,
+    disk: &mut dyn Disk,
+) -> Result<(), lanternwire_store::Error> {
+    let name = twin(page);
+    if Vault::copy(&name, sealed, disk).is_err() {
+        snapshot::remove(disk, &name)?;
+        disk.write(&name, 0, &[]).and_then(|()| disk.sync(&name)).ok();
+    }
+    Ok(())
 }
 
 /// `None` for any file but a page, such as someone's copy of one.

@@ -40,11 +40,20 @@ impl Vault {
         file: &str,
         value: &impl BorshSerialize,
         io: &mut Io,
-    ) -> Result<(), lanternwire_store::Error> {
+    ) -> Result<Sealed, lanternwire_store::Error> {
         let (salt, plain): ([u8; 32], _) = (io.rng.random(), Zeroizing::new(codec::bare(value)));
         let sealed: Sealed =
             (salt, aead::seal(&file_key(&self.0[0], &salt).0, &[0; 12], file.as_bytes(), &plain));
-        snapshot::save(io.disk, file, VERSION, &sealed)
+        snapshot::save(io.disk, file, VERSION, &sealed).map(|()| sealed)
+    }
+
+    /// Writes a second copy, in place. It opens under the first's name.
+    pub(crate) fn copy(
+        file: &str,
+        sealed: &Sealed,
+        disk: &mut dyn Disk,
+    ) -> Result<(), lanternwire_store::Error> {
+        snapshot::overwrite(disk, file, VERSION, sealed)
     }
 
     pub(crate) fn load<T: BorshDeserialize>(

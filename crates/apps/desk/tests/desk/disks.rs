@@ -19,6 +19,12 @@ impl Office {
         disk
     }
 
+    /// As an earlier release or a full disk leaves it.
+    fn empty_the_twin(&mut self) {
+        let disk = self.rig.world.disk(self.desk);
+        disk.truncate("page-00000000", 0).and_then(|()| disk.sync("page-00000000")).unwrap();
+    }
+
     pub fn reopen_damaged(&mut self, name: &str) {
         let disk = self.damaged(name);
         self.opens(disk.clone(), "Ada", PASSPHRASE).unwrap();
@@ -90,6 +96,7 @@ fn a_damaged_cache_is_rebuilt_and_no_tip_is_doubled() {
 fn a_damaged_page_is_set_aside_and_its_tips_return_from_the_mailbox() {
     let mut office = office();
     let (_, thread) = office.tip("tip");
+    office.empty_the_twin();
     office.reopen_damaged("threads");
     assert_eq!(office.states(thread), [State::Recovered]);
     let warnings = office.with(|desk, ada, _| desk.report(ada)).unwrap().warnings;
@@ -142,6 +149,7 @@ fn a_missing_page_is_reported_and_fetched_again_but_an_emptied_one_is_not() {
     assert!(!office.warns("missing"));
     office.rig.run(4);
     office.tip("tip");
+    office.empty_the_twin();
     let mut disk = office.disk();
     disk.rename("threads-00000000", "threads-00000000.bak").unwrap();
     office.swap(disk);
@@ -166,13 +174,34 @@ fn a_page_that_goes_bad_under_an_open_desk_is_whole_in_a_backup_and_written_agai
 }
 
 #[test]
-#[should_panic(expected = "the notes are lost")]
 fn the_notes_in_a_page_that_goes_bad_at_a_locked_desk_come_back() {
     let mut office = office();
     let (_, thread) = office.tip("tip");
     office.change(thread, Change::Notes("a note".into()));
-    office.reopen_damaged("threads");
-    assert_eq!(office.list(Folder::All, "note").total, 1, "the notes are lost");
+    for name in ["threads", "page", "threads", "page", "threads"] {
+        office.reopen_damaged(name);
+        assert_eq!(office.list(Folder::All, "note").total, 1, "the notes are lost");
+        assert_eq!(office.warns("second copy"), name == "threads");
+    }
+}
+
+#[test]
+fn a_thread_that_a_power_cut_left_erased_does_not_come_back_from_its_pages_twin() {
+    let mut office = office();
+    let [_, (_, erased)] = ["kept", "erased"].map(|text| office.tip(text));
+    let (before, mut outcomes) = (office.disk(), Vec::new());
+    for steps in 1..12 {
+        office.rig.restart_on(office.desk, before.clone());
+        office.rig.world.crash_after(office.desk, steps);
+        office.with(|desk, ada, io| desk.erase(ada, &[erased], io)).ok();
+        office.restart();
+        let shown = office.previews(Folder::All, "");
+        let disk = office.damaged("threads");
+        office.rig.restart_on(office.desk, disk);
+        assert_eq!(office.previews(Folder::All, ""), shown, "after {steps} steps");
+        outcomes.push(shown.len());
+    }
+    assert!(outcomes.starts_with(&[2]) && outcomes.ends_with(&[1]), "{outcomes:?}");
 }
 
 #[test]
@@ -233,6 +262,7 @@ impl Disk for Scratched {
 fn a_page_on_a_bad_sector_keeps_nobody_out_and_is_fetched_again() {
     let mut office = office();
     office.tip("tip");
+    office.empty_the_twin();
     let mut disk = Scratched(office.disk(), "threads");
     let (now, rng, actions) = (Default::default(), &mut office.rig.rng, &mut Vec::new());
     let io = &mut lanternwire_machine::Io { now, disk: &mut disk, rng, actions };
