@@ -10,4 +10,4 @@
 
 **Test.** `a_folder_that_is_put_back_serves_a_newer_backup_and_says_so_until_a_cut_off` and `a_backup_that_was_made_on_a_full_disk_opens_later_tips`.
 
-**Cost.** A thief who backs up a recent copy can't be told from this. So the desk warns until a cut-off, after which no earlier copy can vouch.
+**Cost.** A thief who backs up a recent copy can't always be told from this: see [thief-adds-a-backup.md](thief-adds-a-backup.md). So the desk warns until a cut-off, after which no earlier copy can vouch.

@@ -136,6 +136,14 @@ impl Desk {
                     .into(),
             );
         }
+        if self.inbox.keys().has_refused() {
+            warnings.push(
+                "Another copy of this desk has made a backup, which will get no later key. Unless \
+                 you made it, someone has a copy of the desk, and can open new tips. To end this, \
+                 run `lanternwire desk rotate --cut-off-backups` and make a new backup."
+                    .into(),
+            );
+        }
         if self.inbox.keys().is_on_trial() {
             warnings.push(
                 "This desk came from a backup, and renews no reading key while you may only be \

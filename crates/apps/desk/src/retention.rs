@@ -36,7 +36,7 @@ impl Desk {
             self.swept = Some((today, era));
             self.erase_due(today);
             self.expire_replies(era);
-            self.attend(self.day_of(confirmed));
+            self.attend(self.day_of(confirmed), io);
         }
     }
 
@@ -93,7 +93,7 @@ impl Desk {
         }
     }
 
-    fn attend(&mut self, today: Day) {
+    fn attend(&mut self, today: Day, io: &mut Io) {
         let (params, before) = (&self.network.params, self.settings.attendance.0);
         // A tip that was slow to send waits for only half of `keep_rounds`.
         let safe = Day::of(params.round_ms * params.keep_rounds / 2).0.max(1);
@@ -102,5 +102,9 @@ impl Desk {
         let gap = away.map(|last| (gap.map_or(last, |(first, _)| first), today)).or(gap);
         self.settings.attendance.0 = Attendance { fetched: before.fetched.max(Some(today)), gap };
         self.unsaved.settings |= self.settings.attendance.0 != before;
+        if before.fetched < Some(today) {
+            self.inbox.keys_mut().draw_token(io.rng);
+            self.note_keys();
+        }
     }
 }

@@ -8,7 +8,7 @@ use lanternwire_mailbox::papers::Spares;
 use lanternwire_protocol::codec;
 
 use crate::earlier::{CHAIN_STEPS, chain, chained_recovery, shared_recovery};
-use crate::keys::{ADOPTED, CUT_OFF, HEADLESS, Ring, public};
+use crate::keys::{ADOPTED, CUT_OFF, HEADLESS, REFUSED, Ring, public};
 use crate::reading::ReadingKey;
 use crate::spares;
 
@@ -75,17 +75,21 @@ impl Ring {
         self.serve(others)
     }
 
-    /// Takes on the backups that were made with this desk's newest key, and that it has no record
-    /// of: its folder was put back from a copy, or its disk was full. A thief with a recent copy
-    /// looks the same, so the owner is told. After a cut-off no earlier copy has that key.
-    pub(crate) fn adopt(&mut self, spares: &Spares) -> bool {
-        let newest = self.newest_seed().filter(|_| self.flags & CUT_OFF == 0);
-        let adopted =
-            self.serve(newest.map(|key| spares::vouched(spares, key)).unwrap_or_default());
-        if adopted {
-            self.flags |= ADOPTED;
+    /// Takes on the backups that it has no record of, if a later state of this very desk made them:
+    /// its folder was put back from a copy, or its disk was full. A thief looks the same only with
+    /// a copy that has the last token, and only while the desk is closed. The owner is told either way.
+    pub(crate) fn adopt(&mut self, spares: &Spares, are_news: bool) -> bool {
+        let Some(newest) = self.newest_seed().filter(|_| self.flags & CUT_OFF == 0) else {
+            return false;
+        };
+        let [all, own] = [None, self.tokens.last()].map(|by| spares::vouched(spares, newest, by));
+        let before = self.flags;
+        let adopted = !are_news && before & REFUSED == 0 && self.serve(own);
+        self.flags |= if adopted { ADOPTED } else { 0 };
+        if all.iter().any(|one| self.backups().all(|served| served != one)) {
+            self.flags |= REFUSED;
         }
-        adopted
+        adopted || self.flags != before
     }
 
     fn serves_its_own(&self) -> bool {
@@ -135,7 +139,7 @@ mod tests {
         for (desk, backup) in [(100, 0), (0, 100)] {
             let (key, spares) = rotate(&mut version_1(desk), None, &mut Rng::seed_from_u64(1));
             let mut backup = version_1(backup);
-            backup.learn(&spares);
+            backup.learn(&spares, false);
             assert!(backup.holds(&key));
         }
     }
@@ -153,11 +157,11 @@ mod tests {
         let seal = |to| hpke::seal_hybrid(to, spares::INFO, &plain, rng);
         let old = left(desk.ring.backups().map(seal).collect());
 
-        older.learn(&old);
+        older.learn(&old, false);
         older.settle();
         let (_, first) = rotate(&mut older, Some(&old), rng);
         let (key, second) = rotate(&mut older, Some(&first), rng);
-        newer.learn(&second);
+        newer.learn(&second, false);
         assert!(newer.holds(&key));
     }
 }

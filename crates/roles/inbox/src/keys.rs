@@ -34,6 +34,12 @@ pub(crate) struct Ring {
     /// In a backup, and in a desk made from one until it has the newsroom's present keys.
     pub(crate) recovery: Vec<Secret>,
     pub(crate) flags: u8,
+    /// One for each day of use since the newest reading key was drawn. See [`spares`].
+    #[borsh(skip)]
+    pub(crate) tokens: Vec<Secret>,
+    /// A backup has been recorded since it was unlocked.
+    #[borsh(skip)]
+    has_recorded: bool,
 }
 
 // What its owner has asked for, and the mailbox has yet to hear.
@@ -46,6 +52,10 @@ const ON_TRIAL: u8 = 8;
 pub(crate) const ADOPTED: u8 = 16;
 /// Some of its backups need the copies of format 2 that are at the mailbox.
 pub(crate) const HEADLESS: u8 = 32;
+/// Its tokens are stored after it.
+const TOKENS: u8 = 64;
+/// Another copy of the desk has made a backup, which this one doesn't serve.
+pub(crate) const REFUSED: u8 = 128;
 
 /// The public half of a new backup's recovery key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -106,6 +116,7 @@ impl DeskKeys {
             return Err(TooManyBackups);
         }
         self.ring.backups.push(backup.0);
+        self.ring.has_recorded = true;
         Ok(())
     }
 
@@ -118,7 +129,7 @@ impl DeskKeys {
     /// Rotates, and no backup made so far will get the new key or any later one.
     pub fn cut_off_backups(&mut self) {
         (self.ring.backups, self.ring.version_1_backups) = Default::default();
-        self.ring.flags = (self.ring.flags | CUT_OFF) & !(ADOPTED | HEADLESS);
+        self.ring.flags = (self.ring.flags | CUT_OFF) & !(ADOPTED | REFUSED | HEADLESS);
         self.rotate();
     }
 
@@ -140,6 +151,26 @@ impl DeskKeys {
     /// Whether it leaves its keys for a backup that it has no record of making.
     pub fn has_adopted(&self) -> bool {
         self.ring.flags & ADOPTED != 0
+    }
+
+    /// Whether it has seen a backup that only another copy of the desk can have made.
+    pub fn has_refused(&self) -> bool {
+        self.ring.flags & REFUSED != 0
+    }
+
+    /// After this, no copy of the desk made so far can add a backup. Call it once a day, when the
+    /// mailbox has been heard.
+    pub fn draw_token(&mut self, rng: &mut Rng) {
+        let tokens = &mut self.ring.tokens;
+        tokens.push(Secret(rng.random()));
+        tokens.drain(..tokens.len().saturating_sub(spares::MAX_TOKENS));
+        self.ring.flags |= TOKENS;
+    }
+
+    /// Whether it is only trying a backup of version 1. Its stand-ins for the other backups are not
+    /// the real desk's, which would take them for a thief's.
+    pub(crate) fn is_trying_version_1(&self) -> bool {
+        self.is_on_trial() && self.has_chain() && !self.ring.has_recorded
     }
 
     pub(crate) fn is_taking_over(&self) -> bool {
@@ -224,6 +255,7 @@ impl DeskKeys {
         let unused = |key: &ReadingKey| key.terms.is_none() && key.public().is_some();
         if self.ring.flags & ROTATE != 0 || !reading.last().is_some_and(unused) {
             reading.push(ReadingKey::new(Secret(rng.random())));
+            self.ring.tokens.clear();
         }
         self.ring.flags &= !(ROTATE | CUT_OFF);
         for key in reading.iter_mut() {
@@ -242,7 +274,8 @@ impl DeskKeys {
     ) -> Vec<Vec<u8>> {
         let (ring, plain) = (&self.ring, Zeroizing::new(codec::bare(&self.ring.reading)));
         let newest = ring.newest_seed().expect("the card's key is its newest");
-        let own = ring.backups().map(|backup| spares::seal((card, newest), backup, &plain, rng));
+        let by = (card, newest, &ring.tokens[..]);
+        let own = ring.backups().map(|backup| spares::seal(by, backup, &plain, rng));
         let kept: Vec<&Vec<u8>> = match (left, another) {
             (Some(left), Some(card)) => spares::of_another(left, card, ring.backups()).collect(),
             (Some(left), None) if ring.flags & HEADLESS != 0 => spares::headless(left).collect(),
@@ -257,9 +290,10 @@ impl DeskKeys {
         spares::serve(spares, card, self.ring.backups())
     }
 
-    /// Returns whether it has gained keys, and whether it has gained backups.
-    pub(crate) fn learn(&mut self, spares: &Spares) -> (bool, bool) {
-        (self.ring.recover(spares), self.ring.inherit(spares) | self.ring.adopt(spares))
+    /// Returns whether it has gained keys, and whether it has learnt of backups. `are_news` if they
+    /// have replaced its own while it was open.
+    pub(crate) fn learn(&mut self, spares: &Spares, are_news: bool) -> (bool, bool) {
+        (self.ring.recover(spares), self.ring.inherit(spares) | self.ring.adopt(spares, are_news))
     }
 
     /// Erases the keys whose cards lapsed over `rounds` ago. Says whether any went.
@@ -326,17 +360,21 @@ pub(crate) fn public(recovery: &Secret) -> HybridKey {
 /// the ring follows.
 impl BorshSerialize for DeskKeys {
     fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
-        (&self.root, 0u32, &self.ring).serialize(to)
+        (&self.root, 0u32, &self.ring).serialize(to)?;
+        if self.ring.flags & TOKENS != 0 { self.ring.tokens.serialize(to) } else { Ok(()) }
     }
 }
 
 impl BorshDeserialize for DeskKeys {
     fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
         let (root, held): (Secret, Vec<_>) = BorshDeserialize::deserialize_reader(from)?;
-        let ring = match held.is_empty() {
+        let mut ring = match held.is_empty() {
             true => Ring::deserialize_reader(from)?,
             false => Ring::from_version_1(held),
         };
+        if ring.flags & TOKENS != 0 {
+            ring.tokens = Vec::deserialize_reader(from)?;
+        }
         Ok(Self { root, ring })
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Publisher {
     /// Signed, and held back until enough replicas list its spares.
     next_card: Option<Signed<NewsroomCard>>,
     unlisted: BTreeMap<u64, DatedKey>,
+    /// Enough replicas have listed its own card and spares, since the desk was opened.
+    has_settled: bool,
 }
 
 impl Publisher {
@@ -42,7 +44,7 @@ impl Publisher {
         let noted = config.keys.note(&card.body);
         // The spares may be ahead of the card, and their card on a replica that is away.
         let (recovered, inherited) =
-            self.spares().map(|one| config.keys.learn(one)).unwrap_or_default();
+            self.spares().map(|one| config.keys.learn(one, self.has_settled)).unwrap_or_default();
         let restored = noted || recovered;
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
@@ -68,6 +70,13 @@ impl Publisher {
     /// Whether it leaves the card as it is, because the desk that made it may still be in use.
     fn keeps_the_card(&self, config: &Config) -> bool {
         config.keys.is_on_trial() && self.papers.card.is_some()
+    }
+
+    /// Whether it leaves them though they are not as it would have them.
+    fn leaves_the_papers(&self, config: &Config) -> bool {
+        let leaves_spares = config.keys.is_trying_version_1() && self.spares().is_some();
+        self.keeps_the_card(config)
+            && (self.own_card(config).is_none() || leaves_spares && !self.is_settled(config))
     }
 
     /// The card, if it is this desk's and is as its owner wants it.
@@ -115,9 +124,10 @@ impl Publisher {
         }
         let keeps = self.keeps_the_card(config);
         let card = self.own_card(config).filter(|card| keeps || card.body.lapses > now + keep);
-        if card.is_none() && keeps {
+        if self.leaves_the_papers(config) {
             return changed;
         } else if card.is_some() && self.is_settled(config) {
+            self.has_settled |= self.is_held(feeds);
             changed |= self.is_held(feeds) && config.keys.settle();
             return changed;
         }
@@ -178,9 +188,8 @@ impl Publisher {
     /// Whether enough replicas list the card and every key that has been made.
     pub(crate) fn is_published(&self, config: &Config, feeds: &[Feed]) -> bool {
         let listed = self.unlisted.is_empty() && self.is_held(feeds);
-        let leaves_it = self.keeps_the_card(config) && self.own_card(config).is_none();
         self.stands_aside(config)
-            || leaves_it
+            || self.leaves_the_papers(config)
             || (self.is_settled(config) && self.held_back.is_none() && listed)
     }
 

@@ -2,7 +2,10 @@
 //!
 //! A copy names the card that it goes with and the backup that it is for. So a desk can tell that
 //! the mailbox lacks one, and a restored desk learns of the backups that are newer than its own.
-//! It ends in a voucher, which only a holder of the newest reading key can make.
+//!
+//! It ends in vouchers, which only a holder of the newest reading key can make: one by that key alone,
+//! and one with each of the desk's tokens. So an earlier state of the same desk finds one by its own
+//! last token, and a copy that was taken before that token was drawn can't make it.
 
 use std::collections::BTreeSet;
 
@@ -15,23 +18,34 @@ pub(crate) const INFO: &[u8] = b"lanternwire/1/spare-keys";
 const CARD_LEN: usize = size_of::<Digest>();
 const BACKUP_LEN: usize = 1216;
 
+/// Twice as many days as a reading key is usually the newest.
+pub(crate) const MAX_TOKENS: usize = 63;
+
+type Voucher = [u8; 8];
+const VOUCHERS_LEN: usize = (1 + MAX_TOKENS) * size_of::<Voucher>();
+
 /// A copy's heading, and the rest of it.
 type Headed<'a> = (&'a [u8], &'a [u8]);
 
 pub(crate) fn seal(
-    (card, newest): (Digest, &Secret),
+    (card, newest, tokens): (Digest, &Secret, &[Secret]),
     backup: &HybridKey,
     keys: &[u8],
     rng: &mut Rng,
 ) -> Vec<u8> {
     let heading = heading(card, backup);
-    let voucher = voucher(&heading, newest);
-    [&heading[..], &hpke::seal_hybrid(backup, INFO, keys, rng), &voucher.0].concat()
+    let tokens = [None].into_iter().chain(tokens.iter().map(Some));
+    let mut vouchers = Vec::from_iter(tokens.flat_map(|token| voucher(&heading, newest, token)));
+    vouchers.resize(VOUCHERS_LEN, 0);
+    [heading, hpke::seal_hybrid(backup, INFO, keys, rng), vouchers].concat()
 }
 
-/// The backups that a holder of this reading key has left a copy for.
-pub(crate) fn vouched(spares: &Spares, newest: &Secret) -> Vec<HybridKey> {
-    let good = copies(spares).filter(|(heading, rest)| rest.ends_with(&voucher(heading, newest).0));
+/// The backups that a holder of this reading key, and of the token, has left a copy for.
+pub(crate) fn vouched(spares: &Spares, newest: &Secret, token: Option<&Secret>) -> Vec<HybridKey> {
+    let good = copies(spares).filter(|(heading, rest)| {
+        let wanted = voucher(heading, newest, token);
+        rest.last_chunk::<VOUCHERS_LEN>().is_some_and(|all| all.as_chunks().0.contains(&wanted))
+    });
     good.filter_map(|(heading, _)| borsh::from_slice(&heading[CARD_LEN..]).ok()).collect()
 }
 
@@ -81,9 +95,9 @@ pub(crate) fn opener(spares: &Spares) -> impl Fn(&Secret) -> Vec<Zeroizing<Vec<u
         let recovery = HybridSecret::from_seed(recovery.0);
         let backup = codec::bare(&recovery.public());
         let open = |sealed: &[u8]| hpke::open_hybrid(&recovery, INFO, sealed).map(Zeroizing::new);
-        // Those of format 3 have no voucher.
+        // Those of format 3 have no vouchers.
         let either =
-            |rest: &[u8]| open(rest.split_last_chunk::<CARD_LEN>()?.0).or_else(|| open(rest));
+            |rest: &[u8]| open(rest.split_last_chunk::<VOUCHERS_LEN>()?.0).or_else(|| open(rest));
         let own = headed.iter().filter(|(heading, _)| heading.ends_with(&backup));
         let mut opened: Vec<_> = own.filter_map(|(_, rest)| either(rest)).collect();
         if opened.is_empty() {
@@ -93,8 +107,10 @@ pub(crate) fn opener(spares: &Spares) -> impl Fn(&Secret) -> Vec<Zeroizing<Vec<u
     }
 }
 
-fn voucher(heading: &[u8], newest: &Secret) -> Digest {
-    Digest::of("lanternwire/1/spare-voucher", &[&newest.0, heading])
+fn voucher(heading: &[u8], newest: &Secret, token: Option<&Secret>) -> Voucher {
+    let token = token.map_or(&[0; 32], |token| &token.0);
+    let digest = Digest::of("lanternwire/1/spare-voucher", &[&newest.0, token, heading]);
+    *digest.0.first_chunk().expect("8 of 32")
 }
 
 fn heading(card: Digest, backup: &HybridKey) -> Vec<u8> {

@@ -374,3 +374,79 @@ fn a_backup_that_was_made_on_a_full_disk_opens_later_tips() {
     office.rig.run(4);
     assert!(opens_a_later_tip(&mut office, &saved));
 }
+
+/// Whether a backup that a thief makes from a copy of the folder opens a tip after the next rotation.
+fn a_thiefs_backup_opens_a_later_tip(days_after_the_theft: u32) -> bool {
+    let mut office = office();
+    let copy = office.disk();
+    (0..days_after_the_theft).for_each(|_| office.pass(1));
+    let real = office.swap(copy);
+    let stolen = office.backup();
+    office.rig.run(4);
+    office.swap(real);
+    assert!(office.warns("someone has a copy of the desk"));
+    opens_a_later_tip(&mut office, &stolen)
+}
+
+#[test]
+fn a_thief_can_add_no_backup_once_the_desk_has_been_used_on_a_later_day() {
+    assert!(!a_thiefs_backup_opens_a_later_tip(2));
+}
+
+#[test]
+#[should_panic(expected = "the thief's backup is served")]
+fn a_thief_can_add_no_backup_to_a_desk_that_has_been_closed_since_the_theft() {
+    assert!(!a_thiefs_backup_opens_a_later_tip(0), "the thief's backup is served");
+}
+
+#[test]
+fn a_thief_can_add_no_backup_while_the_desk_is_open_nor_at_its_next_unlock() {
+    let mut office = office();
+    let (copy, real, id) = (office.disk(), office.desk, office.rig.root().id());
+    office.rig.world.pause(real, office.rig.params.rounds(12));
+    let mut office = crate::office::office_on(office.rig, copy, "ada", PASSPHRASE);
+    let stolen = office.backup();
+    office.rig.run(4);
+    office.rig.world.kill(std::mem::replace(&mut office.desk, real));
+    office.rig.world.set_id(real, id);
+    office.rig.run(12);
+    assert!(office.warns("Another copy of this desk"));
+    office.restart();
+    office.rig.run(6);
+    assert!(!opens_a_later_tip(&mut office, &stolen));
+}
+
+#[test]
+fn trying_a_backup_of_version_1_that_is_a_key_behind_raises_no_alarm() {
+    use lanternwire_crypto::Digest;
+    let mut rig = Rig::new(Params::default());
+    let next = Digest::of("lanternwire/1/next-reading-key", &[&[1; 32]]).0;
+    let ada = Member::new("Ada", PASSPHRASE, true).unwrap();
+    let [mut backup, desk] = [[1; 32], next].map(|key| {
+        let stored = borsh::to_vec(&(rig.root().seed(), vec![(0u32, key, 0u64)])).unwrap();
+        let (network, keys) = (rig.coalition.network.clone(), borsh::from_slice(&stored).unwrap());
+        let setup = Setup { network, directory: None, keys, work_bits: 8 };
+        let (mut disk, ada) = (MemoryDisk::new(), ada.clone());
+        on_disk(&mut disk, &mut rig, |io| Desk::create(setup, ada, io)).unwrap();
+        disk
+    });
+    backup.write("from-backup", 0, &[]).and_then(|()| backup.sync("from-backup")).unwrap();
+    let mut office = crate::office::office_on(rig, desk, "ada", PASSPHRASE);
+    office.tip("tip");
+    let real = office.swap(backup);
+    assert_eq!(office.previews(Folder::All, ""), ["tip"]);
+    assert!(office.with(|desk, _, _| desk.is_idle()));
+    office.swap(real);
+    assert!(!office.warns("someone has a copy"));
+}
+
+#[test]
+fn a_folder_that_is_put_back_serves_a_backup_that_was_made_days_after_its_copy() {
+    let mut office = office();
+    let copy = office.disk();
+    (0..3).for_each(|_| office.pass(1));
+    let saved = office.backup();
+    office.rig.run(4);
+    office.swap(copy);
+    assert!(opens_a_later_tip(&mut office, &saved));
+}

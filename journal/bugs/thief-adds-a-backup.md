@@ -1,0 +1,19 @@
+# A thief with a copy of the folder could add a backup
+
+**Found by** the model developer who made a desk serve backups that it has no record of.
+
+**How it showed.** A copy that had the current reading key, so up to a month old, could make a backup that the real desk then served with every later key. The desk did warn.
+
+**Cause.** The voucher proved only that its maker had the key. It should prove that its maker is a later state of this very desk.
+
+**Fix.** The desk draws a token on each day of use, and vouches with every token since its last key. A folder that is put back finds a voucher by its own last token, which an older copy lacks.
+A backup that appears while the desk is open is refused too. After a refusal the desk adopts none until a cut-off, and says why.
+
+**What can't be fixed.** Suppose that the desk stays closed from the copy until the backup. Then its folder and the mailbox are byte for byte what they would be had its owner made the backup and put the folder back.
+Any rule either serves the thief or drops the owner's backup. We serve and warn: `a_thief_can_add_no_backup_to_a_desk_that_has_been_closed_since_the_theft` is expected to fail.
+A desk that is restored is an old state too, and takes on every backup listed. A token for each unlock would shorten the day, but the vouchers would have no bound.
+
+**Cost.** 512 bytes in each spare copy. A backup that is made from a desk on trial, beside the real one, is refused.
+
+**Tests.** `a_thief_can_add_no_backup_once_the_desk_has_been_used_on_a_later_day`, `a_thief_can_add_no_backup_while_the_desk_is_open_nor_at_its_next_unlock`
+and `a_folder_that_is_put_back_serves_a_backup_that_was_made_days_after_its_copy`.
