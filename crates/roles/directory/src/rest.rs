@@ -64,7 +64,7 @@ impl Rests {
         self.resting.iter().flat_map(Rest::ends)
     }
 
-    pub(crate) fn settled(&self, relay: NodeId) -> Option<&Settled> {
+    pub fn settled(&self, relay: NodeId) -> Option<&Settled> {
         self.settled.get(self.settled.binary_search_by_key(&relay, |one| one.relay).ok()?)
     }
 }

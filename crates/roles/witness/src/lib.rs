@@ -23,6 +23,7 @@ mod outstanding;
 mod port;
 mod routing;
 mod service;
+mod stalls;
 mod station;
 mod status;
 mod strain;
@@ -213,6 +214,7 @@ impl Machine for Witness {
             self.mind_listings(io),
             self.station.liaison.poll(self.station.follower.clock().agreed(io.now), io),
             self.station.follower.poll(io),
+            stalls::LONGEST_WAIT,
         ];
         self.charges.save(io.disk);
         let wait = waits.into_iter().min().unwrap_or_default();

@@ -14,6 +14,7 @@ use lanternwire_protocol::{
 
 use crate::freight::trail_bytes;
 use crate::loops::Loops;
+use crate::stalls::Stalls;
 
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
@@ -55,6 +56,7 @@ pub struct Station {
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
     announced: Epoch,
+    stalls: Stalls,
 }
 
 /// What a witness knows of the present, during one call.
@@ -94,12 +96,14 @@ impl Station {
             answered: BTreeMap::new(),
             hears_relays: false,
             announced: follower.newest().epoch,
+            stalls: Stalls::new(io.now),
             follower,
         })
     }
 
     /// Reads the clock. Returns whether the round, or the trust in it, has changed.
     pub fn keep_time(&mut self, now: Now) -> bool {
+        self.stalls.note(now);
         let clock = self.follower.clock();
         let read = (clock.round(now), clock.is_settled(now));
         let is_new = read != (self.round, self.settled);
@@ -138,11 +142,14 @@ impl Station {
     ) {
         let roster = self.follower.running(self.round);
         let entry = roster.cascades.iter().find(|one| one[1].id == from).map(|one| one[0].id);
+        let settled = self.liaison.latest().record.rests.settled(from);
         let pong = Pong {
             closed: (roster.epoch, closed),
             served: entry.map(|entry| (entry, loops.service.of(entry))),
             bulletin,
             standing: self.standing(from),
+            prompt_ms: self.stalls.since().as_millis().try_into().unwrap_or(u32::MAX),
+            answered: settled.map(|one| one.answered).unwrap_or_default(),
             ..self.follower.pong(from, ping, io.now)
         };
         io.send(from, codec::encode(&Message::Pong(pong)));

@@ -92,6 +92,10 @@ pub struct Pong {
     /// Whether its time has run for a day without a great leap. So a server that is far behind it
     /// has been paused.
     pub is_unbroken: bool,
+    /// For how long it has read its messages at once. A longer round trip may be its own doing.
+    pub prompt_ms: u32,
+    /// The sender's setbacks of this epoch or an earlier one are spent.
+    pub answered: Epoch,
 }
 
 /// How one witness's loops of one round have fared so far, at one entry and at all of them.

@@ -283,7 +283,8 @@ fn dispute(place: &Place, against: Hop, round: Round, cx: &mut Cx) {
     let Pleas { dispute: held, setback } = &cx.node.disputes.pleas;
     // Its own setback would answer for the dispute, and let the other end go. It signs for the
     // first round after that a round early, before a mate whom the setback no longer answers.
-    let free = setback.as_ref().map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);
+    let unspent = setback.as_ref().filter(|own| !is_spent(&own.body, cx));
+    let free = unspent.map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);
     let batch = place.batch(round.max(place.roster.starts).max(free.unwrap_or_default()));
     if free > Some(cx.round + 1)
         || held.as_ref().is_some_and(|held| held.body.batch.round >= batch.round)
@@ -297,6 +298,14 @@ fn dispute(place: &Place, against: Hop, round: Round, cx: &mut Cx) {
     cx.node.disputes.company.start_afresh();
     show(place, &signed, None, cx);
     cx.node.disputes.pleas.dispute = Some(signed);
+}
+
+/// Whether an honest witness says that a document has answered for a setback. It then accounts for
+/// no dispute, so holding one back would leave this relay to be disputed with nothing to plead.
+fn is_spent(own: &Setback, cx: &Cx) -> bool {
+    let follower = &cx.node.follower;
+    let says = follower.pongs(cx.io.now).filter(|(_, pong)| pong.answered >= own.batch.epoch);
+    says.count() >= follower.network().some_honest()
 }
 
 /// Passes a dispute along the cascade, away from the relay that it came from.

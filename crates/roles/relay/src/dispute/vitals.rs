@@ -31,7 +31,8 @@ pub struct Vitals {
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
-    /// The pongs that may have been sent twice, each by its round and its witness.
+    /// The pongs that may have been sent twice, each by its round and its witness. None of those
+    /// witnesses had stalled since the ping was sent.
     resent: BTreeSet<(Round, NodeId)>,
     /// [`Now::hindered`] as this round began, and the last round of which that took a quarter.
     hindered: (Round, Duration),
@@ -97,7 +98,9 @@ impl Vitals {
             if echo.sent != sent {
                 (echo.sent, echo.came, echo.is_slow) = (sent, came, false);
                 if sent >= self.woke {
-                    self.resent.extend((trip > echo.usual + RESENT).then_some((round, witness)));
+                    let is_resent =
+                        trip > echo.usual + RESENT && trip.as_millis() <= pong.prompt_ms.into();
+                    self.resent.extend(is_resent.then_some((round, witness)));
                     echo.learn(trip);
                 }
             }

@@ -219,6 +219,32 @@ fn hops_that_were_all_cut_off_from_the_witnesses_still_dispute_the_nearest_first
     });
 }
 
+/// Otherwise its other neighbour would dispute it first, with no setback left to answer that.
+#[test]
+fn a_relay_whose_setback_is_spent_disputes_at_once() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 10, 4);
+    let (id, relay, stopped) = (rig.id(2), rig.at(2), rig.round());
+    rig.world.kill(relay);
+    rig.run(4);
+    rig.world.start(relay).unwrap();
+    rig.run_until(16, |rig| {
+        let document = rig.document();
+        document.record.rests.settled(id).is_some()
+            && document.directory().place_of(id).is_some()
+            && document.directory().starts + 2 < rig.round()
+    });
+    rig.roster = rig.document().verify(&rig.network).unwrap();
+    let (cascade, hop) = rig.roster.place_of(id).unwrap();
+    let neighbour = hop.next().or(hop.previous()).unwrap();
+    let neighbour = rig.roster.cascades[usize::from(cascade)][neighbour.index()].id;
+    let plan = Plan { rounds: rig.round()..rig.roster.due(), ..Plan::new(Deaf) };
+    rig.world.with(rig.relays[&neighbour], |relay, _| relay.set_plan(plan));
+    rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+    rig.run(10);
+    assert!(rig.round() < stopped + 32 && rig.tap().setbacks.contains_key(&id));
+    assert!(rig.tap().disputes.contains_key(&id));
+}
+
 #[test]
 fn pauses_of_half_a_round_bring_no_dispute_and_no_setback() {
     let mut rig = lone();
@@ -262,6 +288,19 @@ fn one_witness_whose_pongs_are_often_late_brings_no_setback() {
     });
     rig.run(30);
     assert_eq!(rig.tap().setbacks, [].into());
+}
+
+/// No relay has any fault.
+#[test]
+fn witnesses_that_pause_in_turn_bring_no_setback() {
+    for pause in [ROUND / 2, ROUND / 12] {
+        let mut rig = lone();
+        for witness in rig.witnesses.clone().into_iter().cycle().take(50) {
+            rig.world.pause(witness, pause);
+            rig.run_for(ROUND * 11 / 10);
+        }
+        assert_eq!(rig.tap().setbacks, [].into());
+    }
 }
 
 /// Each cut loses a batch and every reminder, and falls between two of the usual pings.

@@ -1,0 +1,39 @@
+//! When a witness last kept its messages waiting, so that no relay takes that for its own line's loss.
+//!
+//! The awake clock misses pauses as short as these. So the witness asks to be called often, and
+//! takes any longer gap between two calls for a stall.
+
+use lanternwire_machine::{Duration, Now, Steady};
+
+/// The longest that it asks to be left alone.
+pub const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// Half of the delay that a relay takes for a lost segment.
+const STALL: Duration = Duration::from_millis(100);
+
+pub struct Stalls {
+    last_call: Now,
+    /// The time for which it has lately been hindered, less half of all the time that has passed.
+    hindered: Duration,
+    ended: Steady,
+}
+
+impl Stalls {
+    pub fn new(now: Now) -> Self {
+        Self { last_call: now, hindered: Duration::ZERO, ended: now.steady }
+    }
+
+    /// Notes a call of any kind.
+    pub fn note(&mut self, now: Now) {
+        let last = std::mem::replace(&mut self.last_call, now);
+        let (gap, lost) = (now.steady - last.steady, now.hindered.saturating_sub(last.hindered));
+        self.hindered = (self.hindered + lost).saturating_sub(gap / 2).min(STALL);
+        if gap > STALL || self.hindered > STALL / 2 {
+            self.ended = now.steady;
+        }
+    }
+
+    /// The time since the last stall, as of the last call.
+    pub fn since(&self) -> Duration {
+        self.last_call.steady - self.ended
+    }
+}
