@@ -192,15 +192,24 @@ impl Thread {
     /// Takes in an older thread of the same source.
     pub(crate) fn absorb(&mut self, mut older: Self) {
         older.messages.retain(|old| !self.has(old.id));
-        // It may have come back first, and taken tips that are later than these.
-        let sent = |one: &Message| match one.from {
-            Author::Source(number) => Some((one.day, number)),
-            Author::Staff(_) => None,
+        // Either may have come back first, and taken tips from both sides of the other's.
+        let is_before = |own: &Message, old: &Message| match (&own.from, &old.from) {
+            (Author::Source(ours), Author::Source(theirs)) if own.day == old.day => {
+                ours < theirs && (is_one_run(*ours, *theirs) || older.order > self.order)
+            }
+            _ => own.day < old.day,
         };
-        let first = self.messages.iter().find_map(sent).filter(|_| older.order > self.order);
-        let later = older.messages.iter().position(|one| first.is_some() && sent(one) > first);
-        self.messages.extend(older.messages.split_off(later.unwrap_or(older.messages.len())));
-        self.messages.splice(..0, older.messages);
+        let mut place = 0;
+        for old in older.messages {
+            while let Some(own) = self.messages.get(place)
+                && old.is_tip()
+                && (!own.is_tip() || is_before(own, &old))
+            {
+                place += 1;
+            }
+            self.messages.insert(place, old);
+            place += 1;
+        }
         self.order = self.order.max(older.order);
         if !self.notes.contains(&older.notes) {
             self.notes = format!("{}\n\n{}", older.notes, self.notes).trim_end().to_owned();
@@ -268,12 +277,17 @@ fn place_of(number: u32, written: Day, messages: &[Message]) -> usize {
     let number_of =
         |one: &Message| if let Author::Source(held) = one.from { Some(held) } else { None };
     let is_new = messages.iter().all(|one| number_of(one) != Some(number));
-    let follows = |other: u32| other > number && (other ^ number) >> Tip::COUNT_BITS == 0;
+    let follows = |other: u32| other > number && is_one_run(other, number);
     let is_later = |(_, one): &(usize, &Message)| {
         is_new && one.day >= written && number_of(one).is_some_and(follows)
     };
     let tips = messages.iter().enumerate().filter(|(_, one)| one.is_tip());
     tips.rev().take_while(is_later).last().map_or(messages.len(), |(place, _)| place)
+}
+
+/// Whether one phone numbered both tips.
+fn is_one_run(one: u32, other: u32) -> bool {
+    (one ^ other) >> Tip::COUNT_BITS == 0
 }
 
 impl Message {

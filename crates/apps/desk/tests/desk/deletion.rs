@@ -113,15 +113,20 @@ fn a_deleted_thread_takes_no_notes_and_no_reply_and_says_so() {
 
 #[test]
 fn a_sources_deleted_threads_join_in_whichever_order_they_come_back() {
-    for first in [0, 1] {
+    for (first, writes_between) in [(0, true), (1, true), (0, false), (1, false)] {
         let mut office = office();
         let (mut source, thread) = office.tip("first");
         office.delete(thread);
         office.follow_up(&mut source, "second");
         office.delete(thread);
+        if !writes_between {
+            office.follow_up(&mut source, "third");
+        }
         let ids = ["first", "second"].map(|text| office.list(Folder::Deleted, text).threads[0].id);
         office.undelete(ids[first]);
-        office.follow_up(&mut source, "third");
+        if writes_between {
+            office.follow_up(&mut source, "third");
+        }
         office.undelete(ids[1 - first]);
         let backup = office.backup();
         office.restore(&backup);

@@ -298,7 +298,7 @@ impl Mail {
     }
 
     /// The fragment, or else the poll, that has been due longest and whose mailbox is within reach.
-    /// A conversation's first fragment goes ahead of them all. Only that
+    /// Those of a stored tip come last. A conversation's first fragment goes ahead of them all. Only that
     /// takes a slot that the mail hasn't `won`. A phone on a slow path fills a slot before its `round`.
     pub(crate) fn load(&mut self, round: Round, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
@@ -306,12 +306,18 @@ impl Mail {
         let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, cx.round));
         // Nothing came before a conversation's first fragment, so there is no gap to hide.
         let opens = |id: &ThreadId, purpose: &Purpose| {
-            matches!(self.threads[id].resend, Turn { misses: 0, was_kept_back: false, .. })
+            !self.threads[id].repeats(purpose)
+                && matches!(self.threads[id].resend, Turn { misses: 0, was_kept_back: false, .. })
                 && matches!(purpose, Purpose::Fragment { number: 0, index: 0, .. })
         };
         let due = turns.filter(|(due, ..)| *due <= cx.round);
         let (_, id, purpose) = due.min_by_key(|(due, id, purpose)| {
-            (!opens(id, purpose), matches!(purpose, Purpose::Poll(_)), *due)
+            (
+                !opens(id, purpose),
+                self.threads[id].repeats(purpose),
+                matches!(purpose, Purpose::Poll(_)),
+                *due,
+            )
         })?;
         let opens = opens(&id, &purpose);
         let (thread, params) = (self.threads.get_mut(&id)?, cx.view.params());
@@ -432,6 +438,12 @@ impl Thread {
         id
     }
 
+    /// Whether it is a fragment of a tip that has been stored before.
+    fn repeats(&self, purpose: &Purpose) -> bool {
+        let Purpose::Fragment { number, .. } = purpose else { return false };
+        self.kept.get(number).is_some_and(|kept| kept.state >= State::Stored)
+    }
+
     fn turn(&mut self, purpose: Purpose) -> Option<&mut Turn> {
         if let Purpose::Poll(_) = purpose { self.poll.as_mut() } else { Some(&mut self.resend) }
     }
@@ -443,8 +455,13 @@ impl Thread {
         polling: bool,
         now: Round,
     ) -> impl Iterator<Item = (Round, ThreadId, Purpose)> {
-        let free =
-            self.kept.iter().filter(move |(_, kept)| now < kept.tip.send_by && kept.may_leave());
+        // A look may find the receipt that makes a second sending needless.
+        let is_looking = polling && self.poll.is_some_and(|poll| poll.quick > 0);
+        let free = self.kept.iter().filter(move |(_, kept)| {
+            now < kept.tip.send_by
+                && kept.may_leave()
+                && !(is_looking && kept.state >= State::Stored)
+        });
         let fragments = free.flat_map(move |(&number, kept)| {
             kept.unconfirmed.iter().map(move |(&index, &due)| {
                 (due.max(self.resend.due), id, Purpose::Fragment { thread: id, number, index })

@@ -210,3 +210,17 @@ fn the_source_is_told_of_a_tip_that_expires_unopened_and_clearing_hides_that_at_
         [0, 1].map(|thread| rig.thread(thread).messages.pop().map(|it| (it.state, it.text)));
     assert_eq!(shown, ["unseen", ""].map(|text| Some((Progress::Expired, text.to_owned()))));
 }
+
+#[test]
+fn a_source_who_comes_back_gets_the_reply_first_and_a_tip_that_was_read_does_not_go_again() {
+    let mut rig = Rig::new(params());
+    rig.deliver(&"x".repeat(5000));
+    rig.stop();
+    let tip = rig.shown.borrow()[0].clone();
+    rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+    rig.answer(0, "reply");
+    rig.rotate();
+    rig.start();
+    assert_eq!(rig.fragments_in(30), 0);
+    assert_eq!((rig.state(), rig.thread(0).replies()), (Progress::Read, 1));
+}
