@@ -11,6 +11,6 @@ Dropping old or unfinished tips would have made more room, but their phones have
 
 **Cost.** An honest newsroom is rationed from 6 million records, where it was stopped at 8.
 
-**What is left.** While a flood lasts, tips share the ration with it. The proof of work lies under the desk's seal, so a replica can't tell them apart. The desk itself is not told.
+**What is left.** While a flood lasts, tips share the ration with it. The proof of work lies under the desk's seal, so a replica can't tell them apart.
 
 **Test.** `an_hour_after_any_flood_there_is_room_for_the_longest_tip_until_that_flood_has_expired`, on the rule alone.

@@ -65,9 +65,13 @@ impl Canary {
         self.phone.is_some()
     }
 
+    pub(crate) fn thread(&self) -> ThreadId {
+        self.conversation.thread()
+    }
+
     /// Returns whether the tip is a canary, which is not to be stored.
     pub(crate) fn catch(&mut self, thread: ThreadId, text: &str, now: Option<Round>) -> bool {
-        let ours = thread == self.conversation.thread();
+        let ours = thread == self.thread();
         if ours && self.flying.is_some_and(|sent| sent.to_string() == text) {
             (self.awaited, self.flying, self.arrived) = (None, None, now);
         }

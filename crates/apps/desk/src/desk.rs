@@ -60,6 +60,9 @@ pub struct Desk {
     pub(crate) waited: bool,
     /// When retention last ran.
     pub(crate) swept: Option<(Day, Era)>,
+    pub(crate) room: u64,
+    /// The store's version when the inbox was last told what to take.
+    pub(crate) rationed: Option<u64>,
     /// What the driver last knew of the replicas that it can't reach.
     pub(crate) other_releases: OtherReleases,
 }
@@ -173,6 +176,8 @@ impl Desk {
             unsaved: Unsaved { owed: lost, settings: restored, restored, ..Unsaved::default() },
             queued: HashMap::new(),
             swept: None,
+            room: crate::room::ROOM,
+            rationed: None,
             other_releases: OtherReleases::default(),
             opened: io.now.steady,
             waited: false,
@@ -218,7 +223,7 @@ impl Desk {
                 .inbox(&self.network, io)
                 .inspect_err(|_| self.settings.newsroom = old)?;
             self.inbox.keep_a_beat();
-            self.unsaved.settings = true;
+            (self.unsaved.settings, self.rationed) = (true, None);
             self.resume()?;
         }
         Ok(())
@@ -322,6 +327,7 @@ impl Desk {
     ) -> Duration {
         // Only a failing disk stops this. That is reported already, and the next poll tries again.
         self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
+        self.ration(io.now.steady);
         let wait = self.inbox.poll(io);
         self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);
         let round = self.inbox.summary().round;

@@ -86,6 +86,7 @@ impl Desk {
                 "The mailbox answers but can't store, so tips wait. Its disks may be full.".into(),
             );
         }
+        warnings.extend(self.flood());
         if let CanaryReport::Missing { .. } = canary {
             warnings.push(format!(
                 "{canary}. Sources may not be getting through: check the coalition's status page."

@@ -17,6 +17,7 @@ mod manage;
 mod mending;
 mod pseudonym;
 mod retention;
+mod room;
 mod search;
 mod service;
 mod staff;

@@ -23,7 +23,7 @@ pub struct Report {
     pub replicas_up: usize,
     pub caught_up: bool,
     pub tips_waiting: usize,
-    /// Tips at the mailbox that this desk has no key for: another desk's, or junk.
+    /// Tips at the mailbox that this desk has no key for, as another desk's or junk, or no room for.
     pub tips_shut: usize,
     pub replies_queued: usize,
     pub canary: CanaryReport,

@@ -41,6 +41,8 @@ pub(crate) struct Store {
     /// For each source, those of its threads that don't have its own id.
     others: HashMap<ThreadId, BTreeSet<ThreadId>>,
     unsaved: BTreeSet<u32>,
+    /// For each page, as it was last read or written.
+    weights: BTreeMap<u32, u64>,
     /// The page that takes new threads, and its size so far.
     filling: (u32, usize),
     /// Rises with every change, so that a page in a browser knows when to refresh.
@@ -106,6 +108,7 @@ impl Store {
             }
             store.filling = (page, threads.0.iter().map(Thread::size).sum());
             threads.0.iter().for_each(|thread| store.index(thread, page));
+            store.weights.insert(page, threads.weight());
             store.pages.insert(page, threads);
         }
         Ok(store)
@@ -151,6 +154,11 @@ impl Store {
     pub(crate) fn copy(&self, vault: &Vault, io: &mut Io) -> Result<(), lanternwire_store::Error> {
         let mut pages = self.pages.iter().filter(|(_, threads)| !threads.0.is_empty());
         pages.try_for_each(|(page, threads)| vault.save(&file(*page), threads, io).map(drop))
+    }
+
+    /// About what the threads take in memory, before any search.
+    pub(crate) fn weight(&self) -> u64 {
+        self.weights.values().sum()
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = &Thread> {
@@ -266,6 +274,10 @@ impl Store {
             let sealed = vault.save(&file, &self.pages[&page], io)?;
             keep_twin(page, &sealed, io.disk)?;
         }
+        match self.pages.get(&page) {
+            Some(threads) => self.weights.insert(page, threads.weight()),
+            None => self.weights.remove(&page),
+        };
         self.unsaved.remove(&page);
         Ok(())
     }
@@ -274,6 +286,12 @@ impl Store {
         self.version += 1;
         self.unsaved.insert(page);
         &mut self.pages.entry(page).or_default().0
+    }
+}
+
+impl Page {
+    fn weight(&self) -> u64 {
+        self.0.iter().map(|one| (size_of::<Thread>() + one.size()) as u64).sum()
     }
 }
 

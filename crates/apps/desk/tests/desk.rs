@@ -320,6 +320,7 @@ mod desk {
     mod deletion;
     mod disks;
     mod fetching;
+    mod flood;
     mod keys;
     mod line;
     mod months;

@@ -144,7 +144,8 @@ impl Action {
             Ok((reached || desk.has_fetched_all(), self.perform(desk, &call, io)?))
         })?;
         reached = reached && (only_looks || service.settle(patience, progress)?);
-        let (line, _) = service.with(move |desk, _| Ok(desk.line()))?;
+        let ((line, _), flood, leaves_tips) =
+            service.with(move |desk, _| Ok((desk.line(), desk.flood(), desk.leaves_tips())))?;
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
         let mut unfinished = match (fetched, disk_failing) {
             (false, true) if shows_tips => {
@@ -153,6 +154,7 @@ impl Action {
             (false, false) if wants_all => {
                 Some("that may lack some tips; try again when the mailbox answers")
             }
+            _ if wants_all && leaves_tips => Some("that lacks some tips; make room, and try again"),
             _ => None,
         };
         let mut recovery = None;
@@ -187,6 +189,7 @@ impl Action {
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
         };
+        let warning = warning.or(flood);
         Ok(Done { output, warning, unfinished: unfinished.map(str::to_owned), recovery })
     }
 

@@ -36,6 +36,7 @@ pub(crate) struct Feed {
     pub(crate) heard: Option<(Option<Round>, Steady)>,
     /// The last round that it says witnesses have confirmed.
     pub(crate) confirmed: Round,
+    pub(crate) is_flooded: bool,
     pub(crate) periods: Vec<u64>,
     pub(crate) papers: Papers,
     /// Whether `periods` and `papers` have been reported since they were last acted on.
@@ -68,6 +69,7 @@ impl Feed {
             whole_as_of: None,
             heard: None,
             confirmed: Round(0),
+            is_flooded: false,
             periods: Vec::new(),
             papers: Papers::default(),
             reported: false,
@@ -122,7 +124,7 @@ impl Feed {
     ) {
         self.listed &= !self.starts_over(&listing);
         (self.cursor, self.heard) = (listing.next, Some((listing.now, now)));
-        self.confirmed = listing.confirmed;
+        (self.confirmed, self.is_flooded) = (listing.confirmed, listing.is_flooded());
         (self.periods, self.reported) = (listing.periods, true);
         if let Some(papers) = listing.papers {
             self.papers = papers;

@@ -10,6 +10,7 @@ mod beat;
 mod earlier;
 mod feed;
 mod inheritance;
+mod intake;
 mod keys;
 mod outbox;
 mod publisher;
@@ -26,8 +27,8 @@ use lanternwire_mailbox::papers;
 use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::{MAX_WANTED, Talk, copies};
 use lanternwire_message::{
-    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, TAKE_OVER, ThreadKey,
-    check_text,
+    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, TAKE_OVER, ThreadId,
+    ThreadKey, check_text,
 };
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -37,6 +38,7 @@ use lanternwire_store::Error;
 
 use beat::{Beat, Phase};
 use feed::Feed;
+pub use intake::Intake;
 use keys::Mark;
 pub use keys::{DeskKeys, Recovery, TooManyBackups};
 pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
@@ -93,6 +95,8 @@ pub struct Inbox {
     /// The replicas among which lost letters were last looked for and when, and the niches found empty.
     audited: (Vec<u8>, Era),
     lost: BTreeSet<MessageId>,
+    /// With the threads that are live.
+    intake: (Intake, BTreeSet<ThreadId>),
     confirmed: Confirmed,
     status: Status,
 }
@@ -139,8 +143,13 @@ pub struct Status {
     pub tips_shown: u64,
     /// Tips that had expired, or that no reading key opens.
     pub tips_unreadable: u64,
-    /// Tips at the mailbox that none of this desk's keys opens: another desk's, or junk.
+    /// Tips at the mailbox that none of this desk's keys opens: another desk's, or junk. Also those
+    /// that it has left there.
     pub tips_shut: usize,
+    /// The narrowest by which a tip that still waits was left.
+    pub intake: Intake,
+    /// A replica is so full that it takes only a ration of new tips.
+    pub flooded: bool,
     /// The newsroom's card is another desk's, so new tips go to that one.
     pub displaced: bool,
     /// How many cards came before it.
@@ -209,6 +218,7 @@ impl Inbox {
             offered: false,
             audited: Default::default(),
             lost: BTreeSet::new(),
+            intake: Default::default(),
             confirmed: Confirmed::default(),
             register,
             config,
@@ -353,6 +363,8 @@ impl Inbox {
             tips_waiting: listed + self.unshown.0.len(),
             threads_posting: self.outbox.threads(),
             tips_shut: self.register.shut(),
+            intake: self.register.narrowest(),
+            flooded: self.feeds.iter().any(|feed| feed.is_flooded),
             displaced: self.publisher.is_displaced(&self.config),
             card_serial: card.map(|card| card.serial % TAKE_OVER),
             card_lapses: card.map(|card| card.lapses),

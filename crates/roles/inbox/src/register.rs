@@ -17,6 +17,8 @@ use lanternwire_message::{Era, MessageId, Niche, ThreadKey};
 use lanternwire_protocol::Params;
 use lanternwire_store::{Error, Journal};
 
+use crate::Intake;
+
 const FILE: &str = "ledger";
 
 /// With more names than this, as in a flood, it is written afresh only once half of them are new.
@@ -48,11 +50,11 @@ pub(crate) enum Name {
     Niche(MessageId, u8),
     /// A niche that a phone may have read, so that no later letter can go in it.
     Filled(MessageId, Content),
-    /// A tip that none of this desk's keys opens.
+    /// A tip that none of this desk's keys opens, or that it had no room for.
     Shut(MessageId),
     /// Only in the journal: it cancels this replica's earlier [`Name::Niche`]s.
     Relisting(u8),
-    /// Only in the journal: it cancels every earlier [`Name::Shut`].
+    /// Only in the journal: it cancels every earlier [`Name::Shut`] and [`Name::Left`].
     Reopening,
     /// A parcel that a replica has listed: its niche, and its version.
     Parcel(MessageId, u32),
@@ -62,6 +64,8 @@ pub(crate) enum Name {
     Blind(Era),
     /// The latest era by which it has dropped names.
     Horizon,
+    /// This intake has left a tip at the mailbox.
+    Left(Intake),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -159,6 +163,13 @@ impl Register {
         self.shut
     }
 
+    pub(crate) fn narrowest(&self) -> Intake {
+        match self.names.range(Name::Left(Intake::All)..=Name::Left(Intake::Nothing)).next_back() {
+            Some((Name::Left(intake), _)) => *intake,
+            _ => Intake::All,
+        }
+    }
+
     pub(crate) fn holders(&self, niche: MessageId) -> usize {
         self.names.range(Name::Niche(niche, 0)..=Name::Niche(niche, u8::MAX)).count()
     }
@@ -230,7 +241,7 @@ impl Register {
         self.cancel(Name::Relisting(replica), now);
     }
 
-    /// For a desk that has gained keys. Returns whether any tip is worth fetching again.
+    /// For a desk that has gained keys or room. Returns whether any tip is worth fetching again.
     pub(crate) fn reopen(&mut self, now: Era) -> bool {
         self.cancel(Name::Reopening, now);
         std::mem::take(&mut self.shut) > 0
@@ -317,7 +328,7 @@ impl Register {
 fn cancel(names: &mut BTreeMap<Name, Era>, by: Name) {
     names.retain(|name, _| match *name {
         Name::Niche(_, replica) => by != Name::Relisting(replica),
-        Name::Shut(_) => by != Name::Reopening,
+        Name::Shut(_) | Name::Left(_) => by != Name::Reopening,
         _ => true,
     });
 }

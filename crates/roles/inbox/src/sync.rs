@@ -71,6 +71,11 @@ impl Inbox {
 
     fn try_new_keys(&mut self, now: Steady) {
         self.events.push(Event::KeysChanged);
+        self.fetch_again(now);
+    }
+
+    /// Fetches the tips that were shut or left.
+    pub(crate) fn fetch_again(&mut self, now: Steady) {
         if self.register.reopen(self.era()) {
             self.feeds.iter_mut().for_each(|feed| feed.rewind(now));
         }
@@ -128,6 +133,11 @@ impl Inbox {
             self.doubts.get_or_insert(eras);
             return;
         }
+        let (worked, (intake, live)) = (tip.work_bits(&network, mailbox) >= asked, &self.intake);
+        if !expired && !intake.takes(worked, live.contains(&tip.thread.id())) {
+            self.register.add(Name::Left(*intake), self.era());
+            return self.register.add(Name::Shut(name), self.era());
+        }
         // A phone seals a tip afresh when its key is replaced, and both sealings may open here.
         let id = tip.id(name);
         if id != name {
@@ -141,7 +151,7 @@ impl Inbox {
         if expired || marked(Mark::Deleted) {
             return self.register.add(Name::Taken(id), self.era());
         }
-        let (fresh, worked) = (!marked(Mark::Shown), tip.work_bits(&network, mailbox) >= asked);
+        let fresh = !marked(Mark::Shown);
         let Tip { thread, written, number, seen, text, .. } = tip;
         let tip = Shown { id, thread, text, fresh, worked, written, number, seen };
         let mark = config.keys.mark(Mark::Shown, id);

@@ -45,11 +45,21 @@ impl Replica {
                 rows.extend(unwritten.map(|(key, mark)| (*key, mark.era)));
                 let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
                 let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
-                let periods = self.keys.periods();
+                let (held, periods) = (self.depot.len() as u64, self.keys.periods());
                 let papers = (peer.is_none() && keys != Some(self.listed_papers.digest()))
                     .then(|| self.listed_papers.clone());
-                let listing =
-                    Listing { id, rows, next, more, caught_up, now, confirmed, periods, papers };
+                let listing = Listing {
+                    id,
+                    rows,
+                    next,
+                    more,
+                    caught_up,
+                    now,
+                    confirmed,
+                    held,
+                    periods,
+                    papers,
+                };
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
             }
             (Some(Talk::Listing(listing)), Some(peer)) => {

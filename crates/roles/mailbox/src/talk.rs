@@ -77,6 +77,8 @@ pub struct Listing {
     /// The round that it works by, if it has one, and the last that witnesses have confirmed.
     pub now: Option<Round>,
     pub confirmed: Round,
+    /// The records that it holds.
+    pub held: u64,
     /// The periods for which it holds a key.
     pub periods: Vec<u64>,
     /// For a desk, unless it gave their digest.
@@ -91,6 +93,13 @@ pub fn room(params: &Params) -> usize {
 /// The replicas that must have synced a record before anyone is told that it is stored.
 pub fn copies(replicas: usize) -> usize {
     replicas.min(2)
+}
+
+impl Listing {
+    /// Whether the replica is so full that it takes only a ration of new fragments.
+    pub fn is_flooded(&self) -> bool {
+        crate::capacity::Capacity::is_rationed(self.held as usize)
+    }
 }
 
 impl Talk {
