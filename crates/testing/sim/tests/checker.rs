@@ -2,12 +2,13 @@
 //! relay dropped packets and another was killed.
 
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use lanternwire_protocol::{Digest, Epoch, NodeId, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
-    Cast, Charge, ChargeKind, Document, FaultKind, Node, Plan, Record, Report, Role, Run, Showing,
-    Slots, millis,
+    Cast, Charge, ChargeKind, Cheat, Document, FaultKind, MessageId, Node, Plan, Record, Report,
+    Role, Run, Showing, Slots, millis,
 };
 
 const SCENARIO: &str = r#"
@@ -146,6 +147,20 @@ fn a_recovered_tip_counts_as_shown_only_at_a_desk_that_had_a_fault_and_excuses_n
     assert!(!broken(true, 0).contains("shown") && !broken(true, 1).contains("shown"));
     assert!(broken(false, 0).contains("confirmed and never shown"));
     assert!(broken(true, 2).contains("shown twice"));
+}
+
+#[test]
+fn a_desk_has_no_reason_to_recover_a_tip_that_was_written_after_its_fault() {
+    for kind in [FaultKind::Restart, FaultKind::FullDisk] {
+        let report = check(|record, cast| {
+            let desk = cast.plan.nodes_of(Role::Desk).next().unwrap();
+            let (_, tip) = record.shown.pop_first().unwrap();
+            record.recovered.insert(tip, desk);
+            let written = record.messages[&tip.0].written_ms;
+            record.outage(desk, kind, written - 1000, Some(written));
+        });
+        assert_broke(&report, "confirmed and never shown");
+    }
 }
 
 #[test]
@@ -343,4 +358,86 @@ fn no_document_may_place_a_resting_relay_or_keep_a_cut_link() {
     });
     assert_broke(&report, "documents that place a resting relay");
     assert_broke(&report, "documents with a cut link in a cascade");
+}
+
+#[test]
+fn a_slice_may_arrive_after_its_tenth_round_only_behind_a_notice() {
+    let is_late = |rounds: u64, is_noticed: bool| {
+        let report = check(|record, cast| {
+            let ((batch, _), at_ms) = record.arrived.iter_mut().next().unwrap();
+            *at_ms = cast.start_of(batch.round + rounds);
+            record.noticed = is_noticed.then_some(*batch).into_iter().collect();
+        });
+        report.broken.concat().contains("late deliveries")
+    };
+    assert_eq!([is_late(9, false), is_late(10, false), is_late(10, true)], [false, true, false]);
+}
+
+#[test]
+fn only_a_relay_that_had_trouble_of_its_own_may_rest_alone() {
+    let is_wrong = |relay: fn(&Cast) -> NodeId| {
+        let report = check(|record, cast| {
+            last_document(record).resting_alone.insert(relay(cast));
+        });
+        report.broken.concat().contains("sound relays that rested alone")
+    };
+    assert!(is_wrong(sound_relay));
+    assert!(!is_wrong(|cast| cast.id(*cast.plan.faults[0].nodes.iter().next().unwrap()).unwrap()));
+}
+
+#[test]
+fn a_flaky_disk_excuses_lapses_only_while_it_fails() {
+    let is_overcharged = |rounds_before: u64| {
+        let report = check(|record, cast| {
+            let relay = sound_relay(cast);
+            for document in record.documents.values_mut() {
+                document.lapsed.insert(relay);
+                document.reported = document.reported + 100;
+            }
+            let at_ms = cast.start_of(last_document(record).reported - rounds_before);
+            record.outage(cast.node(relay).unwrap(), FaultKind::FlakyDisk, 0, Some(at_ms));
+        });
+        report.broken.concat().contains("more lapses than they had faults")
+    };
+    assert_eq!([0, 100].map(is_overcharged), [false, true]);
+}
+
+#[test]
+fn a_lost_disk_excuses_no_more_than_a_restart_does() {
+    let report = check_as_if(|plan| {
+        let fault = &mut plan.faults[0];
+        (fault.kind, fault.start, fault.end) =
+            (FaultKind::WipeDisk, Duration::ZERO, Some(Duration::from_millis(1)));
+    });
+    assert_broke(&report, "verdicts that name sound links");
+}
+
+#[test]
+fn suspensions_of_honest_relays_excuse_no_missing_reply() {
+    let report = check(|record, cast| {
+        record.shown.retain(|_, (id, _)| matches!(id, MessageId::Tip(_)));
+        let relays = cast.plan.nodes_of(Role::Relay).filter_map(|node| cast.id(node));
+        last_document(record).suspended.extend(relays);
+    });
+    assert_broke(&report, "confirmed and never shown");
+}
+
+#[test]
+fn an_obstructor_must_lose_its_place() {
+    let scenario = r#"
+        name = "obstructor"
+        seed = 1
+        duration_s = 12
+        network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 90 }
+        traffic = { phones = 24, rate = 20 }
+        adversary = [{ role = "relay", behaviour = "deaf", count = 1, from_s = 11.9 }]
+    "#;
+    let mut simulation = Simulation::of(scenario);
+    simulation.run_to(Duration::from_secs(12));
+    let (cast, zero_ms) = (simulation.stage.cast.clone(), simulation.stage.cue.zero().unwrap());
+    let mut record = simulation.stage.recorder.take();
+    let first = Some(cast.round_at(millis(zero_ms)) + 2);
+    let relay = *cast.plan.hostile.keys().next().unwrap();
+    record.cheats.insert(relay, Cheat { first, offences: 1, harmed: 0 });
+    assert_broke(&Run::new(&cast, &record, millis(zero_ms)).check(), "kept its place");
 }

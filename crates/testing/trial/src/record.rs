@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::batch_of;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{
-    BatchId, Certified, Digest, Epoch, Evidence, Hop, NodeId, Round, Verdict,
+    BatchId, Certified, Digest, Epoch, Evidence, Hop, MailboxId, NodeId, Round, Verdict,
 };
 use rand::Rng as _;
 use sha2::{Digest as _, Sha256};
@@ -25,6 +25,10 @@ pub struct Record {
     pub batches: BTreeMap<BatchKey, Tries>,
     /// Batches whose answers an honest witness got.
     pub returned: BTreeSet<BatchKey>,
+    /// When a mailbox first signed for each slice.
+    pub arrived: BTreeMap<(BatchKey, MailboxId), u64>,
+    /// Batches about which a relay sent a witness a notice.
+    pub noticed: BTreeSet<BatchKey>,
     /// The connections that honest phones opened in each round.
     pub calls: BTreeMap<Round, u64>,
     /// Calls in which a phone sent a whole packet.
@@ -103,6 +107,8 @@ plain! {
     #[derive(Default)]
     pub struct Message {
         pub sha256: Digest,
+        /// When a tip was written.
+        pub written_ms: u64,
         /// Every piece has been sent at least once.
         pub left: bool,
         /// Its sender was told that it is stored whole.
@@ -212,6 +218,8 @@ impl Record {
         merge(&mut self.peak_kib, other.peak_kib, |held, new| *held = new.max(*held));
         merge(&mut self.backlog, other.backlog, |held, new| *held = new.max(*held));
         merge(&mut self.counts, other.counts, |held, new| *held += new);
+        merge(&mut self.arrived, other.arrived, |held, new| *held = new.min(*held));
+        self.noticed.extend(other.noticed);
         self.returned.extend(other.returned);
         self.uploads += other.uploads;
         self.real_tips += other.real_tips;
@@ -272,6 +280,7 @@ impl Message {
 
     fn merge(&mut self, news: Self) {
         self.sha256 = self.sha256.max(news.sha256);
+        self.written_ms = self.written_ms.max(news.written_ms);
         self.left |= news.left || news.confirmed;
         self.confirmed |= news.confirmed;
     }

@@ -17,7 +17,7 @@ use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 use serde_json::Value;
 
-use crate::load::{Journalist, Observer, Returns, Sources};
+use crate::load::{Arrivals, Journalist, Observer, Returns, Sources};
 use crate::{Adversary, Afflictions, Behaviour, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
 
 /// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
@@ -59,11 +59,16 @@ impl Stage {
     /// Like [`Stage::open`], with the node's partitions, full disks and wrong clocks.
     pub fn open_afflicted(&self, node: Node, io: &mut Io) -> Opened {
         let afflictions = Afflictions::new(&self.cast, node, self.cue.clone(), io.now);
-        if afflictions.is_empty() {
-            return self.open(node, io);
-        }
-        let machine = afflictions.during(io, |io| self.open(node, io))?;
-        Ok(Box::new(afflictions.on(machine)))
+        let machine = if afflictions.is_empty() {
+            self.open(node, io)?
+        } else {
+            let machine = afflictions.during(io, |io| self.open(node, io))?;
+            Box::new(afflictions.on(machine))
+        };
+        Ok(match node.role {
+            Role::Mailbox | Role::Witness => Box::new(Arrivals(machine, self.recorder.clone())),
+            _ => machine,
+        })
     }
 
     fn identity(&self, node: Node) -> Result<Identity, OpenError> {

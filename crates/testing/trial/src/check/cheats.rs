@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
-use lanternwire_protocol::{Hop, Round, Schedule, Stall, Verdict};
+use lanternwire_protocol::{Cascade, Hop, Round, Schedule, Stall, Verdict};
 use serde::Serialize;
 
 use super::{Run, Sanction};
 use crate::{BatchKey, Behaviour, Cheat, Document, Node, Role};
+
+/// The longest that a relay which stops every batch, or most of its phones, may keep its cascade.
+const OBSTRUCTING_ROUNDS: u64 = 24;
 
 /// One hostile relay that acted, and what came of it.
 #[derive(Clone, Debug, Serialize)]
@@ -52,11 +55,16 @@ impl Run<'_> {
         let suspended = any(&|one| one.suspended.contains(&id));
         let place = self.place(node, cheat);
         // Blame for a silence can fairly stop at a neighbour that is hostile or down as well.
-        let alone = place.is_some_and(|(batch, _)| {
-            self.is_alone(node, &batch, batch.round..batch.round + Schedule::DELIVERY_ROUNDS)
+        let alone = place.is_some_and(|(batch, hop)| {
+            let rounds = batch.round..batch.round + Schedule::DELIVERY_ROUNDS;
+            let mut relays = self.relays_of(&batch).enumerate();
+            relays.all(|(at, other)| at.abs_diff(hop) != 1 || self.is_sound(other, rounds.clone()))
         });
         let is_entry = place.is_some_and(|(_, hop)| hop == 0);
+        let obstructs = matches!(behaviour, Deaf | Backdate | FeignSetback | Quarrel | DropNoAck)
+            || is_entry && matches!(behaviour, KeepAnswers | Unposted | Idle | Hoard | Skim);
         match behaviour {
+            _ if obstructs && self.kept_its_place(node, &place?.0) => Some("kept its place"),
             GarbleAnswer if self.is_garbled_over(place, cheat) => None,
             Stonewall if self.kept_every_list(node, cheat) => None,
             AckThenDrop | AckThenDelay | Corrupt | GarbleAnswer | Stonewall | TargetSource
@@ -69,6 +77,26 @@ impl Run<'_> {
             }
             _ => None,
         }
+    }
+
+    /// Whether an obstructor's cascade stayed as it was for longer than a rest takes, though all who
+    /// must act were sound.
+    fn kept_its_place(&self, node: Node, batch: &BatchKey) -> bool {
+        let (rounds, quorum) =
+            (batch.round..batch.round + OBSTRUCTING_ROUNDS, self.cast.network().quorum());
+        let ids = |cascade: &Cascade| cascade.each_ref().map(|relay| relay.id);
+        let five = self.cascade(batch).map(ids);
+        let stands = |one: &Document| {
+            one.certified.directory.cascades.iter().any(|it| Some(ids(it)) == five)
+        };
+        let orders = &self.cast.plan.hostile[&node];
+        orders.share >= 1.0
+            && !orders.once
+            && rounds.end <= self.last_round()
+            && (rounds.start.0..=rounds.end.0).all(|n| self.running(Round(n)).is_some_and(stands))
+            && self.is_alone(node, batch, rounds.clone())
+            && self.sound(Role::Witness, rounds.clone()) >= quorum
+            && self.sound(Role::Authority, rounds) >= quorum
     }
 
     /// Whether every other relay of a batch was sound in these rounds.

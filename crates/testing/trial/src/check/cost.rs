@@ -82,9 +82,7 @@ impl Run<'_> {
 
     /// Says so if a host was too busy for the run's waits and verdicts to mean much.
     pub(super) fn starvation(&self) -> Option<String> {
-        let limit_us = self.cast.plan.params.round_ms.min(1000) * 1000 / 2;
-        let during = self.record.usage.iter().filter(|(key, _)| key.1 >= self.zero_ms / 1000);
-        let starved = during.filter(|(_, used)| used.starved_us > limit_us);
+        let (starved, limit_us) = (self.starved(), self.starved_us());
         let ((node, second), worst) = starved.clone().max_by_key(|(_, used)| used.starved_us)?;
         Some(format!(
             "the host was short of CPU: {} times a node waited over {} ms in a second for a core \
@@ -94,6 +92,16 @@ impl Run<'_> {
             worst.starved_us / 1000,
             second - self.zero_ms / 1000,
         ))
+    }
+
+    /// Each second in which a node waited long for a core.
+    pub(super) fn starved(&self) -> impl Iterator<Item = (&(Node, u64), &Usage)> + Clone {
+        let during = self.record.usage.iter().filter(|(key, _)| key.1 >= self.zero_ms / 1000);
+        during.filter(|(_, used)| used.starved_us > self.starved_us())
+    }
+
+    fn starved_us(&self) -> u64 {
+        self.cast.plan.params.round_ms.min(1000) * 1000 / 2
     }
 
     /// The accounts of the honest entries, middle relays and exits.

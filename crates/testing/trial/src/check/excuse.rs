@@ -15,18 +15,26 @@ const STARTING_ROUNDS: u64 = 2;
 /// For each node, in milliseconds since 1970.
 pub(super) type Outages = BTreeMap<Node, Vec<Range<u64>>>;
 
+pub(super) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
 impl Run<'_> {
     /// The plan's faults, and the times at which the driver really brought them about.
-    pub(super) fn list_outages(&self) -> Outages {
+    pub(super) fn faults(&self) -> impl Iterator<Item = (Node, FaultKind, Range<u64>)> {
         let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
-        let planned = self.cast.plan.faults.iter().flat_map(|fault| {
+        let planned = self.cast.plan.faults.iter().flat_map(move |fault| {
             let span = at(fault.start)..fault.end.map_or(u64::MAX, at);
             fault.nodes.iter().map(move |node| (*node, fault.kind, span.clone()))
         });
         let real =
             (self.record.outages.iter()).map(|((node, kind, from), to)| (*node, *kind, *from..*to));
+        planned.chain(real)
+    }
+
+    pub(super) fn list_outages(&self) -> Outages {
         let mut outages = Outages::new();
-        for (node, kind, span) in planned.chain(real) {
+        for (node, kind, span) in self.faults() {
             let span = if kind == FaultKind::Rekey { self.handover(node) } else { Some(span) };
             let Some(span) = span else { continue };
             // The fault keeps every slice from a replica for as long as it lasts.
@@ -71,23 +79,16 @@ impl Run<'_> {
             FaultKind::Pause | FaultKind::Partition | FaultKind::FullDisk => end,
             FaultKind::SyncFails | FaultKind::FlakyDisk | FaultKind::BlockPublicPort => end,
             FaultKind::Kill | FaultKind::Restart | FaultKind::Restore => started,
-            FaultKind::Rekey => started,
+            FaultKind::Rekey | FaultKind::WipeDisk | FaultKind::OldDisk => started,
             // Its two changes of disk are faults of their own.
             FaultKind::OldDiskAfterEmpty => return None,
-            // The disk held the mix keys of the running epoch and of the next.
-            FaultKind::WipeDisk | FaultKind::OldDisk => {
-                let starts = self.epochs.values().map(|one| one.certified.directory.starts);
-                let mut later =
-                    starts.map(|round| self.cast.start_of(round)).filter(|at| *at > end);
-                later.nth(1).unwrap_or(u64::MAX)
-            }
         };
         Some(start..until)
     }
 
     /// Whether a node was hostile, or had an outage at some time in a span.
     pub(super) fn is_fair_game(&self, node: Node, span: &Range<u64>) -> bool {
-        let overlaps = |outage: &Range<u64>| outage.start < span.end && span.start < outage.end;
+        let overlaps = |outage| overlap(outage, span);
         !self.cast.plan.is_honest(node)
             || self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
     }

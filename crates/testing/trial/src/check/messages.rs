@@ -29,23 +29,27 @@ impl Run<'_> {
     }
 
     /// A desk that stops between marking a tip and storing it lists it as recovered when it is back.
-    /// So does one whose disk fails. No other desk has a reason to.
+    /// So does one whose disk fails. No other desk has a reason to, nor has that one for a later tip.
     pub fn recovered(&self) -> impl Iterator<Item = &(MessageId, Digest)> {
-        let has_faults = |desk: &Node| {
-            let planned = self.cast.plan.faults_of(*desk).map(|fault| fault.kind);
-            let real = self.record.outages.keys().filter(|one| one.0 == *desk).map(|one| one.1);
-            planned.chain(real).any(|kind| kind.stops() || kind.fails_disk())
+        let has_reason = |((id, _), desk): &(&(MessageId, Digest), &Node)| {
+            let written = self.record.messages.get(id).map_or(0, |tip| tip.written_ms);
+            self.faults().any(|(node, kind, span)| {
+                node == **desk
+                    && (kind.stops() && written < span.start
+                        || kind.fails_disk() && written < span.end)
+            })
         };
-        self.record.recovered.iter().filter(move |(_, desk)| has_faults(desk)).map(|(tip, _)| tip)
+        self.record.recovered.iter().filter(has_reason).map(|(tip, _)| tip)
     }
 
-    /// Whether sanctions and deaths have left too few relays for a cascade, and so for a poll.
+    /// Whether deaths and the loss of hostile relays have left too few for a cascade, and so for a poll.
     fn is_cut_off(&self) -> bool {
         let (plan, last) = (&self.cast.plan, self.epochs.values().next_back());
         let out =
             |id| last.is_some_and(|one| one.expelled.contains(&id) || one.suspended.contains(&id));
         let left = plan.nodes_of(Role::Relay).filter(|node| !plan.stays_dead(*node));
-        left.filter(|node| !self.cast.id(*node).is_some_and(out)).count() < HOPS
+        left.filter(|node| plan.is_honest(*node) || !self.cast.id(*node).is_some_and(out)).count()
+            < HOPS
     }
 
     /// Whether the scenario kills too many relays for good before any phone's second slot. The

@@ -162,10 +162,10 @@ impl Run<'_> {
             Vec::from_iter(out.map(|node| node.role)) == [Role::Mailbox]
         };
         let unmasked = self.record.verdicts.iter().filter(is_unmasked);
-        let tries = unmasked.map(|(_, named)| named.tries).sum();
-        if tries > 0 {
-            findings.notes.push(format!("{tries} tries failed at a newsroom with one replica out"));
-        }
+        let tries = unmasked.clone().map(|(_, named)| named.tries).sum();
+        let cases = unmasked
+            .map(|((batch, _), _)| format!("{batch}, at {:.1} s", self.seconds(batch.round)));
+        findings.broke("slices that failed with only one replica out", cases);
         tries
     }
 

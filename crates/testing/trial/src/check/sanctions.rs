@@ -7,6 +7,7 @@ use lanternwire_directory::{Conduct, Cut};
 use lanternwire_protocol::{Epoch, NodeId, Round, Schedule};
 use serde::Serialize;
 
+use super::excuse::overlap;
 use super::packets::names;
 use super::{Caught, Findings, Run, list};
 use crate::{Charge, ChargeKind, Document, Fault, FaultKind, Node};
@@ -57,6 +58,9 @@ impl Run<'_> {
         let rested = self.first_listed(Document::rests);
         let pairs = rested.iter().filter(honest).filter(|one| one.nodes.len() == 2);
         findings.broke("honest relays that rested as a pair", pairs.map(say));
+        let alone = rested.iter().filter(honest).filter(|one| one.nodes.len() == 1);
+        let sound = alone.filter(|one| !self.is_rest_excused(one));
+        findings.broke("sound relays that rested alone", sound.map(say));
         findings.broke("documents that place a resting relay", self.epochs_where(places_resting));
         findings.broke("documents with a cut link in a cascade", self.epochs_where(keeps_a_cut));
         let sound = cuts.iter().filter(honest).filter(|one| !self.is_cut_excused(one));
@@ -147,20 +151,23 @@ impl Run<'_> {
     }
 
     /// Nobody else can bring about an honest relay's lapse, or have one counted twice. Only a disk
-    /// that fails now and then can cause several.
+    /// that fails now and then can cause several, and only while it does.
     fn overcharged(&self) -> Vec<String> {
         let charge = |(epoch, id): (Epoch, NodeId)| {
             let node = self.cast.node(id).filter(|node| self.cast.plan.is_honest(*node))?;
             let by_ms = self.cast.start_of(self.epochs[&epoch].certified.directory.starts);
             let begun = |one: &&Fault| self.zero_ms + (one.start.as_millis() as u64) < by_ms;
-            let kinds: Vec<_> =
-                self.cast.plan.faults_of(node).filter(begun).map(|one| one.kind).collect();
-            let flaky = kinds
-                .iter()
-                .any(|kind| matches!(kind, FaultKind::FlakyDisk | FaultKind::SyncFails));
+            let planned = self.cast.plan.faults_of(node).filter(begun).count();
             let real = self.record.outages.keys().filter(|one| one.0 == node && one.2 < by_ms);
-            (!flaky && self.lapses(id, epoch) > kinds.len().max(real.count()))
-                .then(|| format!("{node} in epoch {epoch}"))
+            let was_flaky = |epoch: Epoch| {
+                self.faults().any(|(of, kind, span)| {
+                    let is_flaky = matches!(kind, FaultKind::FlakyDisk | FaultKind::SyncFails);
+                    of == node && is_flaky && overlap(&span, &self.news_of(epoch))
+                })
+            };
+            let lapsed = self.epochs.range(..=epoch).filter(|(_, one)| one.lapsed.contains(&id));
+            let others = lapsed.filter(|(epoch, _)| !was_flaky(**epoch)).count();
+            (others > planned.max(real.count())).then(|| format!("{node} in epoch {epoch}"))
         };
         let all =
             self.epochs.iter().flat_map(|(epoch, one)| one.lapsed.iter().map(|id| (*epoch, *id)));
@@ -179,6 +186,26 @@ impl Run<'_> {
         };
         let nodes = Some(BTreeSet::from_iter(one.nodes.iter().copied()));
         self.epochs[&one.epoch].charges.iter().filter(move |charge| named(charge) == nodes)
+    }
+
+    /// The time in which a relay's trouble can have happened, for this document to be the first to
+    /// hold it.
+    fn news_of(&self, epoch: Epoch) -> Range<u64> {
+        let since = self.epochs.get(&(epoch - 1)).map_or(Round(0), |last| last.reported);
+        self.span(since - Schedule::RECENT_ROUNDS..self.epochs[&epoch].certified.directory.starts)
+    }
+
+    /// Whether a relay that rests alone had just had a fault of its own, or waited for a core.
+    fn is_rest_excused(&self, one: &Sanction) -> bool {
+        let lately = self.news_of(one.epoch);
+        let had_fault = self.faults().any(|(node, kind, span)| {
+            let is_clock = matches!(kind, FaultKind::ClockSkew | FaultKind::ClockDrift);
+            one.nodes == [node] && !is_clock && overlap(&span, &lately)
+        });
+        had_fault
+            || self.starved().any(|((node, second), _)| {
+                one.nodes == [*node] && lately.contains(&(second * 1000))
+            })
     }
 
     /// Whether an outage of one end could have stopped a batch that the cut is for.

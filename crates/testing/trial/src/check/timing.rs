@@ -35,6 +35,7 @@ impl Run<'_> {
         let verdicts = || self.record.verdicts.iter().map(|((batch, _), named)| (batch, named));
         let late = verdicts().filter_map(|(batch, named)| self.late_verdict(batch, named));
         findings.broke("late verdicts", late);
+        findings.broke("late deliveries", self.late_deliveries());
         let cheats = || self.record.cheats.iter();
         let late = cheats().filter_map(|(node, cheat)| self.late_expulsion(*node, cheat));
         findings.broke("late expulsions", late);
@@ -64,16 +65,26 @@ impl Run<'_> {
         spells.find(|spell| holds(spell.clone())).map(|spell| spell.end)
     }
 
-    /// A sound entry gives the verdict itself. Only a hostile relay can keep it waiting past the
-    /// batch's ten rounds.
+    /// A slice may arrive after its tenth round only if a notice names what held it up.
+    fn late_deliveries(&self) -> impl Iterator<Item = String> {
+        self.record.arrived.iter().filter_map(|((batch, mailbox), at_ms)| {
+            let rounds = (self.cast.round_at(*at_ms) - batch.round.0).0;
+            (rounds >= Schedule::DELIVERY_ROUNDS && !self.record.noticed.contains(batch))
+                .then(|| format!("{batch} at mailbox {mailbox}, after {rounds} rounds"))
+        })
+    }
+
+    /// A sound entry gives the verdict itself. Only a relay that dribbles out its receipts can keep
+    /// it waiting past the batch's ten rounds.
     fn late_verdict(&self, batch: &BatchKey, named: &Named) -> Option<String> {
         let relays: Vec<_> = self.relays_of(batch).collect();
         let in_time = batch.round..batch.round + Schedule::DELIVERY_ROUNDS;
+        let dribbles = |relay| {
+            self.cast.plan.hostile.get(relay).is_some_and(|one| one.behaviour == Behaviour::Dribble)
+        };
         let due = if named.last < in_time.end {
             return None;
-        } else if relays.iter().all(|relay| self.cast.plan.is_honest(*relay))
-            && self.is_sound(*relays.first()?, in_time.clone())
-        {
+        } else if !relays.iter().any(dribbles) && self.is_sound(*relays.first()?, in_time.clone()) {
             in_time.end
         } else {
             let enough = self.cast.network().some_honest();
@@ -147,9 +158,15 @@ impl Run<'_> {
         let awake = if plan.scenario.spikes.is_empty() { noticed } else { self.last_round() };
         let slots = COMPLAINT_SLOTS * network.some_honest() as u64;
         self.after_spell(noticed.max(awake), slots * plan.params.slot_rounds, |spell| {
-            self.sound(Role::Witness, spell.clone()) >= network.quorum()
-                && self.record.slots.range(spell).all(|(_, one)| one.confirmed == one.offered)
+            self.sound(Role::Witness, spell.clone()) >= network.quorum() && self.is_carrying(spell)
         })
+    }
+
+    /// Whether nine in ten of these rounds' slots were confirmed.
+    fn is_carrying(&self, rounds: Range<Round>) -> bool {
+        let slots = self.record.slots.range(rounds).map(|(_, one)| one);
+        let confirmed: u64 = slots.clone().map(|one| one.confirmed).sum();
+        10 * confirmed >= 9 * slots.map(|one| one.offered).sum::<u64>()
     }
 
     /// The epochs that went on though they were due, and enough nodes were sound to end them.

@@ -1,6 +1,7 @@
 //! The machines that stand in for people: sources' phones, journalists' desks and a reader of the
 //! public documents. Each wraps the product's own code, and records what a user of it would see.
 
+mod arrivals;
 mod backups;
 mod desk;
 mod fetches;
@@ -14,6 +15,7 @@ mod tries;
 mod waits;
 mod writing;
 
+pub use arrivals::Arrivals;
 pub use desk::{ERASED, Journalist};
 pub use observer::Observer;
 pub use returns::Returns;

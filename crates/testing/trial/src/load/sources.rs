@@ -140,7 +140,8 @@ impl Sources {
             Ok(id) => {
                 self.threads.insert((phone, newsroom), id.thread);
                 self.unstored.insert(*id, (number, text.len()));
-                record.note(MessageId::Tip(number), Message::of(&text));
+                let written_ms = crate::millis(io.now.wall);
+                record.note(MessageId::Tip(number), Message { written_ms, ..Message::of(&text) });
             }
             Err(refused) => record.count(&format!("tips unwritten: {refused}"), 1),
         });
