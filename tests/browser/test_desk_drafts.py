@@ -180,3 +180,22 @@ def test_a_reply_sent_in_one_tab_leaves_the_box_of_the_other(page: Page, sender:
     assert other.input_value(REPLY) == ""
     click(other, "#star")
     assert other.input_value(REPLY) == ""
+
+
+def test_a_draft_that_is_deleted_and_brought_back_is_kept(page: Page) -> None:
+    type_into(page, REPLY, "Worth keeping")
+    page.reload()
+    for text in ("", "Worth keeping"):
+        type_into(page, REPLY, text)
+    assert second_tab(page).input_value(REPLY) == "Worth keeping"
+
+
+def test_keeping_both_notes_cuts_no_word_in_two(page: Page, colleague: Page, word: str) -> None:
+    page.fill(NOTES, "Paid 50")
+    click(page, "#save")
+    type_into(page, NOTES, "Paid 500,000")
+    open_thread(colleague, word).fill(NOTES, "Paid 50 or so")
+    click(colleague, "#save")
+    click(page, "#save")
+    click(page, "#both-notes")
+    assert page.input_value(NOTES) == "Paid 50 or so\nPaid 500,000"

@@ -11,7 +11,7 @@ from .desk_steps import await_turns, click, delay, key, loading, open_thread, ro
 from .steps import settle
 from .timing import slow_answers, type_without_a_pause
 
-REPLY = "#reply-text"
+REPLY, NOTES = "#reply-text", "#notes-text"
 SENTENCE = "Thanks, she must hear us"
 
 
@@ -151,3 +151,52 @@ def test_enter_on_a_tick_box_opens_its_thread_and_a_hidden_list_takes_no_key(
     assert editor.locator("#threads :checked").count() == 0
     key(editor, "s")
     assert marks(newsroom, word) == [{"starred"}]
+
+
+def test_keys_stay_in_their_box_though_another_is_clicked_before_the_page_comes(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    open_thread(editor, newsroom.spare_tip()).fill(NOTES, "Doubtful.")
+    settle(editor)
+    with slow_answers(editor, "*/act*"):
+        editor.keyboard.press("Control+Enter")
+        editor.keyboard.type(" Liar?")
+        editor.click(REPLY)
+        editor.keyboard.type("Thanks")
+    await_turns(editor)
+    assert [editor.input_value(box) for box in (NOTES, REPLY)] == ["Doubtful. Liar?", "Thanks"]
+
+
+def test_keys_stay_in_their_thread_though_another_is_opened_before_the_page_comes(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.tips(2)
+    first, second = newsroom.find(word)
+    search(editor, word)
+    click(editor, f"#row-{first}")
+    editor.fill(REPLY, "Thank you.")
+    settle(editor)
+    with slow_answers(editor, "*/act*"):
+        editor.keyboard.press("Control+Enter")
+        editor.keyboard.type("hush")
+        editor.click(f"#row-{second}")
+        editor.click(REPLY)
+        editor.keyboard.type(" now")
+    expect(editor.get_by_role("alert")).to_contain_text("page changed")
+    assert editor.input_value(REPLY) == "" and marks(newsroom, word) == [set(), set()]
+    click(editor, f"#row-{first}")
+    assert editor.input_value(REPLY) == "hush"
+
+
+def test_a_tick_that_is_made_while_a_page_loads_takes_the_next_shortcut(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.tips(2)
+    first, second = newsroom.find(word)
+    search(editor, word)
+    with slow_answers(editor, "*thread=*"):
+        editor.click(f"#row-{first}")
+        editor.click(f"#tick-{second}")
+        editor.keyboard.press("h")
+    await_turns(editor)
+    assert marks(newsroom, word) == [set(), {"held"}]

@@ -83,6 +83,33 @@ def test_what_one_tab_has_sent_or_deleted_no_other_brings_back(
     assert page.locator("a.draft, a.thread").count() == 0
 
 
+def test_a_text_that_one_newsroom_has_is_not_called_sent_to_another(page: Page, demo: Demo) -> None:
+    write(page, demo, "For two papers")
+    settle(page)
+    other = second_tab(page, "write")
+    press(page, "Send")
+    expect(page.locator("article.mine")).to_have_count(1)
+    # The demo has one newsroom, so the phone's own refusal shows that it was asked to send.
+    other.evaluate("document.querySelector('#newsroom').add(new Option('Another', 99))")
+    other.select_option("#newsroom", label="Another")
+    press(other, "Send")
+    expect(other.locator(".notice:not([hidden])").first).to_contain_text("newsroom")
+    assert other.input_value("#text") == "For two papers"
+
+
+def test_an_earlier_message_does_not_stand_for_a_draft_that_another_tab_replaced(
+    page: Page, demo: Demo
+) -> None:
+    begin_conversation(page, demo, "Yes, it was the mayor")
+    page.fill("#text", "Yes")
+    settle(page)
+    other = second_tab(page, "thread-1")
+    other.fill("#text", "No")
+    settle(other)
+    press(page, "Send")
+    expect(page.locator("article.mine")).to_have_count(2)
+
+
 @pytest.mark.parametrize("scripts", [False])
 def test_a_tab_from_before_a_wipe_puts_nothing_into_the_new_vault(page: Page, demo: Demo) -> None:
     write(page, demo, "Wiped")

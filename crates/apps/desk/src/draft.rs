@@ -40,7 +40,7 @@ pub(crate) struct Typed {
     pub(crate) page: u64,
     /// The marks of the drafts that it began with.
     pub(crate) shown: Vec<u64>,
-    /// The [`Typed::mark`] that it began with.
+    /// The [`Typed::mark`] that it began with, until its script says that it has been typed in.
     pub(crate) began: u64,
     /// The last reply that it shows.
     pub(crate) after: Option<MessageId>,
@@ -265,7 +265,14 @@ fn both(theirs: &str, mine: &Typed) -> String {
     // Only the earlier notes' mark is known. They end at most a few words before the two texts part.
     let alike = theirs.bytes().zip(mine.notes.bytes()).take_while(|(a, b)| a == b).count();
     let is_base = |end: &usize| mine.notes.get(..*end).is_some_and(|text| mark(text) == mine.base);
-    let rest = match (lines + 1..=alike).rev().take(256).find(is_base) {
+    let parts_words = |end: &usize| {
+        let is_break = |text: &str| {
+            text[..*end].ends_with(char::is_whitespace)
+                || text[*end..].chars().next().is_none_or(char::is_whitespace)
+        };
+        is_break(theirs) && is_break(&mine.notes)
+    };
+    let rest = match (lines + 1..=alike).rev().take(256).find(is_base).filter(parts_words) {
         Some(end) => mine.notes[end..].trim_start(),
         None => &mine.notes[lines..],
     };

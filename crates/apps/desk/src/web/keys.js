@@ -163,6 +163,13 @@ document.addEventListener("change", ({ target }) => {
 });
 document.addEventListener("formdata", ({ formData }) => formData.delete("all"), { capture: true });
 
+// A text that has been typed in is this page's draft, even if it ends as it began.
+document.addEventListener("input", ({ target, isTrusted }) => {
+  if (!target.matches("#boxes textarea")) return;
+  target.form.elements.began.value = 0;
+  target.isTypedIn = isTrusted && target.value !== "";
+});
+
 function measure(box) {
   const over = new TextEncoder().encode(box.value).length - Number(box.dataset.limit);
   box.setCustomValidity(over > 0 ? `This is ${over} bytes too long. Send it in two parts.` : "");

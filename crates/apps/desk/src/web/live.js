@@ -10,7 +10,8 @@ async function fetchPage(address) {
 
 const isEdited = (field) => isField(field) && field.value !== field.defaultValue;
 // A click is lost if its button is replaced before it comes up.
-const isInUse = (part) => one(":popover-open, details[open], :active", part) || all("input, textarea", part).some(isEdited);
+const isInUse = (part) => one(":popover-open, details[open], :active", part) ||
+  all("input, textarea", part).some((field) => isEdited(field) || field.isTypedIn);
 
 // Keeps the focus, the scrolling and the ticks. A ticked row stays even if newer ones push it out.
 function replace(id, page) {

@@ -157,6 +157,30 @@ const turns = (() => {
     });
   }
 
+  // The same for a box or a tick. If the next page has none, what followed the press has no place either.
+  function useLater(control, use) {
+    const thread = control.closest("#reader") && openThread();
+    inTurn(() => {
+      const again = document.getElementById(control.id);
+      if (again && (!thread || thread === openThread())) return use(again);
+      held.length = 0;
+      refuse(CHANGED);
+    });
+  }
+
+  // Held keys go to whatever has the focus, so a press may move that only in its turn.
+  addEventListener("mousedown", (event) => {
+    if (!held.length) return;
+    event.preventDefault();
+    isField(event.target) ? useLater(event.target, focusOn) : inTurn(() => document.activeElement.blur());
+  }, { capture: true });
+
+  document.addEventListener("click", (event) => {
+    if (!turning || !event.target.matches("[type=checkbox]")) return;
+    event.preventDefault();
+    useLater(event.target, (box) => (box.focus(), box.click()));
+  });
+
   // The second half of a double click must not land on whatever the first has brought under it.
   let firstClick = null;
   const isNear = ({ x, y }) => firstClick && Math.hypot(x - firstClick.x, y - firstClick.y) <= DOUBLE_PX;
@@ -195,7 +219,7 @@ const turns = (() => {
     if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
     event.preventDefault();
     if (turning === link) return;
-    if (turning) putAwayUnless(link.href);
+    if (turning && !held.length) putAwayUnless(link.href);
     inTurn(() => go(link, link.href));
   });
 

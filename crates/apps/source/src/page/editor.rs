@@ -17,7 +17,7 @@ use serde::Deserialize;
 use tokio::task::block_in_place;
 
 use super::{Notice, Page, Reply, Shared, SignedIn, go, held, views};
-use crate::{Draft, Progress, SourceError};
+use crate::{Draft, Progress, SourceError, Thread};
 
 /// Past this many showings, the oldest can only hand in a draft, and only while signed in.
 const MAX_EDITORS: usize = 1024;
@@ -29,7 +29,7 @@ pub struct Editors {
     all: VecDeque<Editor>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Editor {
     ticket: u64,
     thread: Option<u32>,
@@ -41,6 +41,11 @@ struct Editor {
     replaced: Option<Digest>,
     /// Its draft has been sent or deleted, or its ticket was unknown.
     spent: bool,
+    /// The newsroom to which it was sent as a new tip.
+    went_to: Option<u16>,
+    /// When it was shown: the newest conversation, and how many messages its own had. Those are no
+    /// sending of its draft.
+    before: (u32, usize),
 }
 
 /// What an editor's screen starts with.
@@ -100,7 +105,11 @@ impl Page {
         let (id, draft) = (shown.as_ref().map(|draft| draft.id), shown.unwrap_or_default());
         let (ticket, salt) = (rand::random(), format!("{:x}", rand::random::<u128>()));
         let mark = Some(mark(&salt, draft.newsroom, &draft.text));
-        editors.put(Editor { ticket, thread, draft: id, mark, replaced: None, spent: false });
+        let threads = self.source.threads()?;
+        let newest = threads.iter().map(|one| one.id).max().unwrap_or(0);
+        let own = threads.into_iter().filter(|one| Some(one.id) == thread);
+        let before = (newest, own.flat_map(sent_texts).count());
+        editors.put(Editor { ticket, thread, draft: id, mark, before, ..Editor::default() });
         Ok(Sheet { ticket, vault: editors.vault, salt, draft, others })
     }
 
@@ -158,12 +167,21 @@ impl Page {
     fn has_sent(&self, editor: &Editor, written: &Written) -> bool {
         let (text, was_replaced) = (written.text(), editor.replaced == Some(written.mark()));
         let is_it = |sent: &str| if was_replaced { sent.contains(&text) } else { sent == text };
-        let threads = || self.source.threads().into_iter().flatten();
+        let (newest, known) = editor.before;
+        let is_its_place = |thread: &Thread| match editor.thread {
+            Some(own) => own == thread.id,
+            None => thread.id > newest && self.is_chosen(&thread.newsroom, written),
+        };
+        let threads = || self.source.threads().into_iter().flatten().filter(is_its_place);
+        let skipped = editor.thread.map_or(0, |_| known);
         (editor.spent || was_replaced)
-            && threads()
-                .filter(|thread| editor.thread.is_none_or(|own| own == thread.id))
-                .flat_map(|thread| thread.messages)
-                .any(|message| message.state != Progress::Received && is_it(&message.text))
+            && threads().flat_map(sent_texts).skip(skipped).any(|sent| is_it(&sent))
+    }
+
+    /// A conversation's form has no choice of newsroom.
+    fn is_chosen(&self, name: &str, written: &Written) -> bool {
+        let mut all = self.source.newsrooms().into_iter().flatten();
+        written.newsroom.is_none_or(|id| all.any(|one| one.id == id && one.name == name))
     }
 
     fn send(
@@ -187,7 +205,10 @@ impl Page {
             other => Notice::Refused(other.to_string()),
         }
         };
-        match (self.has_sent(editor, written), editor.spent, editor.thread) {
+        let is_for_another = editor.thread.is_none()
+            && editor.went_to.is_some()
+            && editor.went_to != written.newsroom;
+        match (self.has_sent(editor, written), editor.spent && !is_for_another, editor.thread) {
             (true, _, Some(_)) => return Ok(()),
             (true, _, None) => return Err(Notice::Done("that text has been sent already".into())),
             (false, true, _) => {
@@ -204,8 +225,9 @@ impl Page {
         };
         // One that the disk has refused is on its way all the same.
         if let Ok(()) | Err(SourceError::SentNotKept(_)) = sent {
-            editors.showing(editor.draft).for_each(|other| other.spent = true);
-            editor.spent = true;
+            let spend = |one: &mut Editor| (one.spent, one.went_to) = (true, written.newsroom);
+            editors.showing(editor.draft).for_each(spend);
+            spend(editor);
             editors.put(*editor);
         }
         sent.map_err(refused)
@@ -222,15 +244,14 @@ impl Editors {
     /// A conversation has been deleted with its drafts. Whatever is typed there now is a new tip.
     pub fn end(&mut self, thread: u32) {
         for editor in self.all.iter_mut().filter(|editor| editor.thread == Some(thread)) {
-            (editor.thread, editor.spent) = (None, true);
+            (editor.thread, editor.spent, editor.went_to) = (None, true, None);
             editor.mark = editor.replaced.take().or(editor.mark);
         }
     }
 
     fn find(&self, written: &Written, signed_in: bool) -> Option<Editor> {
         let (ticket, is_ours) = (written.ticket, signed_in && written.vault == Some(self.vault));
-        let forgotten =
-            Editor { ticket, thread: None, draft: None, mark: None, replaced: None, spent: true };
+        let forgotten = Editor { ticket, spent: true, ..Editor::default() };
         let known = self.all.iter().find(|editor| editor.ticket == ticket);
         known.copied().or(is_ours.then_some(forgotten))
     }
@@ -244,6 +265,10 @@ impl Editors {
     fn showing(&mut self, draft: Option<u64>) -> impl Iterator<Item = &mut Editor> {
         self.all.iter_mut().filter(move |editor| draft.is_some() && editor.draft == draft)
     }
+}
+
+fn sent_texts(thread: Thread) -> impl Iterator<Item = String> {
+    thread.messages.into_iter().filter(|one| one.state != Progress::Received).map(|one| one.text)
 }
 
 /// Tells one text from another. Only the screen has the salt, so that after a lock nothing in this
