@@ -250,6 +250,22 @@ def test_an_outage_is_shown_while_it_lasts(visit: Visit, own_demo: Demo) -> None
     expect(page.locator("#connection")).to_have_count(0)
 
 
+def test_a_look_that_got_no_answer_does_not_pass_for_one_that_found_nothing(
+    visit: Visit, own_demo: Demo
+) -> None:
+    page = visit(own_demo["source_url"])
+    start(page)
+    send(page, own_demo, "Is there an answer?")
+    home = second_tab(page)
+    doubts = [page.get_by_text("whether a reply is waiting"), home.get_by_text("not checked yet")]
+    with frozen(own_demo, "relay"):
+        press(page, "Look for replies")
+        for doubt in doubts:
+            expect(doubt).to_be_visible()
+    for doubt in doubts:
+        expect(doubt).to_have_count(0)
+
+
 def test_the_list_and_a_new_tip_say_that_a_mailbox_is_down(visit: Visit, own_demo: Demo) -> None:
     page = visit(own_demo["source_url"])
     start(page)

@@ -2,6 +2,7 @@
 
 import base64
 import os
+import resource
 import subprocess
 from pathlib import Path
 
@@ -189,3 +190,22 @@ def test_a_source_is_told_of_a_dead_mailbox_and_of_an_outage(own_demo, tmp_path)
         assert told("is not answering")
     with frozen(own_demo, "relay"):
         assert told("an outage")
+
+
+def test_a_message_that_the_disk_refuses_is_seen_off_or_said_not_to_be_taken(demo, phone, tmp_path):
+    os.mkfifo(tmp_path / "text")
+    command = phone.command("send", "--to", demo["newsroom"], "--file", tmp_path / "text")
+    with subprocess.Popen(
+        ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *command],
+        env={**os.environ, "LANTERNWIRE_PASSPHRASE": phone.passphrase},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as sending:
+        # The command opens its text only once it is ready to send.
+        with (tmp_path / "text").open("w") as text:
+            text.write("Written as the disk fails")
+            resource.prlimit(sending.pid, resource.RLIMIT_FSIZE, (0, 0))
+        said, complaint = sending.communicate()
+    assert "disk" in complaint and "on its way" not in complaint
+    assert ("has stored" in said) == ("will forget" in complaint) == (sending.returncode == 0)

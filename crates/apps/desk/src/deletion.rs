@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::Io;
 use lanternwire_message::ThreadId;
+use lanternwire_protocol::codec;
 
+use crate::draft::mark_of;
 use crate::pseudonym::Pseudonym;
 use crate::search::{MAX_ROWS, Words, row};
 use crate::thread::{Grace, Thread};
@@ -16,8 +18,8 @@ use crate::{Desk, Error, Folder, Login, Query, Row};
 /// The threads that a deletion would take, as they stood when someone was asked to confirm it.
 #[derive(Clone)]
 pub struct Deletion {
-    /// Each with its last tip's order, and whether anyone had worked on it.
-    threads: Vec<(ThreadId, u64, bool)>,
+    /// Each with its [`state`].
+    threads: Vec<(ThreadId, u64)>,
     /// The first thousand at most.
     pub rows: Vec<Row>,
     pub unread: usize,
@@ -39,7 +41,7 @@ impl Deletion {
         doomed.sort_unstable_by_key(|one| std::cmp::Reverse((one.is_tended(), one.order)));
         let no_words = Words::default();
         Self {
-            threads: doomed.iter().map(|one| (one.id, one.order, one.is_tended())).collect(),
+            threads: doomed.iter().map(|one| (one.id, state(one))).collect(),
             rows: doomed.iter().take(MAX_ROWS).map(|one| row(one, &no_words, me)).collect(),
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
             spared: spared.len(),
@@ -50,6 +52,12 @@ impl Deletion {
     pub fn total(&self) -> usize {
         self.threads.len()
     }
+}
+
+/// Changes when a source writes, anyone works on the thread, or it is deleted or brought back.
+fn state(one: &Thread) -> u64 {
+    let work = (one.starred, one.held, &one.assignee, &one.notes, &one.drafts);
+    mark_of(&codec::bare(&(one.order, one.messages.len() as u64, one.deleted, work)))
 }
 
 impl Desk {
@@ -97,11 +105,9 @@ impl Desk {
         Ok(Deletion::of(self.store.all().filter(past).collect(), |_| false, login.name()))
     }
 
-    /// Those of its threads in which no source has written, and no work has begun, since.
+    /// Those of its threads that nobody has written in, worked on, deleted or brought back since.
     pub fn unchanged(&self, deletion: &Deletion) -> Vec<ThreadId> {
-        let same = |(id, order, tended): &&(ThreadId, u64, bool)| {
-            self.store.get(*id).is_some_and(|now| now.order == *order && now.is_tended() <= *tended)
-        };
+        let same = |(id, then): &&(ThreadId, u64)| self.store.get(*id).map(state) == Some(*then);
         deletion.threads.iter().filter(same).map(|(id, ..)| *id).collect()
     }
 

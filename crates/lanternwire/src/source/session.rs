@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternwire_client::Refused;
 use lanternwire_node::files;
 use lanternwire_protocol::fold;
-use lanternwire_source::{Connection, Newsroom, Progress, Source, Thread};
+use lanternwire_source::{Connection, Newsroom, Progress, Source, SourceError, Thread};
 use lanternwire_web::inert;
 use serde_json::json;
 
@@ -148,23 +148,37 @@ impl Session {
         let Ok(newsroom) = self.newsroom(to) else {
             return connected.and(self.newsroom(to)).map(drop).context("the message was not taken");
         };
-        let id = self.source.send(newsroom.id, text.read()?)?;
-        self.see_off(id, connected)
+        let is_kept = Self::was_kept(self.source.send(newsroom.id, text.read()?))?;
+        let newest = self.source.threads()?.iter().map(|one| one.id).max();
+        self.see_off(newest.context("the message is gone")?, connected, is_kept)
     }
 
     pub fn reply(mut self, id: u32, text: Text) -> Result<()> {
         self.thread(id)?;
         let connected = self.connect().and_then(|()| self.await_key(&self.thread(id)?.newsroom));
-        self.source.reply(id, text.read()?)?;
-        self.see_off(id, connected)
+        let is_kept = Self::was_kept(self.source.reply(id, text.read()?))?;
+        self.see_off(id, connected, is_kept)
+    }
+
+    /// A message that the disk has refused leaves all the same, for as long as this command runs.
+    fn was_kept<T>(taken: Result<T, SourceError>) -> Result<bool> {
+        match taken {
+            Err(SourceError::SentNotKept(_)) => Ok(false),
+            taken => Ok(taken.map(|_| true)?),
+        }
     }
 
     /// Follows the message just written until the mailbox has it.
-    fn see_off(&mut self, id: u32, connected: Result<()>) -> Result<()> {
+    fn see_off(&mut self, id: u32, connected: Result<()>, was_kept: bool) -> Result<()> {
         self.only = Some(id);
-        self.source.save()?;
-        let advice = format!("it stays queued, and `lanternwire source read {id}` sends the rest");
-        connected.with_context(|| format!("the message has not left; {advice}"))?;
+        let is_kept = self.source.save().is_ok() || was_kept;
+        let advice = || match is_kept || self.source.save().is_ok() {
+            true => format!("it stays queued, and `lanternwire source read {id}` sends the rest"),
+            false => {
+                "the disk has refused it, so it ends here; mend the disk and send it again".into()
+            }
+        };
+        connected.with_context(|| format!("the message has not left; {}", advice()))?;
         let last = || {
             let mut own = self.thread(id)?.messages.into_iter();
             own.rfind(|one| one.state != Progress::Received).context("the message is gone")
@@ -179,7 +193,11 @@ impl Session {
             Ok(matches!(message.state, Progress::Stored | Progress::Read))
         })?;
         if !stored {
-            self.stuck(&format!("the newsroom has not confirmed the message yet; {advice}"))?;
+            self.stuck(&format!("the newsroom has not confirmed the message yet; {}", advice()))?;
+        }
+        if let Err(why) = self.source.save() {
+            let loss = if is_kept { "" } else { "; this phone will forget the message" };
+            eprintln!("{why}{loss}");
         }
         let words = format!("Conversation {id}: the newsroom has stored your message.");
         self.output.print(&json!({ "thread": id, "state": last()?.state }), &words)

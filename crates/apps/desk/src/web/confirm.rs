@@ -123,7 +123,7 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
     let question = visit.memory().questions.get(number).cloned().ok_or(Error::Stale)?;
     let (asked, erase) = (question.clone(), erase || question.then == Then::Erase);
     let (undo, count) = visit.with(move |desk, login, io| {
-        // What a colleague has deleted meanwhile is theirs to undo.
+        // What a colleague has deleted is theirs to undo.
         let threads = desk.those(&desk.unchanged(&asked.deletion), |one| {
             !one.deleted || asked.then == Then::Erase
         });

@@ -83,6 +83,18 @@ fn a_confirmed_deletion_spares_a_thread_that_changed_while_the_question_stood() 
 }
 
 #[test]
+fn a_confirmed_erasure_spares_a_thread_that_was_brought_back_or_worked_on_further() {
+    let mut office = office();
+    let threads = ["brought back", "starred", "as it was"].map(|text| office.tip(text).1);
+    office.change(threads[1], Change::Star(true));
+    office.with(|desk, ada, io| desk.delete(ada, &threads[..1], io)).unwrap();
+    let asked = office.with(|desk, ada, _| desk.plan_deletion(ada, &threads)).unwrap();
+    office.undelete(threads[0]);
+    office.change(threads[1], Change::Assign(Some("ada".into())));
+    assert_eq!(office.with(|desk, _, _| desk.unchanged(&asked)), [threads[2]]);
+}
+
+#[test]
 fn a_shorter_limit_and_a_lifted_hold_erase_nothing_at_once() {
     let mut office = office();
     office.tip("too old");

@@ -218,6 +218,7 @@ pub fn thread_list(status: &Status, threads: &[Thread], drafts: &[Draft]) -> Mar
                 strong { bdi { (title(thread)) } }
                 span {
                     @if drafts.iter().any(|draft| draft.thread == Some(thread.id)) { span.badge { "draft" } " " }
+                    @if !thread.looked && thread.leaving() == 0 { span.badge { "not checked yet" } " " }
                     @if thread.unseen > 0 {
                         span.badge.warn { "new reply" }
                     } @else if let Some(last) = last.filter(|last| last.state != Progress::Received) {
@@ -383,6 +384,8 @@ pub fn messages(status: &Status, thread: &Thread, focus: bool) -> Markup {
             p.notice.small { "Leave this running until the tip is stored. You can lock it meanwhile." }
         } @else if status.busy && status.trouble.is_none() {
             p.muted.small { "Looking for replies…" }
+        } @else if !thread.looked {
+            p.notice.small { "The newsroom's mailbox has not said yet whether a reply is waiting. Keep this open, or press Look for replies." }
         }
         @if first_new.is_none() { (here) }
     }
