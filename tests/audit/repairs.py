@@ -38,7 +38,9 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     cascades, drawn = cascades_of(head), cascades_of(draw)
     placed = [relay for cascade in cascades for relay in cascade]
     positions = {relay: hop for cascade in cascades for hop, relay in enumerate(cascade)}
-    kept = drawn if is_reset(head, last, draw) else cascades_of(last)
+    # Once its ration is spent, a repair may go back to the draw's cascades.
+    is_drawn = {*map(frozenset, cascades)} <= {*map(frozenset, drawn)}
+    kept = drawn if is_drawn or is_reset(head, last, draw) else cascades_of(last)
     whole = [cascade for cascade in kept if positions.keys() >= {*cascade}]
     # Only the relays of a cascade with a cut within it, before or after, may change their order.
     reordered = {

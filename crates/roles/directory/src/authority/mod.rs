@@ -22,7 +22,7 @@ use crate::clerk::{Clerk, tick};
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Ledger};
 use pledge::Pledge;
-use reporting::{Holdup, Reporting};
+use reporting::{Holdup, Reporting, report_round};
 
 /// Epochs whose agreement times are kept for the status.
 const TIMES_KEPT: usize = 256;
@@ -142,8 +142,17 @@ impl Authority {
     /// Whether it may take any part in agreeing on the next epoch. Its disk shows that it has only
     /// once its witness has allowed that.
     fn may_begin(&self) -> bool {
+        let waits = self.is_newly_seated() && self.round(self.now) < report_round(self.ledger());
         self.agreement.is_on_disk()
-            || self.pledge.allows(self.ledger().next_epoch(), self.has_recovered())
+            || !waits && self.pledge.allows(self.ledger().next_epoch(), self.has_recovered())
+    }
+
+    /// New keys take no part in a repair of the epoch that seats them. Their servers are started
+    /// during it, with nobody to say that they have never run, and so know that they have not voted.
+    fn is_newly_seated(&self) -> bool {
+        let roster = self.ledger().roster();
+        let root = roster.seats[usize::from(self.keys.seat())].signer;
+        roster.outgoing.as_ref().is_some_and(|old| old.signer == root)
     }
 
     fn ask_to_begin(&mut self) {

@@ -9,7 +9,7 @@ use lanternwire_machine::Io;
 use lanternwire_protocol::{Digest, Round};
 
 use super::Authority;
-use super::reporting::{Holdup, earliest_report_round};
+use super::reporting::{Holdup, earliest_report_round, report_round};
 use crate::agreement::{Scene, Stage};
 use crate::talk::{Ballot, Talk};
 use crate::{Basis, Report};
@@ -54,8 +54,13 @@ impl Authority {
     fn recover(&mut self, io: &Io) {
         let ledger = &self.clerk.ledger;
         let started = self.time(io.now).saturating_sub(io.now.steady - self.started);
+        let first = if self.is_newly_seated() {
+            report_round(ledger)
+        } else {
+            earliest_report_round(ledger)
+        };
         // A round early, in case the network's time has moved.
-        let is_late = started >= self.clerk.params().rounds((earliest_report_round(ledger) - 1).0);
+        let is_late = started >= self.clerk.params().rounds((first - 1).0);
         let may_have_voted = is_late && !self.pledge.is_first_at(ledger.next_epoch());
         self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }

@@ -122,6 +122,30 @@ fn only_its_root_replaces_a_seat_and_the_new_keys_then_vote() {
     assert!(rig.status(3)["state"].as_str().unwrap().contains("replaced"));
 }
 
+/// Seat 3 has had its keys replaced, and seat 1 has crashed. The new servers start some rounds later.
+fn reseated_with_none_to_spare() -> Rig {
+    let mut rig = crate::repairs::started(4, 11, &[]);
+    let old = rig.coalition.authorities[3].clone();
+    let [authority, witness] = [(); 2].map(|()| Identity::generate(rig.world.rng()));
+    let first = rig.coalition.network.seats[3].body.clone();
+    let seat = Seat { serial: 1, authority: authority.id(), witness: witness.id(), ..first };
+    rig.hand_in(0, Change::Seat(Signed::new(seat, &old.root))).unwrap();
+    let starts = next(&mut rig).directory().starts;
+    rig.crash([1, 3]);
+    rig.run_to(starts + 10);
+    rig.add_seat(AuthorityKeys { authority, witness, ..old }, None);
+    rig
+}
+
+#[test]
+fn new_servers_that_start_with_no_seat_to_spare_vote_for_the_next_draw_and_no_sooner() {
+    let mut rig = reseated_with_none_to_spare();
+    let stopped = rig.place(2).2.id();
+    rig.relays.borrow_mut().down.insert(stopped);
+    let document = next(&mut rig);
+    assert!(!crate::repairs::is_repair(&document) && !placed(&document).contains(&stopped));
+}
+
 #[test]
 fn one_operator_in_five_spellings_gets_one_place_in_a_cascade() {
     let mut spec = spec(4, 9);
