@@ -39,6 +39,13 @@ fn a_garbler_is_expelled_though_the_hop_before_it_passes_no_answer_on() {
     keeps_every_promise(include_str!("seeds/open/9403487.toml"));
 }
 
+/// With four seats, an authority that restarts during an agreement needs the liar's answer.
+#[test]
+#[should_panic(expected = r#"it broke ["epochs that ran over"]"#)]
+fn epochs_go_on_though_one_seat_of_four_is_silent_and_others_restart() {
+    keeps_every_promise(include_str!("seeds/open/9000132.toml"));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
