@@ -153,6 +153,10 @@ fn admit_newsroom(it: &mut Coalition) -> [String; 3] {
     admit(it);
     assert!(it.step(&newsroom).contains("takes a new key"));
     admit(it);
+    assert!(it.step(&newsroom.replace("Post", "Pots")).contains("RENAMES"));
+    admit(it);
+    assert!(it.step(&newsroom).contains("takes a new key"));
+    admit(it);
     (1..=3).for_each(|replica| it.start(&format!("post/mailbox-{replica}")));
     [a, b, c]
 }

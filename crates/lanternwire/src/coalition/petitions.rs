@@ -68,19 +68,24 @@ impl Newsroom {
         let folder = |place: usize| self.out.join(format!("mailbox-{}", place + 1));
         let key_in = |place| files::read_identity(&folder(place).join(Home::IDENTITY)).ok();
         let held = Vec::from_iter((0..self.replicas.len()).map(|at| Some(key_in(at)?.id())));
-        let places = replicas::deal(&listed, &self.replicas, &held)?;
-        // A move back with the same key would look like a replay of the older petition.
+        let mut places = replicas::deal(&listed, &self.replicas, &held)?;
+        // A move or a change of name back with the same keys would look like a replay of the older petition.
         let as_held = replicas::as_held(&places, &held);
-        let is_return = as_held.is_some_and(|replicas| ledger.has_applied(&admit(replicas)));
+        let is_return = as_held.map(admit).is_some_and(|one| {
+            ledger.has_applied(&one) && !ledger.roster().newsrooms.contains(&one.newsroom)
+        });
+        if is_return {
+            replicas::renew_one(&mut places);
+        }
         let mut replicas = Vec::new();
         for (at, place) in places.into_iter().enumerate() {
             let (path, is_new) = (folder(at), matches!(place, Place::New(_)));
-            if is_new && is_return {
+            if is_new && is_return && path.exists() {
                 let aside = path.with_extension(format!("before-{}", ledger.next_epoch()));
                 std::fs::rename(&path, &aside)
                     .with_context(|| format!("can't set {} aside", path.display()))?;
                 println!(
-                    "A replica that moves back takes a new key. The old is in {}.",
+                    "To go back to an earlier address or name, a replica takes a new key. The old is in {}.",
                     aside.display()
                 );
             }
@@ -98,6 +103,10 @@ impl Newsroom {
                 false => println!("The replica at {address} stays as it is."),
             }
             replicas.push(replica);
+        }
+        let own = ledger.roster().newsrooms.iter().find(|one| one.root == root);
+        if let Some(own) = own.filter(|own| own.name != self.name) {
+            println!("This RENAMES {} to {}.", quoted(&own.name), quoted(&self.name));
         }
         let path = self.out.join("newsroom.petition");
         let admission = admit(replicas);

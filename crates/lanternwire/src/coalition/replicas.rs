@@ -44,6 +44,14 @@ pub fn as_held(places: &[Place], held: &[Option<NodeId>]) -> Option<Vec<Replica>
     places.iter().zip(held).map(replica).collect()
 }
 
+/// Has the first replica take a new key at its address, unless one changes already.
+pub fn renew_one(places: &mut [Place]) {
+    let all_stay = places.iter().all(|one| matches!(one, Place::Stays(_)));
+    if let (true, Some(Place::Stays(first))) = (all_stay, places.first()) {
+        places[0] = Place::New(first.address.clone());
+    }
+}
+
 /// Another move may have taken effect since a petition was made, and its replica may not have been
 /// started. A replica that is dead can always be replaced.
 pub fn check_move(
