@@ -6,7 +6,7 @@
 
 **Cause.** Such a tip can't be sealed again, and a phone couldn't tell a take-over from a routine change of key.
 
-**Fix.** A take-over raises the upper half of the card's serial, so no format changes. The phone then fails those tips and says why. A cleared one comes back into the list without its text.
+**Fix.** A take-over raises the upper half of the card's serial, so no format changes. A new root key counts as one too, which only a unit test shows. The phone then fails those tips and says why. A cleared one comes back into the list without its text.
 
 **What is left.** It isn't delivered. A cleared text exists only under the lost key, and keeping another copy would undo the clearing: `such_a_tip_arrives_even_if_its_text_has_been_cleared` is expected to fail.
 A tip of an earlier release is known by its ciphertext, so a second sealing could be shown twice. Its source has the text, and is asked to send it again.

@@ -353,19 +353,45 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_lock_or_a_wipe_is_not_undone_by_a_passphrase_that_was_given_before_it() {
+    fn offline() -> (Source, tempfile::TempDir) {
         let (spec, folder) =
             (Spec::named(Params::default(), 1, 5, 1), tempfile::tempdir().unwrap());
         let network = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap().network;
-        let (folder, genesis) =
+        let (path, genesis) =
             (folder.path().display().to_string(), codec::encode(network.signed()));
-        let source = Source::open_with(folder, &genesis, Route::Offline).unwrap();
+        (Source::open_with(path, &genesis, Route::Offline).unwrap(), folder)
+    }
+
+    #[test]
+    fn a_lock_or_a_wipe_is_not_undone_by_a_passphrase_that_was_given_before_it() {
+        let (source, _folder) = offline();
         for close in [Source::lock, Source::wipe] {
             let before = source.closings().unwrap();
             close(&source).unwrap();
             let opened = source.with_key("words", before, |_, _, _| Ok(()));
             assert!(matches!(opened, Err(SourceError::Locked)));
         }
+    }
+
+    /// The longest text takes many writes, and the disk fails after the first at the latest.
+    #[test]
+    fn a_message_whose_disk_fails_once_it_is_queued_is_said_to_be_on_its_way() {
+        let (source, folder) = offline();
+        source.create(crate::new_passphrase()).unwrap();
+        let recent = folder.path().join("recent");
+        let sent = std::thread::scope(|scope| {
+            let sending = scope.spawn(|| source.send(1, "x".repeat(crate::MAX_TEXT)));
+            while source.threads().unwrap().iter().all(|one| one.leaving() == 0) {
+                assert!(!sending.is_finished());
+            }
+            let fail = |_: &mut Handset, io: &mut Io| {
+                io.disk.remove("recent").and_then(|()| std::fs::create_dir(recent)).unwrap();
+                Ok(())
+            };
+            source.with(fail).unwrap();
+            sending.join().unwrap()
+        });
+        assert!(matches!(sent, Err(SourceError::SentNotKept(_))), "{sent:?}");
+        assert_eq!(source.threads().unwrap()[0].leaving(), 1);
     }
 }

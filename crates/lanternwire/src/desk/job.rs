@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
     Change, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member, Query,
-    Recovery, Report, Service, State, ThreadId,
+    Recovery, Report, Service, State, ThreadView,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
@@ -59,7 +59,8 @@ pub struct Done {
 /// What is left to say of an action once the mailbox has had its time.
 enum Sequel {
     None,
-    Reply(ThreadId),
+    /// The thread as it was saved.
+    Reply(Box<ThreadView>),
     Packed(Recovery),
     Unfinished(&'static str),
 }
@@ -143,9 +144,11 @@ impl Action {
         let (fetched, (mut output, sequel)) = service.with(move |desk, io| {
             Ok((reached || desk.has_fetched_all(), self.perform(desk, &call, io)?))
         })?;
-        reached = reached && (only_looks || service.settle(patience, progress)?);
-        let ((line, _), flood, leaves_tips) =
-            service.with(move |desk, _| Ok((desk.line(), desk.flood(), desk.leaves_tips())))?;
+        // It is done. A lock from here on must not make it look undone, or it would be done again.
+        reached = reached && (only_looks || service.settle(patience, progress).unwrap_or(false));
+        let health = service.with(|desk, _| Ok((desk.line().0, desk.flood(), desk.leaves_tips())));
+        let is_locked = health.is_err();
+        let (line, flood, leaves_tips) = health.unwrap_or((Line::Reaching, None, false));
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
         let mut unfinished = match (fetched, disk_failing) {
             (false, true) if shows_tips => {
@@ -159,8 +162,10 @@ impl Action {
         };
         let mut recovery = None;
         match sequel {
-            Sequel::Reply(thread) => {
-                let view = service.with(move |desk, _| desk.thread(&login, thread))?;
+            Sequel::Reply(saved) => {
+                let thread = saved.id;
+                let view =
+                    service.with(move |desk, _| desk.thread(&login, thread)).unwrap_or(*saved);
                 let queued = view.messages.iter().any(|one| one.state == State::Queued);
                 let state = if queued { State::Queued } else { State::Stored };
                 let mut text = format!("The reply to {} is {}.", view.name, state.describe());
@@ -185,6 +190,7 @@ impl Action {
         let warning = match disk_failing {
             true => Some("the desk's disk is full or failing, so new tips wait at the mailbox".into()),
             false if displaced => Some("another desk gets the newsroom's new tips; see `desk status`".into()),
+            false if is_locked && !reached => Some("the desk was locked before its mailbox had answered".into()),
             false => (!reached).then(|| format!(
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
@@ -215,9 +221,8 @@ impl Action {
             }
             Self::Reply(name, text) => {
                 let thread = desk.find(&name)?;
-                return desk
-                    .reply(login, thread, &text, io)
-                    .map(|_| (Vec::new(), Sequel::Reply(thread)));
+                desk.reply(login, thread, &text, io)?;
+                return Ok((Vec::new(), Sequel::Reply(desk.thread(login, thread)?.into())));
             }
             Self::Change(names, change) => {
                 desk.change(login, &find(desk, &names)?, change, io).map(done)?
@@ -349,4 +354,46 @@ fn status(report: &Report) -> String {
         .chain(warnings)
         .map(|(label, value)| format!("{label:<19} {value}\n"))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::Rng;
+    use lanternwire_desk::{DeskKeys, Setup};
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_protocol::Params;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_command_that_has_acted_does_not_fail_for_a_lock_while_it_waits_for_the_mailbox() {
+        const PASSPHRASE: &str = "lantern wire harbour heron";
+        let (home, rng) = (tempfile::tempdir().unwrap(), &mut Rng::seed_from_u64(1));
+        let mut spec = Spec::named(Params::default(), 1, 0, 1);
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        spec.newsrooms[0].replicas.fill(silent.local_addr().unwrap().to_string().parse().unwrap());
+        let Coalition { network, newsrooms, .. } = Coalition::generate(spec, rng).unwrap();
+        let keys = DeskKeys::generate(&newsrooms[0].root, rng);
+        let action = Action::RecordBackup(keys.back_up(rng).unwrap().1);
+        let setup = Setup { network, directory: None, keys, work_bits: 0 };
+        lanternwire_desk::create(home.path(), setup, "ada", PASSPHRASE).unwrap();
+        let service = Service::new(home.path(), false).unwrap();
+        let ada = service.sign_in("ada", PASSPHRASE).unwrap();
+        let (name, passphrase) = ("ada".into(), PASSPHRASE.into());
+        let job = Job { name, passphrase, json: false, timeout: 600, action };
+        let has_acted = || {
+            let ada = ada.clone();
+            service.with(move |desk, _| desk.report(&ada)).unwrap().backed_up.is_some()
+        };
+        let done = std::thread::scope(|scope| {
+            let running = scope.spawn(|| job.run(&service, Some(""), || Ok(())));
+            while !has_acted() && !running.is_finished() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            service.lock();
+            running.join().unwrap()
+        });
+        assert!(done.unwrap().warning.unwrap().contains("was locked"));
+    }
 }

@@ -31,6 +31,6 @@ mod view;
 pub use cohort::Cohort;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;
-pub use mail::{Mail, PACE, Sealings};
+pub use mail::{Addressee, Mail, PACE, Sealings};
 pub use phones::{Config, Phones};
 pub use view::SURVEYED;

@@ -11,7 +11,7 @@ use std::sync::{Arc, mpsc};
 
 use borsh::BorshDeserialize;
 use lanternwire_client::{
-    Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Sealings, Slot, ThreadId,
+    Addressee, Config, Event, Mail, MessageId, PhoneId, Phones, Refused, Sealings, Slot, ThreadId,
 };
 use lanternwire_crypto::Digest;
 use lanternwire_machine::{Awake, CallId, Duration, Input, Io, Machine, Rng, Steady};
@@ -302,8 +302,9 @@ impl Handset {
             let mut messages = record.messages.clone();
             let own = messages.iter_mut().filter(|one| one.is_own());
             let card = self.phones.likely_card(record.seed.mailbox).ok().flatten();
+            let desk = card.map(|card| Addressee::of(card, self.roster()));
             for (number, one) in (0..).zip(own) {
-                let is_stranded = card.is_some_and(|card| mail.is_stranded(id, number, card));
+                let is_stranded = desk.is_some_and(|desk| mail.is_stranded(id, number, desk));
                 if mail.is_unsealed(id, number) {
                     one.hindrance = Some(UNSEALED.to_owned());
                 } else if is_stranded && one.has_miscarried() {

@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
-use lanternwire_message::{Answer, Conversation, Era, Polled, Reply, SealedTip, take_overs};
+use lanternwire_message::{Answer, Conversation, Era, Polled, Reply, SealedTip};
 use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
 use rand::Rng as _;
 
 use self::sealing::Sealing;
-pub use self::sealing::Sealings;
+pub use self::sealing::{Addressee, Sealings};
 use crate::cargo::{Cargo, Purpose};
 use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
@@ -78,9 +78,8 @@ struct Kept {
     /// `None` if it is sealed for good.
     #[borsh(skip)]
     sealing: Option<Sealing>,
-    /// Those of the card that it is sealed to.
     #[borsh(skip)]
-    take_overs: u32,
+    addressee: Addressee,
 }
 
 /// A fragment that relays keep from its mailbox costs one slot, this many times in a row. After that
@@ -279,8 +278,8 @@ impl Mail {
         let conversation = thread.conversation.as_mut().ok_or(Refused::UnknownThread)?;
         let card = cx.view.card(thread.mailbox, cx.round)?;
         let tip = conversation.write(cx.view.params(), card, cx.round, text, cx.rng)?;
-        let take_overs = take_overs(card);
-        Ok(thread.keep(id, tip, (None, take_overs), cx))
+        let addressee = Addressee::of(card, cx.view.newest());
+        Ok(thread.keep(id, tip, (None, addressee), cx))
     }
 
     /// Lets each conversation send `quick` unanswered polls, and as many fragments, without delay.
@@ -348,11 +347,12 @@ impl Mail {
         let (confirmed, params) = (cx.view.confirmed.round(), cx.view.params());
         for (id, thread) in &mut self.threads {
             let card = cx.view.card(thread.mailbox, cx.round).ok();
+            let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
             for (number, kept) in &mut thread.kept {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), card);
                 }
-                let is_stranded = card.is_some_and(|card| kept.is_stranded(card));
+                let is_stranded = desk.is_some_and(|desk| kept.meet(desk));
                 if is_stranded || confirmed >= kept.tip.send_by && kept.is_dated() {
                     kept.unconfirmed.clear();
                     (kept.tip.bytes, kept.sealing) = (Vec::new(), None);
@@ -424,12 +424,12 @@ impl Thread {
         &mut self,
         thread: ThreadId,
         tip: SealedTip,
-        (sealing, take_overs): (Option<Sealing>, u32),
+        (sealing, addressee): (Option<Sealing>, Addressee),
         cx: &mut Context,
     ) -> MessageId {
         let (state, unconfirmed) = (State::Queued, BTreeMap::new());
         let mut kept =
-            Kept { tip, state, unconfirmed, left: false, again: NEVER, sealing, take_overs };
+            Kept { tip, state, unconfirmed, left: false, again: NEVER, sealing, addressee };
         kept.queue(cx.view.params(), cx.round);
         let id = MessageId { phone: cx.phone, thread, number: self.written };
         self.kept.insert(id.number, kept);

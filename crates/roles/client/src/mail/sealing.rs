@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_message::{Era, Fragment, Heading, SealedTip, take_overs};
-use lanternwire_protocol::{NewsroomCard, Params, codec};
+use lanternwire_protocol::{Directory, NewsroomCard, Params, codec};
 
 use super::{Context, Kept, Mail};
 use crate::{MessageId, Refused, State, ThreadId};
@@ -20,7 +20,29 @@ const WORK_STEP: u64 = 2048;
 
 /// What a host stores beside [`Mail`], whose own format has no place for it.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Sealings(BTreeMap<(ThreadId, u32), (Option<Sealing>, u32)>);
+pub struct Sealings(BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee)>);
+
+/// Tells a desk from one that has taken the newsroom over, or that has its next root key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Addressee {
+    /// The start of the root key. Earlier releases stored none.
+    root: Option<[u8; 8]>,
+    take_overs: u32,
+}
+
+impl Addressee {
+    pub fn of(card: &NewsroomCard, directory: &Directory) -> Self {
+        let root = directory.mailbox_owner(card.mailbox);
+        Self {
+            root: root.and_then(|root| root.0.first_chunk().copied()),
+            take_overs: take_overs(card),
+        }
+    }
+
+    fn has_replaced(self, old: Self) -> bool {
+        self.take_overs > old.take_overs || old.root.zip(self.root).is_some_and(|(a, b)| a != b)
+    }
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Sealing {
@@ -43,8 +65,16 @@ impl Kept {
         self.sealing.as_ref().is_none_or(|sealing| sealing.is_checked)
     }
 
-    pub(super) fn is_stranded(&self, card: &NewsroomCard) -> bool {
-        self.sealing.is_none() && take_overs(card) > self.take_overs
+    fn is_stranded(&self, desk: Addressee) -> bool {
+        self.sealing.is_none() && desk.has_replaced(self.addressee)
+    }
+
+    /// Returns whether it is stranded. One that an earlier release sealed is taken to be for this root.
+    pub(super) fn meet(&mut self, desk: Addressee) -> bool {
+        if self.state <= State::Stored {
+            self.addressee.root = self.addressee.root.or(desk.root);
+        }
+        self.is_stranded(desk)
     }
 
     /// Compares it with the present era, and with the card that is known to be current.
@@ -63,9 +93,11 @@ impl Kept {
 impl Mail {
     pub fn sealings(&self) -> Sealings {
         let all = self.threads.iter().flat_map(|(id, thread)| {
-            let kept =
-                thread.kept.iter().filter(|(_, it)| it.sealing.is_some() || it.take_overs > 0);
-            kept.map(|(number, kept)| ((*id, *number), (kept.sealing.clone(), kept.take_overs)))
+            let kept = thread
+                .kept
+                .iter()
+                .filter(|(_, it)| it.sealing.is_some() || it.addressee != Addressee::default());
+            kept.map(|(number, kept)| ((*id, *number), (kept.sealing.clone(), kept.addressee)))
         });
         Sealings(all.collect())
     }
@@ -74,7 +106,7 @@ impl Mail {
     pub fn with_sealings(mut self, Sealings(all): Sealings) -> Self {
         for ((thread, number), sealing) in all {
             if let Some(kept) = self.kept_mut(thread, number) {
-                (kept.sealing, kept.take_overs) = sealing;
+                (kept.sealing, kept.addressee) = sealing;
             }
         }
         self
@@ -86,9 +118,9 @@ impl Mail {
         sealing.is_some_and(|sealing| sealing.key.is_none())
     }
 
-    /// Whether it is sealed for good, to a key that this card's desk may lack.
-    pub fn is_stranded(&self, thread: ThreadId, number: u32, card: &NewsroomCard) -> bool {
-        self.find(thread, number).is_some_and(|kept| kept.is_stranded(card))
+    /// Whether it is sealed for good, to a key that this desk may lack.
+    pub fn is_stranded(&self, thread: ThreadId, number: u32, desk: Addressee) -> bool {
+        self.find(thread, number).is_some_and(|kept| kept.is_stranded(desk))
     }
 
     /// Makes a place for a text of `len` bytes.
@@ -105,7 +137,7 @@ impl Mail {
         let bytes = vec![0; SealedTip::fragments_for(params, len) * Fragment::room_in(params)];
         let room = SealedTip { id: Default::default(), send_by: heading.send_by(params), bytes };
         let sealing = Sealing { heading, key: None, is_dated: false, is_checked: false };
-        Ok(thread.keep(id, room, (Some(sealing), 0), cx))
+        Ok(thread.keep(id, room, (Some(sealing), Addressee::default()), cx))
     }
 
     pub(crate) fn next_to_seal(&mut self, cx: &mut Context) -> Option<MessageId> {
@@ -143,7 +175,7 @@ impl Mail {
         let sealing = kept.sealing.as_mut().filter(|_| conversation.work(card, WORK_STEP))?;
         kept.tip = conversation.seal(params, card, sealing.heading, text, cx.rng);
         (sealing.key, sealing.is_checked) = (key_of(card), false);
-        kept.take_overs = take_overs(card);
+        kept.addressee = Addressee::of(card, cx.view.newest());
         kept.queue(params, cx.round);
         if std::mem::take(&mut thread.resend.out) {
             thread.resend.due = cx.round;
@@ -161,5 +193,19 @@ impl Mail {
         if state >= State::Stored {
             kept.unconfirmed.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_root_key_is_another_desk_though_its_cards_count_from_the_start() {
+        let desk = |root, take_overs| Addressee { root: Some([root; 8]), take_overs };
+        assert!(desk(2, 0).has_replaced(desk(1, 0)) && desk(2, 0).has_replaced(desk(1, 1)));
+        assert!(
+            !desk(1, 1).has_replaced(desk(1, 1)) && !desk(1, 0).has_replaced(Addressee::default())
+        );
     }
 }
