@@ -164,6 +164,15 @@ fn with_every_relay_dead_for_good_each_accepted_packet_gets_a_verdict() {
     assert_eq!(Simulation::of(&sooner).finish().broken, [""; 0]);
 }
 
+/// Witnesses must outwait a pause before they report silence.
+#[test]
+#[should_panic(expected = "the verdict was late")]
+fn a_verdict_comes_in_ten_rounds_though_the_entry_and_its_neighbour_are_silent() {
+    let scenario = include_str!("../../../../../scenarios/dead-network.toml");
+    let rounds = Simulation::of(scenario).finish().timing.rounds_to_verdict.unwrap();
+    assert!(rounds < 10, "the verdict was late");
+}
+
 #[test]
 fn witnesses_that_reach_nobody_name_the_entry_at_no_cost_to_it_and_only_until_it_answers() {
     let mut net = Net::start("[params]\nwitness_loops = 0");
