@@ -24,6 +24,8 @@ pub(crate) struct CatchUp {
     pub(crate) done: bool,
     /// Whether the peer had itself caught up by the end of the last pass.
     pub(crate) is_whole: bool,
+    /// Whether a pass has been made since this replica may last have missed a record.
+    pub(crate) is_current: bool,
     copied: Cursor,
     /// The request that is out.
     asked: u64,
@@ -37,6 +39,8 @@ struct Page {
     next: Cursor,
     more: bool,
     caught_up: bool,
+    /// It was listed before this replica may have missed a record.
+    is_stale: bool,
 }
 
 impl CatchUp {
@@ -45,6 +49,7 @@ impl CatchUp {
             peer,
             done: false,
             is_whole: false,
+            is_current: false,
             copied: Cursor::default(),
             asked: 0,
             due: now,
@@ -57,8 +62,21 @@ impl CatchUp {
         now - self.heard > params.rounds(SILENT_ROUNDS)
     }
 
+    /// Call this when the other two may have stored something without this replica.
+    pub(crate) fn doubt(&mut self, now: Steady) {
+        if let Some(page) = &mut self.page {
+            page.is_stale = true;
+        } else if self.is_current {
+            self.due = now;
+        }
+        self.is_current = false;
+    }
+
     /// Sends the next request, or the last one again, and returns when to be called next.
     pub(crate) fn poll(&mut self, params: &Params, keys: &Digest, io: &mut Io) -> Steady {
+        if self.is_silent(params, io.now.steady) {
+            self.doubt(io.now.steady);
+        }
         if io.now.steady >= self.due {
             // A repeat keeps its id, so that a slow answer to the first still counts.
             if self.asked == 0 {
@@ -87,6 +105,7 @@ impl CatchUp {
                 next: listing.next,
                 more: listing.more,
                 caught_up: listing.caught_up,
+                is_stale: false,
             });
             (self.asked, self.due, self.heard) = (0, now, now);
         }
@@ -112,7 +131,8 @@ impl CatchUp {
             self.copied = page.next;
             if !page.more {
                 (self.done, self.is_whole) = (true, page.caught_up);
-                self.due = now + params.rounds(PASS_ROUNDS);
+                self.is_current = !page.is_stale;
+                self.due = now + params.rounds(if self.is_current { PASS_ROUNDS } else { 0 });
             }
         }
     }

@@ -63,7 +63,7 @@ impl Commits {
         }
     }
 
-    /// Any two replicas will do, so one whose disk is full still answers while both peers work.
+    /// Any two replicas will do, so a write that fails here costs nothing while both peers work.
     pub(crate) fn synced(&mut self, id: u64, replica: NodeId, io: &mut Io) {
         let Some(commit) = self.open.get_mut(&id) else { return };
         commit.synced.insert(replica);

@@ -6,6 +6,7 @@
 //! - No delivery leaves until two replicas have synced the slice's fragments.
 //! - A slice with a few tips costs the same writes, syncs and messages as one with none.
 //! - After any start or any loss, it compares all that it holds with its peers before it answers.
+//! - After a failed write or a silence it catches up again first, or "nothing waits" could be false.
 //! - Nothing is erased but by a [`Confirmed`] time.
 
 pub mod backlog;
@@ -337,7 +338,8 @@ impl Replica {
     }
 
     fn may_answer(&self) -> bool {
-        self.caught_up || self.peers.iter().any(|peer| peer.done && peer.is_whole)
+        let is_whole = self.caught_up || self.peers.iter().any(|peer| peer.done && peer.is_whole);
+        is_whole && (self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current))
     }
 
     fn keep_time(&mut self, follower: &Follower, io: &Io) {
@@ -383,6 +385,7 @@ impl Replica {
         records.extend(self.unwritten_marks.values().cloned());
         let result = self.depot.write(io.disk, records, len);
         if !note(&mut self.disk.write_failed, result) {
+            self.peers.iter_mut().for_each(|peer| peer.doubt(io.now.steady));
             let room = MAX_UNWRITTEN.saturating_sub(self.unwritten_marks.len());
             self.unwritten_marks
                 .extend(marks.into_iter().take(room).map(|mark| (mark.key(), mark)));

@@ -117,6 +117,39 @@ fn a_replica_that_cannot_read_a_reply_never_says_that_there_is_none_and_fetches_
     assert_eq!(rig.world.status(replica)["disk_failing"], false);
 }
 
+/// Replica 0 misses a reply while `trouble` is on. It is asked then, and as soon as that is over.
+fn says_nothing_waits(trouble: fn(&mut Rig, bool)) -> bool {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    trouble(&mut rig, true);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(6);
+    let is_denied = |rig: &mut Rig| {
+        let poll = conversation.poll(&rig.params, rig.round(), &mut rig.rng);
+        rig.ask(0, &[poll]) == Some(vec![Answer::Nothing])
+    };
+    let during = is_denied(&mut rig);
+    trouble(&mut rig, false);
+    let after = is_denied(&mut rig);
+    rig.run(2);
+    assert_eq!(rig.replies(0, &mut conversation), ["reply"]);
+    during || after
+}
+
+#[test]
+fn a_replica_that_could_not_store_a_reply_never_says_that_there_is_none() {
+    assert!(!says_nothing_waits(|rig, is_on| rig.world.disk(rig.replicas[0]).set_full(is_on)));
+}
+
+#[test]
+fn a_replica_that_was_cut_off_from_a_reply_never_says_that_there_is_none() {
+    assert!(!says_nothing_waits(|rig, is_on| match is_on {
+        true => rig.world.partition([rig.replicas[0].into()]),
+        false => rig.world.heal(),
+    }));
+}
+
 #[test]
 fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
     let (mut rig, desk) = newsroom();
