@@ -591,18 +591,18 @@ fn every_packet_of_a_long_slice_gets_its_own_answer() {
 fn a_relay_that_sends_much_to_decode_has_only_its_slices_read_for_that_round() {
     let (mut rig, _desk) = newsroom();
     let (exit, to) = (rig.exit, rig.coalition.newsrooms[0].replicas[0].id());
-    let is_answered = Rc::new(std::cell::Cell::new(false));
+    let (epoch, is_answered) = (rig.roster.epoch, Rc::new(std::cell::Cell::new(false)));
     let seen = is_answered.clone();
     rig.world.watch(move |passing| {
-        let is_keys = matches!(codec::decode(passing.bytes), Ok(Message::Keys(_)));
-        seen.update(|seen| seen || is_keys && passing.to == exit.into());
+        let is_directory = matches!(codec::decode(passing.bytes), Ok(Message::Directory(_)));
+        seen.update(|seen| seen || is_directory && passing.to == exit.into());
         Fate::Pass
     });
     let is_heard_after = |rig: &mut Rig, junk: usize| {
         is_answered.set(false);
         rig.world.with(exit, |_, io| {
             io.send(to, vec![0; junk].into());
-            io.send(to, codec::encode(&Message::WantKeys));
+            io.send(to, codec::encode(&Message::WantDirectory(epoch)));
         });
         rig.world.run_for(rig.params.round() / 8);
         is_answered.get()
