@@ -192,6 +192,9 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
             serde_json::from_slice(&status.stdout)
                 .is_ok_and(|it: Value| it["node"]["ready"] == true)
         });
+        eventually("it says so", || {
+            passes(it.path(), &format!("status --home {home}")).contains("state      ready")
+        });
     }
     let list = "desk --home desk --name editor --passphrase-file desk.phrase list";
     eventually("the desk follows its replicas", || {

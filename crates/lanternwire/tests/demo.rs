@@ -66,6 +66,13 @@ fn a_volunteer_checks_drains_and_restarts_a_relay() {
     assert_eq!(status()["listing"]["standing"], "good");
     assert!(passes(folder, "status --home relay-0").contains("of 5;"));
     assert!(passes(folder, "doctor --home relay-0").contains("4 of 4 answer"));
+    let (run_file, mut announced) =
+        (folder.join("relay-0/run.json"), support::announced(&folder.join("relay-0")));
+    let own = std::fs::read(&run_file).unwrap();
+    announced["release"].take();
+    std::fs::write(&run_file, announced.to_string()).unwrap();
+    assert!(fails(folder, "doctor --home relay-0").contains("another release than this program"));
+    std::fs::write(&run_file, own).unwrap();
     assert!(fails(folder, "run --home relay-0").contains("another Lanternwire process"));
 
     let key = folder.join("relay-0/identity.key");

@@ -190,6 +190,9 @@ impl Status {
         for name in ["epoch", "round", "state", "advice"] {
             node.get(name).into_iter().for_each(|value| row(name, plain(value)));
         }
+        if self.role == Role::Mailbox {
+            row("state", if node["ready"] == true { "ready" } else { "not serving yet" });
+        }
         items(&node["problems"]).for_each(|problem| row("problem", plain(problem)));
         let driver = &node["driver"];
         let mb = |way: &str| {
