@@ -325,9 +325,14 @@ impl Liaison {
         (now.awake - *at <= self.clerk.params().rounds(LIVE_ROUNDS)).then_some(*since)
     }
 
+    /// A witness that hears no relay at all is the one that is cut off. It says so before their offers
+    /// begin to run out, or the first would be charged as absent.
     fn live(&self, now: Now) -> Bits {
+        let silence = self.clerk.params().rounds(LIVE_ROUNDS) / 2;
+        let hears_any = self.offered.values().any(|(at, _)| now.awake - *at <= silence);
         let is_live = |relay: NodeId| {
-            self.live_since(relay, now).is_some()
+            hears_any
+                && self.live_since(relay, now).is_some()
                 && self.clerk.pool.get(&Subject::Descriptor(relay)).is_some()
         };
         self.clerk.ledger.record().members.iter().map(|member| is_live(member.id)).collect()

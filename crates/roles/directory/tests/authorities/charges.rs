@@ -98,6 +98,24 @@ fn relays_that_are_heard_again_get_their_time_to_offer_even_while_a_change_waits
     assert!(relays.iter().all(|relay| rig.lapses_left(*relay) == Conduct::ALLOWANCE));
 }
 
+/// Relays ping at different moments, so the last offers before a cut run out one after another. A
+/// report that was made meanwhile would have the first of them charged as absent.
+#[test]
+fn a_seat_that_is_cut_off_from_every_relay_never_takes_only_some_to_be_live() {
+    let mut rig = Rig::new(1, spec(4, 20), &[]);
+    let relays = placed(&rig.next());
+    rig.run(ROUND * 4);
+    rig.relays.borrow_mut().down.extend(relays.iter().take(10));
+    rig.run(ROUND);
+    rig.relays.borrow_mut().down.extend(&relays);
+    let mut counts = Vec::from_iter((0..40).map(|_| {
+        rig.run(ROUND / 8);
+        rig.status(0)["live_relays"].as_u64().unwrap()
+    }));
+    counts.dedup();
+    assert_eq!(counts, [20, 0]);
+}
+
 #[test]
 fn a_drain_dated_far_ahead_hides_no_other() {
     let mut rig = Rig::new(4, spec(4, 10), &[]);
