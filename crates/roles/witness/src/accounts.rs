@@ -1,7 +1,9 @@
 //! How much of the witness's time each other server may take in a round.
 
 use lanternwire_machine::{Allowance, NodeId};
+use lanternwire_protocol::{HOPS, Params, bulk};
 
+use crate::freight::trail_bytes;
 use crate::station::Station;
 
 /// Unasked-for messages that cost a signature check. A witness passes on what every cascade says,
@@ -11,6 +13,9 @@ const WITNESS_ALLOWANCE: u64 = 1024;
 /// A server that sends this many forgeries is not read for the rest of the round. An honest one
 /// sends none.
 const STRIKES: u64 = 8;
+
+/// No message that needs decoding is longer than this, unless the largest batch's trail is.
+const LONGEST: usize = 16 << 20;
 
 /// Each kind has its own allowance.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,12 +31,19 @@ pub struct Accounts {
     relays: Allowance<(NodeId, Spending)>,
     witnesses: Allowance<(NodeId, Spending)>,
     strikes: Allowance<NodeId>,
+    /// The bytes that are decoded, of long messages and of the rest. No trail may cost a statement.
+    decoded: Allowance<(NodeId, bool)>,
+    longest: usize,
     pub forgeries: u64,
 }
 
 impl Accounts {
-    pub fn new() -> Self {
+    pub fn new(params: &Params) -> Self {
+        // Twice what a relay sends in answer to one server's questions, with the second that it may save up.
+        let bytes = 2 * Params::ANSWER_RATE * params.round_ms.max(1000) / 1000;
         Self {
+            decoded: Allowance::new(bytes),
+            longest: LONGEST.max(trail_bytes(params.max_packets(HOPS) as u32) + bulk::PIECE),
             relays: Allowance::new(RELAY_ALLOWANCE),
             witnesses: Allowance::new(WITNESS_ALLOWANCE),
             strikes: Allowance::new(STRIKES),
@@ -39,8 +51,12 @@ impl Accounts {
         }
     }
 
-    pub fn is_read(&self, from: NodeId) -> bool {
+    /// Charges a server for the length of a message, and says whether to decode it.
+    pub fn may_decode(&mut self, from: NodeId, bytes: &[u8]) -> bool {
+        let (len, is_long) = (bytes.len(), bytes.len() > bulk::PIECE);
         self.strikes.has_room(&from)
+            && (bulk::is_opaque(bytes)
+                || len <= self.longest && self.decoded.take((from, is_long), len as u64))
     }
 
     /// Charges a server for one costly message, and says whether to read it.
@@ -58,5 +74,6 @@ impl Accounts {
         self.relays.renew();
         self.witnesses.renew();
         self.strikes.renew();
+        self.decoded.renew();
     }
 }

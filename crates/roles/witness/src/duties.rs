@@ -40,8 +40,8 @@ impl Witness {
                 self.route(io);
             }
         }
-        // A later duty may have opened a case.
-        wait.min(self.cases.wait(io.now.awake))
+        // A later duty may have opened a case, or made room for a reader.
+        wait.min(self.cases.wait(io.now.awake)).min(self.port.wait(&[Kind::Trail], io.now.steady))
     }
 
     /// Whether its slices, or most relays' pings, have lately had to wait.
@@ -68,12 +68,13 @@ impl Witness {
     fn serve(&mut self, kinds: &[Kind], cost: usize, io: &mut Io) -> Duration {
         for &kind in kinds {
             for _ in 0..SERVED_A_POLL {
-                let Some((id, request)) = self.port.next(kind, cost, io.now.steady) else { break };
+                let Some(waiting) = self.port.next(kind, cost, io.now.steady) else { break };
+                let id = waiting.id;
                 if let Kind::Copy = kind {
-                    self.port.send_copy(id, &request, &mut self.station, io);
+                    self.port.send_copy(id, &waiting.request, &mut self.station, io);
                     continue;
                 }
-                let response = self.respond(id, request, io);
+                let response = self.respond(waiting, io);
                 self.route(io);
                 match response {
                     Ok(Some(response)) => io.finish(id, codec::encode(&response)),

@@ -96,7 +96,7 @@ impl Witness {
         let Config { network, identity } = config;
         let mut witness = Self {
             station: Station::open(&network, identity.clone(), io)?,
-            accounts: Accounts::new(),
+            accounts: Accounts::new(&network.params),
             port: Port::new(),
             mailbox: Mailbox::new(network.params, identity),
             loops: Loops::new(network.clone(), io.disk),

@@ -28,6 +28,8 @@ use crate::service::{Service, Stage};
 const CROWDED_PERCENT: usize = 60;
 /// The cascades that are sent to in one poll.
 const CASCADES_A_POLL: usize = 8;
+/// Loops leave together at most this often, since each time costs a sync.
+const SENDS_A_ROUND: u32 = 16;
 /// In large batches, a witness sends this many times `witness_loops`.
 const GROWTH: u16 = 3;
 /// A loop that has not come back this many rounds after its own is asked about. A large batch gets
@@ -44,7 +46,7 @@ pub struct Loops {
     /// This round's cascades that are still to be sent to, the latest first.
     plan: Vec<Planned>,
     invited: Vec<(TryId, BatchId, Roster)>,
-    /// When it may next build those. Each time costs a write to the disk.
+    /// When it may next build those.
     next_send: Steady,
     outstanding: Outstanding,
     /// The loops that an entry has signed for.
@@ -198,7 +200,7 @@ impl Loops {
         if self.invited.is_empty() || io.now.steady < self.next_send {
             return;
         }
-        self.next_send = io.now.steady + follower.network().params.schedule().step();
+        self.next_send = io.now.steady + follower.network().params.round() / SENDS_A_ROUND;
         let invited = std::mem::take(&mut self.invited);
         let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
         for (id, batch, roster) in &invited {

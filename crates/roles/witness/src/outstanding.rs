@@ -1,7 +1,9 @@
 //! The loops that are out, on disk. Only a loop's sender can prove that it was dropped, so a witness
 //! that restarts must still have its secrets.
+//!
+//! Each sync holds up the witness's only thread. So a spent file is written over, which takes one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use lanternwire_caller::TryId;
 use lanternwire_machine::Disk;
@@ -18,6 +20,8 @@ const TRACED: [u64; 2] = [3, Schedule::DELIVERY_ROUNDS];
 #[derive(Default)]
 pub struct Outstanding {
     files: Vec<File>,
+    /// The names of the files that nothing needs any more, the oldest first.
+    spent: VecDeque<String>,
     next: u64,
 }
 
@@ -51,11 +55,16 @@ impl Outstanding {
 
     /// Call this before they leave. On a failing disk they leave all the same.
     pub fn keep(&mut self, ids: &[TryId], loops: &[Sent], disk: &mut dyn Disk) {
-        let name = format!("{}{}", FILES.0, self.next);
-        if snapshot::save(disk, &name, FILES.1, loops).is_ok() {
-            let open = ids.iter().copied().collect();
-            self.files.push(File { name, open, inherited: Vec::new(), is_spent: false });
-            self.next += 1;
+        let name = self.spent.pop_front().unwrap_or_else(|| {
+            self.next = self.next.saturating_add(1);
+            format!("{}{}", FILES.0, self.next - 1)
+        });
+        match snapshot::overwrite(disk, &name, FILES.1, loops) {
+            Ok(()) => {
+                let open = ids.iter().copied().collect();
+                self.files.push(File { name, open, inherited: Vec::new(), is_spent: false });
+            }
+            Err(_) => self.spent.push_front(name),
         }
     }
 
@@ -63,9 +72,11 @@ impl Outstanding {
         self.files.iter_mut().any(|file| file.open.remove(&id));
     }
 
-    /// Once a round: deletes what is spent, and gives the inherited loops that are to be traced.
+    /// Once a round: deletes one file that the last round had no use for, and gives the inherited
+    /// loops that are to be traced.
     pub fn review(&mut self, now: Round, disk: &mut dyn Disk) -> Vec<Sent> {
-        self.files.retain(|file| !file.is_spent || snapshot::remove(disk, &file.name).is_err());
+        self.spent.pop_front_if(|name| snapshot::remove(disk, name).is_ok());
+        self.spent.extend(self.files.extract_if(.., |file| file.is_spent).map(|file| file.name));
         let mut due = Vec::new();
         for File { open, inherited, is_spent, .. } in &mut self.files {
             due.extend(inherited.extract_if(.., |(round, _)| *round <= now).map(|(_, sent)| sent));

@@ -4,6 +4,8 @@
 //! fair queue of its own and is served at its own rate, so a flood of one kind delays no other,
 //! and all of them together leave most of a core for relays, complaints and the authority.
 
+use std::collections::BTreeMap;
+
 use lanternwire_evidence::MAX_PROOF_BYTES;
 use lanternwire_machine::{
     Bytes, Duration, FairQueue, Io, Metered, Origin, Rate, RequestId, Steady,
@@ -20,17 +22,54 @@ const MAX_REQUEST: usize = MAX_PROOF_BYTES + 16;
 const WAITING: usize = 512;
 /// With the rate for trails, this makes about 32 MiB a second.
 const TRAIL_BYTES: usize = 160 << 10;
+/// The requests of one address that may be waiting for a trail to be fetched. Its others stay in the
+/// queue, where addresses take turns.
+const READS_AN_ADDRESS: usize = 4;
 /// A directory or the keys count as one request for each piece of this size that they begin.
 const COPY_BYTES: usize = 16 << 10;
 
+pub struct Waiting {
+    pub id: RequestId,
+    pub origin: Origin,
+    pub request: Request,
+}
+
 pub struct Port {
     /// One for each [`Kind`].
-    counters: [Metered<Origin, (RequestId, Request)>; Kind::RATES.len()],
+    counters: [Metered<Origin, Waiting>; Kind::RATES.len()],
+    readers: Readers,
     pub requests: u64,
     pub shed: u64,
 }
 
-#[derive(Clone, Copy)]
+/// The requests for trails that have left their queue, and are not yet answered.
+#[derive(Default)]
+struct Readers {
+    origins: BTreeMap<RequestId, Origin>,
+    counts: BTreeMap<Origin, usize>,
+    /// Whether every address in the queue was last found to have its fill.
+    is_stuck: bool,
+}
+
+impl Readers {
+    fn next(&mut self, queue: &mut FairQueue<Origin, Waiting>) -> Option<Waiting> {
+        let next = queue.pop(|origin| self.counts.get(origin) < Some(&READS_AN_ADDRESS));
+        self.is_stuck = next.is_none();
+        let (origin, waiting) = next?;
+        self.origins.insert(waiting.id, origin);
+        *self.counts.entry(origin).or_default() += 1;
+        Some(waiting)
+    }
+
+    fn end(&mut self, id: RequestId) {
+        let Some(origin) = self.origins.remove(&id) else { return };
+        let others = self.counts.remove(&origin).filter(|count| *count > 1);
+        self.counts.extend(others.map(|count| (origin, count - 1)));
+        self.is_stuck = false;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Verdict,
     Inquiry,
@@ -49,7 +88,12 @@ impl Port {
             queue: FairQueue::new(WAITING, WAITING),
             rate: Rate::new(rate, BURST),
         };
-        Self { counters: Kind::RATES.map(counter), requests: 0, shed: 0 }
+        Self {
+            counters: Kind::RATES.map(counter),
+            readers: Readers::default(),
+            requests: 0,
+            shed: 0,
+        }
     }
 
     /// Answers a request that costs nothing, and queues any other.
@@ -77,8 +121,9 @@ impl Port {
             Err(why) => io.finish(id, station.follower.decline(why, io.now)),
             Ok(Kind::Copy) if may_copy => self.send_copy(id, &request, station, io),
             Ok(kind) => {
-                if let Some((id, _)) =
-                    self.counters[kind as usize].queue.push(origin, (id, request))
+                self.readers.is_stuck &= kind != Kind::Trail;
+                if let Some(Waiting { id, .. }) =
+                    self.counters[kind as usize].queue.push(origin, Waiting { id, origin, request })
                 {
                     self.shed += 1;
                     io.finish(id, station.follower.decline(Decline::Busy, io.now));
@@ -88,14 +133,19 @@ impl Port {
     }
 
     /// The next request of a kind, if its rate allows one. It is charged as `cost` requests.
-    pub fn next(&mut self, kind: Kind, cost: usize, now: Steady) -> Option<(RequestId, Request)> {
+    pub fn next(&mut self, kind: Kind, cost: usize, now: Steady) -> Option<Waiting> {
         let counter = &mut self.counters[kind as usize];
-        counter.pop(now).inspect(|_| counter.rate.spend(cost, now))
+        let next = match kind {
+            Kind::Trail if counter.rate.has_room(now) => self.readers.next(&mut counter.queue),
+            _ => counter.pop(now),
+        };
+        next.inspect(|_| counter.rate.spend(cost, now))
     }
 
     /// The time until one of these kinds can be served.
     pub fn wait(&self, kinds: &[Kind], now: Steady) -> Duration {
-        let waits = kinds.iter().map(|kind| self.counters[*kind as usize].wait(now));
+        let free = kinds.iter().filter(|kind| **kind != Kind::Trail || !self.readers.is_stuck);
+        let waits = free.map(|kind| self.counters[*kind as usize].wait(now));
         waits.min().unwrap_or(Duration::MAX)
     }
 
@@ -122,6 +172,7 @@ impl Port {
         station: &mut Station,
         io: &mut Io,
     ) {
+        self.readers.end(id);
         if let Ok(bytes) = &trail {
             self.counters[Kind::Trail as usize]
                 .rate

@@ -2,7 +2,7 @@
 
 use lanternwire_directory::BadChange;
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::{Bytes, CallId, Io, NodeId, RequestId};
+use lanternwire_machine::{Bytes, CallId, Io, NodeId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{Evidence, Hop, Owed, bulk};
 
@@ -12,22 +12,22 @@ use crate::cases::{Grounds, Heard};
 use crate::event::Event;
 use crate::examiner::Job;
 use crate::loops::Sign;
+use crate::port::Waiting;
 
 impl Witness {
     pub(crate) fn take_message(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
         let Self { station, accounts, cases, charges, freight, events, .. } = self;
         // No strike for one that doesn't decode: it may come from a newer version.
-        let Some(Ok(message)) = accounts.is_read(from).then(|| bulk::decode(&bytes)) else {
+        let Some(Ok(message)) = accounts.may_decode(from, &bytes).then(|| bulk::decode(&bytes))
+        else {
             return;
         };
         let Some(message) = station.follower.handle(from, message, io) else { return };
         match message {
-            Message::Ping(ping) => {
+            Message::Ping(ping) if accounts.allow(from, Spending::Pings, station) => {
                 let news = (charges.closures.spoken_against(station), self.bulletins.last.clone());
                 station.answer_ping(from, &ping, news, &self.loops, io);
-                if accounts.allow(from, Spending::Pings, station) {
-                    station.liaison.heard(from, *ping, io);
-                }
+                station.liaison.heard(from, *ping, io);
             }
             Message::Private(private) => {
                 let document = station.liaison.handle(from, &private, io);
@@ -111,17 +111,20 @@ impl Witness {
     /// Serves a request whose turn has come. `None` if the response will come later.
     pub(crate) fn respond(
         &mut self,
-        id: RequestId,
-        request: Request,
+        Waiting { id, origin, request }: Waiting,
         io: &mut Io,
     ) -> Result<Option<Response>, Decline> {
         let Self { station, cases, charges, events, .. } = self;
         Ok(Some(match request {
-            Request::Verdict(batch) => {
-                Response::Verdict(cases.verdict(batch, Grounds::Bare, station, events, io)?)
-            }
+            Request::Verdict(batch) => Response::Verdict(cases.verdict(
+                batch,
+                (Grounds::Bare, origin),
+                station,
+                events,
+                io,
+            )?),
             Request::Inquire(receipt) => {
-                Response::Verdict(cases.inquire(receipt, station, events, io)?)
+                Response::Verdict(cases.inquire(receipt, origin, station, events, io)?)
             }
             Request::Proof(proof) => {
                 charges.take_proof(&proof, station, io)?;

@@ -1,6 +1,6 @@
 //! Answering those who ask what became of a batch.
 
-use lanternwire_machine::Io;
+use lanternwire_machine::{Io, Origin};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{BatchId, Evidence, Receipt, Schedule, Signed, Verdict};
 
@@ -18,7 +18,7 @@ impl Cases {
     pub fn verdict(
         &mut self,
         batch: BatchId,
-        grounds: Grounds,
+        (grounds, asker): (Grounds, Origin),
         station: &Station,
         events: &mut Events,
         io: &mut Io,
@@ -32,7 +32,8 @@ impl Cases {
         if !self.open.contains_key(&batch) && *round <= batch.round + UNDER_WAY_ROUNDS {
             return Err(Decline::Pending);
         }
-        let case = self.admit(batch, grounds, follower, io.now).ok_or(Decline::Busy)?;
+        let case =
+            self.admit(batch, (grounds, Some(asker)), follower, io.now).ok_or(Decline::Busy)?;
         let none = if case.is_baseless() { Decline::Unknown } else { Decline::Pending };
         case.is_missed |= *round >= batch.round + Schedule::DELIVERY_ROUNDS;
         case.was_asked = true;
@@ -47,6 +48,7 @@ impl Cases {
     pub fn inquire(
         &mut self,
         receipt: Box<Signed<Receipt>>,
+        asker: Origin,
         station: &Station,
         events: &mut Events,
         io: &mut Io,
@@ -55,7 +57,7 @@ impl Cases {
         let stored = self.verdicts.get(&batch, io.disk);
         let shown = stored.as_ref().and_then(entry_receipt);
         if shown.is_some_and(|shown| shown.body == receipt.body) {
-            return self.verdict(batch, Grounds::Signed, station, events, io);
+            return self.verdict(batch, (Grounds::Signed, asker), station, events, io);
         }
         let Some(roster) = station.follower.roster_of(&batch) else {
             return stored.ok_or(Decline::Unknown);
@@ -67,9 +69,12 @@ impl Cases {
             events.push_back(Event::Conflict(conflict));
             return Ok(verdict);
         }
-        if station.round > batch.round {
-            self.file(&Evidence::Receipt(receipt), station, io.now);
+        if station.round > batch.round
+            && let Some(case) =
+                self.admit(batch, (Grounds::Signed, Some(asker)), &station.follower, io.now)
+        {
+            case.add(&Evidence::Receipt(receipt)).ok();
         }
-        self.verdict(batch, Grounds::Signed, station, events, io)
+        self.verdict(batch, (Grounds::Signed, asker), station, events, io)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A cascade makes one batch a round, so cases for recent batches bound themselves and are never
 //! refused. Older batches share a budget for each cascade, in which a signed statement never
-//! competes with a bare question.
+//! competes with a bare question. As much again is kept for addresses that have had none of it.
 
 mod courier;
 mod hearing;
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_evidence::batch_of;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Allowance, Awake, Disk, Duration, Io, Now};
+use lanternwire_machine::{Allowance, Awake, Disk, Duration, Io, Now, Origin};
 use lanternwire_protocol::{BatchId, Evidence, Hop, NodeId, Params, Round, Schedule, Verdict};
 
 use crate::case::{Case, News};
@@ -40,6 +40,9 @@ pub struct Cases {
     /// Each open case, by the time of its next tick.
     due: BTreeSet<(Awake, BatchId)>,
     budgets: Allowance<(u16, Grounds)>,
+    /// The addresses that have had some of those, and what is kept for others.
+    served: BTreeSet<(u16, Origin)>,
+    reserves: Allowance<u16>,
     /// Questions about old batches. A relay reads only so many from each server, and must never
     /// miss one that could get it reported.
     questions: Allowance<NodeId>,
@@ -56,6 +59,8 @@ impl Cases {
             open: BTreeMap::new(),
             due: BTreeSet::new(),
             budgets: Allowance::new(BUDGET),
+            served: BTreeSet::new(),
+            reserves: Allowance::new(BUDGET),
             questions: Allowance::new(Schedule::OLD_QUESTIONS),
             verdicts: Verdicts::open(params, disk)?,
             opened: 0,
@@ -70,7 +75,7 @@ impl Cases {
     fn admit(
         &mut self,
         batch: BatchId,
-        grounds: Grounds,
+        (grounds, asker): (Grounds, Option<Origin>),
         follower: &Follower,
         now: Now,
     ) -> Option<&mut Case> {
@@ -81,9 +86,7 @@ impl Cases {
                 .is_some_and(|next| next.starts + Schedule::PROMPT_ROUNDS >= round);
             let recent = batch.round + Schedule::PROMPT_ROUNDS >= round
                 && (lately || batch.epoch + 1 >= follower.running(round).epoch);
-            if is_future(&batch, round)
-                || !recent && !self.budgets.take((batch.cascade, grounds), 1)
-            {
+            if is_future(&batch, round) || !recent && !self.spend(batch.cascade, grounds, asker) {
                 return None;
             }
             self.open.insert(batch, Case::new(batch, roster.clone()));
@@ -93,8 +96,19 @@ impl Cases {
         self.open.get_mut(&batch)
     }
 
+    fn spend(&mut self, cascade: u16, grounds: Grounds, asker: Option<Origin>) -> bool {
+        let asker = asker.map(|origin| (cascade, origin));
+        let may = self.budgets.take((cascade, grounds), 1)
+            || asker.is_some_and(|one| !self.served.contains(&one))
+                && self.reserves.take(cascade, 1);
+        self.served.extend(asker.filter(|_| may));
+        may
+    }
+
     pub fn renew_budgets(&mut self) {
         self.budgets.renew();
+        self.served.clear();
+        self.reserves.renew();
         self.questions.renew();
     }
 
@@ -167,7 +181,8 @@ impl Cases {
 
     /// Adds a statement to its batch's case, opening one if need be.
     pub fn file(&mut self, evidence: &Evidence, station: &Station, now: Now) -> Option<&mut Case> {
-        let case = self.admit(*batch_of(evidence), Grounds::Signed, &station.follower, now)?;
+        let case =
+            self.admit(*batch_of(evidence), (Grounds::Signed, None), &station.follower, now)?;
         case.add(evidence).ok()?;
         Some(case)
     }

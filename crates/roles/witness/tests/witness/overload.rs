@@ -1,12 +1,13 @@
 //! A witness that is behind does its duties in order, and blames nobody for its own slowness.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use lanternwire_machine::{Action, Bytes, Input, Machine, NodeId};
+use lanternwire_machine::{Action, Bytes, Disk, Input, Machine, NodeId};
 use lanternwire_protocol::wire::{Message, Ping, Request, Response};
 use lanternwire_protocol::{Evidence, codec};
+use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
 use lanternwire_world::Fate;
 
@@ -147,4 +148,72 @@ fn a_relay_shows_its_receipt_for_a_finished_batch_without_waiting_for_the_trails
         sent(io.actions)
     });
     assert!(matches!(shown.unwrap()[..], [Message::Evidence(Evidence::Receipt(_)), _]));
+}
+
+/// A sync takes 25 ms on a spinning disk, and holds up the witness's only thread. Each write needs
+/// one, and so does each name that comes or goes.
+#[test]
+fn a_witness_syncs_only_a_few_times_a_round_however_many_cascades_get_its_loops() {
+    let network =
+        "relays = 100, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 40";
+    let mut sim = Simulation::of(&format!(
+        "name = 'syncs'\nseed = 1\nduration_s = 80\nnetwork = {{ {network} }}\n\
+         traffic = {{ phones = 2, rate = 0.1 }}\nparams = {{ relay_loops = 0, witness_loops = 1 }}"
+    ));
+    let (witness, round) = (sim.node(Role::Witness.node(0)), sim.cast().plan.params.round());
+    sim.run_to(6 * round);
+    let (mut held, mut writes, mut names) = (BTreeMap::new(), 0, 0);
+    for step in 0..=400 {
+        sim.world.run_for(round / 100);
+        let disk = sim.world.disk(witness);
+        let files = disk.list().unwrap().into_iter().filter(|name| name.starts_with("loops-"));
+        let now = BTreeMap::from_iter(files.map(|name| {
+            let len = disk.size(&name).unwrap().unwrap() as usize;
+            (name.clone(), disk.read(&name, 0, len).unwrap())
+        }));
+        if step > 0 {
+            writes += now.iter().filter(|(name, bytes)| held.get(*name) != Some(*bytes)).count();
+            let [old, new] = [&held, &now].map(|all| BTreeSet::from_iter(all.keys()));
+            names += old.symmetric_difference(&new).count();
+        }
+        held = now;
+    }
+    assert!((4..=4 * 11).contains(&writes) && names <= 4 * 2, "{writes} writes, {names} names");
+}
+
+/// How many of a relay's messages, all sent at once, a witness answers with a pong.
+fn pongs(net: &mut Net, messages: impl Iterator<Item = Bytes>) -> usize {
+    let (from, witness) = (net.id(0), net.sim.node(Role::Witness.node(0)));
+    let pongs = net.sim.world.with(witness, |witness, io| {
+        messages.for_each(|bytes| witness.handle(Input::Peer { from, bytes }, io));
+        let is_pong = |bytes| matches!(codec::decode(bytes), Ok(Message::Pong(_)));
+        io.actions
+            .iter()
+            .filter(|one| matches!(one, Action::Send { bytes, .. } if is_pong(bytes)))
+            .count()
+    });
+    pongs.unwrap()
+}
+
+fn ping() -> Bytes {
+    let (sent, time, wall, descriptor, pleas) = Default::default();
+    codec::encode(&Message::Ping(Box::new(Ping { sent, time, wall, descriptor, pleas })))
+}
+
+#[test]
+fn a_relay_gets_only_so_many_pongs_in_a_round() {
+    let answered = pongs(&mut Net::start(""), std::iter::repeat_n(ping(), 1000));
+    assert!((30..=32).contains(&answered), "{answered}");
+}
+
+#[test]
+fn a_witness_decodes_only_so_much_of_one_relays_in_a_round_and_long_messages_cost_no_short_one() {
+    let mut net = Net::start("");
+    let mut is_heard_after = |count, len| {
+        net.run(1);
+        pongs(&mut net, std::iter::repeat_n(vec![0; len].into(), count).chain([ping()])) == 1
+    };
+    assert!(is_heard_after(10, 100_000));
+    assert!(!is_heard_after(100, 100_000));
+    assert!(is_heard_after(100, 1_000_000));
 }

@@ -1,8 +1,11 @@
 //! Public ports under more questions than they may answer.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, codec};
+use lanternwire_protocol::{BatchId, Evidence, Round, codec};
 use lanternwire_trial::{Node, Role};
 
 use crate::network::{Net, ROUND};
@@ -108,4 +111,54 @@ fn one_address_gets_a_bounded_part_of_a_witness_s_keys_and_directories_and_delay
         });
         assert_eq!(served, Some(true));
     }
+}
+
+/// Has one address ask the first witness about each batch of these rounds, real or not.
+fn pester(net: &mut Net, rounds: std::ops::Range<u64>, ask: fn(BatchId) -> Request) {
+    let first = net.sim.world.elapsed().as_micros() as u64 * 1000;
+    let parts = rounds.flat_map(|round| (1..BatchId::MAX_PARTS).map(move |part| (round, part)));
+    let batches = parts.map(|(round, part)| BatchId { part, ..net.roster.batch(0, Round(round)) });
+    let requests = Vec::from_iter(batches.map(ask));
+    net.sim.world.with(net.sim.node(Role::Witness.node(0)), |witness, io| {
+        for (number, request) in (first..).zip(requests) {
+            witness.handle(from(Origin(1), RequestId(u64::MAX - 1 - number), &request), io);
+        }
+    });
+}
+
+fn from(origin: Origin, request: RequestId, asked: &Request) -> Input {
+    Input::Request { request, origin, crowded: false, sealed: false, bytes: codec::encode(asked) }
+}
+
+/// Whether another address's one request has the first witness put `question` to the entry, within
+/// four rounds and while the pestering goes on.
+fn is_pursued(ask: fn(BatchId) -> Request, question: fn(BatchId) -> Message) -> bool {
+    let mut net = Net::start("");
+    let batch = BatchId { part: 1, ..net.batch() };
+    net.run(30);
+    let (is_asked, witness) = (Rc::new(Cell::new(false)), net.sim.node(Role::Witness.node(0)));
+    let seen = is_asked.clone();
+    net.lose(move |_, _, message| {
+        seen.update(|seen| seen || *message == question(batch));
+        false
+    });
+    for step in 0..48 {
+        pester(&mut net, batch.round.0 + 1..batch.round.0 + 30, ask);
+        if step == 36 {
+            let request = from(Origin(2), RequestId(u64::MAX), &ask(batch));
+            net.sim.world.with(witness, |witness, io| witness.handle(request, io));
+        }
+        net.sim.world.run_for(ROUND / 3);
+    }
+    is_asked.get()
+}
+
+#[test]
+fn one_address_that_asks_a_witness_for_many_trails_keeps_no_other_from_one() {
+    assert!(is_pursued(Request::Trail, Message::WantTrail));
+}
+
+#[test]
+fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_case() {
+    assert!(is_pursued(Request::Verdict, Message::WantStatements));
 }
