@@ -67,6 +67,8 @@ class Try:
         self._lines: dict[Door, asyncio.Task[None]] = {}
         # The doors that have yet to invite it.
         self._greeted: set[Door] = set()
+        # Those of them whose call is new, and has brought nothing yet.
+        self._opening: set[Door] = set()
         # The calls that it may make before the entry has the packet.
         self._earned = MOST_CALLS - 1
         self._due = float(plan.round + GIVEN_UP_BY)
@@ -116,9 +118,20 @@ class Try:
                 if may_call and (door := self._dial(hello)):
                     self._greeted.add(door)
                     self._allow_for_door()
+                elif not plan.is_wary:
+                    self._mind_openings(now)
             if not self._lines:
                 return
             await self._wait(self._due, lambda: self._taken or self._needs_door)
+
+    def _mind_openings(self, now: float) -> None:
+        """Gives up the new calls that have brought nothing, once their round is over."""
+        if now < self.plan.round + 1:
+            self._due = self.plan.round + 1
+            return
+        for door in self._opening & self._greeted:
+            self._greeted.remove(door)
+            self._lines.pop(door).cancel()
 
     def _allow_for_door(self) -> None:
         """A door gets half of the time that the round has left, so that another can have the rest.
@@ -168,6 +181,8 @@ class Try:
         network, is_first = self.network, door == self.called[0]
         began, has_spoken = network.now(), False
         call = kept = await self._kept.take(door.id, began) if is_first else None
+        if not kept:
+            self._opening.add(door)
         try:
             call = call or await wire.connect(network.genesis.id, door.endpoint)
             call.ask(request)
@@ -178,6 +193,7 @@ class Try:
                     took = network.now() - began
                     network.note_path(min(max(network.path, took), 2 * took) if kept else took)
                 has_spoken = self._has_heard = True
+                self._opening.discard(door)
                 if isinstance(response, wire.Shown | wire.Declined):
                     network.hear(response.status, began)
                 if upload := self._take(response, door):

@@ -254,9 +254,26 @@ impl Try {
         {
             self.allow_for_door(cx);
         } else {
-            self.due = Some(self.at(Schedule::GIVEN_UP_BY));
+            self.mind_openings(cx);
         }
         (!self.has(|state| state != State::Spent)).then(|| self.lost())
+    }
+
+    /// A new call that has brought nothing by the end of the round can get no place, and TCP would
+    /// go on opening it, on a line that is likely to be full. Only a wary caller keeps it, since its
+    /// last slot may have met silence because its path has become slow, and the call shows how slow.
+    fn mind_openings(&mut self, cx: &mut Cx) {
+        self.due = Some(self.at(Schedule::GIVEN_UP_BY));
+        for line in 0..self.lines.len() {
+            let Line { state, was_kept, .. } = self.lines[line];
+            if state != State::Dialling || was_kept || self.plan.is_wary {
+                continue;
+            } else if cx.io.now.steady < self.plan.ends {
+                self.due = Some(self.plan.ends);
+            } else {
+                self.leave(line, cx);
+            }
+        }
     }
 
     fn lost(&self) -> End {

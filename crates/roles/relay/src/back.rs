@@ -13,7 +13,6 @@ use crate::entry::Ending;
 use crate::held::BatchState;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
-use crate::timers::Watch;
 
 /// What an exit has in place of a successor's return.
 pub struct Gathered {
@@ -62,7 +61,7 @@ impl Placement {
                 && behind.chain.receipts().len() == hop.index()
                 && let Some(wait) = behind.wait()
             {
-                wait.watch = Watch::default();
+                wait.start_again();
             }
         }
     }
@@ -79,7 +78,8 @@ impl Placement {
                 self.pace.crossed(&batch, params, known, cx.io.now.awake);
             }
             if let Some(wait) = held.wait() {
-                (wait.watch, wait.overdue) = (Watch::default(), false);
+                wait.start_again();
+                wait.overdue = false;
             }
             // The next hop could lose the packets in a restart, until it has passed them on.
             if held.chain.receipts().len() > self.place.hop.index() + 2 {

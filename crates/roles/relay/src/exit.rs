@@ -191,12 +191,17 @@ impl Placement {
         let work = params.schedule().transit(sizes.clone().sum())
             + params.schedule().slice_work(sizes.max().unwrap_or(0));
         let gap = params.schedule().nudge() + work;
-        let patience = match missing.clone().next() {
-            None => Duration::ZERO,
-            Some(_) if missing.all(|one| mailboxes.down.contains(&one.mailbox)) => gap,
-            Some(_) => params.schedule().patience(0) + work,
+        let is_any_missing = missing.clone().next().is_some();
+        let are_down = missing.all(|one| mailboxes.down.contains(&one.mailbox));
+        let patience = match (is_any_missing, are_down) {
+            (false, _) => Duration::ZERO,
+            (true, true) => gap,
+            (true, false) => params.schedule().patience(0) + work,
         };
         let Some(wait) = held.wait() else { return Duration::MAX };
+        if are_down {
+            wait.watch.hurry(cx.io.now.awake);
+        }
         match wait.watch.read(cx.io.now, gap, patience, grace(&params)) {
             Due::Wait(wait) => return wait,
             Due::Nudge => {

@@ -9,6 +9,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Hop, Owed, Params, Placard, Receipt, Says, Schedule, Signed};
 
 use crate::forward::is_current;
+use crate::held::is_overdue;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::timers::{Due, Watch, grace};
@@ -74,6 +75,9 @@ impl Placement {
                 || (one.proven || is_promised(batch)) && is_unanswered(batch, hop, cx)
         });
         let (gap, patience) = (params.round() / 2, params.schedule().patience(1));
+        for (_, one) in expected.0.iter_mut().filter(|(batch, _)| is_overdue(batch.round, cx)) {
+            one.watch.hurry(cx.io.now.awake);
+        }
         let due = expected.0.iter_mut().filter(|(batch, _)| batch.round < now);
         let due: Vec<_> = due
             .map(|(batch, one)| (*batch, one.watch.read(cx.io.now, gap, patience, grace(&params))))

@@ -39,7 +39,7 @@ pub struct HeldBatch {
 
 pub enum BatchState {
     /// Sent on, with neither its answers back nor a word against it.
-    Forwarded(Wait),
+    Forwarded(Box<Wait>),
     /// A notice or a refusal has ended the wait. The answers may still come.
     Stalled(Verdict),
     /// With the round of its return, and the encoded answers for the previous relay.
@@ -54,10 +54,19 @@ pub struct Wait {
     pub transit: Duration,
     /// Whether the next hop has had a part of it, or of one ahead of it, and not yet the rest.
     pub is_crossing: bool,
+    /// Whether the next hop has been told that the watch is about to end.
+    pub has_hurried: bool,
     /// The wait once the batch's time is up, which no news starts again.
     pub overtime: Watch,
     /// Whether its receipts so far are being saved because it has waited into its last round.
     pub overdue: bool,
+}
+
+impl Wait {
+    /// The batch, or one ahead of it, has moved on.
+    pub fn start_again(&mut self) {
+        (self.watch, self.has_hurried) = Default::default();
+    }
 }
 
 impl HeldBatch {
@@ -75,7 +84,7 @@ impl HeldBatch {
             parcels: Vec::new(),
             passed: BTreeMap::new(),
             sent,
-            state: BatchState::Forwarded(Wait { transit, ..Wait::default() }),
+            state: BatchState::Forwarded(Box::new(Wait { transit, ..Wait::default() })),
             save_at: None,
             resent: BTreeMap::new(),
         }
@@ -88,6 +97,11 @@ impl HeldBatch {
     /// Whether it left this relay, at `hop`, and has yet to be signed for.
     pub fn is_crossing(&self, hop: Hop) -> bool {
         self.is_waiting() && self.chain.receipts().len() == hop.index() + 1
+    }
+
+    /// How many hops beyond `hop` have signed for it.
+    pub fn distance(&self, hop: Hop) -> usize {
+        self.chain.receipts().len() - 1 - hop.index()
     }
 
     pub fn wait(&mut self) -> Option<&mut Wait> {

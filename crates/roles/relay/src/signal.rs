@@ -32,6 +32,8 @@ pub enum Body {
     Requests(Requests),
     /// From the entry to a door.
     Responses(Responses),
+    /// To the next hop: this one's wait for the batch is about to end, so file any notice now.
+    Hurry,
 }
 
 /// A door's name for one of its open requests.

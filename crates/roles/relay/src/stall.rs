@@ -12,9 +12,10 @@ use lanternwire_protocol::{
 use lanternwire_signer::Record;
 
 use crate::entry::Ending;
-use crate::held::BatchState;
+use crate::held::{BatchState, is_overdue};
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
+use crate::signal::Body;
 use crate::status::why_closed;
 use crate::timers::{Due, grace};
 
@@ -57,16 +58,27 @@ impl Placement {
         }
     }
 
+    /// Ends a wait that only this relay's own hindrance keeps going, since the hop before it or the
+    /// batch's time won't wait. The hop nearest to the stall still files first.
+    pub fn hurry(&mut self, batch: BatchId, cx: &Cx) {
+        let Some(held) = self.batches.get_mut(&batch) else { return };
+        let by =
+            cx.io.now.awake + cx.params().schedule().nudge() * held.distance(self.place.hop) as u32;
+        held.wait().into_iter().for_each(|wait| wait.watch.hurry(by));
+    }
+
     pub fn mind_batch(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
+        if is_overdue(batch.round, cx) {
+            self.hurry(batch, cx);
+        }
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
         held.mind_overdue(cx);
-        let wait = held.mind_trail(cx);
+        let (wait, distance) = (held.mind_trail(cx), held.distance(self.place.hop));
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };
         let Some(next) = self.place.hop.next() else {
             return self.mind_parcels(batch, cx).min(wait);
         };
         let params = cx.params();
-        let distance = held.chain.receipts().len() - 1 - self.place.hop.index();
         let (owed, gap) = match distance {
             0 => (Owed::Receipt, params.schedule().nudge()),
             _ => (Owed::Return, params.schedule().nudge() * 3 + waiting.transit),
@@ -82,7 +94,14 @@ impl Placement {
         let mut due = waiting.watch.read(cx.io.now, gap, patience, grace(&params));
         if cx.round > Schedule::last_wait(batch.round) {
             let most = params.schedule().patience(Hop::EXIT.index() - self.place.hop.index());
+            waiting.overtime.hurry(cx.io.now.awake);
             due = due.min(waiting.overtime.read(cx.io.now, most, most, Duration::ZERO));
+        }
+        if distance > 0
+            && waiting.watch.is_ending(cx.io.now.awake, patience, params.round())
+            && !std::mem::replace(&mut waiting.has_hurried, true)
+        {
+            cx.signal(self.place.relay(next), batch, Body::Hurry);
         }
         match due {
             Due::Wait(due) => return due.min(wait),

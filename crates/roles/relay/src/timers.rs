@@ -9,8 +9,8 @@ pub const RESEND_ROUNDS: u64 = 6;
 /// The shortest wait that a relay asks its driver for.
 pub const SOON: Duration = Duration::from_millis(1);
 
-/// The most hindered time that a wait leaves out. With any more, a hop's notice could come after
-/// that of the hop before it, which would name the wrong link.
+/// The most that a hurried wait leaves out. With any more, a hop's notice could come after that of
+/// the hop before it, which would name the wrong link.
 pub fn grace(params: &Params) -> Duration {
     let schedule = params.schedule();
     schedule.patience(1) - schedule.patience(0) - schedule.nudge() / 2
@@ -22,10 +22,14 @@ pub struct Watch {
     /// `None` until the first reading. A call's clock is read before its work, and its messages
     /// leave after, so a watch starts at the next call and charges nobody for that work.
     started: Option<Awake>,
-    nudges: u32,
+    /// How long it had waited when the last reminder was due.
+    nudged: Duration,
     deferred: Duration,
-    /// How much of the time since the start this node's own line or host may have taken.
+    /// How much of the time since the start this node was hindered, and how much it has any excuse for.
+    lost: Duration,
     excused: Duration,
+    /// From when only the grace is left out.
+    hurried: Option<Awake>,
     /// [`Now::hindered`] at the last reading.
     hindered: Duration,
     /// All that this node had slept when the watch started.
@@ -49,7 +53,7 @@ impl Watch {
         let by = (now - *started).min(most.saturating_sub(self.deferred));
         (*started, self.deferred) = (*started + by, self.deferred + by);
         if *started == now {
-            (self.nudges, self.excused) = (0, Duration::ZERO);
+            (self.nudged, self.lost, self.excused) = Default::default();
         }
     }
 
@@ -58,25 +62,41 @@ impl Watch {
         self.excused = self.started.map_or(Duration::ZERO, |started| now - started);
     }
 
-    /// Time in which this node was hindered doesn't count, up to what its pauses leave of `grace`.
+    /// Has the wait end by `by`, if only this node's hindrance would put it off for longer.
+    pub fn hurry(&mut self, by: Awake) {
+        self.hurried = Some(self.hurried.map_or(by, |earlier| earlier.min(by)));
+    }
+
+    /// Whether it has been hurried, or will end within `notice` unless this node is hindered.
+    pub fn is_ending(&self, now: Awake, patience: Duration, notice: Duration) -> bool {
+        let unhindered = |started| (now - started).saturating_sub(self.lost);
+        self.hurried.is_some() || self.started.is_some_and(|at| unhindered(at) + notice >= patience)
+    }
+
+    /// Time in which this node was hindered doesn't count. Once it is hurried, that holds only for
+    /// what its pauses leave of `grace`.
     pub fn read(&mut self, now: Now, gap: Duration, patience: Duration, grace: Duration) -> Due {
         let slept = now.steady.0.saturating_sub(now.awake.0);
         self.slept = self.started.map_or(slept, |_| self.slept);
-        let grace = grace.saturating_sub(slept.saturating_sub(self.slept));
+        let allowed = grace.saturating_sub(slept.saturating_sub(self.slept));
         let since = now.awake - *self.started.get_or_insert(now.awake);
         let lost = now.hindered.saturating_sub(std::mem::replace(&mut self.hindered, now.hindered));
-        self.excused = since.min(self.excused + lost);
-        let waited = since - self.excused.min(grace);
-        let next = gap * (self.nudges + 1);
-        if waited >= patience {
+        (self.lost, self.excused) = (since.min(self.lost + lost), since.min(self.excused + lost));
+        let waited = since - self.excused.min(allowed);
+        let unhindered = patience.saturating_sub(since - self.lost);
+        let left = self.hurried.map_or(unhindered, |by| unhindered.min(by - now.awake));
+        let left = left.max(patience.saturating_sub(waited));
+        // A reminder may have the whole batch sent again, so they thin out on a line that is full.
+        let gap = if self.nudged + gap < patience { gap } else { gap.max(grace) };
+        if left.is_zero() {
             // What came while this node was working is read before the next call.
             let is_sure = std::mem::replace(&mut self.has_looked_again, true);
             if is_sure { Due::Expired } else { Due::Wait(Duration::ZERO) }
-        } else if waited >= next {
-            self.nudges = (waited.as_nanos() / gap.as_nanos()) as u32;
+        } else if waited >= self.nudged + gap {
+            self.nudged += gap * ((waited - self.nudged).as_nanos() / gap.as_nanos()) as u32;
             Due::Nudge
         } else {
-            Due::Wait(next.min(patience) - waited)
+            Due::Wait(left.min(self.nudged + gap - waited))
         }
     }
 }
@@ -101,17 +121,29 @@ mod tests {
     }
 
     #[test]
-    fn hindered_time_puts_off_the_end_by_no_more_than_the_grace() {
+    fn hindered_time_puts_off_the_end_of_a_hurried_wait_by_no_more_than_the_grace() {
         for (percent, ends) in [(0, 400), (20, 500), (100, 750)] {
             let watch = &mut Watch::default();
+            watch.hurry(Awake::default());
             let end = (0..1000).find(|at| read(watch, *at, at * percent / 100) == Due::Expired);
             assert!((ends..=ends + 1).contains(&end.unwrap()), "{percent}: {end:?}");
         }
     }
 
     #[test]
+    fn no_hindered_time_counts_until_a_wait_is_hurried() {
+        let end = |percent: u64, hurried: u64| {
+            let watch = &mut Watch::default();
+            watch.hurry(Awake(MS(hurried)));
+            (0..9000).find(|at| read(watch, *at, at * percent / 100) == Due::Expired)
+        };
+        assert_eq!([end(75, 8000), end(100, 8000)], [Some(1598), Some(8001)]);
+    }
+
+    #[test]
     fn a_pause_uses_up_the_grace_so_that_both_together_end_no_later() {
         let watch = &mut Watch::default();
+        watch.hurry(Awake::default());
         let end = (0..1000_u64).filter(|at| !(100..300).contains(at)).find(|at| {
             let awake = MS(if *at < 100 { *at } else { at - 200 });
             let (steady, hindered) = (lanternwire_machine::Steady(MS(*at)), awake);

@@ -102,6 +102,11 @@ impl Path {
         self.least.is_some_and(|least| least.round_trip < NEAR)
     }
 
+    /// That of the empty path, once it is known.
+    pub(crate) fn round_trip(&self) -> Option<Duration> {
+        self.least.map(|least| least.round_trip)
+    }
+
     pub(crate) fn wants_sounding(&self, now: Duration) -> bool {
         self.flying.is_empty() || now >= self.sounded + SOUNDING_GAP
     }

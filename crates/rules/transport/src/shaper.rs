@@ -130,6 +130,7 @@ impl Shaper {
         let landed = outgoing.path.land(echo, self.gauge.rate(Some(peer)), now);
         if outgoing.path.is_near() {
             outgoing.padding.left = 0;
+            self.glut.forget(peer);
         } else if let Some((flight, delay)) = landed {
             self.gauge.arrived(peer, flight, delay, outgoing.path.queue, now);
             if !flight.on_side {
@@ -139,7 +140,7 @@ impl Shaper {
     }
 
     /// All the time for which the line's way in has been full.
-    pub fn full_for(&self, now: Duration) -> Duration {
+    pub fn full_for(&mut self, now: Duration) -> Duration {
         self.glut.total(now)
     }
 
@@ -188,6 +189,9 @@ impl Shaper {
         let (side, frame, len) = outgoing.next(sender.sides, size);
         let is_probed = is_paced || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
         let probe = is_probed.then(|| self.probe(outgoing, len, side.is_some(), now));
+        if let Some(trip) = outgoing.path.round_trip().filter(|_| is_probed && side.is_none()) {
+            self.glut.probed(peer, trip, now);
+        }
         if is_paced {
             let queue = outgoing.path.queue.at(now).unwrap_or_else(|| self.gauge.queue(now));
             self.charge(Some(peer), queue, len, now);

@@ -402,3 +402,20 @@ fn a_door_that_passes_a_fragment_on_and_denies_it_cant_have_it_sealed_twice_in_o
     assert!(carried >= 4 && rounds.len() >= 25 && rig.texts().is_empty());
     assert!(rounds.windows(2).all(|two| two[0] + 4 == two[1]), "{rounds:?}");
 }
+
+#[test]
+fn a_phone_hangs_up_on_silent_doors_when_its_round_ends() {
+    let (mut rig, _) = cascade();
+    let phone = rig.phones(1);
+    rig.world.with(phone, |one, _| {
+        one.events.clear();
+        one.phones.set_awake(|_, _| true);
+    });
+    rig.world.watch(move |passing| if passing.from == phone.0 { Fate::Lose } else { Fate::Pass });
+    let has = |rig: &Rig, test: fn(&Event) -> bool| rig.phone(phone).count(test) > 0;
+    while !has(&rig, |event| matches!(event, Event::Offered(_))) {
+        rig.world.run_for(Duration::from_millis(40));
+    }
+    rig.run(1);
+    assert!(has(&rig, |event| matches!(event, Event::Unconfirmed(_))));
+}

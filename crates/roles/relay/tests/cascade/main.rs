@@ -7,6 +7,7 @@ mod doors;
 mod epochs;
 mod faults;
 mod heavy;
+mod hindrance;
 mod ledger;
 mod lies;
 mod rig;

@@ -1,0 +1,72 @@
+//! A relay whose own line or host is overloaded waits, and blames nobody for that time.
+
+use lanternwire_adversary::relay::Behaviour::DropNoAck;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{HOPS, Owed, Schedule};
+use lanternwire_world::Fate;
+
+use crate::rig::{ROUND, Rig, at_each, params};
+
+/// Runs for some rounds, in all of which these hops are hindered.
+fn run_hindered(rig: &mut Rig, hops: &[usize], rounds: u32) {
+    for _ in 0..rounds * 40 {
+        rig.run_for(ROUND / 40);
+        hops.iter().for_each(|hop| rig.world.hinder(rig.at(*hop), ROUND / 40));
+    }
+}
+
+/// From just before the next batch leaves, none reaches this hop for some rounds.
+fn hold_batches_for(rig: &mut Rig, hop: usize, rounds: u32) {
+    rig.run_into_round(ROUND * 9 / 10);
+    let (to, until) = (rig.at(hop).0, rig.world.elapsed() + ROUND * rounds);
+    rig.meddle(move |passing, message| match message {
+        Message::Batch(_) if passing.to == to => Fate::Delay(until.saturating_sub(passing.at)),
+        _ => Fate::Pass,
+    });
+}
+
+#[test]
+fn batches_that_stand_for_four_rounds_while_every_hop_is_hindered_cost_no_link() {
+    at_each(1..HOPS, |hop| {
+        let mut rig = Rig::with(hop as u64, params(), 5, 12);
+        hold_batches_for(&mut rig, hop, 4);
+        run_hindered(&mut rig, &[0, 1, 2, 3, 4], 4);
+        rig.run(12);
+        rig.assert_only_closed_for(2);
+    });
+}
+
+#[test]
+fn a_hindered_hop_names_a_dropper_before_the_hop_before_it_runs_out_of_patience() {
+    for (hindered, dropper) in [(&[1][..], 2), (&[3], 4), (&[1, 2, 3], 4)] {
+        let mut rig = Rig::with(1, params(), 5, 12);
+        rig.corrupt_one(dropper, DropNoAck);
+        run_hindered(&mut rig, hindered, 6);
+        assert_eq!(rig.tap().cuts().into_iter().collect::<Vec<_>>(), [dropper], "{hindered:?}");
+    }
+}
+
+#[test]
+fn hops_that_stay_hindered_name_a_dropper_by_the_tenth_round_and_nobody_else() {
+    at_each(1..HOPS, |hop| {
+        let mut rig = Rig::with(hop as u64, params(), 5, 12);
+        rig.corrupt_one(hop, DropNoAck);
+        run_hindered(&mut rig, &[0, 1, 2, 3, 4], 11);
+        let tap = rig.tap();
+        let ((batch, filer, owed), filed) = tap.notices.first_key_value().unwrap();
+        assert_eq!((filer.index(), *owed), (hop - 1, Owed::Receipt));
+        assert!(*filed < ROUND * (batch.round + Schedule::DELIVERY_ROUNDS).0 as u32, "{filed:?}");
+        assert_eq!(tap.cuts().into_iter().collect::<Vec<_>>(), [hop]);
+    });
+}
+
+/// To the hop before it, it is a relay that ignores a batch, which must cost the link in one round.
+#[test]
+#[should_panic(expected = "links {2} are cut")]
+fn a_relay_that_alone_is_overloaded_for_two_rounds_keeps_its_links() {
+    let mut rig = Rig::with(1, params(), 5, 12);
+    hold_batches_for(&mut rig, 2, 2);
+    run_hindered(&mut rig, &[2], 2);
+    rig.run(12);
+    rig.assert_blame_stops_at(&[]);
+}
