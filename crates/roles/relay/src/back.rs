@@ -163,7 +163,8 @@ impl Placement {
 
         let was_clean = held.is_waiting();
         (held.state, held.onward) = (BatchState::Returned(cx.round, None), None);
-        held.save_soon(cx);
+        // Whoever is given the return may ask for the lists behind it.
+        held.save(cx);
         if let Some(previous) = upstream {
             let message = codec::encode(&Message::Answers(held.chain.answers_from(hop, sealed)));
             held.state = BatchState::Returned(cx.round, Some(message.clone()));

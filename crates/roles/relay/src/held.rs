@@ -132,7 +132,7 @@ impl HeldBatch {
         self.chain.verdict().or_else(|| self.stall().cloned())
     }
 
-    /// Has the trail written a little later, so that its sync holds up no answer.
+    /// Has a stalled batch's trail written a little later, with any more that has come by then.
     pub fn save_soon(&mut self, cx: &Cx) {
         self.save_at.get_or_insert(cx.io.now.steady + cx.params().schedule().nudge());
     }
@@ -151,18 +151,21 @@ impl HeldBatch {
     pub fn mind_trail(&mut self, cx: &mut Cx) -> Duration {
         match self.save_at {
             Some(at) if at > cx.io.now.steady => return at - cx.io.now.steady,
-            Some(_) => {
-                let (batch, bytes) = (self.chain.batch(), codec::encode(self.chain.trail()));
-                let saved = cx.node.trails.save(batch, [&bytes[..]], cx.io.disk);
-                cx.node.stored(saved);
-                if self.returned_in().is_some() {
-                    cx.node.packets.remove(batch, cx.io.disk);
-                }
-                self.save_at = None;
-            }
+            Some(_) => self.save(cx),
             None => {}
         }
         Duration::MAX
+    }
+
+    /// Writes the trail, and syncs it.
+    pub fn save(&mut self, cx: &mut Cx) {
+        let (batch, bytes) = (self.chain.batch(), codec::encode(self.chain.trail()));
+        let saved = cx.node.trails.save(batch, [&bytes[..]], cx.io.disk);
+        cx.node.stored(saved);
+        if self.returned_in().is_some() {
+            cx.node.packets.remove(batch, cx.io.disk);
+        }
+        self.save_at = None;
     }
 
     /// Counts a resend, unless this peer has had its share of this version of the message. A

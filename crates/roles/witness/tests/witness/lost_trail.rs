@@ -1,4 +1,4 @@
-//! A trail is written a little after the return, and holds the only sign that the batch was passed
+//! A trail is written between the return's signing and its sending, and holds the only sign that the batch was passed
 //! on. A relay that loses it must not be framed by a cascade that hides its own copies.
 
 use lanternwire_evidence::batch_of;
@@ -15,9 +15,12 @@ fn start() -> Net {
     Net::start("[params]\nwitness_loops = 0")
 }
 
+fn trail_file(batch: BatchId) -> String {
+    format!("trail-{}-{}", batch.round.0, batch.epoch.0)
+}
+
 fn has_trail(net: &mut Net, batch: BatchId) -> bool {
-    let name = format!("trail-{}-{}", batch.round.0, batch.epoch.0);
-    net.sim.world.disk(net.relay(VICTIM)).list().unwrap().contains(&name)
+    net.sim.world.disk(net.relay(VICTIM)).list().unwrap().contains(&trail_file(batch))
 }
 
 /// Whether the other four get the victim suspended, by hiding every receipt after its own.
@@ -58,6 +61,7 @@ fn a_relay_that_crashes_between_its_return_and_its_trail_is_not_framed() {
     let mut net = start();
     let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
     net.sim.world.crash(victim);
+    net.sim.world.disk(victim).remove(&trail_file(batch)).unwrap();
     net.sim.world.start(victim).unwrap();
     assert!(!has_trail(&mut net, batch));
     assert!(!is_framed(net, batch));
@@ -66,9 +70,10 @@ fn a_relay_that_crashes_between_its_return_and_its_trail_is_not_framed() {
 #[test]
 fn a_relay_whose_disk_has_room_for_its_return_and_not_its_trail_is_not_framed() {
     let mut net = start();
-    let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
-    net.sim.world.disk(victim).set_full(true);
-    net.sim.world.run_for(ROUND / 2);
+    let (before, victim) = (run_to_return(&mut net), net.relay(VICTIM));
+    net.sim.world.disk(victim).set_full_for("trail");
+    let batch = run_to_return(&mut net);
+    assert_eq!(batch.round, before.round + 1);
     net.sim.world.disk(victim).set_full(false);
     net.run(6);
     assert!(!has_trail(&mut net, batch));
@@ -112,7 +117,6 @@ fn one_address_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_a
 }
 
 #[test]
-#[should_panic(expected = "the trail was lost")]
 fn a_relay_that_loses_power_just_after_its_return_still_has_its_own_trail() {
     let mut net = start();
     let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
