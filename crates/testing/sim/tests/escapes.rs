@@ -191,6 +191,15 @@ fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
     assert!(!sanctions.expelled.is_empty(), "the equivocator escaped");
 }
 
+/// Each receipt that it lets out starts the entry's wait again, and a longer one.
+#[test]
+#[should_panic(expected = "the verdict was late")]
+fn a_verdict_comes_in_ten_rounds_though_the_second_hop_dribbles_out_its_receipts() {
+    let scenario = placed(5, ("dribble", 1), "", |hops| hops == [2]);
+    let rounds = Simulation::new(scenario).unwrap().finish().timing.rounds_to_verdict.unwrap();
+    assert!(rounds < 10, "the verdict was late: {rounds} rounds");
+}
+
 #[test]
 fn a_garbler_is_excused_only_for_batches_that_the_hop_before_garbled_too() {
     let unequal = |record: &mut Record| {

@@ -11,6 +11,7 @@ mod hindrance;
 mod ledger;
 mod lies;
 mod rig;
+mod shortfalls;
 mod silence;
 mod stops;
 mod tap;
