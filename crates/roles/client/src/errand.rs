@@ -22,14 +22,18 @@ pub struct Errands<K> {
 struct Errand {
     request: Bytes,
     servers: VecDeque<Address>,
+    /// How many of those have not been called yet.
+    untried: usize,
     patience: Duration,
     call: Option<Call>,
     /// Open only beside `call`, and in its window.
     rival: Option<Call>,
     /// When the next rival may be called. It has until `call` is twice as old.
     window: Steady,
-    /// What rivals have brought while `call` was open, which the line had to carry too.
-    shared: usize,
+    /// The time that rivals have been given. They may have taken the whole line, so it doesn't
+    /// count against `call`.
+    shared: Duration,
+    shared_until: Steady,
     /// The earliest that a next call is made.
     rested: Steady,
     wake: Steady,
@@ -39,7 +43,6 @@ struct Call {
     id: CallId,
     server: Address,
     began: Steady,
-    bytes: usize,
     /// When it is abandoned.
     until: Steady,
 }
@@ -62,9 +65,22 @@ impl<K: Ord + Copy> Errands<K> {
     /// Does nothing if the errand is already open. The first call is made in the next `poll`.
     pub fn start(&mut self, key: K, request: &Request, servers: Vec<Address>, patience: Duration) {
         self.open.entry(key).or_insert_with(|| {
-            let (request, servers) = (codec::encode(request), servers.into());
-            let (call, rival, window, shared, rested, wake) = Default::default();
-            Errand { request, servers, patience, call, rival, window, shared, rested, wake }
+            let (request, untried, servers) =
+                (codec::encode(request), servers.len(), servers.into());
+            let (call, rival, window, shared, shared_until, rested, wake) = Default::default();
+            Errand {
+                request,
+                servers,
+                untried,
+                patience,
+                call,
+                rival,
+                window,
+                shared,
+                shared_until,
+                rested,
+                wake,
+            }
         });
         self.set_wake(key);
     }
@@ -79,6 +95,14 @@ impl<K: Ord + Copy> Errands<K> {
 
     pub fn is_open(&self, key: K) -> bool {
         self.open.contains_key(&key)
+    }
+
+    /// Whether an answer is long in coming, and every other server has had its turn.
+    pub fn is_straggling(&self, key: K, now: Steady) -> bool {
+        self.open.get(&key).is_some_and(|errand| {
+            let is_slow = errand.call.as_ref().is_some_and(|one| now - one.began > errand.patience);
+            is_slow && errand.rival.is_none() && errand.untried == 0
+        })
     }
 
     pub fn owner(&self, call: CallId) -> Option<K> {
@@ -132,15 +156,12 @@ impl<K: Ord + Copy> Errands<K> {
                     failed.push(key);
                     continue;
                 };
+                errand.untried = errand.untried.saturating_sub(1);
                 let id = CallId(self.next_call);
                 self.next_call += 1;
                 self.calls.insert(id, key);
                 io.call(id, server.clone(), errand.request.clone());
-                let until = now + errand.patience;
-                errand.rival = Some(Call { id, server, began: now, bytes: 0, until });
-                if errand.call.is_none() {
-                    errand.pass_on(now);
-                }
+                errand.begin(Call { id, server, began: now, until: now + errand.patience });
             }
             self.set_wake(key);
         }
@@ -169,39 +190,48 @@ impl Errand {
 
     fn arriving(&mut self, id: CallId, bytes: usize, now: Steady) {
         let Some(call) = &mut self.call else { return };
-        let limit =
-            |one: &Call, bytes| one.began + download::limit(self.patience, bytes, now - one.began);
-        match self.rival.as_mut().filter(|rival| rival.id == id) {
-            Some(rival) => {
-                self.shared += bytes.saturating_sub(rival.bytes);
-                rival.bytes = rival.bytes.max(bytes);
-                // It has half of the line.
-                rival.until = limit(rival, 2 * bytes);
-            }
-            None => call.until = limit(call, bytes + self.shared),
-        }
+        // A rival has half of the line.
+        let (call, patience, bytes) = match self.rival.as_mut().filter(|rival| rival.id == id) {
+            Some(rival) => (rival, self.patience, 2 * bytes),
+            None => (call, self.patience + self.shared, bytes),
+        };
+        call.until = call.began + download::limit(patience, bytes, now - call.began);
+    }
+
+    /// Takes a new call as the first, or as its rival.
+    fn begin(&mut self, new: Call) {
+        let now = new.began;
+        self.rival = Some(new);
+        let Some(end) = self.call.as_ref().map(|call| self.window_end(call)) else {
+            return self.pass_on(now);
+        };
+        let more = end - self.shared_until.max(now);
+        (self.shared, self.shared_until) = (self.shared + more, end);
+        self.call.iter_mut().for_each(|call| call.until = call.until + more);
     }
 
     /// The rival, if there is one, becomes the call.
     fn pass_on(&mut self, now: Steady) {
-        (self.call, self.window, self.shared) = (self.rival.take(), now + self.patience, 0);
+        (self.call, self.window) = (self.rival.take(), now + self.patience);
+        (self.shared, self.shared_until) = Default::default();
     }
 
     /// Ends the calls whose time is up, and names them.
     fn abandon(&mut self, now: Steady) -> Vec<CallId> {
-        let mut ended =
-            Vec::from_iter(self.rival.take_if(|one| one.until <= now).map(|one| one.id));
+        let mut ended = Vec::new();
         let Some(call) = &self.call else { return ended };
-        let end = self.window_end(call);
-        if call.until <= now {
+        let is_late = call.until <= now;
+        let is_shut = !is_late && self.window_end(call) <= now;
+        // Beside another call it has had no fair turn, so it gets one later.
+        if let Some(rival) = self.rival.take_if(|rival| is_shut || rival.until <= now) {
+            ended.push(rival.id);
+            self.servers.push_back(rival.server);
+        }
+        if is_late {
             ended.push(call.id);
             self.pass_on(now);
-        } else if end <= now {
+        } else if is_shut {
             self.window = now + (now - call.began);
-            if let Some(rival) = self.rival.take() {
-                ended.push(rival.id);
-                self.servers.push_back(rival.server);
-            }
         }
         ended
     }
@@ -281,6 +311,31 @@ mod tests {
         assert_eq!(fetched_after(1 << 20, &[trickles, trickles, None]), 8);
         assert_eq!(fetched_after(1 << 20, &[trickles, is_silent, None]), 8);
         assert!(fetched_after(16_000, &[fills, None]) < 16);
+    }
+
+    /// A new connection's first burst can take a slow line for seconds, and the rival's may never
+    /// be counted.
+    #[test]
+    fn a_rival_that_takes_the_whole_line_for_a_while_does_not_end_the_first_call() {
+        for is_counted in [false, true] {
+            let mut errands = Errands::new(0);
+            let servers = vec!["relay.example:1".parse().unwrap(); 7];
+            errands.start((), &Request::Keys, servers, Duration::from_secs(2));
+            let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
+            let mut bytes = BTreeMap::<CallId, usize>::new();
+            for tenth in 0..600 {
+                let steady = Steady(Duration::from_millis(100 * tenth));
+                let now = Now { steady, ..Now::default() };
+                errands.poll(&mut Io { now, disk, rng, actions: &mut Vec::new() });
+                assert!(errands.owner(CallId(0)).is_some(), "{is_counted}: after {steady:?}");
+                let newest = *errands.calls.keys().last().unwrap();
+                let so_far = bytes.entry(newest).or_default();
+                *so_far += 200;
+                if is_counted || newest == CallId(0) {
+                    errands.arriving(newest, *so_far, steady);
+                }
+            }
+        }
     }
 
     #[test]

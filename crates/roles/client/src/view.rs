@@ -350,7 +350,9 @@ impl View {
         self.survey_time(io);
         self.directory.wanted |= self.newest().cascades.is_empty();
         self.fetch_directory(io);
-        let is_fetching = self.errands.is_open(Need::Directory) || self.directory.wanted;
+        // A directory that only one server has to give may be a liar's, and isn't waited for.
+        let is_fetching = (self.errands.is_open(Need::Directory) || self.directory.wanted)
+            && !self.errands.is_straggling(Need::Directory, now);
         self.has_caught_up |= self.clock.is_some() && (!is_fetching || self.directory.misses > 1);
         if let Some(clock) = self.clock {
             if self.reachable.0 != Some(params.key_period(clock.round(now))) {

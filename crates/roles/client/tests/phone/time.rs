@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lanternwire_client::Event;
 use lanternwire_machine::{CallId, Duration, Machine as _, NodeId};
 use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{Bulletin, Params, Signed, codec};
+use lanternwire_protocol::{Bulletin, Epoch, Params, Signed, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
 use crate::rig::{Phone, Rig, params};
@@ -216,4 +216,44 @@ fn a_relay_that_trickles_its_answer_does_not_hold_a_survey() {
         }
     }
     assert!(rig.phone(phone).phones.ready());
+}
+
+#[test]
+fn a_witness_that_names_a_false_directory_and_trickles_it_does_not_hold_a_waking_phone() {
+    let (mut rig, phone, _) = started(5);
+    let (liar, relays) =
+        (rig.witnesses[0], Vec::from_iter(rig.relays.iter().map(|id| rig.node(*id))));
+    rig.lie(move |node, request| {
+        let status = Status { epoch: Epoch(999), ..Status::default() };
+        (node == liar && *request == Request::Time).then_some(Response::Time(status, Vec::new()))
+    });
+    rig.world.kill(rig.node(rig.relays[4]));
+    let trickled = Rc::new(Cell::new(false));
+    let seen = trickled.clone();
+    rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Request(_), Ok(Request::Time)) if relays.contains(&passing.to) => Fate::Lose,
+        (Via::Request(_), Ok(Request::DirectoryAfter(_)))
+            if passing.from == phone.into() && !seen.replace(true) =>
+        {
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    let mut held = 0;
+    for _ in 0..8 {
+        restart(&mut rig, phone);
+        trickled.set(false);
+        let mut before = None;
+        for tenth in 1..=100 {
+            rig.world.run_for(Duration::from_millis(100));
+            // The fetch is numbered just after the survey's calls.
+            before = before.or(rig.phone(phone).heard_on.filter(|_| trickled.get()));
+            for call in before.iter().flat_map(|call| call.0..call.0 + 5).map(CallId) {
+                rig.world.with(phone, |one, io| one.phones.arriving(call, 250 * tenth, io));
+            }
+        }
+        held += u32::from(trickled.get());
+        assert!(rig.phone(phone).phones.ready(), "it is held up");
+    }
+    assert!(held > 0);
 }
