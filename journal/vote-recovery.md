@@ -44,6 +44,7 @@ and now gets one.
 | **The same for every number of seats** | Chosen, later. With 3*f* + 1 it needs a liar's answer, so those sizes first kept the older rule, and its fork |
 | Its own witness stores that it has voted | An operator's backup will often hold both |
 | **Its own witness remembers that in memory** | Chosen, later. No backup holds memory, and a witness that restarts knows that it doesn't know. It ends the wait unless both restart together |
+| Its disk names the peers that were up, and it votes only once an honest one of them must know | It would end this wait, and begin another: when those peers fail just as the others return |
 | A lease on the disk: no vote until some time after it shows the wish | Every repair would wait as long as a restart takes, and safety would rest on clocks |
 | The relays remember | Every agreement would wait on a majority of 300 volunteers, through servers that authorities don't admit |
 

@@ -56,10 +56,13 @@ impl Coalition {
         self.servers.retain(|(home, _)| !home.starts_with(prefix));
     }
 
-    fn epoch_at(&self, authority: &str) -> u64 {
+    fn status_at(&self, authority: &str) -> Value {
         let status = run(self.path(), &format!("status --json --home {authority}/authority"));
-        let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
-        status["node"]["epoch"].as_u64().unwrap_or(0)
+        serde_json::from_slice::<Value>(&status.stdout).unwrap_or_default()["node"].clone()
+    }
+
+    fn epoch_at(&self, authority: &str) -> u64 {
+        self.status_at(authority)["epoch"].as_u64().unwrap_or(0)
     }
 
     fn shows(&self, words: &str) -> bool {
@@ -202,13 +205,26 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
     });
 }
 
-/// With ben down too, an epoch needs the new key's vote.
+/// Dev's machine is lost, and cleo's reboots. With ben down afterwards, an epoch needs the new key's vote.
 fn replace_a_key(it: &mut Coalition) {
     it.stop("dev/");
+    it.stop("cleo/");
+    eventually("the next document is overdue", || {
+        let status = it.status_at("ada");
+        status["authorities_in_touch"] == 2
+            && status["round"].as_u64() > status["next_report_round"].as_u64()
+    });
+    it.start("cleo/authority");
+    it.start("cleo/witness");
+    eventually("it sits out", || it.status_at("cleo")["state"].to_string().contains("stand-in"));
+    it.refused("coalition stand-in --keys keys-dev --number 1 --out lost", "no keys number 1");
+    it.step("stand-in --keys keys-dev --number 0 --out lost");
+    it.start("lost");
     it.step("rekey --keys keys-dev --out dev-new");
     it.start("dev-new/authority");
     it.start("dev-new/witness");
     it.step("submit --wait --genesis genesis.bin dev-new/seat.petition");
+    it.stop("lost");
     it.stop("ben/");
     let epoch = it.epoch_at("ada");
     eventually("epochs go on", || it.epoch_at("dev-new") >= epoch + 2);

@@ -1,5 +1,6 @@
 //! An authority's private folder, and the two servers' folders that are made from it.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +30,19 @@ pub struct Rekey {
     /// A new public port for the witness
     #[arg(long, value_name = "PORT")]
     public_port: Option<u16>,
+}
+
+#[derive(clap::Args)]
+pub struct StandIn {
+    /// The authority's private folder, from the ceremony
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// The seat's keys that are listed now: their number, as `coalition show` gives it
+    #[arg(long, value_name = "N")]
+    number: u32,
+    /// The folder to make
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
 }
 
 impl Keys<'_> {
@@ -107,14 +121,47 @@ impl Keys<'_> {
             "{} has lost the online keys of its card; restore it from your backup",
             self.0.display()
         );
-        let settings = Settings::new(Role::Authority, listen_address(&seat.authority_address));
-        let home = Home::create(&out.join("authority"), settings, network, &authority)?;
-        write_share(&home.path, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)?;
+        let listen = listen_address(&seat.authority_address);
+        self.write_authority(&out.join("authority"), listen, network, &authority)?;
         let settings = Settings {
             listen_public: Some(listen_address(&seat.witness_address.public())),
             ..Settings::new(Role::Witness, listen_address(&seat.witness_address.peers))
         };
         Home::create(&out.join("witness"), settings, network, &witness)?;
+        Ok(())
+    }
+
+    fn write_authority(
+        &self,
+        folder: &Path,
+        listen: SocketAddr,
+        network: &Network,
+        key: &Identity,
+    ) -> Result<()> {
+        let home = Home::create(folder, Settings::new(Role::Authority, listen), network, key)?;
+        write_share(&home.path, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)
+    }
+
+    fn genesis(&self) -> Result<Network> {
+        files::read_genesis(&self.0.join(Home::GENESIS))
+            .context("run `coalition finish` with this folder first")
+    }
+}
+
+impl StandIn {
+    /// It only dials out, and without a witness it never votes. It tells its peers that the seat
+    /// remembers nothing, which only the seat's operator can know.
+    pub fn run(self) -> Result<()> {
+        let keys = Keys(&self.keys);
+        let network = keys.genesis()?;
+        let key = files::read_identity(&self.keys.join(format!("authority-{}.key", self.number)))
+            .with_context(|| format!("this seat has no keys number {}", self.number))?;
+        keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), &network, &key)?;
+        println!(
+            "Wrote {}. Run it only if the old authority is gone for good,",
+            self.out.display()
+        );
+        println!("and stop it and erase it once `rekey` has taken effect.");
         Ok(())
     }
 }
@@ -123,8 +170,7 @@ impl Rekey {
     pub fn run(self) -> Result<()> {
         let keys = Keys(&self.keys);
         let root = keys.root()?;
-        let network = files::read_genesis(&self.keys.join(Home::GENESIS))
-            .context("run `coalition finish` with this folder first")?;
+        let network = keys.genesis()?;
         ensure!(
             network.seats.len() > network.quorum(),
             "the others must make a quorum while a seat changes, so it takes at least 3 authorities"

@@ -86,6 +86,8 @@ pub enum Command {
     },
     /// Replace an authority's and its witness's keys or addresses, with its offline root key
     Rekey(keys::Rekey),
+    /// Make a folder that answers for a lost authority, so that peers which restart can vote on its `rekey`
+    StandIn(keys::StandIn),
     /// Hand a newsroom's petition or a new seat to the witnesses
     Submit {
         file: PathBuf,
@@ -141,6 +143,7 @@ impl Command {
             Self::Newsroom(newsroom) => newsroom.run(),
             Self::Endorse { sponsor, files } => sponsor.endorse(&files),
             Self::Rekey(rekey) => rekey.run(),
+            Self::StandIn(stand_in) => stand_in.run(),
             Self::Submit { file, genesis, wait } => {
                 petitions::submit(&genesis.read()?, &file, wait)
             }

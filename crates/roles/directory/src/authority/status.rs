@@ -73,7 +73,8 @@ fn state(authority: &Authority) -> &'static str {
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
         (Stage::Asking | Stage::Abstaining(_), _) if authority.recovery.is_strict => {
-            "recovering its votes, which takes more peers than a quorum; it sits out until then"
+            "recovering its votes, which takes more peers than a quorum; it sits out until then. \
+             If one is lost for good, its operator runs `coalition stand-in`"
         }
         (Stage::Asking | Stage::Abstaining(_), _) => "recovering its votes from its peers",
         (_, Some(Holdup::NoWitness)) => "waiting for its witness",
