@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lanternwire_directory::Authority;
 use lanternwire_founding::{BeaconShare, Petition};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{Address, Endpoint, Identity, Network, Seat, Signed, codec};
@@ -149,7 +150,7 @@ impl Keys<'_> {
 }
 
 impl StandIn {
-    /// It only dials out, and without a witness it never votes. It tells its peers that the seat
+    /// It only dials out, and never votes. It tells its peers that the seat
     /// remembers nothing, which only the seat's operator can know.
     pub fn run(self) -> Result<()> {
         let keys = Keys(&self.keys);
@@ -157,6 +158,9 @@ impl StandIn {
         let key = files::read_identity(&self.keys.join(format!("authority-{}.key", self.number)))
             .with_context(|| format!("this seat has no keys number {}", self.number))?;
         keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), &network, &key)?;
+        let data = self.out.join("data");
+        files::claim_folder(&data)?;
+        files::write(&data.join(Authority::STAND_IN), b"")?;
         println!(
             "Wrote {}. Run it only if the old authority is gone for good,",
             self.out.display()

@@ -57,6 +57,8 @@ pub struct Hello {
     pub begun: Option<Epoch>,
     /// From an authority: whether it has recovered its votes, so that `begun` covers its earlier starts too.
     pub has_recovered: bool,
+    /// From an authority: whether it only stands in for a lost one, and so will never vote.
+    pub stands_in: bool,
     /// From an authority that has reported or seen a vote for the next epoch: all it has to say.
     pub ballot: Option<Ballot>,
 }

@@ -60,6 +60,8 @@ struct Answer {
     epoch: Epoch,
     /// Its view and its lock, if it has begun on the next.
     begun: Option<(u32, Option<Digest>)>,
+    /// It will never vote, and so has left every view.
+    stands_in: bool,
 }
 
 impl Recovery {
@@ -75,7 +77,7 @@ impl Recovery {
             self.idle.insert(seat);
         }
         let begun = hello.ballot.as_ref().map(|ballot| (ballot.view, ballot.lock));
-        self.answers.insert(seat, Answer { epoch: hello.epoch, begun });
+        self.answers.insert(seat, Answer { epoch: hello.epoch, begun, stands_in: hello.stands_in });
     }
 
     /// Votes for an epoch that has its document no longer matter.
@@ -118,7 +120,10 @@ impl Recovery {
             let past = begun.iter().filter(|(view, lock)| {
                 *view > last && lock.is_none_or(|basis| agreement.basis(&basis).is_some())
             });
-            if agreement.tally.view() > last && self.is_enough(past.count(), network, now) {
+            let stand_ins =
+                self.answers.values().filter(|one| one.stands_in && one.begun.is_none());
+            let past = past.count() + stand_ins.count();
+            if agreement.tally.view() > last && self.is_enough(past, network, now) {
                 self.stage = Stage::Done;
             }
         }

@@ -34,6 +34,7 @@ pub struct Authority {
     agreement: Agreement,
     recovery: Recovery,
     pledge: Pledge,
+    stands_in: bool,
     /// The newest epoch that its disk showed, at the start, to have a document.
     certified: Epoch,
     started: Steady,
@@ -82,6 +83,9 @@ impl Keys {
 }
 
 impl Authority {
+    /// With this file on its disk, it only tells its peers that its seat remembers no vote and will cast none.
+    pub const STAND_IN: &str = "stand-in";
+
     pub fn open(config: Config, io: &mut Io) -> Result<Self, OpenError> {
         let Config { network, identity, beacon: share } = config;
         let beacon = Beacon::of(&network)?;
@@ -100,6 +104,7 @@ impl Authority {
             agreement,
             recovery,
             pledge: Pledge::default(),
+            stands_in: matches!(io.disk.size(Self::STAND_IN), Ok(Some(_))),
             started: io.now.steady,
             offset_ms: None,
             clerk,
@@ -247,7 +252,13 @@ impl Authority {
             let has_ballot = speaks && ledger.seat_of(to).is_some();
             let ballot = has_ballot.then(|| self.agreement.ballot(ledger, self.keys.seat()));
             let begun = (to == self.own_witness()).then_some(begun);
-            let hello = Hello { ballot, begun, has_recovered, ..self.clerk.hello(to, io.now) };
+            let hello = Hello {
+                ballot,
+                begun,
+                has_recovered,
+                stands_in: self.stands_in,
+                ..self.clerk.hello(to, io.now)
+            };
             io.send(to, Talk::Hello(Box::new(hello)).to_message());
         }
     }
@@ -277,7 +288,10 @@ impl Machine for Authority {
         }
         self.set_clock(io.now);
         self.clerk.pool.round = self.offset_ms.map(|_| self.round(io.now));
-        let takes_part = self.is_seated() && self.offset_ms.is_some() && !self.has_stepped_back();
+        let takes_part = self.is_seated()
+            && !self.stands_in
+            && self.offset_ms.is_some()
+            && !self.has_stepped_back();
         let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);
         // They may be offering themselves for a later epoch, if every seat's disk has been put back.

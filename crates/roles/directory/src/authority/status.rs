@@ -67,6 +67,7 @@ fn state(authority: &Authority) -> &'static str {
         _ if !authority.is_seated() => {
             "its key holds no seat: it has been replaced, or its change is still to come"
         }
+        _ if authority.stands_in => "standing in for a lost authority, until `rekey` takes effect",
         _ if authority.has_stepped_back() => "fetching documents that its disk has lost",
         _ if authority.offset_ms.is_none() => "waiting for the witnesses to tell the time",
         _ if is_early(authority) => "waiting for the start that the genesis names",

@@ -1,14 +1,15 @@
 //! The attack that vote recovery exists to stop.
 
 use lanternwire_adversary::authority::Behaviour::{Equivocate, Silent};
+use lanternwire_directory::Authority;
 use lanternwire_directory::talk::{Step, Talk};
-use lanternwire_machine::Duration;
+use lanternwire_machine::{Disk, Duration};
 use lanternwire_protocol::Epoch;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::Fate;
 
 use crate::repairs::{TERM, started};
-use crate::rig::{EPOCH, EPOCH_ROUNDS, ROUND, Rig, spec};
+use crate::rig::{EPOCH, EPOCH_ROUNDS, ROUND, Rig, spec, votes_in};
 
 /// An authority's and its witness's.
 type Disks = [MemoryDisk; 2];
@@ -230,7 +231,34 @@ fn an_authority_takes_no_part_until_its_witness_knows_and_is_then_vouched_for_no
     rig.next_within(3);
 }
 
+#[test]
+fn a_stand_in_for_a_lost_seat_frees_one_that_rebooted_even_during_an_agreement() {
+    for is_agreeing in [false, true] {
+        let mut rig = Rig::new(1, spec(4, 10), &[]);
+        rig.next();
+        rig.crash([3]);
+        let deaf = rig.authorities[0].0;
+        rig.world.watch(move |one| {
+            if one.to == deaf && !votes_in(one.bytes).is_empty() { Fate::Lose } else { Fate::Pass }
+        });
+        rig.run_to_reports(if is_agreeing { Duration::ZERO } else { ROUND });
+        rig.run(ROUND / 2);
+        rig.crash([0]);
+        rig.world.watch(|_| Fate::Pass);
+        rig.start([0]);
+        rig.run(EPOCH * 2);
+        assert_eq!(rig.latest().epoch(), Epoch(1));
+
+        let lost = rig.authorities[3];
+        *rig.world.disk(lost) = MemoryDisk::new();
+        rig.world.disk(lost).write(Authority::STAND_IN, 0, b"").unwrap();
+        rig.world.start(lost.0).unwrap();
+        let signers = rig.next_within(3).certified.signatures.clone();
+        assert!(signers.iter().all(|(seat, _)| *seat != 3));
+    }
+}
+
 pub fn has_precommits(message: &[u8]) -> bool {
-    let votes = crate::rig::votes_in(message);
+    let votes = votes_in(message);
     votes.iter().any(|vote| vote.body.step == Step::Precommit && vote.body.basis.is_some())
 }
