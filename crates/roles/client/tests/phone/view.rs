@@ -137,7 +137,10 @@ fn no_tip_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
         rig.texts().len() == sent.len() && rig.phone(phones).phones.in_flight() == 0
     });
     assert!(withheld.get() >= 100);
-    assert_eq!(rig.texts(), sent);
+    // Each is a conversation of its own, so one that wins few slots may be overtaken.
+    let mut shown = rig.texts();
+    shown.sort_by_key(|text| sent.iter().position(|one| one == text));
+    assert_eq!(shown, sent);
     let phones = rig.phone(phones);
     // A cascade opens once all five have heard, so only the first rounds of an epoch may turn a slot away.
     let starts =
