@@ -79,7 +79,8 @@ fn a_look_outlasts_any_number_of_lost_polls_that_have_pieces_between_them() {
             rig.run(1);
         }
         rig.lose_answers();
-        rig.run(7);
+        // Long enough that the poll's answer is never collected, and the next one's is.
+        rig.run(12);
         rig.set_offline(false);
     }
     rig.until(200, "the look ends", |rig| !rig.thread(0).busy);
