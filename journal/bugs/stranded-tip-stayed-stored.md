@@ -11,6 +11,6 @@
 **What is left.** It isn't delivered. A cleared text exists only under the lost key, and keeping another copy would undo the clearing: `such_a_tip_arrives_even_if_its_text_has_been_cleared` is expected to fail.
 A tip of an earlier release is known by its ciphertext, so a second sealing could be shown twice. Its source has the text, and is asked to send it again.
 
-**Cost.** The old desk may have had the tip, or may come back. A receipt then turns *failed* into *read*.
+**Cost.** The old desk may have had the tip, or may come back, and a phone can't tell. A tester showed that with a folder that was put back, so the words now say *may*. A receipt turns *failed* into *read*.
 
 **Test.** `a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_again`.

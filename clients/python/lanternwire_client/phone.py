@@ -52,6 +52,7 @@ class Thread:
     wanted: list[Niche] = field(default_factory=list)
     replies: list[Reply] = field(default_factory=list)
     awaited: list[Awaited] = field(default_factory=list)
+    root: Bytes32 = bytes(32)
 
     def add(self, reply: Reply, earlier: list[bytes]) -> None:
         """Puts a new reply ahead of any that were written after it."""
@@ -111,7 +112,11 @@ class Phone:
     async def fetch(self, wait: bool) -> None:
         """Polls until the mailbox has no more, and with `wait` until there is a new reply too."""
         thread, known, misses = self.thread, len(self.thread.replies), 0
-        params = self.network.params
+        params, directory = self.network.params, self.network.newest
+        root = directory.newsrooms[thread.mailbox - len(directory.seats)].root
+        if thread.root != root:
+            # Another root key's desk numbers its niches from the start.
+            thread.root, thread.wanted = root, []
         collector = Collector(thread.key, params.keep_rounds, params.slot_rounds, thread.wanted)
         while True:
             answer = await self._exchange(lambda: collector.poll(self.slots.round))

@@ -51,7 +51,10 @@ impl Desk {
             let unseen =
                 self.replies(thread, |one| one.state == State::Stored && one.day >= oldest);
             let read = thread.messages.iter().filter(|one| one.state == State::Read);
+            let recent =
+                Vec::from_iter(read.clone().filter(|one| one.day >= oldest).map(|one| one.id));
             self.inbox.mend(&thread.key, &unseen, &Vec::from_iter(read.map(|one| one.id)));
+            self.inbox.retell(&thread.key, &recent);
         }
     }
 

@@ -81,7 +81,7 @@ enum Command {
     /// Finish sending, look for replies, and show one conversation or all
     Read {
         thread: Option<u32>,
-        /// Keep looking until a reply is the last message
+        /// Keep looking until a reply comes, or is the last message
         #[arg(long)]
         wait: bool,
     },

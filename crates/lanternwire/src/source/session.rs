@@ -168,7 +168,7 @@ impl Session {
         }
     }
 
-    /// Follows the message just written until the mailbox has it.
+    /// Follows the message just written until the mailbox has it, and any before it that are leaving.
     fn see_off(&mut self, id: u32, connected: Result<()>, was_kept: bool) -> Result<()> {
         self.only = Some(id);
         let is_kept = self.source.save().is_ok() || was_kept;
@@ -184,15 +184,16 @@ impl Session {
             own.rfind(|one| one.state != Progress::Received).context("the message is gone")
         };
         let mut said = None;
-        let stored = self.wait_online(self.timeout, || {
+        let is_stored = |state| matches!(state, Progress::Stored | Progress::Read);
+        self.wait_online(self.timeout, || {
             let message = last()?;
             let news = Some((message.state, message.hindrance.clone()));
             if std::mem::replace(&mut said, news) != said && !self.output.json {
                 eprintln!("{} {}", message.state.label(), message.hindrance.unwrap_or_default());
             }
-            Ok(matches!(message.state, Progress::Stored | Progress::Read))
+            Ok(is_stored(message.state) && self.thread(id)?.leaving() == 0)
         })?;
-        if !stored {
+        if !is_stored(last()?.state) {
             self.stuck(&format!("the newsroom has not confirmed the message yet; {}", advice()))?;
         }
         if let Err(why) = self.source.save() {
@@ -221,9 +222,10 @@ impl Session {
             Some(id) => Ok(vec![self.thread(id)?]),
             None => anyhow::Ok(self.source.threads()?),
         };
-        let replied =
+        let count = |all: &[Thread]| all.iter().map(Thread::replies).sum::<u32>();
+        let ends_in_reply =
             |one: &Thread| one.messages.last().is_some_and(|m| m.state == Progress::Received);
-        chosen()?;
+        let before = count(&chosen()?);
         self.connect()?;
         eprintln!("Looking for replies...");
         let mut more_looks = MORE_LOOKS;
@@ -232,7 +234,7 @@ impl Session {
             if status.full || threads.iter().any(|one| one.busy) || id.is_none() && status.busy {
                 return Ok(status.full);
             }
-            if !wait || threads.iter().any(replied) {
+            if !wait || threads.iter().any(ends_in_reply) || count(&threads) > before {
                 if threads.iter().all(|one| one.looked) || more_looks == 0 {
                     return Ok(true);
                 }

@@ -276,6 +276,14 @@ impl Inbox {
         self.outbox.mend(thread, (unseen, read), &self.lost, &self.register, self.era());
     }
 
+    /// After the same event: tells a source again of tips that were read, oldest first, if a phone may
+    /// have passed their receipts. Leave out those that have expired, or it may never end.
+    pub fn retell(&mut self, thread: &ThreadKey, read: &[MessageId]) {
+        if !read.is_empty() {
+            self.outbox.retell(thread, read, &self.register, self.era());
+        }
+    }
+
     /// Tells the source that a journalist has opened a tip.
     pub fn mark_read(&mut self, thread: &ThreadKey, tip: MessageId) {
         self.outbox.queue(thread, Letter { read: vec![tip], reply: None });

@@ -10,7 +10,7 @@
 //! one of such rivals, so the desk fetches them all, opens them, and posts each in a niche of its own.
 //!
 //! If the desk and the replicas were put back together, nothing shows which niches a phone has
-//! passed. Whenever that can't be ruled out, the era's unseen replies go once more in a later one.
+//! passed. Whenever that can't be ruled out, the era's unseen replies and receipts go once more in a later one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -178,6 +178,30 @@ impl Outbox {
         let latest = read.iter().rev().take(if gaps.is_empty() { 0 } else { Letter::MAX_READ });
         waiting.read.extend(latest.filter(|tip| waiting.retold.insert(**tip)));
         self.forget_if_done(id);
+    }
+
+    /// Queues a thread's latest receipts once more, if it has filled a niche blind.
+    pub(crate) fn retell(
+        &mut self,
+        thread: &ThreadKey,
+        read: &[MessageId],
+        register: &Register,
+        now: Era,
+    ) {
+        let mut is_due = false;
+        for (niche, name) in register.niches(thread, now) {
+            let is_own = register.contents(name).any(|one| one != Content::Unknown);
+            if is_own
+                && register.blind(now).any(|era| era == niche.era)
+                && !register.has(Name::Retold(name))
+            {
+                let names = self.reposting.entry(thread.id()).or_default();
+                is_due |= names.insert(Name::Retold(name), niche.era).is_none();
+            }
+        }
+        if is_due {
+            self.waiting(thread).read.extend(read.iter().rev().take(Letter::MAX_READ));
+        }
     }
 
     /// A replica that lists everything again may have lost what it said that it had synced.

@@ -66,6 +66,8 @@ pub(crate) enum Name {
     Horizon,
     /// This intake has left a tip at the mailbox.
     Left(Intake),
+    /// A niche of a blind era, whose thread's receipts have been stored again since.
+    Retold(MessageId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -181,6 +181,12 @@ impl Conversation {
         self.partial = None;
     }
 
+    /// Asks for every era's letters from the first again. No reply is handed out twice.
+    pub fn rewind(&mut self) {
+        self.next.values_mut().for_each(|next| *next = 0);
+        self.partial = None;
+    }
+
     /// Gives them up if their parcel has expired.
     pub fn drop_expired_pieces(&mut self, now: Era) {
         self.partial.take_if(|(name, _)| era_in(*name).has_expired(now));

@@ -274,3 +274,21 @@ fn a_reply_goes_again_only_if_two_replicas_restarted_while_the_desk_was_closed()
         assert_eq!(office.rig.letters(0, &mut source).len(), restarted);
     }
 }
+
+#[test]
+fn a_receipt_in_a_niche_that_the_phone_has_passed_goes_again_once() {
+    let mut office = office();
+    let (mut source, thread) = put_back_past_a_reply(&mut office);
+    let tip = office.rig.write(&mut source, "follow-up");
+    assert!(office.rig.store(0, &tip));
+    office.rig.run(4);
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.rig.run(4);
+    assert!(office.rig.letters(0, &mut source).is_empty());
+    office.rig.switch_off(6 * DAY, office.desk);
+    office.rig.run(10);
+    office.restart();
+    office.rig.run(10);
+    let letters = office.rig.letters(0, &mut source);
+    assert!(matches!(&letters[..], [only] if only.read.contains(&tip.id)), "{letters:?}");
+}

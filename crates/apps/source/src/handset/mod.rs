@@ -40,7 +40,7 @@ const BREATH: Duration = Duration::from_millis(1);
 const UNSEALED: &str =
     "It waits for the newsroom's current key, and can be sealed to that only while unlocked.";
 
-const STRANDED: &str = "The newsroom has changed to a desk that can't open it.";
+const STRANDED: &str = "The newsroom has changed its desk, which may be unable to open it.";
 
 const ME: PhoneId = PhoneId(0);
 

@@ -403,7 +403,7 @@ fn steps(message: &Message) -> Markup {
         } @else if message.state == Progress::Expired {
             p.notice.bad.small { "The newsroom's mailbox keeps it no longer, and no word has come that it was opened. If it still matters, send it again." }
         } @else {
-            p.notice.bad.small { "It can no longer reach the newsroom. Send it again." }
+            p.notice.bad.small { "The newsroom may not have it, and the phone can't send it any more. Send it again." }
         }
         @if let Some(why) = &message.hindrance {
             p.notice.warn.small { (why) @if reached.is_some() { " It will be sent again." } }

@@ -63,6 +63,9 @@ struct Thread {
     /// Since the source last asked, the mailbox has said that nothing more waits.
     #[borsh(skip)]
     has_looked: bool,
+    /// The desk whose letters it has been reading.
+    #[borsh(skip)]
+    addressee: Addressee,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -234,6 +237,7 @@ impl Mail {
             resend: Turn::default(),
             poll: None,
             has_looked: false,
+            addressee: Addressee::default(),
         };
         self.threads.insert(id, thread);
         id
@@ -348,6 +352,9 @@ impl Mail {
         for (id, thread) in &mut self.threads {
             let card = cx.view.card(thread.mailbox, cx.round).ok();
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
+            if cx.view.is_current() {
+                thread.meet(Addressee::at(thread.mailbox, cx.view.newest()));
+            }
             for (number, kept) in &mut thread.kept {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), card);

@@ -10,17 +10,20 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_message::{Era, Fragment, Heading, SealedTip, take_overs};
-use lanternwire_protocol::{Directory, NewsroomCard, Params, codec};
+use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, Params, codec};
 
-use super::{Context, Kept, Mail};
-use crate::{MessageId, Refused, State, ThreadId};
+use super::{Context, Kept, Mail, Thread};
+use crate::{Event, MessageId, Refused, State, ThreadId};
 
 /// The hashes of work in one step. More would hold up the phone's calls.
 const WORK_STEP: u64 = 2048;
 
 /// What a host stores beside [`Mail`], whose own format has no place for it.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Sealings(BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee)>);
+pub struct Sealings {
+    tips: BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee)>,
+    threads: BTreeMap<ThreadId, Addressee>,
+}
 
 /// Tells a desk from one that has taken the newsroom over, or that has its next root key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,15 +35,21 @@ pub struct Addressee {
 
 impl Addressee {
     pub fn of(card: &NewsroomCard, directory: &Directory) -> Self {
-        let root = directory.mailbox_owner(card.mailbox);
-        Self {
-            root: root.and_then(|root| root.0.first_chunk().copied()),
-            take_overs: take_overs(card),
-        }
+        Self { take_overs: take_overs(card), ..Self::at(card.mailbox, directory) }
+    }
+
+    /// By its root key alone.
+    pub(super) fn at(mailbox: MailboxId, directory: &Directory) -> Self {
+        let root = directory.mailbox_owner(mailbox);
+        Self { root: root.and_then(|root| root.0.first_chunk().copied()), take_overs: 0 }
     }
 
     fn has_replaced(self, old: Self) -> bool {
-        self.take_overs > old.take_overs || old.root.zip(self.root).is_some_and(|(a, b)| a != b)
+        self.take_overs > old.take_overs || self.has_another_root(old)
+    }
+
+    fn has_another_root(self, old: Self) -> bool {
+        old.root.zip(self.root).is_some_and(|(old, new)| old != new)
     }
 }
 
@@ -90,6 +99,17 @@ impl Kept {
     }
 }
 
+impl Thread {
+    /// A new root key comes with empty replicas, so its desk numbers the niches from the start.
+    pub(super) fn meet(&mut self, desk: Addressee) {
+        if let Some(conversation) = &mut self.conversation
+            && desk.has_another_root(std::mem::replace(&mut self.addressee, desk))
+        {
+            conversation.rewind();
+        }
+    }
+}
+
 impl Mail {
     pub fn sealings(&self) -> Sealings {
         let all = self.threads.iter().flat_map(|(id, thread)| {
@@ -99,12 +119,16 @@ impl Mail {
                 .filter(|(_, it)| it.sealing.is_some() || it.addressee != Addressee::default());
             kept.map(|(number, kept)| ((*id, *number), (kept.sealing.clone(), kept.addressee)))
         });
-        Sealings(all.collect())
+        let threads = self.threads.iter().map(|(id, thread)| (*id, thread.addressee)).collect();
+        Sealings { tips: all.collect(), threads }
     }
 
     /// Joins a stored copy and what was stored beside it.
-    pub fn with_sealings(mut self, Sealings(all): Sealings) -> Self {
-        for ((thread, number), sealing) in all {
+    pub fn with_sealings(mut self, Sealings { tips, threads }: Sealings) -> Self {
+        for (id, thread) in &mut self.threads {
+            thread.addressee = threads.get(id).copied().unwrap_or_default();
+        }
+        for ((thread, number), sealing) in tips {
             if let Some(kept) = self.kept_mut(thread, number) {
                 (kept.sealing, kept.addressee) = sealing;
             }
@@ -175,7 +199,14 @@ impl Mail {
         let sealing = kept.sealing.as_mut().filter(|_| conversation.work(card, WORK_STEP))?;
         kept.tip = conversation.seal(params, card, sealing.heading, text, cx.rng);
         (sealing.key, sealing.is_checked) = (key_of(card), false);
-        kept.addressee = Addressee::of(card, cx.view.newest());
+        let desk = Addressee::of(card, cx.view.newest());
+        if desk.has_replaced(std::mem::replace(&mut kept.addressee, desk))
+            && kept.state > State::Queued
+        {
+            // What the mailbox has is of no use to this desk.
+            kept.state = State::Queued;
+            cx.events.push(Event::Message { id, state: kept.state });
+        }
         kept.queue(params, cx.round);
         if std::mem::take(&mut thread.resend.out) {
             thread.resend.due = cx.round;
@@ -207,5 +238,31 @@ mod tests {
         assert!(
             !desk(1, 1).has_replaced(desk(1, 1)) && !desk(1, 0).has_replaced(Addressee::default())
         );
+    }
+
+    #[test]
+    fn a_phone_reads_a_new_roots_letters_from_the_first_niche_though_it_was_stored_meanwhile() {
+        use lanternwire_message::{Answer, Conversation, Letter, Niche, Polled, ThreadKey};
+        let (params, secret) = (Params::default(), lanternwire_crypto::Secret([1; 32]));
+        let parts: [&[u8]; 3] = [&secret.0, &[0; 2], &[0; 4]];
+        let key =
+            ThreadKey(lanternwire_crypto::Secret(Digest::of("lanternwire/1/thread-key", &parts).0));
+        let rng = &mut rand::SeedableRng::seed_from_u64(1);
+        let mut mail = Mail::default();
+        let id = mail.open(Conversation::new(&secret, MailboxId(0), 0));
+        let taken = [1, 1, 2].map(|root| {
+            let (stored, sealings) =
+                borsh::from_slice(&codec::bare(&(&mail, mail.sealings()))).unwrap();
+            mail = Mail::with_sealings(stored, sealings);
+            mail.threads
+                .get_mut(&id)
+                .unwrap()
+                .meet(Addressee { root: Some([root; 8]), take_overs: 0 });
+            let first =
+                key.seal(&params, Niche::default(), &Letter::default(), Default::default(), rng);
+            let answer = Answer::Parcel { which: 0, fragment: first.fragment(&params, 0).unwrap() };
+            mail.conversation(id).unwrap().take(answer) != Polled::Nothing
+        });
+        assert_eq!(taken, [true, false, true]);
     }
 }

@@ -68,6 +68,18 @@ fn a_tip_that_only_a_lost_desk_could_open_reaches_its_successor() {
 }
 
 #[test]
+fn a_tip_that_is_sealed_for_a_new_desk_is_not_called_stored_until_that_sealing_is() {
+    let mut rig = strand_a_tip(Rig::stop);
+    rig.run(20);
+    rig.start();
+    rig.until(20, "it is on its way again", |rig| rig.thread(0).leaving() == 1);
+    rig.stop();
+    rig.run(4 * ERA + 50);
+    rig.start();
+    rig.until(20, "its source is told", |rig| rig.state() == Progress::Failed);
+}
+
+#[test]
 #[should_panic(expected = "it arrives")]
 fn such_a_tip_arrives_even_if_its_text_has_been_cleared() {
     let mut rig = strand_a_tip(|rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap());
