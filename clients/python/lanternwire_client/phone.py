@@ -112,14 +112,19 @@ class Phone:
     async def fetch(self, wait: bool) -> None:
         """Polls until the mailbox has no more, and with `wait` until there is a new reply too."""
         thread, known, misses = self.thread, len(self.thread.replies), 0
-        params, directory = self.network.params, self.network.newest
-        root = directory.newsrooms[thread.mailbox - len(directory.seats)].root
-        if thread.root != root:
-            # Another root key's desk numbers its niches from the start.
-            thread.root, thread.wanted = root, []
+        params = self.network.params
         collector = Collector(thread.key, params.keep_rounds, params.slot_rounds, thread.wanted)
+
+        def poll() -> Payload:
+            directory = self.network.newest
+            root = directory.newsrooms[thread.mailbox - len(directory.seats)].root
+            if thread.root != root:
+                # Another root key's desk numbers its niches from the start.
+                thread.root, thread.wanted, collector.wanted = root, [], {}
+            return collector.poll(self.slots.round)
+
         while True:
-            answer = await self._exchange(lambda: collector.poll(self.slots.round))
+            answer = await self._exchange(poll)
             found = isinstance(answer, Parcel) and collector.take(answer)
             if isinstance(found, Letter):
                 thread.wanted = list(collector.wanted.values())
