@@ -115,6 +115,19 @@ impl Agreement {
         self.on_disk
     }
 
+    pub fn has_voted(&self, me: u8) -> bool {
+        self.tally.all().any(|(_, seat)| seat == me)
+    }
+
+    /// Whether it has more to say than a report, which others may never join.
+    pub fn is_voting(&self, me: u8) -> bool {
+        self.had_quorum
+            || self.view() > 0
+            || self.has_voted(me)
+            || self.has_unsynced()
+            || self.seal.has_draft()
+    }
+
     pub fn has_begun(&self) -> bool {
         self.on_disk || !self.tally.is_empty() || self.seal.has_draft()
     }

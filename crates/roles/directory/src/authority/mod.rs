@@ -19,7 +19,7 @@ use lanternwire_store as store;
 
 use crate::agreement::{Agreement, Recovery, Stage};
 use crate::clerk::{Clerk, tick};
-use crate::talk::{Hello, Talk};
+use crate::talk::{Ballot, Hello, Talk};
 use crate::{Archive, Document, Ledger};
 use pledge::Pledge;
 use reporting::{Holdup, Reporting, report_round};
@@ -97,13 +97,17 @@ impl Authority {
             return Err(OpenError::Mixed);
         }
         let (agreement, recovery) = Agreement::open(&clerk.ledger, io.disk)?;
+        let pledge = match agreement.has_voted(share.seat) {
+            true => Pledge::resume(clerk.ledger.next_epoch()),
+            false => Pledge::default(),
+        };
         let authority = Self {
             keys: Keys { identity, beacon, share },
             reporting: Reporting::default(),
             certified: Archive::last_filed(io.disk).max(recovery.remembered - 1),
             agreement,
             recovery,
-            pledge: Pledge::default(),
+            pledge,
             stands_in: matches!(io.disk.size(Self::STAND_IN), Ok(Some(_))),
             started: io.now.steady,
             offset_ms: None,
@@ -144,12 +148,20 @@ impl Authority {
         self.recovery.stage == Stage::Done
     }
 
-    /// Whether it may take any part in agreeing on the next epoch. Its disk shows that it has only
-    /// once its witness has allowed that.
-    fn may_begin(&self) -> bool {
-        let waits = self.is_newly_seated() && self.round(self.now) < report_round(self.ledger());
-        self.agreement.is_on_disk()
-            || !waits && self.pledge.allows(self.ledger().next_epoch(), self.has_recovered())
+    /// Whether it must keep its votes and its view to itself for now. It asks its witness if need be.
+    fn is_held_back(&mut self) -> bool {
+        let epoch = self.ledger().next_epoch();
+        if self.is_newly_seated() && self.round(self.now) < report_round(self.ledger()) {
+            return !self.pledge.allows(epoch);
+        }
+        if !self.agreement.is_voting(self.keys.seat()) {
+            return false;
+        }
+        if self.pledge.ask(epoch) {
+            self.to_greet.insert(self.own_witness());
+        }
+        self.pledge.settle(self.has_recovered());
+        !self.pledge.allows(epoch)
     }
 
     /// New keys take no part in a repair of the epoch that seats them. Their servers are started
@@ -158,12 +170,6 @@ impl Authority {
         let roster = self.ledger().roster();
         let root = roster.seats[usize::from(self.keys.seat())].signer;
         roster.outgoing.as_ref().is_some_and(|old| old.signer == root)
-    }
-
-    fn ask_to_begin(&mut self) {
-        if self.pledge.ask(self.ledger().next_epoch()) {
-            self.to_greet.insert(self.own_witness());
-        }
     }
 
     fn own_witness(&self) -> NodeId {
@@ -242,15 +248,16 @@ impl Authority {
     }
 
     fn greet(&mut self, io: &mut Io) {
-        if self.agreement.has_begun() {
-            self.ask_to_begin();
-        }
+        let is_held_back = self.is_held_back();
         let (ledger, has_recovered) = (&self.clerk.ledger, self.has_recovered());
-        let (speaks, begun) =
-            (self.agreement.has_begun() && self.may_begin(), self.pledge.begun(ledger.epoch()));
+        // One that has reported must say so, even if it may say no more.
+        let speaks = self.agreement.is_on_disk() || self.agreement.has_begun() && !is_held_back;
+        let begun = self.pledge.begun(ledger.epoch());
         for to in std::mem::take(&mut self.to_greet) {
-            let has_ballot = speaks && ledger.seat_of(to).is_some();
-            let ballot = has_ballot.then(|| self.agreement.ballot(ledger, self.keys.seat()));
+            let ballot = (speaks && ledger.seat_of(to).is_some()).then(|| match is_held_back {
+                true => Ballot { epoch: ledger.next_epoch(), ..Ballot::default() },
+                false => self.agreement.ballot(ledger, self.keys.seat()),
+            });
             let begun = (to == self.own_witness()).then_some(begun);
             let hello = Hello {
                 ballot,

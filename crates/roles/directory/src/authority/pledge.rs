@@ -3,7 +3,7 @@
 //! A disk can be put back, and a running process's memory can't. So a witness that has outlived an
 //! authority can tell the next one that it has no vote to forget. See `journal/vote-recovery.md`.
 //!
-//! Invariant: an authority says nothing about an epoch while its witness could still say that it
+//! Invariant: an authority sends no vote or view for an epoch while its witness could still say that it
 //! has not begun on it.
 
 use lanternwire_protocol::Epoch;
@@ -14,6 +14,8 @@ use crate::talk::Hello;
 pub struct Pledge {
     /// The last epoch on which it has wanted to begin.
     wanted: Epoch,
+    /// The last on which it has been allowed to.
+    granted: Epoch,
     /// What its witness last said that it remembers, which may be nothing.
     held: Option<Option<Epoch>>,
     /// No process before this one began on a later epoch.
@@ -37,9 +39,21 @@ impl Pledge {
         self.wanted.max(certified)
     }
 
-    /// A witness that remembers nothing learns only from an authority that has recovered its votes.
-    pub fn allows(&self, epoch: Epoch, has_recovered: bool) -> bool {
-        self.held.is_some_and(|held| held.map_or(!has_recovered, |begun| begun >= epoch))
+    /// For an epoch on which its disk shows a vote, which was allowed before it was cast.
+    pub fn resume(epoch: Epoch) -> Self {
+        Self { wanted: epoch, granted: epoch, ..Self::default() }
+    }
+
+    /// Grants what it has asked for, if its witness knows. One that remembers nothing learns only
+    /// from an authority that has recovered its votes, and vouches for nobody until then.
+    pub fn settle(&mut self, has_recovered: bool) {
+        if self.held.is_some_and(|held| held.map_or(!has_recovered, |begun| begun >= self.wanted)) {
+            self.granted = self.wanted;
+        }
+    }
+
+    pub fn allows(&self, epoch: Epoch) -> bool {
+        self.granted == epoch
     }
 
     /// Whether no process before this one can have begun on this epoch.

@@ -99,10 +99,9 @@ impl Authority {
 
     /// Syncs, and then sends the votes that were waiting for that. Returns whether it could.
     fn sync(&mut self, io: &mut Io) -> bool {
-        self.ask_to_begin();
         // The last epoch's votes and draft stay until its document has taken their place.
         self.clerk.archive.flush(io.disk);
-        if self.clerk.archive.is_behind() || !self.may_begin() {
+        if self.is_held_back() || self.clerk.archive.is_behind() {
             return false;
         }
         let synced = self.agreement.sync(&self.clerk.ledger, self.keys.seat(), io.disk);

@@ -151,6 +151,23 @@ fn six_authorities_go_on_when_one_of_them_restarts() {
     }
 }
 
+#[test]
+fn a_report_that_nobody_joined_does_not_make_a_later_restart_wait() {
+    let mut rig = started(4, 11, &[]);
+    let missed = rig.place(1).2.id();
+    rig.world.with(rig.witnesses[0], |one, _| one.deaf_to.insert(missed));
+    rig.run(ROUND * 12);
+    assert_eq!(rig.status(0)["state"], "agreeing");
+    rig.world.with(rig.witnesses[0], |one, _| one.deaf_to.clear());
+    rig.crash([3]);
+    for _ in 0..2 {
+        rig.run(ROUND * 10);
+        rig.world.crash(rig.authorities[0].0);
+        rig.world.start(rig.authorities[0].0).unwrap();
+    }
+    rig.next_within(TERM / EPOCH_ROUNDS + 1);
+}
+
 /// It can't tell this from the attack above, and waits. See `journal/vote-recovery.md`.
 #[test]
 #[should_panic(expected = "stuck after epoch 1")]
@@ -211,8 +228,8 @@ fn put_back_during_an_agreement(is_witness_told: bool) -> Rig {
     });
     rig.run_to_reports(Duration::ZERO);
     rig.run(ROUND);
-    let has_reported = rig.status(1)["missing_reports"].as_array().unwrap().len() == 1;
-    assert_eq!(has_reported, is_witness_told);
+    let has_voted = rig.status(1)["missing_votes"].as_array().unwrap().len() == 1;
+    assert_eq!(has_voted, is_witness_told);
     rig.world.crash(authority);
     *rig.world.disk(authority) = copy;
     rig.run(ROUND);
@@ -223,7 +240,7 @@ fn put_back_during_an_agreement(is_witness_told: bool) -> Rig {
 }
 
 #[test]
-fn an_authority_takes_no_part_until_its_witness_knows_and_is_then_vouched_for_no_more() {
+fn an_authority_casts_no_vote_until_its_witness_knows_and_is_then_vouched_for_no_more() {
     assert!(put_back_during_an_agreement(false).epoch_at(0) > Epoch(1));
     let mut rig = put_back_during_an_agreement(true);
     assert!(rig.status(0)["state"].as_str().unwrap().contains("sits out"));
