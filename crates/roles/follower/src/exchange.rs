@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
-use lanternwire_protocol::wire::{Message, Ping, Pong, Response};
+use lanternwire_protocol::wire::{Message, Ping, Pong, Request, Response};
 use lanternwire_protocol::{Bundle, Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
 use rand::seq::IteratorRandom;
 
@@ -67,7 +67,18 @@ impl Follower {
         if certified.directory.epoch == self.newest().epoch {
             // The witnesses may just be down, and every server is then asking.
             self.seeker.rest(io.now);
-        } else if self.shelf.lacks(certified.directory.epoch)
+        } else if certified.directory.epoch < self.newest().epoch {
+            // If every seat has been put back to before this server joined, no link would tell them.
+            let newest = Box::new(self.newest().certified().clone());
+            self.seeker.ask_again(&Request::Announce(newest), io);
+        } else {
+            self.take_announced(*certified, io);
+        }
+    }
+
+    /// Takes a directory from anybody, if it is the newest and holds.
+    pub fn take_announced(&mut self, certified: Certified, io: &mut Io) {
+        if certified.directory.epoch > self.newest().epoch
             && let Ok(roster) = certified.verify(&self.network)
         {
             self.adopt(roster, io);

@@ -18,13 +18,13 @@ pub struct Seeker {
     first_id: u64,
     round: Duration,
     due: Steady,
-    /// The calls so far, and those that are open, each with its turn.
+    /// The calls so far, and those that are open, each with its turn and its address.
     calls: u64,
-    open: BTreeMap<CallId, usize>,
+    open: BTreeMap<CallId, (usize, Address)>,
     /// Which address was asked last. It starts anywhere, so that servers spread out.
     turn: usize,
-    /// The turn of the last call that was answered.
-    answered: usize,
+    /// The same for the last call that was answered.
+    answered: Option<(usize, Address)>,
 }
 
 impl Seeker {
@@ -36,7 +36,7 @@ impl Seeker {
         let (first_id, turn) = (last.0 - (Self::CALLS - 1), turn.into());
         let (round, due) =
             (network.params.round(), now.steady + network.params.rounds(PATIENCE_ROUNDS));
-        Self { first_id, round, due, calls: 0, open: BTreeMap::new(), turn, answered: 0 }
+        Self { first_id, round, due, calls: 0, open: BTreeMap::new(), turn, answered: None }
     }
 
     /// Returns whether it is time to ask.
@@ -79,12 +79,19 @@ impl Seeker {
     /// Makes the next call due now, and to the witness that has just answered.
     pub fn go_on(&mut self, io: &mut Io) {
         self.wait(0, io);
-        self.turn = self.answered - 1;
+        self.turn = self.answered.as_ref().map_or(self.turn, |(turn, _)| turn - 1);
+    }
+
+    /// Makes a request of the server that has just answered.
+    pub fn ask_again(&mut self, request: &Request, io: &mut Io) {
+        if let Some((_, address)) = self.answered.clone() {
+            self.ask(address, request, io);
+        }
     }
 
     /// The response, if the reply is to one of its calls.
     pub fn hear(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Response> {
-        self.answered = self.open.remove(&call)?;
+        self.answered = Some(self.open.remove(&call)?);
         io.hang_up(call);
         codec::decode(bytes).ok()
     }
@@ -92,7 +99,7 @@ impl Seeker {
     fn ask(&mut self, to: Address, request: &Request, io: &mut Io) {
         let call = CallId(self.first_id + self.calls % Self::CALLS);
         (self.calls, self.due) = (self.calls + 1, io.now.steady + self.round);
-        if self.open.insert(call, self.turn).is_some() {
+        if self.open.insert(call, (self.turn, to.clone())).is_some() {
             io.hang_up(call);
         }
         io.call(call, to, codec::encode(request));

@@ -146,6 +146,10 @@ impl Witness {
                 })?;
                 Response::Done
             }
+            Request::Announce(certified) => {
+                station.follower.take_announced(*certified, io);
+                Response::Done
+            }
             Request::Document(epoch) => Response::Document(
                 station.liaison.document_bytes(epoch, io).ok_or(Decline::Unknown)?,
             ),

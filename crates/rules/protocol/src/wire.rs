@@ -166,6 +166,8 @@ pub enum Request {
     Time,
     /// Answered by `Keys`, with those that the server has come by since the start of this round.
     KeysSince(Round),
+    /// To a witness that has shown an older directory. Answered by `Done`.
+    Announce(Box<Certified>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

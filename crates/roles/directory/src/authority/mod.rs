@@ -302,8 +302,7 @@ impl Machine for Authority {
         let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);
         // They may be offering themselves for a later epoch, if every seat's disk has been put back.
-        let misses_relays = self.reporting.holdup == Some(Holdup::TooFewRelays)
-            && !self.ledger().roster().cascades.is_empty();
+        let misses_relays = self.reporting.holdup == Some(Holdup::TooFewRelays);
         self.clerk.catch_up(misses_relays, io);
         self.greet(io);
         // Reports are made as a round begins, which leaves that round for agreement.

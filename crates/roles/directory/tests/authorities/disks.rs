@@ -91,3 +91,17 @@ fn an_authority_whose_votes_lie_on_a_bad_sector_starts_and_votes_again() {
     rig.crash([1]);
     rig.next_within(3);
 }
+
+/// Nothing tells them from seats that never agreed on it. The rig's relays hold no directory.
+#[test]
+#[should_panic(expected = "two documents")]
+fn seats_that_are_all_put_back_make_no_second_document_though_nobody_tells_them_of_the_first() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    let copies = Vec::from_iter(rig.seats(0..4).into_iter().map(|one| rig.world.disk(one).clone()));
+    rig.next();
+    rig.crash(0..4);
+    rig.seats(0..4).into_iter().zip(copies).for_each(|(node, copy)| *rig.world.disk(node) = copy);
+    rig.start(0..4);
+    rig.run(EPOCH * 2);
+}

@@ -112,6 +112,7 @@ impl Samples {
         let [last, before]: [Certified; 2] = [(); 2].map(|()| directories.next_back().unwrap());
         let delta = Response::Delta(Box::new(Delta::between(&before.directory, &last)));
         self.named.insert("response Delta".into(), codec::encode(&delta));
+        self.add("request", codec::encode(&Request::Announce(Box::new(last.clone()))));
         let responses = [
             Response::Done,
             Response::Status(Default::default()),
