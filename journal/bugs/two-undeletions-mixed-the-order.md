@@ -8,4 +8,6 @@
 
 **Fix.** The two are merged tip by tip, by day and number, and replies stay with the tip before them.
 
-**Test.** `a_sources_deleted_threads_join_in_whichever_order_they_come_back`.
+A model tester who reviewed that then answered the older thread between the two undeletions, and the answer stood too early. Nothing stored could place it, so such a reply now notes which thread it has overtaken.
+
+**Tests.** `a_sources_deleted_threads_join_in_whichever_order_they_come_back` and `a_reply_between_two_undeletions_stays_the_last_word`.

@@ -65,6 +65,7 @@ impl Desk {
             notes_by: None,
             drafts: Vec::new(),
             quoted: Default::default(),
+            overtook: Default::default(),
             folded: Default::default(),
         };
         self.store.insert(thread);

@@ -301,7 +301,8 @@ impl BorshSerialize for Page {
         self.0.iter().try_for_each(|one| {
             (one.deleted, one.grace, &one.notes_by, &one.drafts).serialize(to)
         })?;
-        Vec::from_iter(self.0.iter().map(|one| &one.quoted)).serialize(to)
+        Vec::from_iter(self.0.iter().map(|one| &one.quoted)).serialize(to)?;
+        Vec::from_iter(self.0.iter().map(|one| &one.overtook)).serialize(to)
     }
 }
 
@@ -314,8 +315,10 @@ impl BorshDeserialize for Page {
                 (one.deleted, one.grace, one.notes_by, one.drafts) =
                     BorshDeserialize::deserialize(rest)?;
             }
-            let Later(quoted): Later<Vec<_>> = Later::deserialize(rest)?;
-            threads.iter_mut().zip(quoted).for_each(|(one, quoted)| one.quoted = quoted);
+            let Later((quoted, overtook)): Later<(Vec<_>, Vec<_>)> = Later::deserialize(rest)?;
+            for (one, later) in threads.iter_mut().zip(quoted.into_iter().zip(overtook)) {
+                (one.quoted, one.overtook) = later;
+            }
         }
         Ok(Self(threads))
     }

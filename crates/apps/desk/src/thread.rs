@@ -30,7 +30,7 @@ pub(crate) struct Thread {
     pub(crate) notes: String,
     /// Never empty.
     pub(crate) messages: Vec<Message>,
-    // A page stores these five after all of its threads, where version 1 has nothing.
+    // A page stores these six after all of its threads, where version 1 has nothing.
     #[borsh(skip)]
     pub(crate) deleted: bool,
     #[borsh(skip)]
@@ -42,6 +42,10 @@ pub(crate) struct Thread {
     /// The lines of the notes that their last writer kept from others, each with its author if known.
     #[borsh(skip)]
     pub(crate) quoted: BTreeMap<String, Option<String>>,
+    /// The replies that were written here while its source had a newer thread, each with that one's
+    /// `order`.
+    #[borsh(skip)]
+    pub(crate) overtook: BTreeMap<MessageId, u64>,
     #[borsh(skip)]
     pub(crate) folded: Folded,
 }
@@ -199,10 +203,16 @@ impl Thread {
             }
             _ => own.day < old.day,
         };
+        self.overtook.append(&mut older.overtook);
+        let is_after = |reply: &Message, order| self.overtook.get(&reply.id) >= Some(&order);
         let mut place = 0;
         for old in older.messages {
+            if is_after(&old, self.order) {
+                place = self.messages.len();
+            }
             while let Some(own) = self.messages.get(place)
                 && old.is_tip()
+                && !is_after(own, older.order)
                 && (!own.is_tip() || is_before(own, &old))
             {
                 place += 1;

@@ -1,5 +1,7 @@
 //! What staff do to threads: read, reply and sort. A change is saved, or it is not made.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
 use lanternwire_message::{BadText, MessageId, ThreadId, check_text};
@@ -97,7 +99,7 @@ impl Desk {
         also: impl Fn(&mut Thread),
     ) -> Result<(), Error> {
         let (from, day) = (Author::Staff(self.member(login)?.name.clone()), self.today);
-        let mut new = Vec::new();
+        let (mut new, mut overtook) = (Vec::new(), BTreeMap::new());
         for &(id, thread, text) in replies {
             check_text(text)?;
             if fold(text).chars().all(|c| c.is_control() || c == ' ') {
@@ -105,12 +107,17 @@ impl Desk {
             } else if !self.undeleted(thread)?.has(id) {
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned());
                 new.push((thread, Message { id, day, from, state, text }));
+                let own = self.undeleted(thread)?;
+                let newest = self.store.of_source(own.key.id()).map(|one| one.order).max();
+                overtook.extend(newest.filter(|order| *order > own.order).map(|order| (id, order)));
             }
         }
         let threads: Vec<ThreadId> = replies.iter().map(|(_, thread, _)| *thread).collect();
         let saved = self.edit(&threads, io, |thread| {
-            let own = new.iter().filter(|(to, _)| *to == thread.id);
-            thread.messages.extend(own.map(|(_, reply)| reply.clone()));
+            for (_, reply) in new.iter().filter(|(to, _)| *to == thread.id) {
+                thread.messages.push(reply.clone());
+                thread.overtook.extend(overtook.get_key_value(&reply.id));
+            }
             thread.junk = false;
             also(thread);
         });

@@ -148,6 +148,28 @@ fn a_sources_deleted_threads_join_in_whichever_order_they_come_back() {
 }
 
 #[test]
+fn a_reply_between_two_undeletions_stays_the_last_word() {
+    for writes_again in [false, true] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("first");
+        office.delete(thread);
+        office.follow_up(&mut source, "second");
+        office.reply(thread, "come");
+        office.delete(thread);
+        let ids = ["first", "second"].map(|text| office.list(Folder::Deleted, text).threads[0].id);
+        office.undelete(ids[0]);
+        office.reply(ids[0], "do not come");
+        if writes_again {
+            office.follow_up(&mut source, "third");
+        }
+        office.restart();
+        office.undelete(ids[1]);
+        let joined = office.list(Folder::All, "").threads[0].id;
+        assert_eq!(office.texts(joined)[..4], ["first", "second", "come", "do not come"]);
+    }
+}
+
+#[test]
 fn a_power_cut_while_two_threads_are_joined_leaves_each_tip_once() {
     let mut office = office();
     let (mut source, thread) = office.tip("first");
