@@ -11,6 +11,9 @@ The vault keeps the order of arrival, and `mark_seen` and clearing go by that. O
 
 **Rejected.** A count, since a restored desk counts again and its new replies would be sorted among the old. A time, since the desk stores none finer than a day.
 
+**What is left.** A restored desk can't name a reply that the lost one wrote after the backup. If that was out of reach meanwhile, it may be shown last:
+`a_lost_desks_reply_that_was_out_of_reach_stands_before_its_successors` is expected to fail. A repost could name the replies that it precedes, which we had no time to try.
+
 **Cost.** Four bytes in a reply for each unseen one before it, up to 1 KiB.
 
 **Tests.** `a_reply_that_the_mailbox_lost_is_shown_before_those_written_after_it`, `a_late_reply_stays_unseen_and_uncleared_until_it_has_itself_been_shown`

@@ -12,5 +12,6 @@
 A tip of an earlier release is known by its ciphertext, so a second sealing could be shown twice. Its source has the text, and is asked to send it again.
 
 **Cost.** The old desk may have had the tip, or may come back, and a phone can't tell. A tester showed that with a folder that was put back, so the words now say *may*. A receipt turns *failed* into *read*.
+Only a receipt for fetching would tell, and that would show a source when a desk is open: `a_cleared_tip_that_a_desk_fetched_before_a_take_over_is_not_called_failed` is expected to fail.
 
 **Test.** `a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_again`.

@@ -109,41 +109,53 @@ fn only_the_replies_that_a_source_has_received_are_called_seen() {
     );
 }
 
-/// The restored desk can't see the first reply, so it puts the second in the same niche.
+/// The restored desk can't see the first reply, so it puts the second in the same niche. Returns all
+/// that the source gets.
+fn rival_replies(fetched_first: bool, fetched_second: bool) -> Vec<String> {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    let saved = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
+    let (replicas, mut got) = (office.rig.replicas.clone(), Vec::new());
+    office.rig.run(4);
+    office.rig.world.kill(replicas[2]);
+    office.reply(thread, "first");
+    if fetched_first {
+        got = office.rig.letters(0, &mut source);
+    }
+    office.rig.world.kill(replicas[1]);
+    office.rig.wipe(replicas[0]);
+    office.rig.world.start(replicas[2]).unwrap();
+    office.restore(&saved);
+    office.rig.run(6);
+    office.reply(thread, "second");
+    if fetched_second {
+        got = office.rig.letters(0, &mut source);
+    }
+    office.rig.world.kill(office.desk);
+    office.rig.world.start(replicas[1]).unwrap();
+    office.rig.run(6);
+    office.rig.world.start(office.desk).unwrap();
+    office.rig.run(10);
+    got.extend(office.rig.letters(2, &mut source));
+    office.restart();
+    office.rig.run(6);
+    assert!(office.rig.letters(0, &mut source).is_empty(), "each goes again only once");
+    as_shown(got)
+}
+
 #[test]
 fn both_replies_arrive_when_a_desk_is_restored_while_the_first_is_on_a_replica_that_is_away() {
     for (fetched_first, fetched_second) in [(true, false), (false, true), (false, false)] {
-        let mut office = office();
-        let (mut source, thread) = office.tip("tip");
-        let saved = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
-        let (replicas, mut got) = (office.rig.replicas.clone(), Vec::new());
-        office.rig.run(4);
-        office.rig.world.kill(replicas[2]);
-        office.reply(thread, "first");
-        if fetched_first {
-            got = office.rig.replies(0, &mut source);
-        }
-        office.rig.world.kill(replicas[1]);
-        office.rig.wipe(replicas[0]);
-        office.rig.world.start(replicas[2]).unwrap();
-        office.restore(&saved);
-        office.rig.run(6);
-        office.reply(thread, "second");
-        if fetched_second {
-            got = office.rig.replies(0, &mut source);
-        }
-        office.rig.world.kill(office.desk);
-        office.rig.world.start(replicas[1]).unwrap();
-        office.rig.run(6);
-        office.rig.world.start(office.desk).unwrap();
-        office.rig.run(10);
-        got.extend(office.rig.replies(2, &mut source));
+        let mut got = rival_replies(fetched_first, fetched_second);
         got.sort();
         assert_eq!(got, ["first", "second"], "{fetched_first} {fetched_second}");
-        office.restart();
-        office.rig.run(6);
-        assert!(office.rig.letters(0, &mut source).is_empty(), "each goes again only once");
     }
+}
+
+#[test]
+#[should_panic(expected = r#"left: ["second", "first"]"#)]
+fn a_lost_desks_reply_that_was_out_of_reach_stands_before_its_successors() {
+    assert_eq!(rival_replies(false, true), ["first", "second"]);
 }
 
 #[test]

@@ -101,6 +101,20 @@ fn a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_
     }
 }
 
+#[test]
+#[should_panic(expected = "a tip that a desk has is called failed")]
+fn a_cleared_tip_that_a_desk_fetched_before_a_take_over_is_not_called_failed() {
+    let mut rig = strand_a_tip(|rig| {
+        rig.world.start(rig.desk).unwrap();
+        rig.until(30, "it is fetched", |rig| rig.tips() == ["stranded"]);
+        rig.world.kill(rig.desk);
+        rig.shown.borrow_mut().clear();
+        rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+    });
+    rig.run(60);
+    assert!(rig.thread(0).messages.is_empty(), "a tip that a desk has is called failed");
+}
+
 /// The desk is lost, a tip to it is stored, and a desk with other keys takes over.
 fn strand_a_tip(once_stored: fn(&mut Rig)) -> Rig {
     let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
