@@ -58,7 +58,7 @@ The last design in the table has that limit, and we have since taken it, with th
 
 | The enemy | Unrationed | Six in a stint |
 | --- | --- | --- |
-| Spends nine days' lapses | 2.8 | 1.4 |
+| Spends nine days' lapses | 2.8 | 1.1, or 1.4 if it saves them once the ration is spent |
 | Floods a dozen | 4.1 | 1.7 |
 | Floods twenty at a time | about 4.8 | 5.1 |
 

@@ -12,6 +12,3 @@
 | Before the network's start, new invitations had expired and right clocks were called slow | Earlier times all count as round 0 | An invitation's days run from the start, and the status says that it is waiting | `an_invitation_that_is_written_before_the_start_lasts_its_days_from_then`, `no_clock_is_blamed_before_the_start_that_the_genesis_names` |
 
 A petition of an earlier release that nobody has endorsed has no signature to check.
-
-**Still open.** A newsroom's root key can't be replaced. Phones, desks and replicas all know a mailbox by it, so that is no small change. The guides now give the remedy that exists,
-a new name, and `the_coalition_can_give_a_newsroom_a_new_root_key` is expected to fail.

@@ -38,9 +38,11 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     cascades, drawn = cascades_of(head), cascades_of(draw)
     placed = [relay for cascade in cascades for relay in cascade]
     positions = {relay: hop for cascade in cascades for hop, relay in enumerate(cascade)}
-    # Once its ration is spent, a repair may go back to the draw's cascades.
+    # Past its ration, a repair goes back to the draw's cascades if those are more than it can keep.
+    working = sum(positions.keys() >= {*cascade} for cascade in cascades_of(last))
     is_drawn = {*map(frozenset, cascades)} <= {*map(frozenset, drawn)}
-    kept = drawn if is_drawn or is_reset(head, last, draw) else cascades_of(last)
+    goes_back = is_drawn and len(cascades) > working
+    kept = drawn if goes_back or is_reset(head, last, draw) else cascades_of(last)
     whole = [cascade for cascade in kept if positions.keys() >= {*cascade}]
     # Only the relays of a cascade with a cut within it, before or after, may change their order.
     reordered = {

@@ -101,11 +101,32 @@ fn liars_that_answer_nothing_can_not_keep_a_restarted_authority_out() {
     [5, 6, 8, 9].into_iter().for_each(restarts_among_silent_liars);
 }
 
-/// With 4, 7 or 10 seats, to go on without a liar's answer would allow a fork.
+/// Seat 0 restarts just as its liars fall silent. To go on without one's answer would allow a fork.
+fn restarts_as_liars_fall_silent(seats: usize) {
+    let mut rig = Rig::new(3, spec(seats, 10), &[]);
+    rig.next();
+    rig.run_to_reports(ROUND);
+    rig.crash(0..=(seats - 1) / 3);
+    rig.start([0]);
+    rig.next_within(3);
+}
+
 #[test]
-#[should_panic(expected = "stuck after epoch")]
+#[should_panic(expected = "stuck after epoch 1")]
 fn a_liar_of_four_that_answers_nothing_can_not_keep_a_restarted_seat_out() {
-    restarts_among_silent_liars(4);
+    restarts_as_liars_fall_silent(4);
+}
+
+#[test]
+#[should_panic(expected = "stuck after epoch 1")]
+fn two_liars_of_seven_that_answer_nothing_can_not_keep_a_restarted_seat_out() {
+    restarts_as_liars_fall_silent(7);
+}
+
+#[test]
+#[should_panic(expected = "stuck after epoch 1")]
+fn three_liars_of_ten_that_answer_nothing_can_not_keep_a_restarted_seat_out() {
+    restarts_as_liars_fall_silent(10);
 }
 
 #[test]
@@ -246,6 +267,13 @@ fn an_authority_casts_no_vote_until_its_witness_knows_and_is_then_vouched_for_no
     assert!(rig.status(0)["state"].as_str().unwrap().contains("sits out"));
     rig.start([3]);
     rig.next_within(3);
+}
+
+/// Its witness remembers that it has voted, and not how.
+#[test]
+#[should_panic(expected = "stuck after epoch 1")]
+fn three_of_four_go_on_when_an_authority_restarts_during_an_agreement() {
+    put_back_during_an_agreement(true).next_within(3);
 }
 
 #[test]

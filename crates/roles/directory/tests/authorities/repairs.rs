@@ -293,6 +293,21 @@ fn relays_that_come_and_go_are_followed_by_repairs_and_never_put_off_the_draw() 
     assert!(documents.is_sorted_by(|a, b| a.directory().starts + 2 <= b.directory().starts));
 }
 
+#[test]
+fn each_return_of_relays_brings_a_repair_that_places_them_though_the_ration_is_spent() {
+    let mut rig = started(4, 100, &[]);
+    let all = placed(&rig.latest());
+    for hop in 0..HOPS {
+        let down =
+            rig.latest().directory().cascades.iter().take(15).map(|one| one[hop].id).collect();
+        rig.relays.borrow_mut().down = down;
+        assert_eq!(next(&mut rig).directory().cascades.len(), 17);
+        rig.relays.borrow_mut().down.clear();
+        let repaired = next(&mut rig);
+        assert!(is_repair(&repaired) && placed(&repaired) == all, "hop {hop}");
+    }
+}
+
 /// The documents of a term of three stints, at whose start a relay stops, for good or for a while.
 fn term_with_a_stop(comes_back: bool) -> Vec<Arc<Document>> {
     let mut spec = spec(4, 104);

@@ -39,6 +39,9 @@ enum Enemy {
     Lapses(usize),
     /// It stops up to so many honest relays at a time.
     Floods(usize),
+    /// The same two, a few and a dozen at a time, which go on when the ration is spent.
+    LapsesOn,
+    FloodsOn,
     /// It floods a dozen, and once it holds a cascade it stops others, to drive phones there.
     Starves,
 }
@@ -53,7 +56,7 @@ enum Design {
 pub fn jobs(effort: Effort) -> Vec<Job> {
     use Bound::{AtLeast, AtMost, Missed};
     use Design::{NeverReset, Shipped, Unrationed};
-    use Enemy::{Disputes, Floods, Lapses, Paces, Starves};
+    use Enemy::{Disputes, Floods, FloodsOn, Lapses, LapsesOn, Paces, Starves};
     let missed = Missed { aim: AIM, most: 6.0 };
     let cases = [
         (Disputes, Shipped, AtMost(2.0), "in one term that they save up for"),
@@ -61,6 +64,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (Lapses(FEW), Shipped, AtMost(AIM), "if they spend nine days' lapses on it"),
         (Lapses(MASS), Shipped, AtMost(AIM), "if they spend those twenty at a time"),
         (Floods(MANY), Shipped, AtMost(AIM), "if they flood shrewdly all through it"),
+        (LapsesOn, Shipped, AtMost(AIM), "if they go on lapsing past the ration"),
+        (FloodsOn, Shipped, AtMost(AIM), "if they flood a dozen past the ration"),
         (Starves, Shipped, AtMost(AIM), "if they flood on, to drive phones to theirs"),
         (Floods(MASS), Shipped, missed, "if they flood twenty at a time"),
         (Floods(MANY), Unrationed, AtLeast(3.0), "if they flooded and repairs had no ration"),
@@ -146,6 +151,8 @@ impl Enemy {
             Self::Paces => disputed(&threes.take(FEW).cloned().collect::<Vec<_>>()).collect(),
             Self::Lapses(MASS) => mixed.filter_map(lapsing).take(MASS).collect(),
             Self::Floods(MASS) => mixed.filter_map(honest).take(MASS).collect(),
+            Self::LapsesOn => threes.filter_map(lapsing).take(FEW).collect(),
+            Self::FloodsOn => threes.filter_map(honest).take(MANY).collect(),
             _ if room == 0 => Vec::new(),
             // Four survivors make no cascade, so it breaks at least two.
             Self::Lapses(_) => threes.filter_map(lapsing).take(room.clamp(2, FEW)).collect(),
