@@ -5,7 +5,7 @@ parties see exactly what they would see of an honest relay. Any rule that expell
 
 | The cheat | Found in | An honest run that looks the same |
 | --- | --- | --- |
-| Garbles answers, and the hostile hop before it passes none on | Seed 9403487 | It sealed them truly, and the hop before kept them. Its return signs only a Merkle root, and the two can keep the leaves to themselves |
+| Garbles answers, and the hop before it is hostile and passes none on, or has just died | Seeds 9403487 and 13004057 | It sealed them truly, and the hop before kept them or died. Its return signs only a Merkle root, and the two can keep the leaves to themselves |
 | Signs a second receipt, and shows it only to a relay that has just died | Seed 9405253 | It signed one receipt, and the message that carried it was lost |
 | Drops only loops whose senders then lose their keys | A reading of seed 9200606 | Those packets didn't peel. Only the sender's secret, or the cheat's own mix key, shows that they did |
 | Signs for a batch, and goes silent | The design | It crashed |

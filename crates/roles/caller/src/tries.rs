@@ -233,7 +233,7 @@ impl Try {
         match self.stage {
             Stage::Handing(_) if self.has(|state| state == State::Invited) => None,
             Stage::Handing(_) => self.move_on(cx),
-            Stage::Waiting if self.has(|state| state != State::Spent) => None,
+            Stage::Waiting if self.has_call() => None,
             // The other phones of a door that has died come at the same moment.
             Stage::Waiting => {
                 let soon = cx.io.now.steady + self.scatter(cx);
@@ -256,7 +256,7 @@ impl Try {
         } else {
             self.mind_openings(cx);
         }
-        (!self.has(|state| state != State::Spent)).then(|| self.lost())
+        (!self.has_call()).then(|| self.lost())
     }
 
     /// A new call that has brought nothing by the end of the round can get no place, and TCP would
@@ -311,21 +311,22 @@ impl Try {
                         now.max(self.at(Schedule::COLLECTED_FROM))
                             + self.plan.roster.params.round() / 2
                     }
-                    false => self.at(Schedule::OVERDUE_FROM),
+                    false if self.has_call() => self.at(Schedule::OVERDUE_FROM),
+                    false => return self.overdue(cx),
                 };
                 self.due = Some(next);
                 None
             }
-            (Stage::Waiting, _) => match self.accepted() {
-                Some(accepted) => {
-                    let asked = self.lines.iter().filter(|one| one.was_asked).map(|one| one.door);
-                    let has_call = self.has(|state| state != State::Spent);
-                    (cx.report)(Report::Overdue(accepted, has_call, asked.collect()));
-                    None
-                }
-                None => Some(End::Lost),
-            },
+            (Stage::Waiting, _) => self.overdue(cx),
         }
+    }
+
+    /// The answer's time is up, or no call is left that could bring it.
+    fn overdue(&self, cx: &mut Cx) -> Option<End> {
+        let Some(accepted) = self.accepted() else { return Some(End::Lost) };
+        let asked = self.lines.iter().filter(|one| one.was_asked).map(|one| one.door);
+        (cx.report)(Report::Overdue(accepted, self.has_call(), asked.collect()));
+        None
     }
 
     /// Calls a door of its lane that it has not called yet. Returns whether there was one.
@@ -398,6 +399,10 @@ impl Try {
         } else {
             cx.calls.hang_up(call, cx.io);
         }
+    }
+
+    fn has_call(&self) -> bool {
+        self.has(|state| state != State::Spent)
     }
 
     fn has(&self, is_picked: impl Fn(State) -> bool) -> bool {

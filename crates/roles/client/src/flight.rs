@@ -36,6 +36,8 @@ pub struct Flight {
     pub cargo: Cargo,
     /// An overdue packet, until witnesses are asked about it.
     overdue: Option<Accepted>,
+    /// Whether a call might still have brought its answer then.
+    has_call: bool,
     /// What they have said.
     pub verdict: Option<Arc<Verdict>>,
 }
@@ -74,7 +76,8 @@ impl Flights {
 
     pub fn begin(&mut self, slot: Slot, due: Steady, cargo: Cargo, plan: Plan, io: &mut Io) {
         let id = self.caller.begin(slot, plan, io);
-        self.open.insert(slot, Flight { id, due, cargo, overdue: None, verdict: None });
+        self.open
+            .insert(slot, Flight { id, due, cargo, overdue: None, has_call: true, verdict: None });
     }
 
     pub fn invited(&mut self, slot: Slot, batch: BatchId, roster: Roster, has_moved: bool) {
@@ -96,16 +99,17 @@ impl Flights {
             false => clock
                 .at(slot.round, io.rng.random_range(Schedule::OVERDUE_FROM..Schedule::ASKED_BY)),
         };
-        flight.overdue = Some(accepted);
+        (flight.overdue, flight.has_call) = (Some(accepted), has_call);
         self.timers.set(at, slot);
     }
 
     /// Takes what witnesses have said. If the batch came back, its answer may still be on its way,
-    /// unless that is long after doors have given up their calls.
+    /// unless it has no call left, or that is long after doors have given up theirs.
     pub fn decided(&mut self, slot: Slot, verdict: Option<Arc<Verdict>>, view: &View, io: &mut Io) {
         let Some(flight) = self.open.get_mut(&slot) else { return };
         let last = Schedule::last_held(slot.round);
-        let is_back = matches!(verdict.as_deref(), Some(Verdict::Returned(_)))
+        let is_back = flight.has_call
+            && matches!(verdict.as_deref(), Some(Verdict::Returned(_)))
             && view.clock.is_none_or(|clock| clock.round(io.now.steady) <= last);
         let wait = view.params().round() * if is_back { Schedule::LAST_CALL } else { 0 } / 100;
         flight.verdict = verdict;

@@ -246,6 +246,26 @@ fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
     assert_eq!(waits[0], 7 + calls.inquiries as u64, "it asks once a round from the eighth");
 }
 
+/// Its batch's lists are then fresh, and its verdict is in time even if it takes a trace.
+#[test]
+fn a_phone_whose_three_doors_have_all_hung_up_asks_a_witness_at_once() {
+    let (mut rig, _) = cascade();
+    let phone = rig.phones(1);
+    rig.world.with(phone, |one, _| {
+        one.forger = Some(Box::new(|response, _| {
+            if let Response::Answered(_) = response {
+                *response = Response::Done;
+            }
+        }));
+    });
+    rig.run(14);
+    let waits = rig.phone(phone).all(|event| match event {
+        Event::Ended { slot, at, ending: Ending::Batch(_), .. } => Some(at.0 - slot.round.0),
+        _ => None,
+    });
+    assert!(!waits.is_empty() && waits.iter().all(|rounds| *rounds < 8), "{waits:?}");
+}
+
 /// The exit's answers are lost, and no door passes the verdict on.
 #[test]
 fn a_phone_asks_the_entry_for_a_verdict_in_time_only_if_witnesses_fail_it_as_well_as_doors() {
