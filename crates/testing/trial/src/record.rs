@@ -27,7 +27,7 @@ pub struct Record {
     pub returned: BTreeSet<BatchKey>,
     /// When a mailbox first signed for each slice.
     pub arrived: BTreeMap<(BatchKey, MailboxId), u64>,
-    /// Batches about which a relay sent a witness a notice.
+    /// Batches about which a relay sent a witness a notice or a refusal.
     pub noticed: BTreeSet<BatchKey>,
     /// The connections that honest phones opened in each round.
     pub calls: BTreeMap<Round, u64>,

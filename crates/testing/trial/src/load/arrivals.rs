@@ -1,6 +1,7 @@
 //! Notes when each slice first arrives, since a mailbox's signature bears no time, and which
 //! batches a relay has told the witnesses that it could not move.
 
+use lanternwire_evidence::batch_of;
 use lanternwire_machine::{Action, Duration, Input, Io, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Evidence, codec};
@@ -26,9 +27,10 @@ impl Arrivals {
 impl Machine for Arrivals {
     fn handle(&mut self, input: Input, io: &mut Io) {
         if let Input::Peer { bytes, .. } = &input
-            && let Ok(Message::Evidence(Evidence::Notice(notice))) = codec::decode(bytes)
+            && let Ok(Message::Evidence(evidence @ (Evidence::Notice(_) | Evidence::Refusal(_)))) =
+                codec::decode(bytes)
         {
-            self.1.with(|record| record.noticed.insert((&notice.body.batch).into()));
+            self.1.with(|record| record.noticed.insert(batch_of(&evidence).into()));
         }
         let from = io.actions.len();
         self.0.handle(input, io);
