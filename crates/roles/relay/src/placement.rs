@@ -201,6 +201,12 @@ impl Placement {
             _ => self.batches.keys().map(|batch| batch.round + 1).fold(starts, Round::max),
         };
         self.ends = Some(self.ends.map_or(ends, |known| known.min(ends)));
+        // It held its drain back, if it started without its key while its epoch might have been over.
+        let first = self.place.roster.starts.max(cx.round);
+        if !self.has_key && self.drain.is_none() && self.place.hop != Hop::ENTRY && self.runs(first)
+        {
+            self.begin_drain(first, cx);
+        }
     }
 
     pub fn runs(&self, round: Round) -> bool {

@@ -82,6 +82,24 @@ fn a_cascade_that_hears_long_afterwards_that_its_epoch_has_ended_carries_its_las
     }
 }
 
+/// Witnesses tell it of the next directory before it has that, and so knows when its own epoch ends.
+#[test]
+fn a_relay_that_starts_without_its_key_just_before_its_epoch_ends_is_sent_no_more_batches() {
+    let mut rig = Rig::with(1, Params { epoch_rounds: 30, lead_rounds: 8, ..params() }, 10, 8);
+    let relay = rig.at(2);
+    rig.run_until(30, |rig| rig.round() + 9 >= rig.roster.due());
+    rig.world.kill(relay);
+    rig.world.disk(relay).remove("mix-keys").unwrap();
+    rig.run_until(4, |rig| rig.document().epoch() > rig.roster.epoch);
+    assert!(rig.document().directory().starts > rig.round() + 4);
+    rig.world.start(relay).unwrap();
+    let started = rig.round();
+    rig.run(8);
+    let refused = Vec::from_iter(rig.tap().refusals.keys().map(|(batch, _)| batch.round));
+    let is_needless = |round: &Round| (started + 1..rig.roster.due()).contains(round);
+    assert!(!refused.iter().any(is_needless), "{started}: {refused:?}");
+}
+
 #[test]
 fn a_relay_that_starts_after_its_epoch_has_ended_refuses_no_batch_of_it() {
     let mut rig = Rig::with(1, Params { epoch_rounds: 30, ..params() }, 10, 8);
