@@ -7,7 +7,8 @@ These are the ones about blame. Those about [overload](surge-of-calls-cuts-links
 
 | The exception | Now |
 | --- | --- |
-| A stuttering entry has two honest relays rested as a pair | No hop forgives a round that a later one counts |
+| A stuttering entry has two honest relays rested as a pair | [No hop forgives a round](closed-rounds-rested-an-honest-pair.md) that a later one counts |
+| An entry silences most of its phones for ever | [It rests](a-skimming-entry-kept-its-place.md) |
 | A phone behind silent doors asks for its verdict only in round 20 | It asks [witnesses](verdicts-late-behind-failed-doors.md) by round 9, and then [the entry](verdicts-late-behind-failed-witnesses.md) |
 | A verdict is late behind a line that keeps being cut | [Lost answers are sent again](answers-let-go-before-the-reminder.md) |
 | A dropper gains ⅞ of a round while its neighbour's door turns phones away | It gains that only while the neighbour is really [hindered](../a-hindered-relay.md) |

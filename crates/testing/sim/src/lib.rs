@@ -234,7 +234,7 @@ impl Simulation {
         let healed = !plan.nodes().any(|node| plan.stays_dead(node));
         let left = plan.count(Role::Relay) as usize - report.sanctions.expelled.len();
         (healed && left >= HOPS && share < 0.99)
-            .then(|| format!("only {share:.3} of messages arrived after healing"))
+            .then(|| format!("too few messages arrived after healing: {share:.3}"))
     }
 }
 

@@ -176,9 +176,9 @@ fn escapes(scenario: Scenario, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
 
 /// Nobody honest then sees anything but one true receipt, and a message that was lost.
 #[test]
-#[should_panic(expected = "the equivocator escaped")]
+#[should_panic(expected = r#"it broke ["cheats that escaped"]"#)]
 fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
-    let scenario = placed(5, ("equivocate", 1), "", |hops| hops == [3]);
+    let scenario = placed(10, ("equivocate", 1), "", |hops| hops == [3]);
     let mut simulation = Simulation::new(scenario).unwrap();
     let cheat = Node::from(simulation.node(*simulation.cast().plan.hostile.keys().next().unwrap()));
     // Its true receipts go on with its batches.
@@ -186,9 +186,9 @@ fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
         Some(Message::Progress(_) | Message::Evidence(Evidence::Receipt(_))) => Fate::Lose,
         _ => Fate::Pass,
     });
-    let sanctions = simulation.finish().sanctions;
-    assert!(!sanctions.cheats.is_empty());
-    assert!(!sanctions.expelled.is_empty(), "the equivocator escaped");
+    let report = simulation.finish();
+    assert!(!report.sanctions.cheats.is_empty());
+    report.assert_passed();
 }
 
 /// Each receipt that it lets out starts the entry's wait again, and a longer one.
@@ -196,7 +196,9 @@ fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
 #[should_panic(expected = "the verdict was late")]
 fn a_verdict_comes_in_ten_rounds_though_the_second_hop_dribbles_out_its_receipts() {
     let scenario = placed(5, ("dribble", 1), "", |hops| hops == [2]);
-    let rounds = Simulation::new(scenario).unwrap().finish().timing.rounds_to_verdict.unwrap();
+    let report = Simulation::new(scenario).unwrap().finish();
+    report.assert_passed();
+    let rounds = report.timing.rounds_to_verdict.unwrap();
     assert!(rounds < 10, "the verdict was late: {rounds} rounds");
 }
 

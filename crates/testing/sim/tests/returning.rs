@@ -16,7 +16,7 @@ fault = [{faults}]
 "#
     ));
     let report = simulation.finish();
-    assert!(report.passed(), "{:#?}", report.broken);
+    report.assert_passed();
     assert!(report.messages.messages_shown >= 10);
     let cast = simulation.cast();
     cast.plan.nodes().filter(|node| cast.is_rekeyed(*node)).count() / 2
@@ -31,7 +31,7 @@ fn replicas_that_get_their_old_disks_back_after_empty_ones_store_tips_again() {
 
 /// The desk gave the empty disks new keys, and keeps no copy. Only it can sign others.
 #[test]
-#[should_panic(expected = "the exit gave up on mailbox 4")]
+#[should_panic(expected = r#"it broke ["verdicts that name sound links"]"#)]
 fn replicas_that_get_their_old_disks_back_store_tips_though_their_desk_is_away() {
     let faults = r#"{ at_s = 1, kind = "old_disk_after_empty", role = "mailbox", count = 3, for_s = 3 },
         { at_s = 3.7, kind = "kill", role = "newsroom", count = 1, for_s = 30 }"#;
@@ -40,7 +40,9 @@ fn replicas_that_get_their_old_disks_back_store_tips_though_their_desk_is_away()
 
 /// Their phones send them again, but only after five to ten days.
 #[test]
-#[should_panic(expected = "confirmed and never shown")]
+#[should_panic(
+    expected = r#"it broke ["confirmed and never shown", "too few messages arrived after healing"]"#
+)]
 fn tips_are_shown_though_every_replica_that_held_them_loses_its_disk_while_the_desk_is_away() {
     let faults = r#"{ at_s = 1, kind = "kill", role = "newsroom", count = 1, for_s = 4 },
         { at_s = 4, kind = "wipe_disk", role = "mailbox", count = 3, for_s = 0.3 }"#;

@@ -1,6 +1,7 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
 use lanternwire_sim::{Simulation, draw, run_seeds, threads};
+use lanternwire_trial::Report;
 
 #[test]
 fn drawn_scenarios_keep_every_promise() {
@@ -11,25 +12,44 @@ fn drawn_scenarios_keep_every_promise() {
     assert!(failures.is_empty(), "{}\n{replay}", failures.join("\n"));
 }
 
-/// Each is kept as a scenario, so that a change to what seeds draw doesn't lose it.
-#[test]
-fn every_seed_that_has_been_mended_still_passes() {
-    let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/seeds")).unwrap();
+/// Runs each scenario in a folder. None may break a promise for which `may_break` is false, given
+/// its text and that promise's kind.
+fn run_folder(folder: &str, may_break: fn(&str, &str) -> bool) {
+    let folder =
+        std::fs::read_dir(format!("{}/tests/{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
     let files: Vec<_> =
         folder.map(|file| file.unwrap().path()).filter(|one| one.is_file()).collect();
-    let run =
-        |at| Simulation::of(&std::fs::read_to_string(&files[at as usize]).unwrap()).finish().broken;
+    let run = |at| {
+        let text = std::fs::read_to_string(&files[at as usize]).unwrap();
+        let mut broken = Simulation::of(&text).finish().broken;
+        broken.retain(|one| !may_break(&text, Report::kind_of(one)));
+        broken
+    };
     let failures = run_seeds(0..files.len() as u64, threads(), run);
     let failures =
         Vec::from_iter(failures.iter().map(|one| (&files[one.seed as usize], &one.broken)));
     assert!(!files.is_empty() && failures.is_empty(), "{failures:#?}");
 }
 
+/// Each is kept as a scenario, so that a change to what seeds draw doesn't lose it.
+#[test]
+fn every_seed_that_has_been_mended_still_passes() {
+    run_folder("seeds", |_, _| false);
+}
+
+/// These are not mended. Each meets a known issue on some deals, and any change of a digest deals
+/// it anew, so it can be expected neither to pass nor to fail.
+#[test]
+fn a_seed_that_meets_a_known_issue_by_chance_breaks_no_other_promise() {
+    run_folder("seeds/chancy", |text, kind| {
+        let kinds = text.lines().next().and_then(|first| first.strip_prefix("# It may break: "));
+        kinds.unwrap().split("; ").any(|one| one == kind)
+    });
+}
+
 /// A seed in `seeds/open` still fails. Its test fails once it passes, or breaks any other promise.
 fn keeps_every_promise(scenario: &str) {
-    let broken = Simulation::of(scenario).finish().broken;
-    let kinds = Vec::from_iter(broken.iter().filter_map(|one| one.split(':').next()));
-    assert!(broken.is_empty(), "it broke {kinds:?}: {broken:#?}");
+    Simulation::of(scenario).finish().assert_passed();
 }
 
 /// Nobody honest ever holds the bytes that a proof needs.

@@ -131,7 +131,8 @@ fn a_witness_that_claims_a_conviction_does_not_make_the_real_one_miss_a_document
     });
     assert!(failures.is_empty(), "{failures:?}");
     let waits = waits.into_inner().unwrap();
-    assert!(waits.iter().filter(|rounds| **rounds < 30).count() >= 9, "{waits:?}");
+    assert!(waits.iter().filter(|rounds| **rounds < 30).count() >= 10, "{waits:?}");
+    assert!(waits.iter().all(|rounds| *rounds <= 36), "{waits:?}");
 }
 
 /// A complaint takes several slots, and the reports for the next document are nearly due.
@@ -141,6 +142,7 @@ fn a_drop_that_only_a_phone_sees_late_in_an_epoch_is_expelled_at_the_next() {
     let cheat = adversary("relay", "ack_then_drop", 1, "once = true");
     let late = cheat.replace("from_s = 2", "from_s = 16");
     let report = Simulation::of(&scenario(1, 40, &(late + NO_LOOPS))).finish();
+    report.assert_passed();
     let documents = report.sanctions.documents_to_expulsion.unwrap();
     assert!(documents == 1, "it took {documents} documents");
 }

@@ -188,6 +188,19 @@ impl Report {
     pub fn passed(&self) -> bool {
         self.broken.is_empty()
     }
+
+    /// What a sentence of [`Self::broken`] says before its cases.
+    pub fn kind_of(broken: &str) -> &str {
+        broken.split_once(':').map_or(broken, |(kind, _)| kind)
+    }
+
+    /// # Panics
+    /// If a promise broke. The message lists every kind, so that a test can expect just one.
+    #[track_caller]
+    pub fn assert_passed(&self) {
+        let kinds = Vec::from_iter(self.broken.iter().map(|one| Self::kind_of(one)));
+        assert!(self.passed(), "it broke {kinds:?}: {:#?}", self.broken);
+    }
 }
 
 impl Findings {
