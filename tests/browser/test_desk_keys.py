@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import pytest
 from playwright.sync_api import Page, expect
 
 from newsroom import Newsroom
@@ -186,6 +187,22 @@ def test_keys_stay_in_their_thread_though_another_is_opened_before_the_page_come
     assert editor.input_value(REPLY) == "" and marks(newsroom, word) == [set(), set()]
     click(editor, f"#row-{first}")
     assert editor.input_value(REPLY) == "hush"
+
+
+@pytest.mark.parametrize("first", ["", "Yes. "])
+def test_typing_goes_on_in_its_box_though_send_is_clicked_again_before_the_page_comes(
+    editor: Page, newsroom: Newsroom, first: str
+) -> None:
+    word = newsroom.spare_tip()
+    open_thread(editor, word).fill(REPLY, "Thank you.")
+    settle(editor)
+    with slow_answers(editor, "*/act*"):
+        editor.keyboard.press("Control+Enter")
+        editor.keyboard.type(first)
+        editor.click("#send")
+        editor.keyboard.type("hush")
+    await_turns(editor)
+    assert editor.input_value(REPLY) == f"{first}hush" and marks(newsroom, word) == [set()]
 
 
 def test_a_tick_that_is_made_while_a_page_loads_takes_the_next_shortcut(

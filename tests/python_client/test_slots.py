@@ -72,18 +72,23 @@ def fly(demo, monkeypatch, meddle, is_wary=False):
     """Gives what the first slot invited on its only call brought, its try, and the phone's slots.
 
     `meddle` gets each of that try's responses from a door's placard on, and whether it is from the
-    door that first invited.
+    door that first invited. A door's time and directories pass as they are, and the try's `had_news`
+    says whether any came.
     """
     take, receive, target = doors.Try._converse, wire.Call.receive, list[Any]()
     line = ContextVar[Any]("line", default=None)
 
     async def converse(one, door, request):
         line.set(SimpleNamespace(one=one, door=door))
+        one.had_news = getattr(one, "had_news", False)
         await take(one, door, request)
 
     async def meddled(call):
         response, at = await receive(call), line.get()
-        if not at or isinstance(response, wire.Status | wire.Certified | wire.Delta):
+        if not at:
+            return response
+        if isinstance(response, wire.Status | wire.Certified | wire.Delta):
+            at.one.had_news = True
             return response
         is_invitation = isinstance(response, wire.Shown) and not call.is_over
         if not target and is_invitation and len(at.one.called) == 1:
@@ -127,7 +132,8 @@ def test_a_phone_that_every_door_fails_gives_up_its_slot_within_three_calls(
     carried, one, slots = fly(demo, monkeypatch, lambda response, _: door(response))
     assert carried is None and 2 <= len({door.id for door in one.called}) == len(one.called) <= 3
     assert slots.has_left == (door in (false_token, false_receipt, false_answer))
-    assert slots.is_wary or door not in (broken, silent, busy)
+    if door in (broken, silent, busy):
+        assert slots.is_wary == (door is busy or not one.had_news)
     assert slots.strays == (door != false_answer)
 
 

@@ -116,7 +116,7 @@ impl Backlog {
         self.claimed[0].extend(batches.into_iter().take(room));
     }
 
-    /// Drops the slices whose senders have given up. Call it before each turn's [`Backlog::next`].
+    /// Drops the slices whose senders have given up. Call it before each turn.
     pub fn keep_time(&mut self, round: Round, now: Awake) {
         if std::mem::replace(&mut self.round, round) != round {
             self.taken.clear();

@@ -168,11 +168,13 @@ const turns = (() => {
     });
   }
 
-  // Held keys go to whatever has the focus, so a press may move that only in its turn.
+  // Held keys go to whatever has the focus, so a press on a box moves that only in its turn. Any
+  // other leaves it where it is, or the rest of a sentence would run as shortcuts.
   addEventListener("mousedown", (event) => {
-    if (!held.length) return;
+    const isBox = isField(event.target);
+    if (!held.length && (!turning || isBox || !event.target.closest("#reply, #notes"))) return;
     event.preventDefault();
-    isField(event.target) ? useLater(event.target, focusOn) : inTurn(() => document.activeElement.blur());
+    if (isBox) useLater(event.target, focusOn);
   }, { capture: true });
 
   document.addEventListener("click", (event) => {
@@ -205,7 +207,7 @@ const turns = (() => {
     if (form.method === "dialog") return;
     event.preventDefault();
     const cause = submitter ?? form;
-    if (turning) return void (turning === cause || !submitter || pressLater(submitter));
+    if (turning) return void ((turning === cause && !held.length) || !submitter || pressLater(submitter));
     if (unseenDraft && cause.id === "send") return refuse(UNSEEN);
     const body = new URLSearchParams(new FormData(form, submitter));
     one(":popover-open")?.hidePopover();
