@@ -37,7 +37,7 @@ fn a_source_hears_that_a_tip_was_read_only_once_someone_opens_it_and_each_state_
 
 #[test]
 fn a_power_cut_at_any_step_leaves_exactly_one_unread_copy() {
-    let mut office = office();
+    let (mut office, mut recovered) = (office(), Vec::new());
     for steps in 1..24 {
         office.rig.world.kill(office.desk);
         let thread = office.rig.tip(0, "tip").thread();
@@ -49,7 +49,12 @@ fn a_power_cut_at_any_step_leaves_exactly_one_unread_copy() {
         office.rig.run(3);
         let states = office.states(thread);
         assert!(matches!(states[..], [State::Unread | State::Recovered]), "at step {steps}");
+        recovered.extend((states == [State::Recovered]).then_some(steps));
     }
+    // Only those between its mark's leaving and its storing.
+    let is_one_run = recovered.windows(2).all(|pair| pair[0] + 1 == pair[1]);
+    let is_inside = !recovered.contains(&1) && !recovered.contains(&23);
+    assert!(is_one_run && is_inside && recovered.len() <= 8, "{recovered:?}");
 }
 
 #[test]

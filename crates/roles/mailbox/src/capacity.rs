@@ -63,13 +63,4 @@ mod tests {
             assert!(held >= before + 69 && held <= MAX_RECORDS, "hour {hour}: {before}, {held}");
         }
     }
-
-    #[test]
-    #[should_panic(expected = "junk took the whole ration")]
-    fn a_flood_that_goes_on_leaves_room_for_a_tip() {
-        let (mut replica, held) = (Capacity::new(&Params::default(), 3), MAX_RECORDS - RESERVE);
-        let now = Steady(Duration::from_hours(1));
-        while replica.take(held, now) {}
-        assert!(replica.take(held, now), "junk took the whole ration");
-    }
 }

@@ -83,6 +83,22 @@ fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
 }
 
 #[test]
+fn a_reply_expires_after_its_seven_eras_if_nothing_restarts() {
+    const ERA: u64 = 300;
+    let mut rig = Rig::new(Params { keep_rounds: 6 * ERA, ..Params::default() });
+    let (disk, _) = crate::office::new_desk(&mut rig);
+    let mut office = crate::office::office_on(rig, disk, "ada", PASSPHRASE);
+    office.rig.run(ERA);
+    let (source, thread) = office.tip("tip");
+    office.reply(thread, "reply");
+    for (rounds, state) in [(6 * ERA + ERA / 2, State::Stored), (ERA, State::Expired)] {
+        office.rig.run(rounds);
+        let waits = !office.rig.replies(0, &mut source.clone()).is_empty();
+        assert_eq!((office.states(thread)[1], waits), (state, state == State::Stored));
+    }
+}
+
+#[test]
 fn a_desk_that_was_locked_for_too_long_says_that_tips_may_have_expired() {
     let mut office = office();
     office.stay_away(14);

@@ -58,6 +58,7 @@ fn a_lost_answer_a_resend_and_a_desk_crash_give_one_copy_and_the_same_text_twice
 
 #[test]
 fn a_desk_that_loses_power_at_any_step_and_then_its_disk_shows_each_tip_once() {
+    let mut recovered = Vec::new();
     for steps in 1..60 {
         let (mut rig, desk) = newsroom();
         rig.world.kill(desk.node);
@@ -75,7 +76,13 @@ fn a_desk_that_loses_power_at_any_step_and_then_its_disk_shows_each_tip_once() {
             matches!(fresh[..], [_, false] | [true, false, false]),
             "{fresh:?} at step {steps}"
         );
+        assert!(desk.tips().iter().all(|tip| tip.text == "tip"));
+        recovered.extend((!fresh[0]).then_some(steps));
     }
+    // Only those between its mark's leaving and its showing.
+    let is_one_run = recovered.windows(2).all(|pair| pair[0] + 1 == pair[1]);
+    let is_inside = !recovered.contains(&1) && !recovered.contains(&59);
+    assert!(is_one_run && is_inside && recovered.len() <= 8, "{recovered:?}");
 }
 
 #[test]

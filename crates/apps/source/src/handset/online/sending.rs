@@ -57,7 +57,7 @@ fn an_unread_tip_is_sealed_afresh_to_a_new_key_and_is_shown_once() {
 
 #[test]
 fn a_tip_that_only_a_lost_desk_could_open_reaches_its_successor() {
-    let mut rig = strand_a_tip(|_| ());
+    let mut rig = strand_a_tip(params(), |_| ());
     rig.until(60, "it arrives", |rig| rig.tips() == ["stranded"]);
     rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
     rig.rotate();
@@ -69,7 +69,7 @@ fn a_tip_that_only_a_lost_desk_could_open_reaches_its_successor() {
 
 #[test]
 fn a_tip_that_is_sealed_for_a_new_desk_is_not_called_stored_until_that_sealing_is() {
-    let mut rig = strand_a_tip(Rig::stop);
+    let mut rig = strand_a_tip(short_epochs(), Rig::stop);
     rig.run(20);
     rig.start();
     rig.until(20, "it is on its way again", |rig| rig.thread(0).leaving() == 1);
@@ -82,7 +82,8 @@ fn a_tip_that_is_sealed_for_a_new_desk_is_not_called_stored_until_that_sealing_i
 #[test]
 #[should_panic(expected = "it arrives")]
 fn such_a_tip_arrives_even_if_its_text_has_been_cleared() {
-    let mut rig = strand_a_tip(|rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap());
+    let mut rig =
+        strand_a_tip(params(), |rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap());
     rig.until(60, "it arrives", |rig| rig.tips() == ["stranded"]);
 }
 
@@ -90,7 +91,7 @@ fn such_a_tip_arrives_even_if_its_text_has_been_cleared() {
 fn a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_again() {
     let cleared = |rig: &mut Rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
     for once_stored in [cleared, |rig: &mut Rig| rig.run(4 * ERA + 50)] {
-        let mut rig = strand_a_tip(once_stored);
+        let mut rig = strand_a_tip(short_epochs(), once_stored);
         rig.until(60, "its source is told", |rig| {
             rig.thread(0).messages.first().is_some_and(|one| one.state == Progress::Failed)
         });
@@ -104,7 +105,7 @@ fn a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_
 #[test]
 #[should_panic(expected = "a tip that a desk has is called failed")]
 fn a_cleared_tip_that_a_desk_fetched_before_a_take_over_is_not_called_failed() {
-    let mut rig = strand_a_tip(|rig| {
+    let mut rig = strand_a_tip(params(), |rig| {
         rig.world.start(rig.desk).unwrap();
         rig.until(30, "it is fetched", |rig| rig.tips() == ["stranded"]);
         rig.world.kill(rig.desk);
@@ -115,9 +116,14 @@ fn a_cleared_tip_that_a_desk_fetched_before_a_take_over_is_not_called_failed() {
     assert!(rig.thread(0).messages.is_empty(), "a tip that a desk has is called failed");
 }
 
+/// A phone gives a tip up only by the date of a directory.
+fn short_epochs() -> Params {
+    Params { epoch_rounds: 50, ..params() }
+}
+
 /// The desk is lost, a tip to it is stored, and a desk with other keys takes over.
-fn strand_a_tip(once_stored: fn(&mut Rig)) -> Rig {
-    let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
+fn strand_a_tip(params: Params, once_stored: fn(&mut Rig)) -> Rig {
+    let mut rig = Rig::new(params);
     let root = rig.coalition.newsrooms[0].root.clone();
     rig.world.kill(rig.desk);
     rig.send("stranded");
@@ -223,7 +229,7 @@ fn a_sleep_of_any_length_by_the_devices_clock_fails_no_tip() {
 
 #[test]
 fn the_source_is_told_of_a_tip_that_expires_unopened_and_clearing_hides_that_at_no_time() {
-    let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
+    let mut rig = Rig::new(short_epochs());
     rig.world.kill(rig.desk);
     rig.send("unseen");
     let cleared = rig.send("cleared first");
