@@ -9,8 +9,8 @@ use lanternwire_client::{
     self as client, Cohort, Ending, Event, PhoneId, Phones, Slot, State, ThreadId,
 };
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
-use lanternwire_protocol::Round;
 use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::{Round, Schedule};
 
 use super::fetches::Fetches;
 use super::real::Writer;
@@ -359,25 +359,34 @@ fn wakefulness(
     node: Node,
     unanswered: Unanswered,
 ) -> impl FnMut(Slot, bool) -> bool + Send {
-    let (mut round, mut awake, mut spare) = (None, 0, 0);
+    let mut extras = Extras::default();
     move |slot, busy| {
-        if round != Some(slot.round) {
-            let plan = &cast.plan;
-            let Some(Range { start, end }) = cast.rounds_from(0.0, &cue) else { return false };
-            let own = |rate| own_share(plan, node, plan.crowd_for(rate));
-            let seconds = plan.params.rounds((slot.round - start.0).0).as_secs_f64();
-            let at_peak = u64::from(own(plan.scenario.peak_rate())) / plan.params.slot_rounds;
-            round = Some(slot.round);
-            (awake, spare) = match slot.round {
-                early if early < start => (0, 0),
-                loaded if loaded < end => (own(plan.scenario.rate_at(seconds)), 0),
-                _ => (0, at_peak.max(100)),
-            };
-        }
-        let is_settling = busy && spare > 0;
-        spare -= u64::from(is_settling);
+        let plan = &cast.plan;
+        let Some(Range { start, end }) = cast.rounds_from(0.0, &cue) else { return false };
+        let own = |rate| own_share(plan, node, plan.crowd_for(rate));
+        let at_peak = || u64::from(own(plan.scenario.peak_rate())) / plan.params.slot_rounds;
+        let seconds = plan.params.rounds((slot.round - start.0).0).as_secs_f64();
+        let is_awake = match slot.round {
+            early if early < start => false,
+            loaded if loaded < end => slot.phone.0 < own(plan.scenario.rate_at(seconds)),
+            round => busy && extras.take(round, at_peak().max(100)),
+        };
         let is_unanswered = || unanswered.lock().expect("no holder panics").contains(&slot.phone);
-        (slot.phone.0 < awake || is_settling || is_unanswered()) && !cue.is_closed()
+        (is_awake || is_unanswered()) && !cue.is_closed()
+    }
+}
+
+/// How many slots each recent round has given to busy phones. Those on slow paths call early, so
+/// the slots of several rounds come in any order.
+#[derive(Default)]
+struct Extras(BTreeMap<Round, u64>);
+
+impl Extras {
+    fn take(&mut self, round: Round, most: u64) -> bool {
+        self.0.retain(|other, _| *other + Schedule::DELIVERY_ROUNDS > round);
+        let asked = self.0.entry(round).or_default();
+        *asked += 1;
+        *asked <= most
     }
 }
 
@@ -422,6 +431,13 @@ impl Machine for Sources {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_slots_of_interleaved_rounds_share_no_count() {
+        let mut extras = Extras::default();
+        let taken = (0..3000).filter(|slot| extras.take(Round(50 + slot % 3), 100));
+        assert_eq!(taken.count(), 300);
+    }
 
     #[test]
     fn nodes_that_keep_to_their_own_lanes_load_all_lanes_equally() {
