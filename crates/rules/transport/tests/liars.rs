@@ -149,6 +149,15 @@ fn a_peer_that_claims_a_faster_line_lengthens_no_queue_for_others() {
     );
 }
 
+/// While its own message goes, that queue is in the way of every other peer's.
+#[test]
+#[should_panic(expected = "the lie filled the line")]
+fn a_peer_that_claims_a_faster_line_is_paced_all_the_same() {
+    let mut net = Net::new(|sent, came| (came, sent + ONE_WAY));
+    (0..4).for_each(|_| _ = net.cross(LIAR, 4 * BATCH));
+    assert!(net.longest_queue <= 100 * MS, "the lie filled the line");
+}
+
 #[test]
 fn an_echo_counts_only_from_a_peer_that_has_read_the_probe() {
     let (mut shaper, mut outgoing) = (

@@ -1,7 +1,10 @@
 //! A spike that fills the lines is refused without blame, and leaves no trace once it is over.
 
+use std::sync::LazyLock;
+
 use lanternwire_machine::Duration;
 use lanternwire_sim::Simulation;
+use lanternwire_trial::Report;
 
 /// Runs a scenario as it stands. Its spike must have `goodput` packets confirmed a second.
 fn stays_level(scenario: &str, goodput: f64) {
@@ -46,4 +49,36 @@ spike = [{ at_s = 16, for_s = 28, rate = 5000 }]
     );
     simulation.settle_within(Duration::from_secs(100));
     assert_eq!(simulation.finish().broken, [""; 0]);
+}
+
+/// A long overload on the thinnest of lines, in which relays die, restart and cheat.
+static ORDEAL: LazyLock<Report> = LazyLock::new(|| {
+    let mut simulation = Simulation::of(
+        r#"
+name = "ordeal"
+seed = 14000100
+duration_s = 200
+network = { relays = 15, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 25 }
+limits = { relay_mbit_s = 3, rtt_ms = 80 }
+traffic = { phones = 6000, rate = 60, tip_share = 0.0005 }
+spike = [{ at_s = 20, for_s = 150, rate = 800 }]
+fault = [{ at_s = 57, kind = "kill", role = "relay", count = 2 }, { at_s = 58, kind = "restart", role = "relay", count = 1, every_s = 50 }]
+adversary = [{ role = "relay", behaviour = "stonewall", count = 1, from_s = 56, share = 0.5 }]
+"#,
+    );
+    simulation.finish()
+});
+
+#[test]
+fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_ended() {
+    let packets = &ORDEAL.packets;
+    assert!(packets.named > 0 && packets.delivered > 0, "{packets:?}");
+    assert_eq!(packets.silent_losses, 0, "{:#?}", ORDEAL.broken);
+}
+
+/// Batches queue at links that are still mending, until they are too late for the next hop.
+#[test]
+#[should_panic(expected = "sound links were named")]
+fn a_long_overload_names_no_sound_link_though_relays_fail_in_it() {
+    assert_eq!(ORDEAL.packets.wrongly_named, 0, "sound links were named");
 }

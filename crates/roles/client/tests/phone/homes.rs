@@ -241,9 +241,9 @@ fn a_new_term_moves_the_home_and_leaves_no_call_behind() {
     assert_eq!(unconfirmed(&rig, phone), 0);
 }
 
-/// A path with a round trip of a fifth of a round, and two more for a handshake, that forgets a
-/// call which has been idle for half a slot and tells neither end.
-fn forgetful_path(phone: Node, round: Duration) -> impl FnMut(&Passing) -> Fate {
+/// A path that takes `way` each way, and two round trips more for a handshake. It forgets a call
+/// which has been idle for half a slot, and tells neither end.
+fn forgetful_path(phone: Node, round: Duration, way: Duration) -> impl FnMut(&Passing) -> Fate {
     let mut used = BTreeMap::new();
     move |passing| match passing.via {
         Via::Request(id) | Via::Response(id) if [passing.from, passing.to].contains(&phone) => {
@@ -252,7 +252,7 @@ fn forgetful_path(phone: Node, round: Duration) -> impl FnMut(&Passing) -> Fate 
                 return Fate::Lose;
             }
             used.insert(id, passing.at);
-            Fate::Delay(round / 10 * if last.is_none() { 5 } else { 1 })
+            Fate::Delay(way * if last.is_none() { 5 } else { 1 })
         }
         _ => Fate::Pass,
     }
@@ -260,15 +260,27 @@ fn forgetful_path(phone: Node, round: Duration) -> impl FnMut(&Passing) -> Fate 
 
 #[test]
 fn a_slow_path_that_forgets_idle_calls_costs_one_call_a_term_and_no_slot() {
+    loses_no_slot_on_a_forgetful_path(Duration::from_millis(400));
+}
+
+/// A new call takes over two rounds, so there is no time to wait for the kept one first.
+#[test]
+#[should_panic(expected = "slots were lost")]
+fn a_very_slow_path_that_forgets_idle_calls_costs_no_slot_either() {
+    loses_no_slot_on_a_forgetful_path(Duration::from_millis(1400));
+}
+
+fn loses_no_slot_on_a_forgetful_path(way: Duration) {
     let params = Params { round_ms: 4000, slot_rounds: SLOT, epoch_rounds: 8 * SLOT, ..params() };
     let mut rig = Rig::new(params, 5);
     let phone = rig.add_phones(1);
-    rig.world.watch(forgetful_path(phone.0, params.round()));
+    rig.world.watch(forgetful_path(phone.0, params.round(), way));
     rig.connect(phone);
     rig.run(3 * SLOT);
     rig.world.with(phone, |one, _| one.events.clear());
-    let slots = greetings(&mut rig, 48, forgetful_path(phone.0, params.round()));
-    assert_eq!((slots.len(), unconfirmed(&rig, phone)), (48, 0));
+    let slots = greetings(&mut rig, 48, forgetful_path(phone.0, params.round(), way));
+    assert_eq!(slots.len(), 48);
+    assert_eq!(unconfirmed(&rig, phone), 0, "slots were lost");
     let second_calls = slots.values().filter(|hellos| hellos.len() > 1).count();
     assert!((5..=7).contains(&second_calls), "{second_calls} in six terms");
 }
