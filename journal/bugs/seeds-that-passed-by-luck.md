@@ -18,9 +18,9 @@ The first three seeds are not counted as mended. They are kept in `seeds/chancy`
 | Seed | Known issue |
 | --- | --- |
 | 13002189 | A hop sent four batches at once, two of them again for a hostile exit. Its connection to the hop before then stood still for a round, with receipts in it, and that sound link was named. We take it for loss on a full line. No test shows it without luck |
-| 13004051, 13004328, 13004657, 13005078, 13005137, 13005163, 13005327, 13005329 | One seat of four is silent, and others restart or lose a disk. We went by their faults, and traced none |
+| 13004051, 13004328, 13004657, 13005078, 13005137, 13005163, 13005327, 13005329, 13006041, 13006071, 13006391 | One seat of four is silent, and others restart or lose a disk. We went by their faults, and traced none |
 | 13004057 | [Garbled answers went to a dead relay](cheats-that-leave-no-proof.md) |
-| 13004466 | [A false dispute after a setback](false-dispute-after-a-setback.md) |
+| 13004466, 13006269 | [A false dispute after a setback](false-dispute-after-a-setback.md) |
 | 13005503 | An entry kept back one empty batch of a closed cascade, which harmed nobody. It disputed its second hop and rested, and the checker asks for a cut as well. We left the checker as it is |
 
 The last three ended in `TooLate` at the second hop. In each the authorities' disks failed or they restarted, and the refusal came seven rounds or more after the start of the next epoch.
