@@ -54,11 +54,14 @@ impl Run<'_> {
         let cut = any(&|one| one.cuts.iter().any(|ends| ends.contains(&id)));
         let suspended = any(&|one| one.suspended.contains(&id));
         let place = self.place(node, cheat);
-        // Blame for a silence can fairly stop at a neighbour that is hostile or down as well.
+        // Blame for a silence can fairly stop at a neighbour that is hostile or down as well. And
+        // a cascade that another relay has closed sends empty batches, for which nobody waits.
         let alone = place.is_some_and(|(batch, hop)| {
             let rounds = batch.round..batch.round + Schedule::DELIVERY_ROUNDS;
+            let is_loaded = self.record.batches.get(&batch).is_some_and(|one| one.accepted > 0);
+            let matters = |at: usize| at != hop && (!is_loaded || at.abs_diff(hop) == 1);
             let mut relays = self.relays_of(&batch).enumerate();
-            relays.all(|(at, other)| at.abs_diff(hop) != 1 || self.is_sound(other, rounds.clone()))
+            relays.all(|(at, other)| !matters(at) || self.is_sound(other, rounds.clone()))
         });
         let is_entry = place.is_some_and(|(_, hop)| hop == 0);
         let obstructs = matches!(behaviour, Deaf | Backdate | FeignSetback | Quarrel | DropNoAck)
