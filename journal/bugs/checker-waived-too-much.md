@@ -17,5 +17,5 @@
 - **Tests.** In `crates/testing/sim/tests/checker.rs`.
 - **What then failed.** Of 300 seeds, one: 281, in which a dribbler puts off the entry's notice to the sixteenth round. We had expected the narrower lost disk to fail dozens, but a lost mix key has been a drain since it stopped cutting links.
 - **Wrong guess.** With no excuse for a flaky disk, seven seeds failed. Each failed write is a lapse of its own, so that one stays.
-- **Too strict.** We first let only a neighbour excuse a missing cut. Seed 99 then failed for an entry that kept back the empty batches of a cascade which a third hop's conviction had closed. No verdict named it, and no packet was lost. Such batches have the old rule.
+- **Too strict.** We first let only a neighbour excuse a missing cut. Seed 99 then failed for an entry that kept back the empty batches of a cascade which a third hop's conviction had closed. No verdict named it, and no packet was lost. Such batches have the old rule, and seed 13005503 was another.
 - **Left.** A fourth lapse still excuses a suspension, since that is the rule.

@@ -21,7 +21,7 @@ In each of these, an honest relay can be in a run that looks the same to everyon
 
 | The exception | The run that looks the same | Expected to fail |
 | --- | --- | --- |
-| The wait for a receipt is ⅞ of a round longer while the sender is hindered, or bridging | The next hop has signed, and its receipt is in the sender's own full line | `ignoring_a_batch_costs_the_link_in_one_round_though_its_sender_is_hindered` |
+| The wait for a receipt is longer while the sender is hindered, or bridging | The next hop has signed, and its receipt is in the sender's own full line | `ignoring_a_batch_costs_the_link_in_one_round_though_its_sender_is_hindered` |
 | A relay that drops a whole batch in silence is suspended, or has three free lapses, and is not expelled | It crashed. For the same reason, floods can use up an honest relay's lapses | `a_relay_that_signs_for_a_batch_and_drops_all_of_it_is_expelled` |
 | An honest relay rests with a hostile neighbour | The two have swapped parts. [Escorts](../escorts.md) were tried, to tell them apart | `an_obstructor_takes_no_honest_neighbour_out_with_it` |
 | An entry keeps its place while it loses under a third of its packets, shows a token and leaves the packet out, or fills its batches itself | A third of its doors are hostile and lose those packets, or it has a crowd of real phones. It has signed nothing for them | `an_entry_that_keeps_a_tenth_of_its_answers_loses_its_place` |

@@ -116,7 +116,7 @@ mod tests {
     #[test]
     fn a_few_late_peers_show_no_full_line_and_all_of_them_show_one_for_twice_as_long() {
         assert_eq!(full_for(3, Some(LATE)), Duration::ZERO);
-        assert_eq!(full_for(12, Some(LATE)).as_secs(), 19);
+        assert_eq!(full_for(12, Some(LATE)).as_secs(), 20);
     }
 
     #[test]

@@ -34,6 +34,7 @@ fn four_times_what_the_lines_carry_costs_them_no_goodput() {
 }
 
 /// Calls fill the lines before any door can turn them away, and batches lose segment after segment.
+/// That is only partly mended: about one deal in five still cuts the entry's link.
 #[test]
 fn a_spike_of_calls_that_fill_the_lines_by_themselves_names_no_sound_link() {
     let mut simulation = Simulation::of(
@@ -78,7 +79,9 @@ fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_en
 
 /// Batches queue at links that are still mending, until they are too late for the next hop.
 #[test]
-#[should_panic(expected = "sound links were named")]
+#[should_panic(
+    expected = r#"it broke ["verdicts that name sound links", "sound links cut", "late verdicts"]"#
+)]
 fn a_long_overload_names_no_sound_link_though_relays_fail_in_it() {
-    assert_eq!(ORDEAL.packets.wrongly_named, 0, "sound links were named");
+    ORDEAL.assert_passed();
 }

@@ -239,6 +239,7 @@ impl Stage {
             behaviour: block.behaviour.to_string().parse()?,
             count: block.count,
             per_epoch: block.per_epoch,
+            colluders: self.colluders(),
             rounds: NOT_YET,
         };
         let (from_s, mut told) = (block.from_s, [0; 2]);

@@ -3,7 +3,7 @@
 
 mod tricks;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use lanternwire_machine::{Address, Bytes, CallId, Duration, Input, Io, Machine, Now, Steady};
@@ -45,6 +45,7 @@ pub struct Plan {
     pub per_epoch: u32,
     /// The rounds in which they do.
     pub rounds: Range<Round>,
+    pub colluders: BTreeSet<NodeId>,
 }
 
 pub struct Mob {

@@ -208,15 +208,16 @@ impl Mob {
         Some(())
     }
 
-    /// A door of a lane whose own cascade this now is. It is never the entry, which may pick a
-    /// victim among its own callers: a mob reads no answer, and would complain of nothing.
+    /// A door of a lane whose own cascade this now is. It is never a hostile entry, which may
+    /// pick a victim among its own callers: a mob reads no answer, and would complain of nothing.
     fn some_door(&self, cascade: u16, io: &mut Io) -> Option<(Group, NodeId, Address)> {
         let round = self.round(io.now);
         let (roster, group) = (self.running(round), |lane| Group { lane, index: 0 });
         let (order, groups) = (Order::new(roster, round)?, (0..roster.params.lanes).map(group));
         let group = groups.filter(|one| order.cascade(*one, 0) == cascade).choose(io.rng)?;
         let entry = roster.cascades[usize::from(cascade)][0].id;
-        let doors = roster.doors().of(group.lane).filter(|(id, _)| *id != entry);
+        let is_shunned = self.plan.colluders.contains(&entry);
+        let doors = roster.doors().of(group.lane).filter(|(id, _)| !is_shunned || *id != entry);
         let (id, address) = doors.choose(io.rng)?;
         Some((group, *id, address.clone()))
     }
