@@ -124,4 +124,18 @@ mod tests {
         assert_eq!(full_for(12, None).as_secs(), 20);
         assert!(full_for(6, None) < 2 * STALE);
     }
+
+    #[test]
+    #[should_panic(expected = "stopped peers showed a full line")]
+    fn peers_that_have_stopped_show_no_full_line_though_only_three_others_echo() {
+        let (mut glut, step) = (Glut::default(), Duration::from_millis(50));
+        for turn in 0..1200 {
+            let (peer, now) = (NodeId([(turn % 7) as u8; 32]), step * turn);
+            glut.probed(peer, step, now);
+            if turn % 7 < 3 {
+                glut.echoed(peer, Duration::ZERO, now);
+            }
+        }
+        assert!(glut.total(step * 1200) < 2 * STALE, "stopped peers showed a full line");
+    }
 }

@@ -150,6 +150,23 @@ fn a_replica_that_was_cut_off_from_a_reply_never_says_that_there_is_none() {
     }));
 }
 
+/// It catches up after each failed write, which works until there is something to fetch.
+#[test]
+#[should_panic(expected = "the tip showed")]
+fn a_replica_with_a_full_disk_answers_alike_before_and_after_a_tip() {
+    let (mut rig, _desk) = newsroom();
+    rig.run(20);
+    rig.world.disk(rig.replicas[0]).set_full(true);
+    let answers = |rig: &mut Rig| {
+        rig.run(4);
+        rig.ask(0, &[Payload::Loop]).is_some()
+    };
+    answers(&mut rig);
+    let before = answers(&mut rig);
+    rig.tip(1, "tip");
+    assert_eq!(answers(&mut rig), before, "the tip showed");
+}
+
 #[test]
 fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
     let (mut rig, desk) = newsroom();

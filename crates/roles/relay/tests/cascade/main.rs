@@ -8,6 +8,7 @@ mod epochs;
 mod faults;
 mod heavy;
 mod hindrance;
+mod launch;
 mod ledger;
 mod lies;
 mod rig;
