@@ -130,9 +130,15 @@ impl CatchUp {
         if let Some(page) = self.page.take_if(|page| page.missing.is_empty()) {
             self.copied = page.next;
             if !page.more {
+                // A peer that has begun to copy may lack what the third holds, so that gets its turn.
+                let is_copying = self.is_whole && !page.caught_up;
                 (self.done, self.is_whole) = (true, page.caught_up);
-                self.is_current = !page.is_stale;
-                self.due = now + params.rounds(if self.is_current { PASS_ROUNDS } else { 0 });
+                self.is_current = !page.is_stale && (self.is_current || !is_copying);
+                self.due = match (self.is_current, is_copying) {
+                    (true, _) => now + params.rounds(PASS_ROUNDS),
+                    (false, true) => now + params.round() / 2,
+                    (false, false) => now,
+                };
             }
         }
     }

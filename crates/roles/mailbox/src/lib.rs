@@ -7,6 +7,7 @@
 //! - A slice with a few tips costs the same writes, syncs and messages as one with none.
 //! - After any start or any loss, it compares all that it holds with its peers before it answers.
 //! - After a failed write or a silence it catches up again first, or "nothing waits" could be false.
+//! - While its writes fail it answers nothing. Otherwise the first tip that it missed would show.
 //! - Nothing is erased but by a [`Confirmed`] time.
 
 pub mod backlog;
@@ -141,6 +142,8 @@ struct Totals {
 #[derive(Default)]
 struct DiskHealth {
     write_failed: bool,
+    /// The round in which a write was last tried only to see whether it works again.
+    probed: Round,
     checkpoint_failed: bool,
     papers_unsaved: bool,
 }
@@ -337,9 +340,13 @@ impl Replica {
         self.papers.card.iter().flat_map(|card| card.body.desks.iter().copied()).chain([self.root])
     }
 
-    fn may_answer(&self) -> bool {
+    fn is_current(&self) -> bool {
         let is_whole = self.caught_up || self.peers.iter().any(|peer| peer.done && peer.is_whole);
         is_whole && (self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current))
+    }
+
+    fn may_answer(&self) -> bool {
+        self.is_current() && !self.disk.write_failed
     }
 
     fn keep_time(&mut self, follower: &Follower, io: &Io) {
@@ -429,11 +436,12 @@ impl Replica {
             self.save_papers(io);
             let tidied = self.receipts.tidy(io.disk, &self.params, confirmed);
             let result = self.depot.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
-            // With nothing to store, it would otherwise never learn that there is room again.
-            if note(&mut self.disk.checkpoint_failed, result) && self.disk.write_failed {
-                let probe = self.depot.write(io.disk, Vec::new(), talk::room(&self.params));
-                note(&mut self.disk.write_failed, probe);
-            }
+            note(&mut self.disk.checkpoint_failed, result);
+        }
+        // With nothing to store, it would otherwise never learn that there is room again.
+        if self.disk.write_failed && std::mem::replace(&mut self.disk.probed, round) != round {
+            let probe = self.depot.write(io.disk, Vec::new(), talk::room(&self.params));
+            note(&mut self.disk.write_failed, probe);
         }
     }
 }

@@ -94,7 +94,7 @@ impl Replica {
                 "It holds millions of fragments, most likely junk, so tips may be slow to get in \
                  until those expire. Tell the newsroom.",
             ),
-            (!self.may_answer(), "It is copying from the other replicas, or can't reach them."),
+            (!self.is_current(), "It is copying from the other replicas, or can't reach them."),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
             (
                 keyed && !is_readable,

@@ -150,9 +150,44 @@ fn a_replica_that_was_cut_off_from_a_reply_never_says_that_there_is_none() {
     }));
 }
 
-/// It catches up after each failed write, which works until there is something to fetch.
 #[test]
-#[should_panic(expected = "the tip showed")]
+fn a_replica_that_missed_a_reply_does_not_go_by_a_peer_that_has_just_lost_its_disk() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.tip(0, "tip");
+    rig.run(2);
+    rig.world.partition([rig.replicas[0].into()]);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(6);
+    rig.world.kill(desk.node);
+    rig.world.heal();
+    let (far, delay) = (rig.replicas[2].0, rig.params.round() / 16);
+    rig.world.watch(move |passing| match passing.from == far {
+        true => Fate::Delay(delay),
+        false => Fate::Pass,
+    });
+    rig.wipe(rig.replicas[1].0);
+    let poll = conversation.poll(&rig.params, rig.round(), &mut rig.rng);
+    assert_ne!(rig.ask(0, &[poll]), Some(vec![Answer::Nothing]));
+    assert_eq!(rig.replies(0, &mut conversation), ["reply"]);
+}
+
+#[test]
+fn replicas_that_all_had_full_disks_answer_within_two_rounds_of_having_room() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let replicas = rig.replicas.clone();
+    for rounds in [3, 7, 11] {
+        replicas.iter().for_each(|one| rig.world.disk(*one).set_full(true));
+        assert!((0..3).all(|replica| rig.ask(replica, &[Payload::Loop]).is_none()));
+        rig.run(rounds);
+        replicas.iter().for_each(|one| rig.world.disk(*one).set_full(false));
+        rig.run(2);
+        assert!(replicas.iter().all(|one| rig.world.status(*one)["ready"] == true));
+        assert!(rig.ask(0, &[Payload::Loop]).is_some());
+    }
+}
+
+#[test]
 fn a_replica_with_a_full_disk_answers_alike_before_and_after_a_tip() {
     let (mut rig, _desk) = newsroom();
     rig.run(20);
