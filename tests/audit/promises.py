@@ -122,7 +122,7 @@ class Audit:
         span = (first, first + DELIVERY_ROUNDS)
         parts = [self.part(relay) for relay in batch.relays]
         may_dribble = any(
-            part["behaviour"]
+            part["behaviour"] == "dribble"
             or sum(one["kind"] != "restart" for one in self.faults_of(part, "relay", *span)) > 1
             for part in parts
         )
@@ -249,6 +249,7 @@ class Audit:
                     require(convicts(expulsion.proof).signer == expulsion.relay, "another's proof")
                 record = hashed("lanternwire/1/record", raw[1 + len(head.certified.raw) :])
                 require(record == directory.record, UNSIGNED)
+                head.rebuilt = raw[-1]  # The record's last field.
             except Broken as error:
                 self.broken["false document"].append(f"epoch {epoch} at seat {seat}: {error}")
                 continue

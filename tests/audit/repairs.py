@@ -9,6 +9,7 @@ from .formats import HOPS, Value
 LEAST_ROUNDS = 2
 STINT_ROUNDS = 100
 CUT_EPOCHS = 24
+RATION = 6
 
 
 def cuts_of(head: Value) -> set[frozenset[bytes]]:
@@ -24,14 +25,18 @@ def due(head: Value) -> int:
     return int(directory.starts + directory.params.epoch_rounds)
 
 
-def is_reset(head: Value, last: Value, draw: Value) -> bool:
-    """Whether it is a stint's first, after a directory with a cascade that wasn't drawn."""
+def begins_a_stint(head: Value, last: Value, draw: Value) -> bool:
     first, rounds = draw.certified.directory.starts, draw.certified.directory.params.epoch_rounds
     stint = -(-rounds // max(1, rounds // STINT_ROUNDS))
     before, now = ((one.certified.directory.starts - first) // stint for one in (last, head))
+    return bool(now > before)
+
+
+def is_reset(head: Value, last: Value, draw: Value) -> bool:
+    """Whether it is a stint's first, after a directory with a cascade that wasn't drawn."""
     drawn = {frozenset(cascade) for cascade in cascades_of(draw)}
     new = [cascade for cascade in cascades_of(last) if frozenset(cascade) not in drawn]
-    return bool(now > before and new)
+    return begins_a_stint(head, last, draw) and bool(new)
 
 
 def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
@@ -41,7 +46,8 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     # Past its ration, a repair goes back to the draw's cascades if those are more than it can keep.
     working = sum(positions.keys() >= {*cascade} for cascade in cascades_of(last))
     is_drawn = {*map(frozenset, cascades)} <= {*map(frozenset, drawn)}
-    goes_back = is_drawn and len(cascades) > working
+    left = RATION - (0 if begins_a_stint(head, last, draw) else last.rebuilt)
+    goes_back = is_drawn and len(cascades) > working + left
     kept = drawn if goes_back or is_reset(head, last, draw) else cascades_of(last)
     whole = [cascade for cascade in kept if positions.keys() >= {*cascade}]
     # Only the relays of a cascade with a cut within it, before or after, may change their order.

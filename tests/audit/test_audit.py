@@ -239,9 +239,15 @@ def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
 
 @pytest.mark.parametrize(
     ("exit_does", "rounds", "is_late"),
-    [(None, 10, False), (None, 13, True), ("stonewall", 24, False), ("stonewall", 27, True)],
+    [
+        (None, 10, False),
+        (None, 13, True),
+        ("stonewall", 13, True),
+        ("dribble", 24, False),
+        ("dribble", 27, True),
+    ],
 )
-def test_a_verdict_has_ten_rounds_or_those_of_witnesses_if_a_relay_is_hostile(
+def test_a_verdict_has_ten_rounds_or_those_of_witnesses_if_a_relay_dribbles(
     run: Run, exit_does: str | None, rounds: int, is_late: bool
 ) -> None:
     audit = faultless(run)
@@ -346,3 +352,23 @@ def test_a_doctored_repair_fails(run: Run, doctor: Callable[[Value, Value], None
     assert not check_repairs({1: draw, 2: repair}, audit.params, counts) and counts["repairs"] == 1
     doctor(repair, draw)
     assert len(check_repairs({1: draw, 2: repair}, audit.params, counts)["false repair"]) == 1
+
+
+@pytest.mark.parametrize(("rebuilt", "faults"), [(5, 1), (6, 0)])
+def test_a_repair_goes_back_to_the_draw_only_past_its_ration(
+    run: Run, rebuilt: int, faults: int
+) -> None:
+    audit = Audit(run)
+    draw = audit.epochs[max(audit.epochs)]
+    draw.cuts.clear()
+    epochs = {1: draw}
+    for epoch in (2, 3):
+        epochs[epoch] = copy.deepcopy(epochs[epoch - 1])
+        epochs[epoch].certified.directory.starts += 2
+        epochs[epoch].certified.directory.params.epoch_rounds -= 2
+    # The first repair is one cascade short, and has the others in an order of its own.
+    epochs[2].certified.directory.cascades.pop()
+    epochs[2].certified.directory.cascades[0].reverse()
+    epochs[2].rebuilt = rebuilt
+    found = check_repairs(epochs, audit.params, Counter())["false repair"]
+    assert len([one for one in found if one.startswith("epoch 3")]) == faults

@@ -16,7 +16,7 @@ from .source_steps import SMALL
 from .steps import Visit, sign_in
 from .timing import Calendar
 
-PATIENCE_MS = 90_000
+PATIENCE_MS = 60_000
 expect.set_options(timeout=PATIENCE_MS)
 
 

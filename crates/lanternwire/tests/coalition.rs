@@ -65,13 +65,25 @@ impl Coalition {
         self.status_at(authority)["epoch"].as_u64().unwrap_or(0)
     }
 
+    /// What `doctor` makes of one thing. Others depend on the machine.
+    fn doctor(&self, home: &str, name: &str) -> Value {
+        let said = run(self.path(), &format!("doctor --json --home {home}"));
+        let checks: Vec<Value> = serde_json::from_slice(&said.stdout).unwrap();
+        checks.into_iter().find(|check| check["name"] == name).unwrap()
+    }
+
     fn shows(&self, words: &str) -> bool {
         let shown = run(self.path(), "coalition show --genesis genesis.bin");
         String::from_utf8_lossy(&shown.stdout).contains(words)
     }
 }
 
-fn found() -> Coalition {
+fn put_off(charter: &str, days: u64) -> String {
+    let start = charter.lines().find_map(|line| line.strip_prefix("start_ms = ")).unwrap();
+    charter.replace(start, &(start.parse::<u64>().unwrap() + days * 86_400_000).to_string())
+}
+
+fn found(days_to_start: u64) -> Coalition {
     let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(37).unwrap());
     let mut it = Coalition { servers: Vec::new(), folder, ports };
     it.step("begin ceremony --name Test");
@@ -81,6 +93,7 @@ fn found() -> Coalition {
     let text = text
         .replace("epoch_rounds = 900", "epoch_rounds = 12")
         .replace("slot_rounds = 12", "slot_rounds = 2");
+    let text = put_off(&text, days_to_start);
     fs::write(&charter, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
 
     for name in FOUNDERS {
@@ -197,6 +210,10 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
         });
         eventually("it says so", || {
             passes(it.path(), &format!("status --home {home}")).contains("state      ready")
+        });
+        let reached = format!("{} is reached", at[place].trim_start_matches("--replica "));
+        eventually("doctor tries its new address", || {
+            it.doctor(&home, "ports")["detail"].to_string().contains(&reached)
         });
     }
     let list = "desk --home desk --name editor --passphrase-file desk.phrase list";
@@ -319,7 +336,7 @@ fn audit(it: &Coalition) {
 
 #[test]
 fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes_its_audit() {
-    let mut it = found();
+    let mut it = found(0);
     invite_relays(&mut it);
     let replicas = admit_newsroom(&mut it);
     replace_a_key(&mut it);
@@ -330,15 +347,18 @@ fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes
 }
 
 #[test]
+fn doctor_blames_no_clock_before_the_start() {
+    let clock = found(1).doctor("ada/witness", "clock");
+    assert_eq!(clock["result"], "ok", "{clock}");
+}
+
+#[test]
 fn an_invitation_that_is_written_before_the_start_lasts_its_days_from_then() {
     let folder = tempfile::tempdir().unwrap();
     let step = |args: &str| passes(folder.path(), &format!("coalition {args}"));
     step("begin ceremony --name Test");
     let charter = folder.path().join("ceremony/charter.toml");
-    let text = fs::read_to_string(&charter).unwrap();
-    let start = text.lines().find_map(|line| line.strip_prefix("start_ms = ")).unwrap();
-    let later = start.parse::<u64>().unwrap() + 30 * 86_400_000;
-    fs::write(&charter, text.replace(start, &later.to_string())).unwrap();
+    fs::write(&charter, put_off(&fs::read_to_string(&charter).unwrap(), 30)).unwrap();
     step(
         "join ceremony --keys keys --name Ada --authority a.example:1 --witness a.example:2 --public-port 3",
     );

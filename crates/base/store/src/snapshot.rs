@@ -66,7 +66,7 @@ pub fn load<T: BorshDeserialize>(
         .map_err(|_| Error::damaged(file, PREAMBLE as u64, "its value doesn't decode"))
 }
 
-/// Like [`load`], for a value that can be fetched again: a damaged one is warned of, and is `None`.
+/// Like [`load`], for a value that can be had again: a damaged one is warned of, and is `None`.
 pub fn salvage<T: BorshDeserialize>(
     disk: &mut dyn Disk,
     file: &str,
@@ -87,7 +87,11 @@ pub(crate) fn warn_of_damage(error: &Error) {
         Error::Disk { file, cause } => (file, None, cause.to_string()),
         Error::Newer { .. } => return,
     };
-    tracing::warn!(file, offset, "{what}, so what it held is fetched again; check the disk");
+    tracing::warn!(
+        file,
+        offset,
+        "{what}, so what it held is fetched or drawn again; check the disk"
+    );
 }
 
 /// Removes the file, if there is one.

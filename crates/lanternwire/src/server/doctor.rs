@@ -57,12 +57,14 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     };
     check("key", key(home));
     check("process", process(running.as_ref(), &asked));
-    check("ports", ports::check(home, running.is_some(), traffic));
+    let found = Witnesses::find(&home.network);
+    let newest = found.as_ref().ok().map(|found| &found.newest);
+    check("ports", ports::check(home, newest, running.is_some(), traffic));
     if let Some(traffic) = traffic {
         check("line", line(traffic));
         check("version", version(running.as_ref().and_then(|one| one.release), traffic));
     }
-    match Witnesses::find(&home.network) {
+    match found {
         Ok(found) => {
             check("witnesses", witnesses(&found));
             check("clock", clock(home, &found));
@@ -136,12 +138,17 @@ fn clock(home: &Home, found: &Witnesses) -> Found {
         let (before, answer) = (ours(), ask(&home.network, at, &Request::Status, TIMEOUT));
         let Ok(Response::Status(status)) = answer else { return None };
         let theirs = i128::from(home.network.start_ms) + i128::from(status.time_ms);
-        Some(theirs.max(before).min(ours()) - theirs)
+        // Until the start, a witness's time stands at zero.
+        let is_early = status.time_ms == 0 && before <= theirs;
+        Some((!is_early).then(|| theirs.max(before).min(ours()) - theirs))
     };
     let mut errors: Vec<_> =
         in_parallel(&found.addresses, ahead_ms).into_iter().flatten().collect();
     errors.sort_unstable();
     let error = errors.get(errors.len() / 2).context("no witness told the time; try again")?;
+    let Some(error) = error else {
+        return Ok((Grade::Ok, "witnesses tell no time until the network starts".into()));
+    };
     let close = error.unsigned_abs() < home.network.params.round().as_millis() / 2;
     let fact = format!("{error:+} ms from the witnesses' median");
     graded(close, fact, "turn on time synchronisation: `timedatectl set-ntp true`")

@@ -5,12 +5,18 @@ use std::net::{SocketAddr, UdpSocket};
 
 use anyhow::{bail, ensure};
 use lanternwire_node::{Error, Home, Role, Traffic};
-use lanternwire_protocol::Address;
+use lanternwire_protocol::{Address, Roster};
 
 use super::doctor::{Found, Grade, TIMEOUT, graded};
 
 /// If the server isn't running, this listens in its place for the length of the check.
-pub fn check(home: &Home, running: bool, traffic: Option<&Traffic>) -> Found {
+/// Only the `newest` directory says where a seat or a replica is now.
+pub fn check(
+    home: &Home,
+    newest: Option<&Roster>,
+    running: bool,
+    traffic: Option<&Traffic>,
+) -> Found {
     let settings = &home.settings;
     let ours = [settings.listen].into_iter().chain(settings.listen_public);
     let listening = ours.clone().filter(|_| !running).map(lanternwire_node::listen);
@@ -21,9 +27,9 @@ pub fn check(home: &Home, running: bool, traffic: Option<&Traffic>) -> Found {
         }
         listening => listening?,
     };
-    let addresses = advertised(home);
+    let addresses = advertised(home, newest.unwrap_or(&Roster::founding(&home.network)));
     if addresses.is_empty() {
-        let fact = format!("the genesis gives no address for {}", settings.listen);
+        let fact = format!("no directory that could be had lists {}", settings.listen);
         return graded(false, fact, "connect to it from another machine");
     }
     let called = traffic.map_or([false; 2], |it| [it.strain.dialled_in > 0, it.requests > 0]);
@@ -75,10 +81,10 @@ fn elsewhere(address: &Address, found: SocketAddr, cause: &io::Error) -> String 
     )
 }
 
-fn advertised(home: &Home) -> Vec<Address> {
-    let (id, mut seats) = (home.identity.id(), home.network.seats.iter().map(|seat| &seat.body));
+fn advertised(home: &Home, roster: &Roster) -> Vec<Address> {
+    let (id, mut seats) = (home.identity.id(), roster.seats.iter().map(|seat| &seat.body));
     let both = |one: lanternwire_protocol::Endpoint| vec![one.peers.clone(), one.public()];
-    let replicas = home.network.newsrooms.iter().flat_map(|one| &one.replicas);
+    let replicas = roster.newsrooms.iter().flat_map(|one| &one.replicas);
     let found = match home.settings.role {
         Role::Relay => home.settings.endpoint().map(both),
         Role::Witness => {

@@ -20,9 +20,10 @@ pub struct MixKeys {
 }
 
 impl MixKeys {
+    /// Damaged keys count as lost, which costs a lapse. The ledger beside them is still of use.
     pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
         let stored: BTreeMap<Epoch, Secret> =
-            snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
+            snapshot::salvage(disk, FILE, VERSION)?.unwrap_or_default();
         let keys = stored.iter().map(|(epoch, key)| (*epoch, MixSecret::from_bytes(key.0)));
         Ok(Self { keys: keys.collect(), stale: false })
     }

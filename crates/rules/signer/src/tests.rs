@@ -171,6 +171,17 @@ fn a_note_replaces_no_receipt() {
 }
 
 #[test]
+fn damaged_mix_keys_are_drawn_afresh_and_the_ledger_is_kept() {
+    let disk = &mut MemoryDisk::new();
+    let (mut signer, layer) = open(disk, 1);
+    let signed = mix(&mut signer, layer, &[2], disk).unwrap().receipt.clone();
+    disk.write("mix-keys", 20, b"damage").unwrap();
+    let (mut signer, next) = open(disk, 2);
+    assert_ne!(next.mix_key, layer.mix_key);
+    assert_eq!(signer.ledger_mut().page(&layer.batch, disk).receipt, Some(signed));
+}
+
+#[test]
 fn a_used_mix_key_leaves_a_full_disk_and_the_others_return_with_room() {
     let disk = &mut MemoryDisk::new();
     let (mut signer, used) = open(disk, 1);
