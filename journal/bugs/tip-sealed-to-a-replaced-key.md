@@ -10,6 +10,6 @@
 
 **Test.** `nothing_leaves_under_a_key_that_was_replaced_while_the_phone_was_off`, `a_tip_that_only_a_lost_desk_could_open_reaches_its_successor` and `an_unread_tip_is_sealed_afresh_to_a_new_key_and_is_shown_once`.
 
-**Cost.** A phone can't tell a routine change of key from the others, so each one sends its unread tips once more. A tip that is locked away under a replaced key waits for the next unlock. A tip whose text has been cleared, or that an earlier release sealed, can't be sealed again, and fails after a take-over.
+**Cost.** A phone can't tell a routine change of key from the others, so each one sends its unread tips once more. A tip that is locked away under a replaced key waits for the next unlock. A tip whose text has been cleared can't be sealed again.
 
 **Rejected.** Letting the second sealing name the first. A broken replica knows that name, and could have had the desk drop the true tip as a copy.

@@ -18,9 +18,11 @@ const MAX_THREAD_BYTES: usize = 2 << 20;
 impl Desk {
     pub(crate) fn take_tip(&mut self, tip: &Shown) {
         let source = tip.thread.id();
-        if self.canary.catch(source, &tip.text, self.inbox.summary().round)
-            || self.owed.deleted.contains(&tip.id)
-            || self.store.of_source(source).any(|thread| thread.has(tip.id))
+        let is_known = |id| {
+            self.owed.deleted.contains(&id) || self.store.of_source(source).any(|one| one.has(id))
+        };
+        if std::iter::once(tip.id).chain(tip.alias).any(is_known)
+            || self.canary.catch(source, &tip.text, self.inbox.summary().round)
         {
             return;
         }

@@ -107,6 +107,7 @@ pub enum Progress {
     /// It is the newsroom's reply.
     Received,
     Expired,
+    InDoubt,
 }
 
 impl Progress {
@@ -118,6 +119,7 @@ impl Progress {
             Self::Read => "read",
             Self::Failed => "failed",
             Self::Expired => "expired, no receipt",
+            Self::InDoubt => "in doubt",
             Self::Received => "reply",
         }
     }
@@ -132,6 +134,7 @@ impl From<State> for Progress {
             State::Read => Self::Read,
             State::Failed => Self::Failed,
             State::Expired => Self::Expired,
+            State::InDoubt => Self::InDoubt,
         }
     }
 }
@@ -151,7 +154,7 @@ impl Message {
 
     /// Whether its source may have to send it again.
     pub(crate) fn has_miscarried(&self) -> bool {
-        matches!(self.state, Progress::Failed | Progress::Expired)
+        matches!(self.state, Progress::Failed | Progress::Expired | Progress::InDoubt)
     }
 
     /// A cleared message keeps its place, since messages are found by their numbers.

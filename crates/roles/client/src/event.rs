@@ -148,11 +148,13 @@ pub enum State {
     Stored,
     /// A journalist has opened it, so the phone keeps its fragments no longer.
     Read,
-    /// It expired before the mailbox had all of it, or it can't be sealed for a desk that has taken
-    /// the newsroom over.
+    /// It can be sent no more, and some of it never left.
     Failed,
     /// It was stored, the mailbox holds it no longer, and no word has come that it was opened.
     Expired,
+    /// It can be sent no more, and a desk may have it or not. All of it left and not all was
+    /// confirmed, or it can't be sealed for a desk that has taken the newsroom over.
+    InDoubt,
 }
 
 /// Why a message was not queued. Nothing was changed.

@@ -4,7 +4,7 @@
 //! A tip is shown as new at most once. It is shown only when two replicas have synced its mark, and
 //! after any start nothing is fetched until the marks of two replicas have been read. A crash
 //! between marking and showing offers the tip again, as one that is not fresh. So an owner that
-//! stores tips drops the ids that it knows, and keeps the others.
+//! stores tips drops the ids and aliases that it knows, and keeps the others.
 
 mod beat;
 mod earlier;
@@ -115,6 +115,8 @@ pub enum Event {
 #[derive(Clone)]
 pub struct Shown {
     pub id: MessageId,
+    /// The id that another sealing of it would have, if that differs.
+    pub alias: Option<MessageId>,
     pub thread: ThreadKey,
     pub text: String,
     /// False if it was marked before, and so may have been shown. It is then a recovery, not news.

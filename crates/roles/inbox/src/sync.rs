@@ -139,21 +139,25 @@ impl Inbox {
             return self.register.add(Name::Shut(name), self.era());
         }
         // A phone seals a tip afresh when its key is replaced, and both sealings may open here.
-        let id = tip.id(name);
-        if id != name {
+        let (id, alias) = tip.ids(name);
+        let ids = || std::iter::once(id).chain(alias);
+        let is_copy =
+            ids().any(|id| self.register.has(Name::Taken(id)) || self.unshown.0.contains(&id));
+        if is_copy || id != name {
             self.register.add(Name::Taken(name), self.era());
-            if self.has(id) {
-                return;
-            }
         }
-        let marked = |mark| self.register.has(Name::Mark(config.keys.mark(mark, id)));
+        if is_copy {
+            return;
+        }
+        let marked =
+            |mark| ids().any(|id| self.register.has(Name::Mark(config.keys.mark(mark, id))));
         self.status.tips_unreadable += u64::from(expired);
         if expired || marked(Mark::Deleted) {
             return self.register.add(Name::Taken(id), self.era());
         }
         let fresh = !marked(Mark::Shown);
         let Tip { thread, written, number, seen, text, .. } = tip;
-        let tip = Shown { id, thread, text, fresh, worked, written, number, seen };
+        let tip = Shown { id, alias, thread, text, fresh, worked, written, number, seen };
         let mark = config.keys.mark(Mark::Shown, id);
         self.outbox.mark(mark, written);
         self.unshown.0.insert(id);

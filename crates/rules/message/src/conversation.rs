@@ -13,8 +13,8 @@ use rand::Rng as _;
 
 use crate::parcel::era_in;
 use crate::{
-    Answer, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, Niche, Payload,
-    Poll, SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text, tag_round,
+    Answer, Assembly, BadText, Era, Fragment, Heading, Letter, MAX_WORK_BITS, MessageId, Niche,
+    Payload, Poll, SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text, tag_round,
 };
 
 /// Work for another network passes for this one's about once in so many times.
@@ -128,7 +128,24 @@ impl Conversation {
     fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {
         let number = self.tips;
         self.tips = number.saturating_add(1);
-        Heading { written, number, stamp }
+        Heading { written, number, stamp, former: None }
+    }
+
+    /// For sealing afresh a tip that has no stamp, and has had so many `later` ones.
+    pub fn heading_of(&self, params: &Params, tip: &SealedTip, later: u32) -> Heading {
+        let number = self.tips.saturating_sub(later + 1);
+        Heading { written: tip.written(params), number, stamp: 0, former: Some(tip.id) }
+    }
+
+    /// Whether the letter says that a journalist has opened any sealing of this tip.
+    pub fn is_read(&self, tip: &SealedTip, letter: &Letter) -> bool {
+        [tip.id, self.key.later_id(tip.id)].iter().any(|id| letter.read.contains(id))
+    }
+
+    /// The most bytes that a text of `len` bytes would take if it were sealed now.
+    pub fn sealed_len(&self, params: &Params, len: usize) -> usize {
+        let names = 4 * self.shown.len().min(Seen::MOST) + size_of::<MessageId>();
+        SealedTip::fragments_for(params, len + names) * Fragment::room_in(params)
     }
 
     /// Seals a checked text with the work that has been done so far.
@@ -139,13 +156,13 @@ impl Conversation {
         &self,
         params: &Params,
         card: &NewsroomCard,
-        Heading { written, number, stamp }: Heading,
+        Heading { written, number, stamp, former }: Heading,
         text: &str,
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
         let (thread, nonce, seen) = (self.key.clone(), self.nonce, self.seen());
-        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp }
+        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp, former }
             .seal(params, card, rng)
     }
 

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Secret};
 use lanternwire_protocol::MailboxId;
 
+use crate::MessageId;
 use crate::payload::short;
 
 /// About four million hashes: a second on a phone.
@@ -40,6 +41,12 @@ pub struct ThreadId(#[serde(with = "hex")] pub [u8; 16]);
 impl ThreadKey {
     pub fn id(&self) -> ThreadId {
         ThreadId(short("lanternwire/1/thread-id", &[&self.0.0]))
+    }
+
+    /// The id of every later sealing of the tip with no stamp that had this name. Replicas know the
+    /// name, so with that for an id one of them could have the true tip dropped as a copy.
+    pub(crate) fn later_id(&self, name: MessageId) -> MessageId {
+        MessageId(short("lanternwire/1/later-tip-id", &[&self.0.0, &name.0]))
     }
 
     /// What work is done on. It names the newsroom, so that one effort doesn't open forty doors.

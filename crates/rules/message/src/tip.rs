@@ -32,6 +32,8 @@ pub struct Tip {
     pub text: String,
     /// 0, which is what padding reads as, if it is only ever sealed once.
     pub stamp: u64,
+    /// The name of its first sealing, if an earlier release made that, with no stamp.
+    pub former: Option<MessageId>,
 }
 
 /// What a tip keeps when it is sealed afresh, to a key that has replaced another.
@@ -40,6 +42,7 @@ pub struct Heading {
     pub written: Era,
     pub(crate) number: u32,
     pub(crate) stamp: u64,
+    pub(crate) former: Option<MessageId>,
 }
 
 /// Replies that the source had received, each named by the start of its id. It says nothing of
@@ -50,9 +53,9 @@ pub struct Seen(Vec<[u8; 4]>);
 /// A tip as the phone keeps it until the desk has read it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedTip {
-    /// What the desk knows it by. See [`Tip::id`].
+    /// What the desk knows its first sealing by. See [`Tip::ids`].
     pub id: MessageId,
-    /// From this round on, the tip has failed and must not be sent.
+    /// From this round on, it is sent only to a desk that has taken the newsroom over.
     pub send_by: Round,
     pub bytes: Vec<u8>,
 }
@@ -100,7 +103,7 @@ impl Seen {
 }
 
 impl Heading {
-    /// From this round on, the tip has failed and must not be sent.
+    /// See [`SealedTip::send_by`].
     pub fn send_by(&self, params: &Params) -> Round {
         self.written.plus(SENDING_ERAS).start(params)
     }
@@ -112,18 +115,25 @@ impl Tip {
 
     /// What a desk knows it by, given the `name` of its sealed bytes. All sealings of one tip share
     /// it, and nobody without the thread's key can make another tip that has it.
-    pub fn id(&self, name: MessageId) -> MessageId {
+    ///
+    /// Only a tip that began with no stamp has two: its first sealing's, and that of all later ones.
+    /// The one that this sealing lacks comes second.
+    pub fn ids(&self, name: MessageId) -> (MessageId, Option<MessageId>) {
         let parts: [&[u8]; 2] = [&self.thread.0.0, &self.stamp.to_le_bytes()];
-        if self.stamp == 0 { name } else { MessageId(short("lanternwire/1/tip-id", &parts)) }
+        match (self.former, self.stamp) {
+            (Some(former), _) => (self.thread.later_id(former), Some(former)),
+            (None, 0) => (name, Some(self.thread.later_id(name))),
+            (None, _) => (MessageId(short("lanternwire/1/tip-id", &parts)), None),
+        }
     }
 
     pub(crate) fn seal(&self, params: &Params, card: &NewsroomCard, rng: &mut Rng) -> SealedTip {
         let plain = Zeroizing::new(pad(self, hpke::HYBRID_OVERHEAD, Fragment::room_in(params)));
         let bytes =
             hpke::seal_hybrid(&card.reading_key, &info(&card.network, card.mailbox), &plain, rng);
-        let Self { written, number, stamp, .. } = *self;
-        let send_by = Heading { written, number, stamp }.send_by(params);
-        SealedTip { id: self.id(MessageId::of(&bytes)), send_by, bytes }
+        let Self { written, number, stamp, former, .. } = *self;
+        let send_by = Heading { written, number, stamp, former }.send_by(params);
+        SealedTip { id: former.unwrap_or(self.ids(MessageId::of(&bytes)).0), send_by, bytes }
     }
 
     /// The desk's end. The caller checks [`Tip::written`] and [`Tip::work_bits`].
@@ -134,8 +144,8 @@ impl Tip {
         sealed: &[u8],
     ) -> Option<Self> {
         let plain = Zeroizing::new(hpke::open_hybrid(key, &info(network, mailbox), sealed)?);
-        // A tip with no stamp may have too little padding to stand for one.
-        let plain = Zeroizing::new([&plain[..], &[0; size_of::<u64>()]].concat());
+        // A tip with no stamp may have too little padding to stand for the last two fields.
+        let plain = Zeroizing::new([&plain[..], &[0; size_of::<u64>() + 1]].concat());
         unpad(&plain).filter(|tip: &Self| check_text(&tip.text).is_ok())
     }
 
@@ -150,7 +160,8 @@ impl Tip {
         let (thread, nonce, written, number, last, text): (_, _, _, _, Option<_>, String) =
             unpad(&plain)?;
         check_text(&text).ok()?;
-        Some(Self { thread, nonce, written, number, seen: Seen::of(last), text, stamp: 0 })
+        let seen = Seen::of(last);
+        Some(Self { thread, nonce, written, number, seen, text, stamp: 0, former: None })
     }
 
     /// The work done for this tip's thread.
@@ -161,11 +172,16 @@ impl Tip {
 
 impl SealedTip {
     /// What sealing adds to a text, besides padding and 4 bytes for each reply that it names.
-    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + 8 + hpke::HYBRID_OVERHEAD;
+    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + 8 + 1 + hpke::HYBRID_OVERHEAD;
+
+    /// The era in which it was written.
+    pub(crate) fn written(&self, params: &Params) -> Era {
+        Era(Era::of(params, self.send_by).0.saturating_sub(SENDING_ERAS))
+    }
 
     /// The round from which no desk takes it.
     pub fn expires(&self, params: &Params) -> Round {
-        Era::of(params, self.send_by).plus(Era::LIFE - SENDING_ERAS).start(params)
+        self.written(params).plus(Era::LIFE).start(params)
     }
 
     /// How many packets it takes.

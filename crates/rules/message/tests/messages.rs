@@ -187,7 +187,7 @@ fn all_sealings_of_a_tip_have_one_id_which_no_other_thread_can_take() {
     let stranger = Conversation::new(&Secret([4; 32]), card.mailbox, 0);
     let [first, second, forged] = [&phone, &phone, &stranger].map(|one| {
         let sealed = one.seal(&params, &card, heading, TEXT, &mut rng);
-        assert_eq!(pair().open(&sealed).id(MessageId::of(&sealed.bytes)), sealed.id);
+        assert_eq!(pair().open(&sealed).ids(MessageId::of(&sealed.bytes)), (sealed.id, None));
         sealed
     });
     assert!(first.bytes != second.bytes && first.id == second.id && first.id != forged.id);

@@ -2,6 +2,8 @@
 
 use lanternwire_machine::Duration;
 
+use lanternwire_message::{Conversation, SealedTip};
+
 use super::*;
 
 #[test]
@@ -69,4 +71,41 @@ fn a_late_tip_stands_before_its_correction_though_that_has_been_read_and_answere
     office.rig.run(2);
     assert_eq!(office.texts(thread), ["first", "it was Smith", "it was not", "who?"]);
     assert_eq!(office.previews(Folder::Unread, ""), ["it was Smith"]);
+}
+
+/// A second sealing of a tip that has no stamp.
+fn seal_again(office: &mut Office, by: &Conversation, first: &SealedTip, text: &str) -> SealedTip {
+    let (params, card) = (office.rig.params, office.rig.keys().card(MAILBOX).unwrap().clone());
+    by.seal(&params, &card, by.heading_of(&params, first, 0), text, &mut office.rig.rng)
+}
+
+#[test]
+fn both_sealings_of_an_earlier_releases_tip_make_one_in_either_order_and_after_a_restore() {
+    for is_reversed in [false, true] {
+        let mut office = office();
+        let mut source = office.rig.conversation();
+        let first = office.rig.write(&mut source, "tip");
+        let mut both = [first.clone(), seal_again(&mut office, &source, &first, "tip")];
+        both.rotate_left(is_reversed.into());
+        assert!(office.rig.store(0, &both[0]));
+        office.rig.run(4);
+        let saved = office.backup();
+        assert!(office.rig.store(0, &both[1]));
+        office.rig.run(4);
+        assert_eq!(office.texts(source.thread()), ["tip"]);
+        office.restore(&saved);
+        assert_eq!(office.texts(source.thread()), ["tip"]);
+    }
+}
+
+#[test]
+fn a_stranger_who_knows_a_tips_name_cannot_have_it_dropped_as_a_copy() {
+    let mut office = office();
+    let (mut source, stranger) = (office.rig.conversation(), office.rig.conversation());
+    let tip = office.rig.write(&mut source, "tip");
+    for sealed in [seal_again(&mut office, &stranger, &tip, "forged"), tip] {
+        assert!(office.rig.store(0, &sealed));
+        office.rig.run(4);
+    }
+    assert_eq!(office.texts(source.thread()), ["tip"]);
 }

@@ -307,7 +307,7 @@ impl Handset {
                 let is_stranded = desk.is_some_and(|desk| mail.is_stranded(id, number, desk));
                 if mail.is_unsealed(id, number) {
                     one.hindrance = Some(UNSEALED.to_owned());
-                } else if is_stranded && one.has_miscarried() {
+                } else if is_stranded && !one.is_leaving() {
                     one.hindrance = Some(STRANDED.to_owned());
                 }
             }

@@ -3,7 +3,7 @@
 //! While the vault is locked it is gathered in the vault's postscript, under a key that opens
 //! nothing else, and the next unlock enters it. So it counts even if the program stops first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,6 +24,8 @@ pub struct News {
     hindrances: BTreeMap<(ThreadId, u32), String>,
     /// The last packet of each conversation that an entry accepted.
     packets: BTreeMap<ThreadId, Arc<Sent>>,
+    /// Those of which every fragment has left.
+    left: BTreeSet<(ThreadId, u32)>,
 }
 
 /// The news since a lock.
@@ -47,6 +49,7 @@ impl Postscript {
         self.news.states.extend(news.states);
         self.news.hindrances.extend(news.hindrances);
         self.news.packets.extend(news.packets);
+        self.news.left.extend(news.left);
         self.is_sealed = false;
     }
 
@@ -75,6 +78,7 @@ impl Handset {
                 self.unlocked.as_mut()?.orders.entry(thread).or_default().take(number, id, earlier);
             }
             Event::Message { id, state } => _ = news.states.insert((id.thread, id.number), state),
+            Event::Left(id) => _ = news.left.insert((id.thread, id.number)),
             Event::Accepted { slot, sent, .. } => {
                 news.packets.insert(self.carrying.get(&slot)?.thread, sent);
             }
@@ -100,6 +104,7 @@ impl Handset {
         for ((thread, number), state) in std::mem::take(&mut news.states) {
             mail.catch_up(thread, number, state);
         }
+        news.left.iter().for_each(|(thread, number)| mail.note_left(*thread, *number));
         for (id, record) in self.unlocked.iter_mut().flat_map(|open| &mut open.history) {
             for (number, message) in (0..).zip(record.written()) {
                 mail.state(*id, number).into_iter().for_each(|state| message.reach(state));
@@ -108,7 +113,7 @@ impl Handset {
         self.enter(news);
     }
 
-    fn enter(&mut self, News { states, hindrances, packets }: News) {
+    fn enter(&mut self, News { states, hindrances, packets, .. }: News) {
         for (id, state) in states {
             self.message(id).into_iter().for_each(|message| message.reach(state));
         }

@@ -14,7 +14,7 @@ use crate::vault::CAPACITY;
 const LONGEST_REPLY: usize = MAX_TEXT + 4096;
 
 /// What a conversation's small fields may grow by.
-const SLACK: usize = 128;
+pub const SLACK: usize = 128;
 
 /// What a message takes, beyond its text and its sealed copy: its padding, and a packet to trace.
 pub const MESSAGE_COST: usize = 6 * 1024;

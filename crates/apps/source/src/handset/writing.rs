@@ -5,7 +5,7 @@ use lanternwire_machine::Io;
 use lanternwire_message::{BadText, Conversation, check_text};
 use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
 
-use super::room::MESSAGE_COST;
+use super::room::{MESSAGE_COST, SLACK};
 use super::{Handset, ME};
 use crate::drafts::{MAX_DRAFT, MAX_DRAFTS, Place, is_kin, next_id};
 use crate::history::Record;
@@ -95,15 +95,16 @@ impl Handset {
         Ok(())
     }
 
-    /// A fresh sealing may be a little longer than the last. Returns whether there was a step to take.
+    /// A fresh sealing may be longer than the last. Returns whether there was a step to take.
     pub(super) fn seal_next(&mut self, io: &mut Io) -> bool {
-        let has_room = self.spare() > MESSAGE_COST;
-        let Some(open) = self.unlocked.as_ref().filter(|_| has_room) else { return false };
+        let (Some(open), Some(room)) = (&self.unlocked, self.spare().checked_sub(SLACK)) else {
+            return false;
+        };
         let text_of = |MessageId { thread, number, .. }| {
             let mut own = open.history.get(&thread)?.messages.iter().filter(|one| one.is_own());
             own.nth(number as usize).filter(|one| !one.is_cleared()).map(|one| &*one.text)
         };
-        self.phones.seal_next(ME, text_of, io)
+        self.phones.seal_next(ME, text_of, room, io)
     }
 
     /// Notes that the first `replies` of those that [`Handset::threads`] gives have been shown.

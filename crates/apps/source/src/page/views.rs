@@ -248,7 +248,7 @@ fn draft_card(name: &str, place: &str, draft: &Draft) -> Markup {
 fn badge(state: Progress) -> Markup {
     let tone = match state {
         Progress::Stored | Progress::Read => "good",
-        Progress::Failed | Progress::Expired => "bad",
+        Progress::Failed | Progress::Expired | Progress::InDoubt => "bad",
         Progress::Queued | Progress::Accepted | Progress::Received => "",
     };
     html! { span class={ "badge " (tone) } { (state.label()) } }
@@ -402,8 +402,10 @@ fn steps(message: &Message) -> Markup {
             }
         } @else if message.state == Progress::Expired {
             p.notice.bad.small { "The newsroom's mailbox keeps it no longer, and no word has come that it was opened. If it still matters, send it again." }
+        } @else if message.state == Progress::InDoubt {
+            p.notice.bad.small { "The phone can't tell whether the newsroom has it, and can't send it any more. If it still matters, send it again." }
         } @else {
-            p.notice.bad.small { "The newsroom may not have it, and the phone can't send it any more. Send it again." }
+            p.notice.bad.small { "Some of it never left, and the phone can't send it any more. Send it again." }
         }
         @if let Some(why) = &message.hindrance {
             p.notice.warn.small { (why) @if reached.is_some() { " It will be sent again." } }

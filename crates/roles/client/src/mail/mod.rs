@@ -83,6 +83,9 @@ struct Kept {
     sealing: Option<Sealing>,
     #[borsh(skip)]
     addressee: Addressee,
+    /// An earlier release sealed it, and it has yet to be given a `sealing`.
+    #[borsh(skip)]
+    is_inherited: bool,
 }
 
 /// A fragment that relays keep from its mailbox costs one slot, this many times in a row. After that
@@ -158,6 +161,17 @@ impl Kept {
 
     fn is_dated(&self) -> bool {
         self.sealing.as_ref().is_none_or(|sealing| sealing.is_dated)
+    }
+
+    /// Its state once it can be sent no more.
+    fn outcome(&self, is_stranded: bool, has_expired: bool) -> State {
+        match self.state {
+            State::Queued | State::Accepted if self.left => State::InDoubt,
+            State::Queued | State::Accepted => State::Failed,
+            State::Stored if has_expired => State::Expired,
+            State::Stored if is_stranded => State::InDoubt,
+            state => state,
+        }
     }
 
     fn reach(&mut self, state: State, thread: ThreadId, number: u32, cx: &mut Context) {
@@ -359,15 +373,24 @@ impl Mail {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), card);
                 }
-                let is_stranded = desk.is_some_and(|desk| kept.meet(desk));
-                if is_stranded || confirmed >= kept.tip.send_by && kept.is_dated() {
+                let is_replaced = desk.is_some_and(|desk| kept.meet(desk));
+                if let Some(conversation) = &thread.conversation
+                    && kept.is_inherited
+                    && (is_replaced || cx.round >= kept.again)
+                    && !self.hold_polls
+                {
+                    let later = thread.written - number - 1;
+                    kept.adopt(conversation.heading_of(params, &kept.tip, later));
+                }
+                let is_stranded = is_replaced && kept.sealing.is_none() && !kept.is_inherited;
+                if is_stranded || confirmed >= kept.send_by() && kept.is_dated() {
                     kept.unconfirmed.clear();
-                    (kept.tip.bytes, kept.sealing) = (Vec::new(), None);
-                    if is_stranded || kept.state < State::Stored {
-                        kept.reach(State::Failed, *id, *number, cx);
-                    } else if kept.state == State::Stored && confirmed >= kept.tip.expires(params) {
-                        kept.reach(State::Expired, *id, *number, cx);
+                    kept.tip.bytes = Vec::new();
+                    let state = kept.outcome(is_stranded, confirmed >= kept.tip.expires(params));
+                    if state != State::Stored {
+                        (kept.sealing, kept.is_inherited) = (None, false);
                     }
+                    kept.reach(state, *id, *number, cx);
                 } else if cx.round >= kept.again {
                     kept.queue(params, cx.round);
                 } else if kept.again == NEVER && kept.unconfirmed.is_empty() && cx.view.is_current()
@@ -434,9 +457,10 @@ impl Thread {
         (sealing, addressee): (Option<Sealing>, Addressee),
         cx: &mut Context,
     ) -> MessageId {
-        let (state, unconfirmed) = (State::Queued, BTreeMap::new());
+        let (state, again) = (State::Queued, NEVER);
+        let (unconfirmed, left, is_inherited) = Default::default();
         let mut kept =
-            Kept { tip, state, unconfirmed, left: false, again: NEVER, sealing, addressee };
+            Kept { tip, state, unconfirmed, left, again, sealing, addressee, is_inherited };
         kept.queue(cx.view.params(), cx.round);
         let id = MessageId { phone: cx.phone, thread, number: self.written };
         self.kept.insert(id.number, kept);
@@ -465,9 +489,7 @@ impl Thread {
         // A look may find the receipt that makes a second sending needless.
         let is_looking = polling && self.poll.is_some_and(|poll| poll.quick > 0);
         let free = self.kept.iter().filter(move |(_, kept)| {
-            now < kept.tip.send_by
-                && kept.may_leave()
-                && !(is_looking && kept.state >= State::Stored)
+            now < kept.send_by() && kept.may_leave() && !(is_looking && kept.state >= State::Stored)
         });
         let fragments = free.flat_map(move |(&number, kept)| {
             kept.unconfirmed.iter().map(move |(&index, &due)| {
@@ -529,10 +551,11 @@ impl Thread {
             turn.quick = turn.quick.max(QUICK);
         }
         let Some(letter) = letter else { return };
-        for (number, mut kept) in self.kept.extract_if(.., |_, k| letter.read.contains(&k.tip.id)) {
+        let is_read = |_: &u32, kept: &mut Kept| conversation.is_read(&kept.tip, &letter);
+        for (number, mut kept) in self.kept.extract_if(.., is_read) {
             // The desk has it, so it was stored even if that answer never came.
             kept.state = match kept.state {
-                State::Failed => State::Accepted,
+                State::Failed | State::InDoubt => State::Accepted,
                 State::Expired => State::Stored,
                 state => state,
             };

@@ -3,14 +3,17 @@
 //! A message is sealed as soon as it is written, by whatever the phone then knows, since the phone
 //! may be locked before it knows better. None of it leaves until the card and the date have been
 //! borne out. Until the desk has read it, it is sealed afresh whenever its key is replaced.
-//! One that can't be has failed, if the new key is a desk's that lacks the old.
+//! One that can't be is in doubt, if the new key is a desk's that lacks the old.
+//!
+//! A tip keeps the era in which it was written, so a desk that has shown it remembers that for as
+//! long as it would take any sealing.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_message::{Era, Fragment, Heading, SealedTip, take_overs};
-use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, Params, codec};
+use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, Params, Round, codec};
 
 use super::{Context, Kept, Mail, Thread};
 use crate::{Event, MessageId, Refused, State, ThreadId};
@@ -21,7 +24,7 @@ const WORK_STEP: u64 = 2048;
 /// What a host stores beside [`Mail`], whose own format has no place for it.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Sealings {
-    tips: BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee)>,
+    tips: BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee, bool)>,
     threads: BTreeMap<ThreadId, Addressee>,
 }
 
@@ -60,6 +63,8 @@ pub(super) struct Sealing {
     key: Option<Digest>,
     /// The network has borne out the heading's era.
     pub is_dated: bool,
+    /// When it expires, if it has been sealed for another desk. It may be sent until then.
+    until: Option<Round>,
     /// It has borne out the key too, since this was written or loaded.
     #[borsh(skip)]
     is_checked: bool,
@@ -74,16 +79,24 @@ impl Kept {
         self.sealing.as_ref().is_none_or(|sealing| sealing.is_checked)
     }
 
-    fn is_stranded(&self, desk: Addressee) -> bool {
-        self.sealing.is_none() && desk.has_replaced(self.addressee)
+    pub(super) fn send_by(&self) -> Round {
+        self.sealing.as_ref().and_then(|sealing| sealing.until).unwrap_or(self.tip.send_by)
     }
 
-    /// Returns whether it is stranded. One that an earlier release sealed is taken to be for this root.
+    /// Lets an inherited tip be sealed afresh. No card has the key that it is then said to have.
+    pub(super) fn adopt(&mut self, heading: Heading) {
+        let (key, until) = (Some(Digest::default()), None);
+        self.sealing = Some(Sealing { heading, key, is_dated: true, until, is_checked: false });
+        self.is_inherited = false;
+    }
+
+    /// Returns whether it was sealed for another desk. One that an earlier release sealed is taken
+    /// to be for this root.
     pub(super) fn meet(&mut self, desk: Addressee) -> bool {
         if self.state <= State::Stored {
             self.addressee.root = self.addressee.root.or(desk.root);
         }
-        self.is_stranded(desk)
+        desk.has_replaced(self.addressee)
     }
 
     /// Compares it with the present era, and with the card that is known to be current.
@@ -113,24 +126,24 @@ impl Thread {
 impl Mail {
     pub fn sealings(&self) -> Sealings {
         let all = self.threads.iter().flat_map(|(id, thread)| {
-            let kept = thread
-                .kept
-                .iter()
-                .filter(|(_, it)| it.sealing.is_some() || it.addressee != Addressee::default());
-            kept.map(|(number, kept)| ((*id, *number), (kept.sealing.clone(), kept.addressee)))
+            // A vault of an earlier release may be full, so it takes no more room than it did.
+            let is_known = |it: &Kept| !it.is_inherited || it.addressee != Addressee::default();
+            thread.kept.iter().filter(move |(_, it)| is_known(it)).map(|(number, it)| {
+                ((*id, *number), (it.sealing.clone(), it.addressee, it.is_inherited))
+            })
         });
         let threads = self.threads.iter().map(|(id, thread)| (*id, thread.addressee)).collect();
         Sealings { tips: all.collect(), threads }
     }
 
     /// Joins a stored copy and what was stored beside it.
-    pub fn with_sealings(mut self, Sealings { tips, threads }: Sealings) -> Self {
+    pub fn with_sealings(mut self, Sealings { mut tips, threads }: Sealings) -> Self {
         for (id, thread) in &mut self.threads {
             thread.addressee = threads.get(id).copied().unwrap_or_default();
-        }
-        for ((thread, number), sealing) in tips {
-            if let Some(kept) = self.kept_mut(thread, number) {
-                (kept.sealing, kept.addressee) = sealing;
+            for (number, kept) in &mut thread.kept {
+                let inherited = (None, Addressee::default(), kept.state <= State::Stored);
+                (kept.sealing, kept.addressee, kept.is_inherited) =
+                    tips.remove(&(*id, *number)).unwrap_or(inherited);
             }
         }
         self
@@ -142,9 +155,9 @@ impl Mail {
         sealing.is_some_and(|sealing| sealing.key.is_none())
     }
 
-    /// Whether it is sealed for good, to a key that this desk may lack.
+    /// Whether it is sealed to a key that this desk may lack.
     pub fn is_stranded(&self, thread: ThreadId, number: u32, desk: Addressee) -> bool {
-        self.find(thread, number).is_some_and(|kept| kept.is_stranded(desk))
+        self.find(thread, number).is_some_and(|kept| desk.has_replaced(kept.addressee))
     }
 
     /// Makes a place for a text of `len` bytes.
@@ -160,23 +173,35 @@ impl Mail {
         let (heading, params) = (conversation.begin(written, cx.rng), cx.view.params());
         let bytes = vec![0; SealedTip::fragments_for(params, len) * Fragment::room_in(params)];
         let room = SealedTip { id: Default::default(), send_by: heading.send_by(params), bytes };
-        let sealing = Sealing { heading, key: None, is_dated: false, is_checked: false };
+        let sealing =
+            Sealing { heading, key: None, is_dated: false, until: None, is_checked: false };
         Ok(thread.keep(id, room, (Some(sealing), Addressee::default()), cx))
     }
 
-    pub(crate) fn next_to_seal(&mut self, cx: &mut Context) -> Option<MessageId> {
+    /// Leaves out any whose new sealing would outgrow the old by more than `room`.
+    pub(crate) fn next_to_seal(
+        &mut self,
+        len_of: impl Fn(MessageId) -> usize,
+        room: usize,
+        cx: &mut Context,
+    ) -> Option<MessageId> {
         self.age(cx);
-        let mut open = self.threads.iter().filter(|(_, thread)| thread.conversation.is_some());
-        open.find_map(|(id, thread)| {
-            let is_current = cx.view.is_current();
-            let key = key_of(match is_current {
+        self.threads.iter().find_map(|(id, thread)| {
+            let (conversation, is_current) = (thread.conversation.as_ref()?, cx.view.is_current());
+            let card = match is_current {
                 true => cx.view.card(thread.mailbox, cx.round).ok()?,
                 false => cx.view.keys.card(thread.mailbox)?,
-            });
-            let is_due = |one: &Sealing| one.key.is_none() || is_current && one.key != key;
-            let mut all = thread.kept.iter();
-            let (number, _) = all.find(|(_, kept)| kept.sealing.as_ref().is_some_and(is_due))?;
-            Some(MessageId { phone: cx.phone, thread: *id, number: *number })
+            };
+            let (key, desk) = (key_of(card), Addressee::of(card, cx.view.newest()));
+            thread.kept.iter().find_map(|(number, kept)| {
+                let (sealed_to, held) = (kept.sealing.as_ref()?.key, kept.tip.bytes.len());
+                // Once its time for sending is over, only another desk needs it.
+                let is_wanted = held > 0 || desk.has_replaced(kept.addressee);
+                let is_due = sealed_to.is_none() || is_current && sealed_to != key && is_wanted;
+                let id = MessageId { phone: cx.phone, thread: *id, number: *number };
+                let fits = || conversation.sealed_len(cx.view.params(), len_of(id)) <= held + room;
+                (is_due && fits()).then_some(id)
+            })
         })
     }
 
@@ -203,6 +228,7 @@ impl Mail {
         if desk.has_replaced(std::mem::replace(&mut kept.addressee, desk))
             && kept.state > State::Queued
         {
+            sealing.until = Some(kept.tip.expires(params));
             // What the mailbox has is of no use to this desk.
             kept.state = State::Queued;
             cx.events.push(Event::Message { id, state: kept.state });
@@ -214,6 +240,11 @@ impl Mail {
         Some(())
     }
 
+    /// Notes that the last of a message left after this copy was made.
+    pub fn note_left(&mut self, thread: ThreadId, number: u32) {
+        self.kept_mut(thread, number).into_iter().for_each(|kept| kept.left = true);
+    }
+
     /// Takes a state that a message reached after this copy was made.
     pub fn catch_up(&mut self, thread: ThreadId, number: u32, state: State) {
         let Some(kept) = self.kept_mut(thread, number).filter(|kept| kept.state < state) else {
@@ -223,6 +254,9 @@ impl Mail {
         kept.sealing.iter_mut().for_each(|sealing| sealing.is_dated = true);
         if state >= State::Stored {
             kept.unconfirmed.clear();
+        }
+        if state > State::Stored {
+            (kept.sealing, kept.is_inherited) = (None, false);
         }
     }
 }

@@ -304,15 +304,19 @@ impl Phones {
     }
 
     /// Takes one short step towards sealing the queued messages that are unsealed, or unread and
-    /// sealed to a key that has been replaced. Returns false if there was none to take.
+    /// sealed to a key that has been replaced. Returns false if there was none to take. The mail grows
+    /// by at most `room` bytes.
     pub fn seal_next<'a>(
         &mut self,
         phone: PhoneId,
-        text_of: impl FnOnce(MessageId) -> Option<&'a str>,
+        text_of: impl Fn(MessageId) -> Option<&'a str>,
+        room: usize,
         io: &mut Io,
     ) -> bool {
         let Some(mail) = self.post.mail.get_mut(&phone) else { return false };
-        let Some(id) = mail.next_to_seal(context!(self, phone, io.rng)) else { return false };
+        let len_of = |id| text_of(id).map_or(0, str::len);
+        let next = mail.next_to_seal(len_of, room, context!(self, phone, io.rng));
+        let Some(id) = next else { return false };
         if mail.seal(id, text_of(id), context!(self, phone, io.rng)).is_some() {
             // What the mailbox says of the old fragments is not true of the new.
             self.flights.disown(phone, |purpose| {

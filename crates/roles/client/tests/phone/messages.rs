@@ -147,7 +147,7 @@ fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires() {
     let mut rig = Rig::new(Params { keep_rounds: 600, list_rounds: 30, ..params() }, 5);
     let phone = rig.phones(1);
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
-    rig.send(phone, &"ten fragments ".repeat(640));
+    rig.send(phone, &"more fragments than get a slot ".repeat(640));
     rig.world.with(phone, |one, _| one.phones.poll_now(ME));
     rig.until(450, "it fails", |rig| rig.phone(phone).states().contains(&State::Failed));
     let phone = rig.phone(phone);

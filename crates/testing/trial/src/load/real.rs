@@ -59,7 +59,7 @@ impl Writer {
                     .add_exact((100.0 * passed.max(open.slots.into()) / fragments) as u32);
                 self.open = None;
             }
-            Event::Message { state: State::Failed, .. } => self.open = None,
+            Event::Message { state: State::Failed | State::InDoubt, .. } => self.open = None,
             _ => {}
         }
     }

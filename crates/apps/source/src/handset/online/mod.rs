@@ -7,7 +7,7 @@ use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_message::Reply;
-use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Params, codec};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
@@ -39,6 +39,10 @@ struct Rig {
 fn params() -> Params {
     let short = Params { round_ms: 400, slot_rounds: 1, list_rounds: 30, ..Params::default() };
     Params { keep_rounds: 6 * ERA, lanes: 1, relay_loops: 0, witness_loops: 0, ..short }
+}
+
+fn draw_seed(io: &mut Io) -> Seed {
+    borsh::from_slice(&codec::bare(&(io.rng.random::<u128>(), NEWSROOM))).unwrap()
 }
 
 impl Rig {
@@ -91,6 +95,14 @@ impl Rig {
         });
     }
 
+    fn lose_answers(&mut self) {
+        let phone = self.phone.0;
+        self.world.watch(move |passing| {
+            let is_answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
+            if passing.to == phone && is_answer { Fate::Lose } else { Fate::Pass }
+        });
+    }
+
     fn lock(&mut self) {
         self.with(Handset::lock).unwrap();
     }
@@ -111,8 +123,7 @@ impl Rig {
 
     fn send(&mut self, text: &str) -> ThreadId {
         self.with(|phone, io| {
-            let seed: Seed =
-                borsh::from_slice(&codec::bare(&(io.rng.random::<u128>(), NEWSROOM))).unwrap();
+            let seed = draw_seed(io);
             let mut conversation = seed.conversation();
             if let Some(card) = phone.likely_card(NEWSROOM).unwrap() {
                 conversation.work(&card, u64::MAX);

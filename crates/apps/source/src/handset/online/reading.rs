@@ -1,7 +1,6 @@
 //! Looking for replies, and when a look is over.
 
 use lanternwire_message::Earlier;
-use lanternwire_protocol::wire::Response;
 
 use super::*;
 
@@ -19,14 +18,6 @@ impl Rig {
         let thread = self.shown.borrow()[0].thread.clone();
         self.world.with(self.desk, |desk, _| desk.0.reply(&thread, reply).unwrap());
         self.run(4);
-    }
-
-    fn lose_answers(&mut self) {
-        let phone = self.phone.0;
-        self.world.watch(move |passing| {
-            let is_answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
-            if passing.to == phone && is_answer { Fate::Lose } else { Fate::Pass }
-        });
     }
 
     fn run_to(&mut self, round: u64) {

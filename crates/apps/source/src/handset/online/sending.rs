@@ -3,6 +3,7 @@
 use lanternwire_inbox::DeskKeys;
 
 use super::*;
+use crate::Message;
 
 impl Rig {
     fn card(&self) -> lanternwire_protocol::NewsroomCard {
@@ -11,6 +12,49 @@ impl Rig {
 
     fn rotate(&mut self) {
         self.world.with(self.desk, |desk, _| desk.0.rotate());
+        self.run(20);
+    }
+
+    /// Starts a desk with other keys, which then takes the newsroom over.
+    fn take_over(&mut self) {
+        let (root, before) = (self.coalition.newsrooms[0].root.clone(), self.tips());
+        self.desk = add_desk(&mut self.world, &self.coalition.network, &root, 8, &self.shown);
+        self.world
+            .with(self.desk, |desk, io| *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng));
+        self.run(10);
+        assert_eq!(self.tips(), before);
+        self.world.with(self.desk, |desk, _| desk.0.keys_mut().take_over());
+    }
+
+    /// A journalist opens the first tip that was shown, and the phone looks for letters.
+    fn open_tip(&mut self) {
+        let tip = self.shown.borrow()[0].clone();
+        self.world.with(self.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+        self.run(4);
+        self.with(|phone, _| phone.check_now());
+    }
+
+    /// Stores a conversation's tips as an earlier release did: with no stamp, and nothing to seal them again by.
+    fn inherit(&mut self, texts: &[&str]) {
+        self.with(|phone, io| {
+            let seed = draw_seed(io);
+            let id = phone.start(seed.clone(), seed.conversation()).unwrap();
+            for text in texts {
+                phone
+                    .record(id)
+                    .unwrap()
+                    .messages
+                    .push(Message::new((*text).into(), Progress::Queued));
+                phone.phones.follow_up(ME, id, text, io).unwrap();
+            }
+        });
+        self.until(60, "they are stored", |rig| rig.thread(0).leaving() == 0);
+        self.with(|phone, _| {
+            let mail = phone.phones.mail(ME);
+            *mail = mail.clone().with_sealings(Sealings::default());
+        });
+        self.stop();
+        self.start();
         self.run(20);
     }
 
@@ -48,10 +92,7 @@ fn an_unread_tip_is_sealed_afresh_to_a_new_key_and_is_shown_once() {
     assert_eq!(rig.fragments_in(30), 2);
     assert_eq!(rig.tips(), ["once"]);
 
-    let tip = rig.shown.borrow()[0].clone();
-    rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
-    rig.run(4);
-    rig.with(|phone, _| phone.check_now());
+    rig.open_tip();
     rig.until(20, "its receipt counts", |rig| rig.state() == Progress::Read);
 }
 
@@ -74,9 +115,10 @@ fn a_tip_that_is_sealed_for_a_new_desk_is_not_called_stored_until_that_sealing_i
     rig.start();
     rig.until(20, "it is on its way again", |rig| rig.thread(0).leaving() == 1);
     rig.stop();
-    rig.run(4 * ERA + 50);
+    rig.run(7 * ERA + 50);
     rig.start();
-    rig.until(20, "its source is told", |rig| rig.state() == Progress::Failed);
+    rig.until(20, "its source is told", |rig| rig.thread(0).messages[0].has_miscarried());
+    assert_eq!(rig.state(), Progress::InDoubt);
 }
 
 #[test]
@@ -88,32 +130,83 @@ fn such_a_tip_arrives_even_if_its_text_has_been_cleared() {
 }
 
 #[test]
-fn a_source_is_told_of_a_stranded_tip_that_was_cleared_or_is_too_old_to_be_sent_again() {
-    let cleared = |rig: &mut Rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
-    for once_stored in [cleared, |rig: &mut Rig| rig.run(4 * ERA + 50)] {
-        let mut rig = strand_a_tip(short_epochs(), once_stored);
-        rig.until(60, "its source is told", |rig| {
-            rig.thread(0).messages.first().is_some_and(|one| one.state == Progress::Failed)
-        });
-        rig.stop();
-        rig.start();
-        let tip = rig.thread(0).messages.remove(0);
-        assert!(tip.state == Progress::Failed && tip.hindrance.unwrap().starts_with(STRANDED));
-    }
-}
-
-#[test]
-#[should_panic(expected = "a tip that a desk has is called failed")]
-fn a_cleared_tip_that_a_desk_fetched_before_a_take_over_is_not_called_failed() {
+fn a_cleared_tip_is_in_doubt_after_a_take_over_until_a_desk_that_fetched_it_opens_it() {
     let mut rig = strand_a_tip(params(), |rig| {
         rig.world.start(rig.desk).unwrap();
         rig.until(30, "it is fetched", |rig| rig.tips() == ["stranded"]);
         rig.world.kill(rig.desk);
-        rig.shown.borrow_mut().clear();
         rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
     });
-    rig.run(60);
-    assert!(rig.thread(0).messages.is_empty(), "a tip that a desk has is called failed");
+    rig.until(60, "its source is told", |rig| !rig.thread(0).messages.is_empty());
+    rig.stop();
+    rig.start();
+    let tip = rig.thread(0).messages.remove(0);
+    assert_eq!(tip.state, Progress::InDoubt);
+    assert!(tip.hindrance.unwrap().starts_with(STRANDED));
+    rig.open_tip();
+    rig.until(40, "its receipt counts", |rig| rig.thread(0).messages.is_empty());
+}
+
+#[test]
+fn a_tip_that_all_left_is_not_called_failed_for_want_of_an_answer_even_if_it_left_while_locked() {
+    let mut rig = Rig::new(short_epochs());
+    rig.lose_answers();
+    rig.send("unanswered");
+    rig.lock();
+    rig.until(200, "it arrives", |rig| rig.tips() == ["unanswered"]);
+    rig.stop();
+    rig.set_offline(false);
+    rig.run(5 * ERA);
+    rig.start();
+    rig.until(20, "it is given up", |rig| rig.thread(0).leaving() == 0);
+    assert_eq!(rig.state(), Progress::InDoubt);
+}
+
+#[test]
+fn a_tip_that_is_past_its_time_for_sending_still_goes_to_a_new_desk_and_keeps_its_era() {
+    let mut rig = strand_a_tip(short_epochs(), |rig| rig.run(4 * ERA + 50));
+    rig.until(60, "it arrives", |rig| {
+        rig.tips() == ["stranded"] && rig.state() == Progress::Stored
+    });
+    assert_eq!(rig.shown.borrow()[0].written.0, 0);
+}
+
+#[test]
+fn such_a_tip_does_not_go_again_for_a_plain_change_of_key() {
+    let mut rig = Rig::new(short_epochs());
+    rig.deliver("old");
+    rig.run(4 * ERA + 50);
+    rig.rotate();
+    assert_eq!((rig.fragments_in(20), rig.thread(0).busy), (0, false));
+}
+
+#[test]
+fn a_tip_that_an_earlier_release_sealed_reaches_a_new_desk_and_its_receipt_counts() {
+    let mut rig = Rig::new(params());
+    rig.world.kill(rig.desk);
+    rig.inherit(&["first", "second"]);
+    rig.take_over();
+    rig.until(60, "they arrive", |rig| rig.tips().len() == 2);
+    let mut shown =
+        Vec::from_iter(rig.shown.borrow().iter().map(|it| (it.number, it.text.clone())));
+    shown.sort();
+    assert_eq!(shown, [(0, "first".to_owned()), (1, "second".to_owned())]);
+    rig.open_tip();
+    rig.until(40, "its receipt counts", |rig| {
+        rig.thread(0).messages.iter().any(|one| one.state == Progress::Read)
+    });
+}
+
+#[test]
+fn such_a_tip_is_sealed_afresh_when_it_next_goes_and_the_desk_that_has_it_shows_it_once() {
+    let mut rig = Rig::new(params());
+    rig.inherit(&["once"]);
+    let first = codec::bare(&rig.phone().phones.mail_of(ME).sealings());
+    rig.run(2 * ERA + 30);
+    assert!(codec::bare(&rig.phone().phones.mail_of(ME).sealings()).len() > first.len());
+    assert_eq!(rig.tips(), ["once"]);
+    rig.open_tip();
+    rig.until(40, "its receipt counts", |rig| rig.state() == Progress::Read);
 }
 
 /// A phone gives a tip up only by the date of a directory.
@@ -124,16 +217,11 @@ fn short_epochs() -> Params {
 /// The desk is lost, a tip to it is stored, and a desk with other keys takes over.
 fn strand_a_tip(params: Params, once_stored: fn(&mut Rig)) -> Rig {
     let mut rig = Rig::new(params);
-    let root = rig.coalition.newsrooms[0].root.clone();
     rig.world.kill(rig.desk);
     rig.send("stranded");
     rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
     once_stored(&mut rig);
-    rig.desk = add_desk(&mut rig.world, &rig.coalition.network, &root, 8, &rig.shown);
-    rig.world.with(rig.desk, |desk, io| *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng));
-    rig.run(10);
-    assert!(rig.tips().is_empty());
-    rig.world.with(rig.desk, |desk, _| desk.0.keys_mut().take_over());
+    rig.take_over();
     rig
 }
 
