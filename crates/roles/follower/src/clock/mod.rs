@@ -29,6 +29,8 @@ pub struct RoundClock {
     round: i64,
     /// Time since 1970, less the steady clock.
     offset: i64,
+    /// The offset that its last step gave it, if it is locked.
+    stepped: Option<i64>,
     /// The reading at the last correction.
     floor: i64,
     /// When the last correction was made, if any was.
@@ -85,6 +87,7 @@ impl RoundClock {
             start: micros(Duration::from_millis(network.start_ms)),
             round: micros(network.params.round()),
             offset: wall_offset(now),
+            stepped: None,
             floor: 0,
             steered: None,
             leapt: 0,
@@ -118,9 +121,11 @@ impl RoundClock {
         duration(self.start + self.span(round.0) - self.reading(micros(now.steady.0)))
     }
 
-    /// The round in which this process started, by the clock as it is now set.
+    /// The round in which this process started. Corrections of under a quarter of a round don't move
+    /// it, since a relay has told others by then, and signs nothing in a round's first half.
     pub fn round_at_start(&self) -> Round {
-        self.round_of(duration(self.booted + self.offset - self.start))
+        let first = self.stepped.filter(|first| (self.offset - first).abs() < self.round / 4);
+        self.round_of(duration(self.booted + first.unwrap_or(self.offset) - self.start))
     }
 
     /// Whether a majority has ever agreed on the time. The first time they do, the clock steps.
@@ -235,7 +240,7 @@ impl RoundClock {
         if !self.is_locked() || offset - self.offset > GREAT_LEAP {
             self.leapt = at;
         }
-        self.offset = offset;
+        (self.offset, self.stepped) = (offset, Some(offset));
     }
 
     /// It steps only when a majority of all seats agree: the median of the first few to answer

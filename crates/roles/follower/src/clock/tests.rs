@@ -58,3 +58,19 @@ fn a_server_that_was_paused_for_days_catches_up_once_a_directory_bears_the_witne
     clock.vouch(present - 500);
     assert_eq!((hear_witnesses(&mut clock, later, LOCKED), clock.is_astray()), (present, false));
 }
+
+/// A relay tells its entry once which round it must refuse.
+#[test]
+fn only_a_large_correction_moves_the_round_in_which_a_server_started() {
+    let started = |error: i64| {
+        let mut clock = locked();
+        for round in 1..20 {
+            let steady = Steady(duration(round * ROUND));
+            let time = (clock.start + LOCKED + round * ROUND + error).unsigned_abs();
+            let now = Now { steady, ..Now::default() };
+            (0..4).for_each(|seat| clock.hear(seat, steady, time, false, now));
+        }
+        clock.round_at_start()
+    };
+    assert_eq!([-ROUND / 2, -1000, ROUND].map(started), [99, 100, 101].map(Round));
+}
