@@ -20,7 +20,6 @@ The first three seeds are not counted as mended. They are kept in `seeds/chancy`
 | 13002189 | A hop sent four batches at once, two of them again for a hostile exit. Its connection to the hop before then stood still for a round, with receipts in it, and that sound link was named. We take it for loss on a full line. No test shows it without luck |
 | 13004051, 13004328, 13004657, 13005078, 13005137, 13005163, 13005327, 13005329, 13006041, 13006071, 13006391 | One seat of four is silent, and others restart or lose a disk. We went by their faults, and traced none |
 | 13004057 | [Garbled answers went to a dead relay](cheats-that-leave-no-proof.md) |
-| 13004466, 13006269 | [A false dispute after a setback](false-dispute-after-a-setback.md) |
 
 Seeds 12000913, 12001169 and 12001649 ended in `TooLate` at the second hop. In each the authorities' disks failed or they restarted, and the refusal came seven rounds or more after the start of the next epoch.
 In 0.3.0 a second hop that heard of an epoch long after its start counted the old one's end from that start, and refused the batch that the entry had already begun. It now counts from the newest batch that it holds.

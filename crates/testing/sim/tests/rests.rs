@@ -211,6 +211,19 @@ fn pauses_restarts_and_partitions_that_cut_link_after_link_make_no_pair_rest() {
     }
 }
 
+/// Every relay pleads, since none can tell the witnesses' pause from a cut in its own line.
+#[test]
+fn a_pause_of_all_witnesses_lets_no_false_dispute_rest_a_sound_relay_alone() {
+    for (at, pause) in [(4, 10), (6, 10), (5, 7), (7, 18)] {
+        let more = format!(
+            "fault = [{{ at_s = {at}, kind = 'pause', role = 'authority', count = 4, for_s = {pause} }}]
+            adversary = [{{ role = 'relay', behaviour = 'quarrel', count = 2, from_s = {at} }}]"
+        );
+        let report = run("paused", 20, &(light(15) + &more));
+        assert_eq!(report.sanctions.rested.len(), 2);
+    }
+}
+
 /// A plea answers for a dispute alone, and nobody can tell a false dispute from a true one.
 #[test]
 #[should_panic(expected = "the dispute was free")]

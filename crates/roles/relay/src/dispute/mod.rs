@@ -64,6 +64,8 @@ struct Company {
     drain: Option<Signed<Drain>>,
     /// The last round that it missed through a mishap.
     missed: Option<Round>,
+    /// The newest bad round, whoever's doing it was.
+    bad: Option<Round>,
     /// The newest round for which a mate has shown a dispute.
     shown: Option<Round>,
 }
@@ -95,6 +97,7 @@ impl Disputes {
     }
 
     fn count(&mut self, round: Round, side: Side, trouble: Trouble) {
+        self.company.bad = self.company.bad.max(Some(round));
         if !self.is_own_doing(round) {
             self.company.tallies[side as usize].add(round, trouble);
         }
@@ -127,6 +130,13 @@ impl Disputes {
             true => Some((now, missed.map_or(cause, |(_, cause)| cause))),
             false => self.mishap,
         }
+    }
+
+    /// For how many rounds after a mishap a new place may still suffer from it. Witnesses that fall
+    /// silent while the cascade has no bad round have harmed nothing, and a second plea costs a rest.
+    fn reach(&self, (round, cause): (Round, Mishap)) -> u64 {
+        let is_unharmed = self.company.bad.is_none_or(|bad| bad + Tally::ROUNDS <= round);
+        if cause == Mishap::CutOff && is_unharmed { 0 } else { AFTERMATH_ROUNDS }
     }
 }
 
@@ -333,7 +343,7 @@ fn plead(cx: &mut Cx) {
     let is_fresh = |(round, _): &(Round, Mishap)| *round + Tally::ROUNDS >= now;
     let start = Some((follower.clock().round_at_start(), Mishap::Restarted));
     let wanted =
-        disputes.excuse(now).filter(is_fresh).and_then(|one| setback(one, AFTERMATH_ROUNDS));
+        disputes.excuse(now).filter(is_fresh).and_then(|one| setback(one, disputes.reach(one)));
     let wanted = wanted.or_else(|| setback(start.filter(is_fresh)?, 0));
     let Pleas { dispute, setback } = &mut disputes.pleas;
     let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;

@@ -45,6 +45,8 @@ pub struct Vitals {
 struct Echo {
     sent: Steady,
     came: Awake,
+    /// When it ended a silence that was the witness's own. Pongs to earlier pings waited for that.
+    woke: Steady,
     /// The time that a third of its round trips are under, and how many that has been learnt from.
     /// The best would not do: on a path that jitters, most are far over it.
     usual: Duration,
@@ -93,13 +95,16 @@ impl Vitals {
         for (witness, pong) in follower.pongs(now) {
             let sent = Steady(Duration::from_micros(pong.sent));
             let (came, trip) = (now.awake, now.steady - sent);
-            let first = Echo { sent, came, usual: trip, trips: 1, is_slow: false };
+            let first = Echo { sent, came, woke: sent, usual: trip, trips: 1, is_slow: false };
             let echo = self.echoes.entry(witness).or_insert(first);
             if echo.sent != sent {
+                let is_prompt = trip.as_millis() <= pong.prompt_ms.into();
+                if !is_prompt && !is_recent(echo.came) {
+                    echo.woke = now.steady;
+                }
                 (echo.sent, echo.came, echo.is_slow) = (sent, came, false);
-                if sent >= self.woke {
-                    let is_resent =
-                        trip > echo.usual + RESENT && trip.as_millis() <= pong.prompt_ms.into();
+                if sent >= self.woke.max(echo.woke) {
+                    let is_resent = is_prompt && trip > echo.usual + RESENT;
                     self.resent.extend(is_resent.then_some((round, witness)));
                     echo.learn(trip);
                 }
