@@ -82,6 +82,11 @@ impl Calls {
         !self.ready.is_empty()
     }
 
+    pub fn has_unread(&self) -> bool {
+        let mut ready = self.ready.iter().filter_map(|slot| self.lines.get(*slot));
+        ready.any(|line| line.readable && line.stream.is_some())
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.lines.iter().any(|(_, line)| line.has_unsent() || line.unsealed.is_some())
     }

@@ -204,6 +204,14 @@ impl<M: Machine + 'static> Node<M> {
 
     /// Waits for sockets, and gives the machine one turn's worth of what they bring.
     fn listen(&mut self, timeout: Duration) -> Result<(), Error> {
+        self.hear_servers(timeout)?;
+        self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
+        self.deliver();
+        Ok(())
+    }
+
+    /// The same, but for the public port.
+    fn hear_servers(&mut self, timeout: Duration) -> Result<(), Error> {
         match self.poller.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
             _ => self.read_clock(),
@@ -230,22 +238,30 @@ impl<M: Machine + 'static> Node<M> {
             self.machine.arriving(call, bytes, &mut self.lent.io());
         }
         self.deliver();
-        self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
-        self.deliver();
         Ok(())
     }
 
+    /// Reads what servers sent during a pause. It doesn't go on for what has come since: a node that
+    /// is short of CPU pauses in every turn and always has more, and its timers would seldom run.
     fn catch_up(&mut self) -> Result<(), Error> {
         self.read_clock();
         if self.lent.clock.take_pause() {
             for _ in 0..CATCH_UP_TURNS {
-                self.listen(Duration::ZERO)?;
-                if self.events.is_empty() && !self.links.as_ref().is_some_and(Links::has_unread) {
+                self.hear_servers(Duration::ZERO)?;
+                if !self.has_unread() {
                     break;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether the last turn's bounds left anything from a server.
+    fn has_unread(&self) -> bool {
+        self.events.iter().count() == self.events.capacity()
+            || self.links.as_ref().is_some_and(Links::has_unread)
+            || self.calls.has_unread()
+            || !self.net.inputs.is_empty()
     }
 
     fn read_clock(&mut self) {

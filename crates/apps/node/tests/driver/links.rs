@@ -204,6 +204,20 @@ fn a_stall_is_left_out_of_the_awake_clock_and_input_is_read_before_timers() {
     assert_eq!(two.node.with(|echo, _| echo.polls[0]).unwrap(), 2);
 }
 
+/// As on a host that is short of CPU, each turn is a pause, and something new has come by its end.
+#[test]
+fn a_node_that_pauses_in_every_turn_still_runs_its_timers() {
+    let (one, two) = pair(server(1), server(2));
+    two.node.with(|echo, _| echo.takes = Duration::from_millis(100)).unwrap();
+    for _ in 0..12 {
+        one.send(2, "more");
+        two.message(1);
+    }
+    let mut polls = two.node.with(|echo, _| echo.polls.clone()).unwrap();
+    polls.push(12);
+    assert!(polls.windows(2).all(|two| two[1] - two[0] <= 2), "inputs by each poll: {polls:?}");
+}
+
 #[test]
 fn the_bandwidth_cap_holds_and_loses_nothing() {
     let (one, two) = pair(Options { bandwidth: Some(2_000_000), ..server(1) }, server(2));

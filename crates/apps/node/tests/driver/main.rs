@@ -35,6 +35,8 @@ struct Echo {
     answer: Option<Bytes>,
     /// Whether it holds every request.
     holds: bool,
+    /// How long each input takes it.
+    takes: Duration,
 }
 
 impl Machine for Echo {
@@ -50,6 +52,7 @@ impl Machine for Echo {
         }
         self.inputs += 1;
         self.seen.send(input).ok();
+        std::thread::sleep(self.takes);
     }
 
     fn arriving(&mut self, call: CallId, bytes: usize, _: &mut Io) {
@@ -81,6 +84,7 @@ impl Probe {
             arriving: Vec::new(),
             answer: None,
             holds: false,
+            takes: Duration::ZERO,
         };
         let node = Node::spawn(options, MemoryDisk::default(), |_| Ok::<_, Infallible>(echo));
         Self { node: node.unwrap(), seen }
