@@ -51,6 +51,41 @@ and now gets one.
 In numbers: with *c* seats down a quorum is at most *n* − *c*, and two quorums must share more than the *f* liars and the one that forgets. So *n* > *f* + 1 + 2*c*, which
 nine seats with two liars and three down miss by one, as do four with one and one. What is left of the wait can't be removed without something that a backup doesn't put back.
 
+## Why the rest of the wait stays
+
+About one drawn seed in 300 overran an epoch, so we traced sixteen. All had four seats, of which one was a silent liar, and in all an honest seat had
+restarted both its servers. Twelve lost no disk. In ten, two or three seats restarted. Most restarts came between agreements, when nothing was to be forgotten.
+So in most of them no more than *f* seats were wrong, and the wait looks needless. The restarted seat can't know that.
+
+**Claim.** Let *s* seats be silent, with *s* + *f* + 1 ≥ *q*. Let seat A start both its servers afresh, at a time when it could have voted on the next epoch.
+Any rule by which that epoch is then agreed allows a fork, with at most *f* liars and one disk put back.
+
+**Proof.** Take a run in which the rule goes on: nobody has voted, A's disk is sound, and the *s* seats say nothing. Build a second run.
+
+1. The *s* seats are honest, and cut off from all but A and *f* of the rest, who are liars. Those are a quorum, and certify a document. Nobody else is shown it.
+2. A's machine stops, its disk is put back to what it held in the first run, and it starts at the same moment. The *s* seats are now cut off from it too.
+3. The liars say what they said in the first run.
+
+Every honest machine outside the *s* seats has the same disk, clock and messages in both runs, relays included. So it does the same, and a second document is certified. ∎
+
+A rule can get out only by making step 1 leave a mark that A will find, or by forbidding step 1. We went through the ways:
+
+| Way out | Why not |
+| --- | --- |
+| Ask the relays before voting | In step 1 no relay hears of anything |
+| Tell the relays before each vote, and ask them after a start | Those told and those asked must overlap in an honest one with a sound disk, so each must be over two thirds. With a seat down, no repair could then follow the loss of a third of the relays. And hostile relays could bring about a fork, which today no number of them can |
+| Count a start before the draw's reports as safe | Built, since it covers half of the sixteen. Step 1 is then a repair, and `the_most_liars_and_a_seat_put_back_long_before_the_draw_…` got two documents |
+| That, and no repair without a seat to spare | Safe, by argument. But one liar of four could then stop every repair, with no restart at all, and the other half would still stall |
+| Sit out only the one agreement, and skip its number | The next document needs a parent. Two documents with one parent are a fork, whatever their numbers |
+| The other seats' witnesses remember | A silent liar's witness may be silent too. The simulator's isn't, so this would mend the seeds and nothing else |
+| The host remembers, in `/run` | It ends at a reboot. And a seat that moves to another host and back would find a stale note that says "not begun" |
+| Tell a restored file by its inode or its times | A snapshot of the volume keeps both |
+
+One case is outside the proof: an authority that restarts alone during an agreement, while its witness lives. The witness could remember a digest of each sync,
+and so vouch for the disk. That takes a round trip before every vote and view, and stops an authority whose witness fails in mid-agreement. It is not built.
+
+The tests of seeds excuse exactly the claim's faults, and only for that epoch. With nine seats *s* must be three, which liars alone can't supply.
+
 ## For what
 
 Asking once for the highest lock is not enough. A peer can answer "no lock", then receive the last prevote and

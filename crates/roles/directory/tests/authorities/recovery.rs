@@ -201,13 +201,21 @@ fn six_seats_go_on_when_one_of_them_restarts_both_its_servers() {
 }
 
 /// The fewest honest seats certify epoch 2 with the liars. Seat 0 and the liars are then put back,
-/// and find themselves with the seats that were cut off.
-fn is_kept_out_of_a_second_quorum(seats: usize) {
+/// and find themselves with the seats that were cut off. After a repair, that is long before the draw.
+fn is_kept_out_of_a_second_quorum(seats: usize, is_repair: bool) {
     let liars = 1..=(seats - 1) / 3;
     let lies: Vec<_> = liars.clone().map(|seat| (seat, Equivocate)).collect();
-    let mut rig = Rig::new(1, spec(seats, 10), &lies);
+    let mut rig = match is_repair {
+        true => started(seats, 11, &lies),
+        false => Rig::new(1, spec(seats, 10), &lies),
+    };
     let quorum = rig.coalition.network.quorum();
-    rig.next();
+    if is_repair {
+        let gone = rig.place(1).2.id();
+        rig.relays.borrow_mut().down.insert(gone);
+    } else {
+        rig.next();
+    }
     let forgetful = rig.seats(0..=*liars.end());
     let copies = Vec::from_iter(forgetful.iter().map(|node| rig.world.disk(*node).clone()));
     rig.world.partition(rig.seats(quorum..seats));
@@ -226,7 +234,12 @@ fn is_kept_out_of_a_second_quorum(seats: usize) {
 
 #[test]
 fn the_most_liars_and_a_seat_put_back_within_an_epoch_make_no_second_quorum_at_any_size() {
-    (4..=10).for_each(is_kept_out_of_a_second_quorum);
+    (4..=10).for_each(|seats| is_kept_out_of_a_second_quorum(seats, false));
+}
+
+#[test]
+fn the_most_liars_and_a_seat_put_back_long_before_the_draw_make_no_second_repair_at_any_size() {
+    (4..=10).for_each(|seats| is_kept_out_of_a_second_quorum(seats, true));
 }
 
 /// Three of four seats are up, and no precommit arrives. The authority of seat 0 is then put back.
