@@ -9,4 +9,4 @@ An authority that sees too few relays always looks in public, and agrees on noth
 
 **Test.** `seats_that_are_put_back_to_before_any_cascade_learn_of_the_later_directory_in_public`.
 
-**What is left.** Seats that have all forgotten an epoch can't know of it until somebody tells them, which takes a few rounds. A change that is handed in sooner can still make them agree afresh.
+**What is left.** Seats that have all forgotten an epoch can't know of it until somebody tells them, which takes a few rounds. See `restored-seats-agreed-before-they-heard.md`.

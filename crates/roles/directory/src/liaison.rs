@@ -10,8 +10,8 @@ use std::time::Duration;
 use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::{
-    Certified, Change, Dispute, Epoch, Evidence, Identity, Network, NodeId, Round, Signed, Silence,
-    codec,
+    Certified, Change, Dispute, Epoch, Evidence, Identity, Network, NodeId, Roster, Round, Signed,
+    Silence, codec,
 };
 use lanternwire_store as store;
 
@@ -37,6 +37,7 @@ pub struct Liaison {
     /// The last epoch on which its own authority may have begun. It must never be stored.
     begun: Option<Epoch>,
     next_tick: Steady,
+    next_warning: Steady,
     ticks: u64,
     /// The network's time at the last poll, if it was known.
     time: Option<(Duration, Steady)>,
@@ -52,6 +53,7 @@ impl Liaison {
             hearings: Hearings::default(),
             begun: None,
             next_tick: io.now.steady,
+            next_warning: io.now.steady,
             ticks: 0,
             time: None,
         })
@@ -150,6 +152,19 @@ impl Liaison {
             self.ticks += 1;
         }
         flush.min(self.next_tick - io.now.steady)
+    }
+
+    /// Takes the newest directory that the witness holds, which any server may have shown it. Its
+    /// authority is told once a tick, for as long as both lack its document.
+    pub fn hear_of(&mut self, newest: &Roster, io: &mut Io) {
+        if newest.epoch > self.clerk.ledger.epoch()
+            && io.now.steady >= self.next_warning
+            && let Some(own) = self.own_authority()
+            && self.clerk.contact(own, io.now).is_some_and(|one| one.epoch < newest.epoch)
+        {
+            self.next_warning = io.now.steady + tick(self.clerk.params());
+            io.send(own, Talk::Directory(Box::new(newest.certified().clone())).to_message());
+        }
     }
 
     /// Notes a relay's ping. One without a descriptor asks not to be placed.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lanternwire_follower::Seeker;
 use lanternwire_machine::{CallId, Io, Now};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Epoch, Network, NodeId, Roster, codec};
+use lanternwire_protocol::{Certified, Epoch, Network, NodeId, Roster, codec};
 
 use crate::{Document, Ledger};
 
@@ -29,6 +29,16 @@ impl Search {
     /// The newest epoch that it has found to be certified.
     pub fn found(&self) -> Epoch {
         self.found.as_ref().map_or(Epoch(0), |found| found.epoch)
+    }
+
+    /// Takes a directory from anywhere. Returns whether it holds, and is the newest yet.
+    pub fn learn(&mut self, certified: Certified, ledger: &Ledger) -> bool {
+        if certified.directory.epoch <= self.found() {
+            return false;
+        }
+        let roster = certified.verify(ledger.network()).ok();
+        let roster = roster.filter(|roster| roster.supersedes(ledger.roster()));
+        roster.map(|roster| self.found = Some(roster)).is_some()
     }
 
     pub fn poll(&mut self, is_lost: bool, ledger: &Ledger, io: &mut Io) {
@@ -53,9 +63,9 @@ impl Search {
     ) -> Option<Arc<Document>> {
         match self.seeker.hear(call, bytes, io)? {
             Response::Directory(certified) if self.found.is_none() => {
-                let roster = certified.verify(ledger.network()).ok();
-                self.found = Some(roster.filter(|roster| roster.supersedes(ledger.roster()))?);
-                self.go_on(io);
+                if self.learn(*certified, ledger) {
+                    self.go_on(io);
+                }
                 None
             }
             Response::Document(document) => codec::decode(&document).ok(),

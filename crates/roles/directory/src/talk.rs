@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Digest, Epoch, Signed, codec};
+use lanternwire_protocol::{Certified, Digest, Epoch, Signed, codec};
 
 use crate::{Basis, Bits, Document, Item};
 
@@ -33,6 +33,9 @@ pub enum Talk {
     Ballot(Box<Ballot>),
     WantBasis(Digest),
     Basis(Basis),
+
+    /// From a witness to its own authority: a directory whose document neither of them has.
+    Directory(Box<Certified>),
 }
 
 /// Sent regularly between authorities, and between each witness and each authority.

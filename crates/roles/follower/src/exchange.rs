@@ -160,7 +160,18 @@ impl Follower {
         }
         pong.closed.1.truncate(MAX_RELAYS / HOPS);
         let fetched = self.heard.get(&from).and_then(|heard| heard.fetched);
-        self.heard.insert(from, Heard { pong, at: now.steady, fetched });
+        let is_behind = pong.epoch < self.newest().epoch;
+        self.heard.insert(from, Heard { pong, at: now.steady, is_behind, fetched });
+    }
+
+    /// Seats that have all been put back to a backup would certify the lost epochs again. One that
+    /// is behind alone catches up from the others, and is spared a copy from every server.
+    fn tell_those_behind(&self, io: &mut Io) {
+        let (behind, level): (Vec<_>, Vec<_>) =
+            self.pongs(io.now).map(|(id, _)| id).partition(|id| self.heard[id].is_behind);
+        if !behind.is_empty() && level.len() < self.network.some_honest() {
+            send_directory(self.newest(), behind, io);
+        }
     }
 
     pub(crate) fn ping(&mut self, io: &mut Io) {
@@ -191,6 +202,7 @@ impl Follower {
         {
             self.clock.hear(seat, now.steady, time, false, now);
         }
+        self.tell_those_behind(io);
         self.hand_over_published(io);
         self.tend_records(io);
     }

@@ -76,6 +76,8 @@ pub struct Follower {
 struct Heard {
     pong: Pong,
     at: Steady,
+    /// Whether its epoch was older than the newest one held, when it came.
+    is_behind: bool,
     /// What its ring's digest was when that ring was last fetched.
     fetched: Option<Digest>,
 }

@@ -217,6 +217,7 @@ impl Machine for Witness {
             self.station.announce(io);
             self.charges.review(&mut self.station, io);
         }
+        self.station.liaison.hear_of(self.station.follower.newest(), io);
         // The duties come first, so that what they find goes to the authority in the same call.
         let waits = [
             self.do_duties(io),

@@ -13,6 +13,8 @@
 //! Until six answer it sits out, unless it started before this agreement could begin, or its witness
 //! remembers that it had not begun. Then it has no vote to forget, and after a wait five will do.
 //!
+//! Peers that were all put back with it know nothing, so it first listens for a later directory.
+//!
 //! With 4, 7 or any 3f + 1 seats the number takes in a liar, whose silence then keeps it out. That
 //! is a wait, where any smaller number would allow a fork.
 
@@ -42,6 +44,8 @@ pub struct Recovery {
     pub remembered: Epoch,
     /// Whether five peers won't do.
     pub is_strict: bool,
+    /// Whether it still waits to hear of a later directory, whatever its peers say.
+    pub is_listening: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,7 +101,7 @@ impl Recovery {
     ) {
         let (network, epoch) = (ledger.network(), ledger.epoch());
         self.is_strict = may_have_voted;
-        if self.stage == Stage::Done {
+        if self.stage == Stage::Done || self.is_listening {
             return;
         }
         let current = self.answers.values().filter(|answer| answer.epoch == epoch);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_crypto::Signature;
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Disk;
-use lanternwire_protocol::Digest;
+use lanternwire_protocol::{Certified, Digest};
 use lanternwire_store::{self as store, snapshot};
 
 use crate::authority::Keys;
@@ -68,6 +68,14 @@ impl Seal {
             self.parts.insert(seat, part);
         }
         self.unchecked.extend(ballot.signature.map(|signature| (seat, signature)));
+    }
+
+    /// A liar may publish a certificate and keep its document back. Peers that see it sign no more,
+    /// so whoever has the draft must finish with these signatures.
+    pub fn take_certificate(&mut self, certified: &Certified) {
+        if self.draft.as_ref().is_some_and(|(draft, _)| *draft.directory() == certified.directory) {
+            self.unchecked.extend(certified.signatures.iter().copied());
+        }
     }
 
     /// Takes one step. Its own part is left to go out before the costly steps begin.

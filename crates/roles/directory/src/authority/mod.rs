@@ -302,7 +302,8 @@ impl Machine for Authority {
         let turn = if takes_part { self.take_turn(io) } else { Duration::MAX };
         let flush = self.clerk.flush(io);
         // They may be offering themselves for a later epoch, if every seat's disk has been put back.
-        let misses_relays = self.reporting.holdup == Some(Holdup::TooFewRelays);
+        let misses_relays =
+            self.reporting.holdup == Some(Holdup::TooFewRelays) || self.recovery.is_listening;
         self.clerk.catch_up(misses_relays, io);
         self.greet(io);
         // Reports are made as a round begins, which leaves that round for agreement.

@@ -31,6 +31,10 @@ impl Authority {
                 self.clerk.mend(from, &old, io);
             }
             (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
+            (Some(Talk::Directory(certified)), _) if from == self.own_witness() => {
+                self.agreement.seal.take_certificate(&certified);
+                self.clerk.search.learn(*certified, &self.clerk.ledger);
+            }
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
             _ => {}
         }

@@ -23,6 +23,10 @@ use crate::{Bits, Item, Ledger};
 /// Rounds in which a witness hears from every relay that is up.
 const SETTLE_ROUNDS: u64 = 3;
 
+/// Rounds in which a server that has no link to the seats tells one of them of its directory in public,
+/// and that one tells the rest.
+const LISTENING_ROUNDS: u64 = 8;
+
 /// Rounds after which a report is made afresh, for as long as agreement takes.
 const REFRESH_ROUNDS: u64 = 2;
 
@@ -43,6 +47,8 @@ pub struct Reporting {
     peak: (usize, Steady),
     quorum_since: Option<Steady>,
     enough_since: Option<Steady>,
+    /// When its witness first spoke since this start.
+    watched_since: Option<Steady>,
     /// The round of its last report, and how many proofs and changes that held.
     made: Option<(Round, usize)>,
     look: Look,
@@ -91,10 +97,12 @@ pub fn earliest_report_round(ledger: &Ledger) -> Round {
 
 impl Reporting {
     pub fn next_epoch(&mut self) {
-        *self = Self { quorum_since: self.quorum_since, ..Self::default() };
+        let Self { quorum_since, watched_since, .. } = *self;
+        *self = Self { quorum_since, watched_since, ..Self::default() };
     }
 
     pub fn hear(&mut self, clerk: &Clerk, live: &Bits, now: Now) {
+        self.watched_since.get_or_insert(now.steady);
         let members = clerk.ledger.record().members.iter().enumerate();
         let offered = |relay| clerk.pool.get(&Subject::Descriptor(relay)).is_some();
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
@@ -134,6 +142,19 @@ impl Reporting {
 
     fn report(&self, clerk: &Clerk) -> Vec<Item> {
         clerk.pool.report(|relay| self.live.contains(&relay))
+    }
+
+    /// Whether anybody who holds a later directory has had time to show it. A relay that is live
+    /// holds none, so most of those that were listed will do at once.
+    pub fn has_listened(&self, clerk: &Clerk, now: Now) -> bool {
+        let (last, members) = (clerk.ledger.roster(), &clerk.ledger.record().members);
+        let listed: Vec<_> = match last.cascades.is_empty() {
+            true => members.iter().filter(|one| !one.is_expelled()).map(|one| one.id).collect(),
+            false => last.relays().map(|(id, _)| id).collect(),
+        };
+        let patience = clerk.params().rounds(LISTENING_ROUNDS);
+        2 * listed.iter().filter(|id| self.live.contains(id)).count() > listed.len()
+            || self.watched_since.is_some_and(|since| now.steady - since >= patience)
     }
 
     pub fn live(&self) -> usize {

@@ -73,6 +73,12 @@ fn state(authority: &Authority) -> &'static str {
         _ if is_early(authority) => "waiting for the start that the genesis names",
         _ if authority.agreement.decision().is_some() => "decided; collecting signatures",
         (_, Some(Holdup::NoQuorum)) => "waiting for a quorum; the old epoch goes on",
+        (_, Some(Holdup::NoWitness)) if authority.recovery.is_listening => {
+            "waiting for its witness"
+        }
+        _ if authority.recovery.is_listening => {
+            "waiting a few rounds after its start, in case a relay knows of a later directory"
+        }
         (Stage::Asking | Stage::Abstaining(_), _) if authority.recovery.is_strict => {
             "recovering its votes, which takes more peers than a quorum; it sits out until then. \
              If one is lost for good, its operator runs `coalition stand-in`"

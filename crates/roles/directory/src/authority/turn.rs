@@ -62,6 +62,10 @@ impl Authority {
         // A round early, in case the network's time has moved.
         let is_late = started >= self.clerk.params().rounds((first - 1).0);
         let may_have_voted = is_late && !self.pledge.is_first_at(ledger.next_epoch());
+        // Its peers may all have been put back with it, and then only the rest of the network knows.
+        self.recovery.is_listening = self.recovery.stage == Stage::Asking
+            && may_have_voted
+            && !self.reporting.has_listened(&self.clerk, io.now);
         self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }
 

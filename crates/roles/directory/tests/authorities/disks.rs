@@ -1,10 +1,12 @@
 //! No epoch gets a second document, whatever the seats' disks have lost or had no room for.
 
 use lanternwire_directory::Archive;
+use lanternwire_directory::talk::Talk;
 use lanternwire_machine::Disk;
 use lanternwire_protocol::Epoch;
+use lanternwire_world::Fate;
 
-use crate::rig::{EPOCH, Rig, spec};
+use crate::rig::{EPOCH, ROUND, Rig, spec};
 
 /// Four seats whose disks fill after the first document, for the files whose names begin so.
 fn without_room_for(prefix: &'static str) -> Rig {
@@ -89,6 +91,32 @@ fn an_authority_whose_votes_lie_on_a_bad_sector_starts_and_votes_again() {
     rig.start([0]);
     rig.next();
     rig.crash([1]);
+    rig.next_within(3);
+}
+
+/// Seat 3 gathers the signatures of seats 0 and 1, shows the directory, and keeps the document back.
+#[test]
+fn a_directory_that_is_shown_without_its_document_does_not_stop_agreement() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    rig.world.partition(rig.seats([2]));
+    let liar = rig.seat(3);
+    rig.world.watch(move |one| {
+        let is_kept_back = match Talk::from_message(one.bytes) {
+            Some(Talk::Hello(hello)) => hello.ballot.is_some_and(|it| it.signature.is_some()),
+            Some(Talk::Document(_)) => true,
+            _ => false,
+        };
+        if is_kept_back && liar.contains(&one.from) { Fate::Lose } else { Fate::Pass }
+    });
+    let shown = rig.next().verify(&rig.coalition.network).unwrap();
+    rig.crash([3]);
+    for witness in &rig.witnesses[..3] {
+        rig.world.with(*witness, |one, io| one.liaison.hear_of(&shown, io));
+    }
+    assert_eq!([0, 1, 2].map(|seat| rig.epoch_at(seat)), [Epoch(1); 3]);
+    rig.run(ROUND);
+    rig.world.heal();
     rig.next_within(3);
 }
 

@@ -127,6 +127,7 @@ impl Samples {
             Talk::WantDocuments(batch.epoch),
             Talk::WantBasis(batch.directory),
             Talk::Basis(basis),
+            Talk::Directory(Box::new(last.clone())),
         ];
         messages.iter().for_each(|one| self.add("message", codec::encode(one)));
         requests.iter().for_each(|one| self.add("request", codec::encode(one)));
