@@ -241,6 +241,11 @@ impl Clerk {
         true
     }
 
+    /// The next document, if the disk has it beyond one that was damaged. No peer may have it.
+    pub fn filed_next(&self, io: &mut Io) -> Option<Arc<Document>> {
+        self.archive.get(self.ledger.next_epoch(), io.disk)
+    }
+
     /// Asks a peer that is ahead for the next documents: at once the one that answered in full,
     /// or after a tick one drawn at random, since a liar may claim to be ahead.
     /// With most authorities out of touch, or if it `misses_relays`, it looks in public too.

@@ -85,7 +85,10 @@ impl Liaison {
                 self.clerk.mend(from, &old, io);
             }
             Talk::Document(document) if self.clerk.take_document(from, document.clone()) => {
-                return Some(document);
+                while let Some(filed) = self.clerk.filed_next(io)
+                    && self.clerk.take_document(self.clerk.me, filed)
+                {}
+                return Some(self.latest().clone());
             }
             _ => {}
         }

@@ -151,7 +151,7 @@ impl Authority {
     /// Whether it must keep its votes and its view to itself for now. It asks its witness if need be.
     fn is_held_back(&mut self) -> bool {
         let epoch = self.ledger().next_epoch();
-        if self.is_newly_seated() && self.round(self.now) < report_round(self.ledger()) {
+        if self.waits_for_the_draw() {
             return !self.pledge.allows(epoch);
         }
         if !self.agreement.is_voting(self.keys.seat()) {
@@ -170,6 +170,10 @@ impl Authority {
         let roster = self.ledger().roster();
         let root = roster.seats[usize::from(self.keys.seat())].signer;
         roster.outgoing.as_ref().is_some_and(|old| old.signer == root)
+    }
+
+    fn waits_for_the_draw(&self) -> bool {
+        self.is_newly_seated() && self.round(self.now) < report_round(self.ledger())
     }
 
     fn own_witness(&self) -> NodeId {
@@ -219,10 +223,11 @@ impl Authority {
         Round(self.time(now).as_millis() as u64 / self.clerk.params().round_ms)
     }
 
-    fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) {
+    /// Returns whether it was the next.
+    fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) -> bool {
         let (epoch, seats) = (document.epoch(), self.ledger().roster().seats.clone());
         if !self.clerk.take_document(from, document.clone()) {
-            return;
+            return false;
         }
         if let Some(first) = self.first_report.take() {
             let ms = (io.now.steady - first).as_millis() as u64;
@@ -245,6 +250,7 @@ impl Authority {
         if seats != self.ledger().roster().seats {
             self.admit(io);
         }
+        true
     }
 
     fn greet(&mut self, io: &mut Io) {

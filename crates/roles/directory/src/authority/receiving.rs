@@ -30,7 +30,12 @@ impl Authority {
             (Some(Talk::Document(old)), _) if old.epoch() < self.ledger().epoch() => {
                 self.clerk.mend(from, &old, io);
             }
-            (Some(Talk::Document(document)), _) => self.take_document(from, document, io),
+            (Some(Talk::Document(document)), _) => {
+                let mut is_taken = self.take_document(from, document, io);
+                while is_taken && let Some(filed) = self.clerk.filed_next(io) {
+                    is_taken = self.take_document(self.clerk.me, filed, io);
+                }
+            }
             (Some(Talk::Directory(certified)), _) if from == self.own_witness() => {
                 self.agreement.seal.take_certificate(&certified);
                 self.clerk.search.learn(*certified, &self.clerk.ledger);

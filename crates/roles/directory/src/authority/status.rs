@@ -88,6 +88,9 @@ fn state(authority: &Authority) -> &'static str {
         (_, Some(Holdup::TooFewRelays)) => "waiting for live relays of five operators",
         (_, Some(Holdup::Settling)) => "waiting a moment for more relays and evidence",
         (_, Some(Holdup::NotDue)) => "waiting for the next epoch",
+        (_, None) if authority.waits_for_the_draw() => {
+            "waiting for the next draw, since new keys join no repair of the epoch that seats them"
+        }
         (_, None) => "agreeing",
     }
 }

@@ -142,8 +142,20 @@ fn new_servers_that_start_with_no_seat_to_spare_vote_for_the_next_draw_and_no_so
     let mut rig = reseated_with_none_to_spare();
     let stopped = rig.place(2).2.id();
     rig.relays.borrow_mut().down.insert(stopped);
+    rig.run(ROUND * 20);
+    assert!(rig.status(4)["state"].as_str().unwrap().contains("waiting for the next draw"));
     let document = next(&mut rig);
     assert!(!crate::repairs::is_repair(&document) && !placed(&document).contains(&stopped));
+}
+
+/// They can't be told from servers that have voted and been put back. See `journal/vote-recovery.md`.
+#[test]
+#[should_panic(expected = "stuck after epoch 2")]
+fn new_servers_that_start_with_no_seat_to_spare_join_a_repair() {
+    let mut rig = reseated_with_none_to_spare();
+    let stopped = rig.place(2).2.id();
+    rig.relays.borrow_mut().down.insert(stopped);
+    rig.next_within(2);
 }
 
 #[test]

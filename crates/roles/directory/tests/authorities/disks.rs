@@ -63,6 +63,21 @@ fn seats_that_can_not_read_their_documents_wait_for_a_copy_and_make_no_other() {
 }
 
 #[test]
+fn servers_whose_documents_are_damaged_at_different_epochs_mend_each_other() {
+    for [of_authorities, of_witnesses] in [[2, 3], [3, 2]] {
+        let mut rig = Rig::new(1, spec(4, 10), &[]);
+        (0..4).for_each(|_| drop(rig.next()));
+        rig.crash(0..4);
+        let epochs = [of_authorities, of_witnesses].into_iter().cycle();
+        for (node, epoch) in rig.seats(0..4).into_iter().zip(epochs) {
+            rig.world.disk(node).write(&Archive::file_name(Epoch(epoch)), 20, b"rot").unwrap();
+        }
+        rig.start(0..4);
+        assert_eq!(rig.next_within(3).epoch(), Epoch(5));
+    }
+}
+
+#[test]
 fn an_old_document_that_has_rotted_is_fetched_again_unasked() {
     let mut rig = Rig::new(1, spec(4, 10), &[]);
     rig.run(EPOCH * 9);

@@ -1,0 +1,11 @@
+# New keys sat out a repair, and said that they were agreeing
+
+**Found by** a model tester of the operator's tools. One seat of four was rekeyed, another went down, and a broken cascade waited for the next draw.
+
+**Cause.** New keys join no repair of the epoch that seats them. That is how their servers know, with nobody to vouch for them, that they have no vote to forget.
+
+**Fixed** is only the status, which now says what it waits for. The wait is a known issue, shown by `new_servers_that_start_with_no_seat_to_spare_join_a_repair`.
+
+**Why not more.** Servers that have just started can't be told from ones that have voted and been put back, by the proof in `../vote-recovery.md`. Ones that have heard from all their peers could vote safely.
+But any later start in that epoch could then have voted, so a rekey with one seat down would stop agreement until that seat returned, where now it only waits for the draw.
+Having the peers remember that the new keys have run might give both, and was not built.
