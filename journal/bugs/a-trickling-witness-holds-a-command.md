@@ -1,6 +1,12 @@
-# A witness that trickles its answers holds a command
+# A witness that trickled its answers held a command
 
-- **Found by** a model developer, by reading, while mending the same fault in phones. It has not been run.
-- **How it would show.** A `coalition` or `audit` command waits up to five minutes for each request to that witness.
-- **Cause.** A response that keeps coming at 16 kbit/s is waited for, and the commands wait for every witness or ask one at a time.
-- **Not fixed, and there is no test.** They should go on once a quorum has answered, and ask the next witness beside a slow one, as phones do.
+**Found by** a model developer, by reading, while mending the same fault in phones.
+
+**Cause.** A response that keeps coming at 16 kbit/s is waited for, for five minutes. The commands waited for every witness, or asked one at a time.
+
+**Fix.** A document is fetched with the phone's own errands, so a slow witness gets a rival, and the winner is asked first from then on. Where every witness is asked,
+enough good answers to include an honest one show how fast the line is, and the rest get twice that long, or the usual ten seconds.
+
+**Tests.** `a_witness_that_trickles_is_overtaken_by_the_next` and `a_witness_that_trickles_is_left_behind_…`. Their trickler's answer is a good one, so they judge who won and not how long it took.
+
+**Cost.** An honest witness on a far slower line than the others is shown as not answering. With too few others up to include an honest one, a trickler is still waited for, since it may be the only one that tells the truth.

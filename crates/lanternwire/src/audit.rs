@@ -187,7 +187,7 @@ impl Source {
 
     fn place(&self) -> String {
         match self {
-            Self::Witnesses(witnesses) => format!("at {}", witnesses.addresses[0]),
+            Self::Witnesses(witnesses) => format!("at {}", witnesses.favourite()),
             Self::Folder(path, _) => format!("in {}", path.display()),
         }
     }
@@ -195,10 +195,7 @@ impl Source {
     fn read(&self, network: &Network, epoch: Epoch) -> Result<Document> {
         let folder = match self {
             Self::Witnesses(witnesses) => {
-                let ask = |at| Witnesses::document(network, at, epoch);
-                let (first, others) = (&witnesses.addresses[0], &witnesses.addresses[1..]);
-                return ask(first)
-                    .or_else(|why| others.iter().find_map(|at| ask(at).ok()).ok_or(why));
+                return witnesses.document(network, epoch, |_, it| Ok(it));
             }
             Self::Folder(folder, _) => folder,
         };

@@ -237,6 +237,10 @@ fn replace_a_key(it: &mut Coalition) {
     it.refused("coalition stand-in --keys keys-dev --number 1 --out lost", "no keys number 1");
     it.step("stand-in --keys keys-dev --number 0 --out lost");
     it.start("lost");
+    eventually("it stands in", || {
+        String::from_utf8_lossy(&run(it.path(), "status --home lost").stdout)
+            .contains("standing in")
+    });
     it.step("rekey --keys keys-dev --out dev-new");
     it.start("dev-new/authority");
     it.start("dev-new/witness");

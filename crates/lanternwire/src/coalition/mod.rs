@@ -1,6 +1,7 @@
 //! `lanternwire coalition`: founding a network, and changing it while it runs.
 //! `docs/coalition.md` walks through every step.
 
+mod asking;
 mod founding;
 mod keys;
 mod petitions;
@@ -18,6 +19,7 @@ use lanternwire_node::files;
 use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
+pub use asking::Canvass;
 pub use witnesses::{Handed, Witnesses, in_parallel};
 pub use {petitions::read_ticket, witnesses::submit};
 

@@ -253,7 +253,9 @@ fn describe(network: &Network, petition: &Petition) -> Result<String> {
         _ => network.some_honest(),
     };
     let next = |signed: usize, then: &str| match wanted.saturating_sub(signed) {
-        0 => format!("It has enough signatures. Next: {then}."),
+        0 => {
+            format!("It has enough signatures, unless a signer's keys were replaced. Next: {then}.")
+        }
         1 => "Next: 1 more authority runs `lanternwire coalition endorse` on it.".to_owned(),
         more => format!("Next: {more} more authorities run `lanternwire coalition endorse` on it."),
     };

@@ -3,28 +3,27 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternwire_directory::{BadChange, Document, Ledger};
 use lanternwire_machine::Mismatch;
-use lanternwire_node::ask;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{Address, Change, Epoch, Network, Roster, Standing, codec};
 
+use super::asking::{self, Canvass};
 use super::quoted;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A witness that is busy is asked again this often, this far apart.
-const TRIES: usize = 20;
-const PAUSE: Duration = Duration::from_millis(250);
 
 /// The witnesses that answer, and the newest directory that any of them holds.
 pub struct Witnesses {
     /// Those that hold the newest come first.
     pub addresses: Vec<Address>,
     pub newest: Roster,
+    /// The one that gave the last document. It is asked first, so that a slow one costs only one turn.
+    favourite: AtomicUsize,
 }
 
 impl Witnesses {
@@ -32,14 +31,14 @@ impl Witnesses {
     pub fn find(network: &Network) -> Result<Self> {
         let mut newest = Roster::founding(network);
         let (mut asked, mut answered, mut failures) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let mut canvass = Canvass::new(network, TIMEOUT);
         loop {
             let listed = newest.seats.iter().map(|seat| seat.body.witness_address.public());
             let new: Vec<_> = listed.filter(|address| asked.insert(address.clone())).collect();
             if new.is_empty() {
                 break;
             }
-            let answers = in_parallel(&new, |at| directory_at(network, at));
-            for (address, answer) in new.into_iter().zip(answers) {
+            for (address, answer) in canvass.ask(&new, &Request::Directory(None), directory_in) {
                 let Ok(roster) = answer.map_err(|why| failures.push(why)) else { continue };
                 answered.push((std::cmp::Reverse(roster.epoch), address));
                 if roster.supersedes(&newest) {
@@ -51,34 +50,54 @@ impl Witnesses {
             return Err(why_none_answers(failures));
         }
         answered.sort();
-        Ok(Self { addresses: answered.into_iter().map(|(_, address)| address).collect(), newest })
+        let addresses = answered.into_iter().map(|(_, address)| address).collect();
+        Ok(Self { addresses, newest, favourite: 0.into() })
     }
 
     pub fn only(network: &Network, address: Address) -> Result<Self> {
-        let newest =
-            directory_at(network, &address).with_context(|| format!("the witness at {address}"))?;
-        Ok(Self { addresses: vec![address], newest })
+        let newest = asking::ask(network, &address, &Request::Directory(None), TIMEOUT)
+            .and_then(|response| directory_in(network, response))
+            .with_context(|| format!("the witness at {address}"))?;
+        Ok(Self { addresses: vec![address], newest, favourite: 0.into() })
     }
 
-    /// One epoch's document from one witness, unchecked.
-    pub fn document(network: &Network, at: &Address, epoch: Epoch) -> Result<Document> {
-        match patiently(network, at, &Request::Document(epoch))? {
-            Response::Document(bytes) => codec::decode(&bytes).context("it doesn't decode"),
+    /// The one that is asked first for a document.
+    pub fn favourite(&self) -> &Address {
+        &self.addresses[self.favourite.load(Ordering::Relaxed)]
+    }
+
+    /// What `check` makes of an epoch's document, from the first witness whose document it accepts.
+    pub fn document<T: Send + 'static>(
+        &self,
+        network: &Network,
+        epoch: Epoch,
+        check: impl Fn(&Network, Document) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let mut in_turn = self.addresses.clone();
+        in_turn.rotate_left(self.favourite.load(Ordering::Relaxed));
+        let own = Arc::new(network.clone());
+        let read = move |response| match response {
+            Response::Document(bytes) => {
+                check(&own, codec::decode(&bytes).context("it doesn't decode")?)
+            }
             _ => bail!("it is missing from the archive"),
-        }
+        };
+        let (from, checked) =
+            asking::first(network, &in_turn, &Request::Document(epoch), TIMEOUT, read)?;
+        let from = self.addresses.iter().position(|one| *one == from);
+        self.favourite.store(from.expect("only these were asked"), Ordering::Relaxed);
+        Ok(checked)
     }
 
     /// The newest document. It is enough to judge a change by.
     pub fn ledger(&self, network: &Network) -> Result<Ledger> {
-        let fetch = |at: &Address| {
-            let document = Self::document(network, at, self.newest.epoch).ok()?;
-            let ledger = Ledger::resume(network, Arc::new(document)).ok()?;
-            (ledger.epoch() == self.newest.epoch).then_some(ledger)
+        let epoch = self.newest.epoch;
+        let resume = move |network: &Network, document| {
+            let ledger = Ledger::resume(network, Arc::new(document))?;
+            (ledger.epoch() == epoch).then_some(ledger).context("it is of another epoch")
         };
-        self.addresses
-            .iter()
-            .find_map(fetch)
-            .context("no witness gave the newest document; try again")
+        let ledger = self.document(network, epoch, resume).ok();
+        ledger.context("no witness gave the newest document; try again")
     }
 }
 
@@ -106,8 +125,9 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
         return Ok(Handed::Applied);
     }
     let request = Request::Change(Box::new(change.clone()));
-    let answers = in_parallel(&witnesses.addresses, |at| patiently(network, at, &request).ok());
-    let mut answers = answers.iter().flatten();
+    let answers =
+        Canvass::new(network, TIMEOUT).ask(&witnesses.addresses, &request, |_, it| Ok(it));
+    let mut answers = answers.iter().flat_map(|(_, answer)| answer);
     let [taken, expired] = [Decline::Taken, Decline::WrongRound].map(|why| {
         answers.clone().any(|one| matches!(one, Response::Declined(given, _) if *given == why))
     });
@@ -177,21 +197,11 @@ fn mismatch_in(error: &anyhow::Error) -> Option<Mismatch> {
     error.downcast_ref::<std::io::Error>()?.get_ref()?.downcast_ref().copied()
 }
 
-fn directory_at(network: &Network, at: &Address) -> Result<Roster> {
-    match patiently(network, at, &Request::Directory(None))? {
+fn directory_in(network: &Network, response: Response) -> Result<Roster> {
+    match response {
         Response::Directory(certified) => Ok(certified.verify(network)?),
         _ => bail!("it gave no directory"),
     }
-}
-
-fn patiently(network: &Network, at: &Address, request: &Request) -> Result<Response> {
-    for _ in 0..TRIES {
-        match ask(network, at, request, TIMEOUT).context("it doesn't answer")? {
-            Response::Declined(Decline::Busy, _) => std::thread::sleep(PAUSE),
-            response => return Ok(response),
-        }
-    }
-    bail!("it is too busy; try later")
 }
 
 /// Does each piece of work on a thread of its own.

@@ -9,7 +9,7 @@ use lanternwire_node::Handle;
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, NodeId, Roster};
 
-use crate::coalition::Witnesses;
+use crate::coalition::{Canvass, Witnesses};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -35,21 +35,11 @@ pub fn look_for_mailbox(desk: Handle<Desk>, wait: Duration) -> mpsc::Sender<()> 
 /// Whether a witness has a card that this root signed. If none answers, the new desk finds out at
 /// the mailbox, and leaves the card alone.
 pub fn has_a_desk(network: &Network, root: NodeId) -> bool {
-    let mut cards = ask_all(network, &Request::Keys).flat_map(|response| match response {
-        Response::Keys(bundle) => bundle.cards,
+    let witnesses = Vec::from_iter(network.seats.iter().map(|it| it.body.witness_address.public()));
+    let answers = Canvass::new(network, PATIENCE).ask(&witnesses, &Request::Keys, |_, it| Ok(it));
+    let mut cards = answers.into_iter().flat_map(|(_, response)| match response {
+        Ok(Response::Keys(bundle)) => bundle.cards,
         _ => Vec::new(),
     });
     cards.any(|card| card.body.network == network.id() && card.check_from(root).is_ok())
-}
-
-fn ask_all(network: &Network, request: &Request) -> impl Iterator<Item = Response> + use<> {
-    let responses: Vec<Response> = std::thread::scope(|scope| {
-        let witnesses = network.seats.iter().map(|seat| seat.body.witness_address.public());
-        let ask = |witness| {
-            scope.spawn(move || lanternwire_node::ask(network, &witness, request, PATIENCE))
-        };
-        let asked: Vec<_> = witnesses.map(ask).collect();
-        asked.into_iter().filter_map(|one| one.join().expect("asking doesn't panic").ok()).collect()
-    });
-    responses.into_iter()
 }

@@ -71,10 +71,11 @@ impl Listing {
         let (id, network) = (home.identity.id(), &home.network);
         let witnesses = Witnesses::find(network).ok()?;
         let document = |epoch| {
-            let holds =
-                |one: &Document| one.verify(network).is_ok_and(|roster| roster.epoch == epoch);
-            let fetch = |at| Witnesses::document(network, at, epoch).ok().filter(holds);
-            witnesses.addresses.iter().find_map(fetch)
+            let holds = move |network: &Network, one: Document| {
+                ensure!(one.verify(network)?.epoch == epoch, "it is of another epoch");
+                Ok(one)
+            };
+            witnesses.document(network, epoch, holds).ok()
         };
         let newest = document(witnesses.newest.epoch)?;
         let (standing, why) = match newest.standing(id) {
