@@ -21,6 +21,9 @@ const MISSING: Duration = Duration::from_millis(300);
 /// Every peer that is sent anything is probed this often, so older echoes tell nothing.
 const STALE: Duration = Duration::from_secs(1);
 
+/// A prompt echo that comes this long after another went missing shows that the line wasn't why.
+const CLEARED: Duration = Duration::from_millis(500);
+
 /// TCP doubles its wait at each loss. So what a full line has held up for some time may take as
 /// long again to come, and a connection is given up before that is longer than this.
 const BACKING_OFF: Duration = Duration::from_secs(10);
@@ -32,8 +35,9 @@ pub struct Glut {
     /// When each awaited echo is missing, or `None` if it already is. So a peer that has stopped
     /// counts only once.
     awaited: BTreeMap<NodeId, Option<Duration>>,
-    /// When the newest echo came.
+    /// When the newest echo came, and the newest prompt one.
     echoed: Duration,
+    prompt: Duration,
     /// The last reading, the total then, and how long connections might still be backing off.
     read: Duration,
     total: Duration,
@@ -44,7 +48,8 @@ pub struct Glut {
 enum Outcome {
     Prompt,
     Late,
-    Missing,
+    /// Since then.
+    Missing(Duration),
 }
 
 impl Glut {
@@ -56,6 +61,7 @@ impl Glut {
         self.total(now);
         self.echoed = now;
         let is_late = self.awaited.remove(&peer) == Some(None) || lag >= LATE;
+        self.prompt = if is_late { self.prompt } else { now };
         self.note(peer, if is_late { Outcome::Late } else { Outcome::Prompt });
     }
 
@@ -76,7 +82,7 @@ impl Glut {
         let counts = |(_, outcome): &&(_, Outcome)| match outcome {
             Outcome::Prompt => false,
             Outcome::Late => now < self.echoed + STALE,
-            Outcome::Missing => true,
+            Outcome::Missing(since) => self.prompt < *since + CLEARED,
         };
         if self.outcomes.iter().filter(counts).count() >= MOST {
             self.total += passed.min(STALE);
@@ -88,7 +94,7 @@ impl Glut {
         let awaited = self.awaited.iter_mut();
         let missing =
             awaited.filter_map(|(peer, due)| due.take_if(|due| *due <= now).map(|_| *peer));
-        Vec::from_iter(missing).into_iter().for_each(|peer| self.note(peer, Outcome::Missing));
+        Vec::from_iter(missing).into_iter().for_each(|peer| self.note(peer, Outcome::Missing(now)));
         self.total
     }
 }
@@ -126,7 +132,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "stopped peers showed a full line")]
     fn peers_that_have_stopped_show_no_full_line_though_only_three_others_echo() {
         let (mut glut, step) = (Glut::default(), Duration::from_millis(50));
         for turn in 0..1200 {
@@ -136,6 +141,6 @@ mod tests {
                 glut.echoed(peer, Duration::ZERO, now);
             }
         }
-        assert!(glut.total(step * 1200) < 2 * STALE, "stopped peers showed a full line");
+        assert!(glut.total(step * 1200) < 2 * STALE);
     }
 }
