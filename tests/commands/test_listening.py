@@ -124,6 +124,19 @@ def test_with_the_packaged_settings_the_kernel_keeps_no_callers_address_and_doct
         assert doctor(pid, tmp_path, "addresses")[0] == "ok"
 
 
+def test_with_the_packaged_settings_tcp_keeps_its_speed_through_losses_and_doctor_knows(
+    demo: dict[str, str], tmp_path: Path
+) -> None:
+    make_relay(demo, tmp_path, "192.0.2.1:7400")
+    with running(tmp_path) as pid:
+        sysctl = [*beside(pid), "sysctl", "-q"]
+        subprocess.run([*sysctl, "net.ipv4.tcp_congestion_control=reno"], check=True)
+        result, detail = doctor(pid, tmp_path, "congestion")
+        assert result == "warn" and "tcp_congestion_control = bbr" in detail
+        subprocess.run([*sysctl, "-p", ROOT / "packaging/sysctl.conf"], check=True)
+        assert doctor(pid, tmp_path, "congestion")[0] == "ok"
+
+
 def test_doctor_blames_dns_neither_for_a_router_nor_for_a_line_that_loses_packets(
     demo: dict[str, str], tmp_path: Path
 ) -> None:

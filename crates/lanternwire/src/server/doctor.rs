@@ -77,6 +77,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     if let Some(public) = home.settings.listen_public {
         check("addresses", kernel::addresses(public));
         check("slow start", kernel::slow_start());
+        check("congestion", kernel::congestion());
     }
     if let Some(mbit) = home.settings.max_mbit_per_second.map(u32::from) {
         check("bandwidth", bandwidth(mbit, home.network.params.least_line));

@@ -1,5 +1,6 @@
 //! `doctor`'s checks of the kernel's settings, which `packaging/sysctl.conf` gets right.
 
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::process::Command;
 
@@ -15,7 +16,7 @@ fn setting(name: &str) -> Result<String> {
     Ok(value.trim().to_owned())
 }
 
-fn how_to_set(name: &str, value: u8) -> String {
+fn how_to_set(name: &str, value: impl Display) -> String {
     format!(
         "put `net.ipv4.{name} = {value}` in /etc/sysctl.d/50-lanternwire.conf, run `sudo sysctl --system`"
     )
@@ -53,4 +54,13 @@ pub fn slow_start() -> Found {
         if is_off { "keeps its speed" } else { "starts slowly" }
     );
     graded(is_off, fact, &how_to_set(NAME, 0))
+}
+
+pub fn congestion() -> Found {
+    const NAME: &str = "tcp_congestion_control";
+    let control = setting(NAME)?;
+    let is_steady = control.starts_with("bbr");
+    let does = if is_steady { "keeps its speed" } else { "slows down" };
+    let fact = format!("TCP uses {control}, which {does} on a line that loses packets");
+    graded(is_steady, fact, &how_to_set(NAME, "bbr"))
 }
