@@ -27,9 +27,7 @@
 
 ## What remains
 
-Of eleven runs of the test's scenario, on several seeds and commits, two still cut the link between an entry and its second hop. In the one that we traced, the batch stood for over 24 s, long after the line had
-emptied. We take it that one segment had been lost six times, so that TCP waited 21 s. No patience helps, since the batch is then too late. The real driver gives such a connection up after three rounds and sends again,
-which the simulator doesn't model. Giving it up sooner is the next thing to try.
+About one deal in five still cut a link, until [TCP's waits were bounded](tcp-stayed-silent-after-a-full-line.md).
 
 A long overload on lines of 3 Mbit/s, in which relays also die and restart, names many sound links: batches queue until they are too late.
 `a_long_overload_names_no_sound_link_though_relays_fail_in_it` is expected to fail.

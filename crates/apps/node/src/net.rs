@@ -122,6 +122,22 @@ pub fn delay_acknowledgements(socket: SockRef) {
     let _ = socket;
 }
 
+/// `TCP_RTO_MAX_MS`, which Linux has had since 6.15.
+#[cfg(target_os = "linux")]
+const LONGEST_RESENDING: i32 = 44;
+
+/// Has TCP send a lost segment again within this time, however often it has been lost.
+#[cfg(target_os = "linux")]
+pub fn resend_within(stream: &impl std::os::fd::AsRawFd, time: Duration) -> nix::Result<()> {
+    use nix::libc::{IPPROTO_TCP, setsockopt};
+    let (socket, ms) = (stream.as_raw_fd(), time.as_millis() as i32);
+    let (value, len) = ((&raw const ms).cast(), size_of_val(&ms) as _);
+    // SAFETY: the call only reads `ms`, whose length it is given.
+    #[allow(unsafe_code, reason = "no safe wrapper exists")]
+    let result = unsafe { setsockopt(socket, IPPROTO_TCP, LONGEST_RESENDING, value, len) };
+    nix::errno::Errno::result(result).map(drop)
+}
+
 #[cfg(target_os = "linux")]
 const MORE: i32 = nix::libc::MSG_MORE;
 #[cfg(not(target_os = "linux"))]

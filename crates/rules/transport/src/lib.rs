@@ -89,6 +89,13 @@ pub fn patience(round: Duration) -> Duration {
     (round * 3).clamp(Duration::from_secs(5), Duration::from_secs(20))
 }
 
+/// The longest that TCP may wait on a link before it sends a lost segment again. Left to itself it
+/// doubles that wait at each loss, and is then silent for rounds after a full line has emptied.
+/// Linux allows only these bounds.
+pub fn resending(round: Duration) -> Duration {
+    (round / 4).clamp(Duration::from_secs(1), Duration::from_secs(120))
+}
+
 /// How long a machine may hold a public request.
 pub fn request_life(round: Duration) -> Duration {
     (round * 40).max(Duration::from_secs(60))

@@ -76,6 +76,16 @@ impl Net {
         self.world.with(self.crowd, call);
     }
 
+    /// Has the relay's line lose all that comes for this long.
+    fn jam(&mut self, time: Duration) {
+        self.world.set_line(self.relay, Line::new(Some(1e-6)));
+        self.call(1, 0);
+        self.world.run_for(SECOND / 10);
+        self.send("lost".into());
+        self.world.run_for(time - SECOND / 10);
+        self.world.set_line(self.relay, Line::new(Some(8.0)));
+    }
+
     fn times(&self, node: Handle<Log>, of: impl Fn(&Input) -> bool) -> Vec<u128> {
         let log = self.world.get(node).unwrap().0.iter();
         log.filter(|(_, input)| of(input)).map(|(at, _)| *at).collect()
@@ -130,6 +140,30 @@ fn the_public_ports_connections_take_the_line_from_its_links() {
     // The crowd takes a fiftieth of the line, or four fifths.
     let (cheap, dear) = (arrives(0), arrives(4000));
     assert!(cheap < 5000 && dear > 7000, "{cheap} {dear}");
+}
+
+#[test]
+fn a_link_sends_again_within_a_second_of_its_line_clearing() {
+    for seconds in 1..12 {
+        let mut net = Net::new(Some(8.0), 0);
+        net.send("first".into());
+        net.world.run_for(SECOND);
+        net.jam(seconds * SECOND);
+        net.world.run_for(SECOND * 11 / 10);
+        let is_last = |one: &Input| matches!(one, Input::Peer { bytes, .. } if bytes == "lost");
+        assert_eq!(net.times(net.relay, is_last).len(), 1, "{seconds}");
+    }
+}
+
+#[test]
+fn a_link_that_is_silent_for_three_rounds_is_dialled_again_and_its_batch_starts_over() {
+    let mut net = Net::new(Some(8.0), 0);
+    net.send(batch(900_000));
+    net.world.run_for(SECOND / 2);
+    net.jam(13 * SECOND);
+    net.world.run_for(4 * SECOND);
+    let starts = net.times(net.relay, |one| matches!(one, Input::Piece { at: 0, .. }));
+    assert_eq!((starts.len(), net.times(net.relay, is_batch).len()), (2, 1));
 }
 
 #[test]

@@ -120,6 +120,9 @@ impl Link {
         // TCP backs off for minutes across a partition. A new connection recovers at once.
         #[cfg(target_os = "linux")]
         socket.set_tcp_user_timeout(Some(lanternwire_transport::patience(net.options.round)))?;
+        // An older kernel refuses, and has only that.
+        #[cfg(target_os = "linux")]
+        crate::net::resend_within(&stream, lanternwire_transport::resending(net.options.round)).ok();
         Ok(Self {
             stream,
             tls,

@@ -56,6 +56,28 @@ fn messages_keep_their_order_when_both_ends_dial_at_once() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn both_ends_of_a_link_have_tcp_send_again_within_a_quarter_of_a_round() {
+    use nix::libc::{IPPROTO_TCP, getsockopt};
+    let longest_wait_ms = |socket| {
+        let (mut ms, mut len) = (0_i32, 4);
+        // SAFETY: the call writes at most `len` bytes to `ms`, whatever the descriptor is.
+        #[allow(unsafe_code, reason = "no safe wrapper exists")]
+        let result = unsafe { getsockopt(socket, IPPROTO_TCP, 44, (&raw mut ms).cast(), &mut len) };
+        (result == 0).then_some(ms)
+    };
+    let slow = |seed| Options { round: Duration::from_secs(28), ..server(seed) };
+    let (one, two) = pair(slow(1), slow(2));
+    one.send(2, "hello");
+    two.message(1);
+    let open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let numbers = open.filter_map(|one| one.file_name().to_str()?.parse().ok());
+    let waits = Vec::from_iter(numbers.filter_map(longest_wait_ms));
+    // A kernel before 6.15 tells of none.
+    assert!(waits.is_empty() || waits.iter().filter(|ms| **ms == 7000).count() >= 2, "{waits:?}");
+}
+
+#[test]
 fn a_link_replaces_a_key_that_it_has_used_and_goes_on() {
     /// A key update's five bytes, its record's type and its tag.
     const KEY_UPDATE: usize = 5 + 1 + 16;

@@ -205,11 +205,19 @@ impl Wires {
         self.delivered.extend(inputs.into_iter().map(delivery));
     }
 
-    /// Loses all that is on its way. The next message dials again.
+    /// Dials again. Long messages start over, and the short ones that were on their way are lost.
     pub(super) fn break_link(&mut self, from: Node, to: Node) {
         for (from, to) in [(from, to), (to, from)] {
-            let Some(link) = self.end(from).links.to.remove(&to) else { continue };
-            link.sides.iter().chain([&link.main]).for_each(|id| _ = self.flows.remove(id));
+            let main = self.open(from, to, None, State::New);
+            let Some(link) = self.ends[from.0].links.to.get_mut(&to) else {
+                self.flows.remove(&main);
+                continue;
+            };
+            let old = std::mem::replace(&mut link.main, main);
+            link.sides.drain(..).chain([old]).for_each(|id| _ = self.flows.remove(&id));
+            link.is_greeted = false;
+            link.outgoing.start_over();
+            self.pump_at(main, self.now);
         }
     }
 }

@@ -11,18 +11,20 @@ use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId};
 use lanternwire_protocol::Params;
 use lanternwire_transport::freight::Frame;
 use lanternwire_transport::shaper::Held;
+use lanternwire_transport::{patience, resending};
 
 use self::calls::{Connection, Port};
 pub use self::calls::{Request, Then};
 use self::links::Links;
-use self::stream::{Next, Segment, State, Stream};
+use self::stream::{Next, Patience, Segment, State, Stream};
 use crate::{Line, Node};
 
 /// What a driver puts before each message.
 pub const FRAME_HEADER: usize = 8;
 
-/// A connection is given up when one segment has been lost this often.
-const MOST_LOSSES: u32 = 7;
+/// A call keeps the kernel's own waits, and is given up after about six tries to open it.
+const CALL_PATIENCE: Patience =
+    Patience { resending: Duration::from_secs(120), in_all: Duration::from_secs(63) };
 
 /// What holds for every connection in a world.
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +70,8 @@ struct Flow {
     /// `None` on a server link.
     request: Option<RequestId>,
     stream: Stream<Cargo>,
-    /// Whether a [`Event::Pace`] is set.
-    is_paced: bool,
+    /// The earliest [`Event::Pump`] that is set.
+    wakes_at: Option<Duration>,
 }
 
 enum Cargo {
@@ -100,8 +102,7 @@ pub struct Delivery {
 enum Event {
     Order(Box<Order>),
     Ship(Node),
-    Pace(FlowId),
-    Resend(FlowId, Segment),
+    Pump(FlowId),
     Reach(FlowId, Segment, Way),
     Pass(FlowId, Segment, Way),
     Acknowledge(FlowId, Segment),
@@ -220,11 +221,13 @@ impl Wires {
                 Order::GoOn(request) => self.go_on(request),
             },
             Event::Ship(node) => self.ship(node),
-            Event::Pace(id) => {
-                self.flows.entry(id).and_modify(|flow| flow.is_paced = false);
-                self.pump(id);
+            Event::Pump(id) => {
+                let now = self.now;
+                let flow = self.flows.get_mut(&id);
+                if flow.is_some_and(|flow| flow.wakes_at.take_if(|at| *at <= now).is_some()) {
+                    self.pump(id);
+                }
             }
-            Event::Resend(id, segment) => self.launch(id, segment, Way::Out),
             Event::Reach(id, segment, way) => self.reach(id, segment, way),
             Event::Pass(id, segment, way) => self.pass(id, segment, way),
             Event::Acknowledge(id, segment) => self.acknowledge(id, segment),
@@ -233,8 +236,13 @@ impl Wires {
 
     fn open(&mut self, from: Node, to: Node, request: Option<RequestId>, state: State) -> FlowId {
         self.serial += 1;
-        let (id, stream) = (FlowId(self.serial), Stream::new(state, self.trip(from, to)));
-        self.flows.insert(id, Flow { from, to, request, stream, is_paced: false });
+        let round = self.limits.params.round();
+        let patience = match request {
+            Some(_) => CALL_PATIENCE,
+            None => Patience { resending: resending(round), in_all: patience(round) },
+        };
+        let (id, stream) = (FlowId(self.serial), Stream::new(state, self.trip(from, to), patience));
+        self.flows.insert(id, Flow { from, to, request, stream, wakes_at: None });
         id
     }
 
@@ -256,12 +264,24 @@ impl Wires {
         while let Some(flow) = self.flows.get_mut(&id) {
             match flow.stream.next(self.now) {
                 Next::Send(segment) => self.launch(id, segment, Way::Out),
-                Next::Wait(until) if !flow.is_paced => {
-                    flow.is_paced = true;
-                    return self.set(until, Event::Pace(id));
+                Next::Wait(until) => return self.pump_at(id, until),
+                Next::Nothing => return,
+                Next::GiveUp => {
+                    let Flow { from, to, request, .. } = *flow;
+                    return match request {
+                        Some(request) => self.break_off(request),
+                        None => self.break_link(from, to),
+                    };
                 }
-                Next::Wait(_) | Next::Nothing => return,
             }
+        }
+    }
+
+    fn pump_at(&mut self, id: FlowId, at: Duration) {
+        let flow = self.flows.get_mut(&id);
+        if let Some(flow) = flow.filter(|flow| flow.wakes_at.is_none_or(|set| at < set)) {
+            flow.wakes_at = Some(at);
+            self.set(at, Event::Pump(id));
         }
     }
 
@@ -296,13 +316,9 @@ impl Wires {
     }
 
     fn lose(&mut self, id: FlowId, segment: Segment) {
-        let flow = &self.flows[&id];
-        let (at, again) = flow.stream.lose(segment);
-        match flow.request {
-            _ if again.losses < MOST_LOSSES => self.set(at, Event::Resend(id, again)),
-            Some(request) => self.break_off(request),
-            None => self.break_link(flow.from, flow.to),
-        }
+        let Some(Flow { stream, .. }) = self.flows.get_mut(&id) else { return };
+        stream.lose(segment);
+        stream.timer().into_iter().for_each(|at| self.pump_at(id, at));
     }
 
     fn pass(&mut self, id: FlowId, segment: Segment, way: Way) {

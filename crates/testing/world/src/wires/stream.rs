@@ -1,7 +1,8 @@
 //! One direction of a TCP connection, as far as it decides when bytes arrive.
 //!
 //! The sender keeps twice its best recent delivery rate on its way, as BBR does. It sends a lost
-//! segment again, and frames come out in order.
+//! segment again once a later one is acknowledged. If none is, it sends only the first, on a timer
+//! that doubles. Frames come out in order.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,8 +22,16 @@ const MEMORY_TRIPS: u32 = 10;
 const OPENING_WAIT: Duration = Duration::from_secs(1);
 const LEAST_WAIT: Duration = Duration::from_millis(200);
 
+/// How long a sender waits at most before it sends again, and before it gives its connection up.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub resending: Duration,
+    pub in_all: Duration,
+}
+
 pub struct Stream<T> {
     state: State,
+    patience: Patience,
     trip: Duration,
     /// Each with the offset at which it ends.
     frames: VecDeque<(usize, T)>,
@@ -37,6 +46,15 @@ pub struct Stream<T> {
     window: (usize, Duration),
     /// The pace allows the next segment then.
     free_at: Duration,
+    /// By their starts.
+    lost: BTreeMap<usize, Segment>,
+    /// How many segments have been sent, and the number of the newest that is acknowledged.
+    count: u64,
+    newest: u64,
+    /// When the silence began, when the timer was last set, and how often it has run out since.
+    heard: Duration,
+    timed: Duration,
+    timeouts: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -51,7 +69,8 @@ pub enum State {
 pub struct Segment {
     start: usize,
     len: usize,
-    pub losses: u32,
+    number: u64,
+    is_resent: bool,
     sent_at: Duration,
     /// What had been acknowledged when it was sent.
     acknowledged: usize,
@@ -63,6 +82,7 @@ pub enum Next {
     Send(Segment),
     Wait(Duration),
     Nothing,
+    GiveUp,
 }
 
 impl Segment {
@@ -76,9 +96,10 @@ impl Segment {
 }
 
 impl<T> Stream<T> {
-    pub fn new(state: State, trip: Duration) -> Self {
+    pub fn new(state: State, trip: Duration, patience: Patience) -> Self {
         Self {
             state,
+            patience,
             trip: trip.max(Duration::from_millis(1)),
             frames: VecDeque::new(),
             queued: 0,
@@ -88,6 +109,12 @@ impl<T> Stream<T> {
             acknowledged: 0,
             window: (FIRST_WINDOW, Duration::ZERO),
             free_at: Duration::ZERO,
+            lost: BTreeMap::new(),
+            count: 0,
+            newest: 0,
+            heard: Duration::ZERO,
+            timed: Duration::ZERO,
+            timeouts: 0,
         }
     }
 
@@ -106,36 +133,64 @@ impl<T> Stream<T> {
     }
 
     pub fn next(&mut self, now: Duration) -> Next {
-        let (window, flying) = (self.window.0, self.sent - self.acknowledged);
-        let len = match self.state {
-            State::New => 0,
-            State::Opening => return Next::Nothing,
-            State::Open if self.sent == self.queued || flying >= window => return Next::Nothing,
-            State::Open if flying >= FIRST_WINDOW && now < self.free_at => {
-                return Next::Wait(self.free_at);
+        let timer = self.timer();
+        if timer.is_some_and(|at| at <= now) {
+            if now >= self.heard + self.patience.in_all {
+                return Next::GiveUp;
             }
-            State::Open => (self.queued - self.sent).min((window / 8).clamp(4 * PAYLOAD, 64 << 10)),
+            (self.timed, self.timeouts) = (now, self.timeouts + 1);
+            let (_, first) = self.lost.pop_first().expect("only a loss sets the timer");
+            return self.send(Segment { is_resent: true, ..first }, now);
+        }
+        let (window, flying) = (self.window.0, self.sent - self.acknowledged);
+        let missed = self.lost.values().find(|one| one.number < self.newest).copied();
+        let has_more = missed.is_some() || self.sent < self.queued && flying < window;
+        let len = match (self.state, missed) {
+            (State::New, _) => 0,
+            _ if !self.is_open() || !has_more || self.timeouts > 1 => {
+                return timer.map_or(Next::Nothing, Next::Wait);
+            }
+            _ if flying >= FIRST_WINDOW && now < self.free_at => {
+                return Next::Wait(timer.map_or(self.free_at, |at| at.min(self.free_at)));
+            }
+            (_, Some(missed)) => {
+                self.lost.remove(&missed.start);
+                return self.send(Segment { is_resent: true, ..missed }, now);
+            }
+            _ => (self.queued - self.sent).min((window / 8).clamp(4 * PAYLOAD, 64 << 10)),
         };
         if len == 0 {
             self.state = State::Opening;
         }
+        if flying == 0 {
+            (self.heard, self.timed) = (now, now);
+        }
         let (start, acknowledged, is_pressed) =
             (self.sent, self.acknowledged, 2 * flying >= window);
         self.sent += len;
-        self.free_at = now + self.trip.mul_f64(len as f64 / window as f64);
-        Next::Send(Segment { start, len, losses: 0, sent_at: now, acknowledged, is_pressed })
+        let (number, is_resent, sent_at) = Default::default();
+        self.send(Segment { start, len, number, is_resent, sent_at, acknowledged, is_pressed }, now)
     }
 
-    /// Returns the segment to send in place of a lost one, and when.
-    pub fn lose(&self, lost: Segment) -> (Duration, Segment) {
-        let wait = match lost.losses.min(6) {
-            losses if lost.opens() => OPENING_WAIT * (1 << losses),
-            // The segments behind it show the gap.
-            0 | 1 if lost.is_pressed => 2 * self.trip,
-            losses => (self.trip + LEAST_WAIT) * (1 << losses),
+    fn send(&mut self, segment: Segment, now: Duration) -> Next {
+        self.count += 1;
+        self.free_at = now + self.trip.mul_f64(segment.len as f64 / self.window.0 as f64);
+        Next::Send(Segment { number: self.count, sent_at: now, ..segment })
+    }
+
+    pub fn lose(&mut self, segment: Segment) {
+        self.lost.insert(segment.start, segment);
+    }
+
+    /// When it runs out, if anything is lost. On an open connection the first time is only a probe,
+    /// which neither doubles the wait nor holds back new bytes.
+    pub fn timer(&self) -> Option<Duration> {
+        let wait = match self.state {
+            State::Open => (self.trip + LEAST_WAIT) * (1 << (self.timeouts.clamp(1, 16) - 1)),
+            _ => OPENING_WAIT * (1 << self.timeouts.min(16)),
         };
-        let (sent_at, losses) = (lost.sent_at + wait, lost.losses + 1);
-        (sent_at, Segment { sent_at, losses, ..lost })
+        let at = self.timed + wait.min(self.patience.resending);
+        (!self.lost.is_empty()).then_some(at.min(self.heard + self.patience.in_all))
     }
 
     /// Returns the frames that are now whole.
@@ -151,10 +206,12 @@ impl<T> Stream<T> {
     pub fn acknowledge(&mut self, segment: Segment, now: Duration) {
         self.state = State::Open;
         self.acknowledged += segment.len;
+        self.newest = self.newest.max(segment.number);
+        (self.heard, self.timed, self.timeouts) = (now, now, 0);
         let trips = (now - segment.sent_at).div_duration_f64(self.trip).max(1.0);
         let measured = (2.0 * (self.acknowledged - segment.acknowledged) as f64 / trips) as usize;
         let is_stale = segment.is_pressed && now > self.window.1 + MEMORY_TRIPS * self.trip;
-        if segment.losses == 0 && (measured >= self.window.0 || is_stale) {
+        if !segment.is_resent && (measured >= self.window.0 || is_stale) {
             self.window = (measured.clamp(FIRST_WINDOW, STREAM_WINDOW), now);
         }
     }
