@@ -77,10 +77,10 @@ fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_en
 }
 
 /// Batches queue at links that are still mending, until they are too late for the next hop.
+/// Whether verdicts and deliveries are late too depends on the deal.
 #[test]
-#[should_panic(
-    expected = r#"it broke ["verdicts that name sound links", "sound links cut", "late verdicts"]"#
-)]
+#[should_panic(expected = "sound links were named")]
 fn a_long_overload_names_no_sound_link_though_relays_fail_in_it() {
+    assert_eq!(ORDEAL.packets.wrongly_named, 0, "sound links were named");
     ORDEAL.assert_passed();
 }

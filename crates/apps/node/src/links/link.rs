@@ -122,7 +122,8 @@ impl Link {
         socket.set_tcp_user_timeout(Some(lanternwire_transport::patience(net.options.round)))?;
         // An older kernel refuses, and has only that.
         #[cfg(target_os = "linux")]
-        crate::net::resend_within(&stream, lanternwire_transport::resending(net.options.round)).ok();
+        crate::net::resend_within(&stream, lanternwire_transport::resending(net.options.round))
+            .ok();
         Ok(Self {
             stream,
             tls,
