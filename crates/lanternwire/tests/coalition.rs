@@ -235,6 +235,7 @@ fn replace_a_key(it: &mut Coalition) {
     it.start("cleo/witness");
     eventually("it sits out", || it.status_at("cleo")["state"].to_string().contains("stand-in"));
     it.refused("coalition stand-in --keys keys-dev --number 1 --out lost", "no keys number 1");
+    it.refused("coalition stand-in --keys keys-dev --number 0 --out dev/authority", "is in use");
     it.step("stand-in --keys keys-dev --number 0 --out lost");
     it.start("lost");
     eventually("it stands in", || {

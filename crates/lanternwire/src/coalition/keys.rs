@@ -157,10 +157,15 @@ impl StandIn {
         let network = keys.genesis()?;
         let key = files::read_identity(&self.keys.join(format!("authority-{}.key", self.number)))
             .with_context(|| format!("this seat has no keys number {}", self.number))?;
+        ensure!(
+            self.out.read_dir().map_or(true, |mut entries| entries.next().is_none()),
+            "{} is in use; choose a new folder",
+            self.out.display()
+        );
         keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), &network, &key)?;
         let data = self.out.join("data");
         files::claim_folder(&data)?;
-        files::write(&data.join(Authority::STAND_IN), b"")?;
+        files::write(&data.join(Authority::stand_in_file(key.id())), b"")?;
         println!(
             "Wrote {}. Run it only if the old authority is gone for good,",
             self.out.display()

@@ -84,7 +84,10 @@ impl Keys {
 
 impl Authority {
     /// With this file on its disk, it only tells its peers that its seat remembers no vote and will cast none.
-    pub const STAND_IN: &str = "stand-in";
+    /// The name holds the key, so that one which is left behind silences no successor.
+    pub fn stand_in_file(key: NodeId) -> String {
+        format!("stand-in-{key}")
+    }
 
     pub fn open(config: Config, io: &mut Io) -> Result<Self, OpenError> {
         let Config { network, identity, beacon: share } = config;
@@ -108,7 +111,7 @@ impl Authority {
             agreement,
             recovery,
             pledge,
-            stands_in: matches!(io.disk.size(Self::STAND_IN), Ok(Some(_))),
+            stands_in: matches!(io.disk.size(&Self::stand_in_file(clerk.me)), Ok(Some(_))),
             started: io.now.steady,
             offset_ms: None,
             clerk,

@@ -10,6 +10,9 @@ use crate::agreement::Stage;
 /// A clock this far from the network's time is named. Greetings take time to arrive, so less can't be told.
 const SKEW_MS: u64 = 1000;
 
+/// An agreement that has taken this many rounds names those who hold it up.
+const SLOW_ROUNDS: u64 = 4;
+
 pub fn of(authority: &Authority) -> Value {
     let Authority { clerk, agreement, now, .. } = authority;
     let ledger = &clerk.ledger;
@@ -17,7 +20,7 @@ pub fn of(authority: &Authority) -> Value {
     let in_touch: Vec<_> = clerk.in_touch(*now).collect();
     let voters = agreement.tally.voters(agreement.view(), None);
     let round = authority.round(*now);
-    let agreeing = round >= report_round(ledger) || agreement.had_quorum;
+    let agreeing = is_agreeing(authority);
     let without = |has: &dyn Fn(u8) -> bool| -> Vec<&String> {
         let seats = (0..).zip(&ledger.roster().seats);
         seats.filter(|(at, _)| !has(*at)).map(|(_, seat)| &seat.body.name).collect()
@@ -95,6 +98,29 @@ fn state(authority: &Authority) -> &'static str {
     }
 }
 
+fn is_agreeing(authority: &Authority) -> bool {
+    authority.round(authority.now) >= report_round(authority.ledger())
+        || authority.agreement.had_quorum
+}
+
+/// The peers that are in touch, and yet take no part in a slow agreement.
+fn debts(authority: &Authority) -> impl Iterator<Item = String> {
+    let Authority { clerk, agreement, now, .. } = authority;
+    let is_slow = |first| now.steady - first >= clerk.params().rounds(SLOW_ROUNDS);
+    let is_held_up = is_agreeing(authority) && authority.first_report.is_some_and(is_slow);
+    let peers = clerk.in_touch(*now).filter(move |at| is_held_up && *at != authority.keys.seat());
+    peers.filter_map(|seat| {
+        let is_voting = agreement.had_quorum && !agreement.tally.is_empty();
+        let owed = match agreement.reports.contains_key(&seat) {
+            false => "a report",
+            true if is_voting && !agreement.has_voted(seat) => "a vote",
+            true => return None,
+        };
+        let name = &clerk.ledger.roster().seats[usize::from(seat)].body.name;
+        Some(format!("{name} answers, but owes {owed}; its own status says why"))
+    })
+}
+
 fn problems(authority: &Authority) -> Vec<String> {
     let Authority { clerk, now, .. } = authority;
     let correction = correction_ms(authority);
@@ -119,7 +145,8 @@ fn problems(authority: &Authority) -> Vec<String> {
             problems.push(format!("the clock of {name} is {seconds:.1} s {way}; set it by NTP"));
         }
     }
-    if clerk.contact(authority.own_witness(), *now).is_none() {
+    problems.extend(debts(authority));
+    if !authority.stands_in && clerk.contact(authority.own_witness(), *now).is_none() {
         problems.push("its witness doesn't answer, so it can't report; start it".to_owned());
     }
     problems.extend(authority.disk_trouble.iter().chain(&clerk.archive.trouble).cloned());

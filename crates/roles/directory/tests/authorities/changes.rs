@@ -1,7 +1,8 @@
 //! Relays, newsrooms and new keys join a running network, and only with the right signatures.
 
-use lanternwire_directory::{BadChange, Conduct};
+use lanternwire_directory::{Authority, BadChange, Conduct};
 use lanternwire_founding::{AuthorityKeys, Beacon, Petition, Ticket};
+use lanternwire_machine::Disk;
 use lanternwire_protocol::*;
 use lanternwire_world::Fate;
 
@@ -146,6 +147,16 @@ fn new_servers_that_start_with_no_seat_to_spare_vote_for_the_next_draw_and_no_so
     assert!(rig.status(4)["state"].as_str().unwrap().contains("waiting for the next draw"));
     let document = next(&mut rig);
     assert!(!crate::repairs::is_repair(&document) && !placed(&document).contains(&stopped));
+}
+
+#[test]
+fn a_stand_ins_mark_that_is_left_in_the_folder_does_not_silence_the_new_keys() {
+    let mut rig = reseated_with_none_to_spare();
+    let mark = Authority::stand_in_file(rig.coalition.authorities[3].authority.id());
+    rig.crash([4]);
+    rig.world.disk(rig.authorities[4]).write(&mark, 0, b"").unwrap();
+    rig.start([4]);
+    next(&mut rig);
 }
 
 /// They can't be told from servers that have voted and been put back. See `journal/vote-recovery.md`.

@@ -78,6 +78,19 @@ fn servers_whose_documents_are_damaged_at_different_epochs_mend_each_other() {
 }
 
 #[test]
+fn a_seat_that_answers_and_holds_agreement_up_is_named() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    assert_eq!(rig.status(0)["problems"], serde_json::json!([]));
+    rig.crash([2]);
+    rig.world.disk(rig.authorities[3]).set_full_for("votes");
+    rig.run(EPOCH * 2);
+    let problems = rig.status(0)["problems"].to_string();
+    assert!(problems.contains("Authority 3 answers, but owes a report"), "{problems}");
+    assert_eq!(problems.matches("owes").count(), 1, "{problems}");
+}
+
+#[test]
 fn an_old_document_that_has_rotted_is_fetched_again_unasked() {
     let mut rig = Rig::new(1, spec(4, 10), &[]);
     rig.run(EPOCH * 9);

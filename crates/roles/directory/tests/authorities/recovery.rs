@@ -309,7 +309,8 @@ fn a_stand_in_for_a_lost_seat_frees_one_that_rebooted_even_during_an_agreement()
 
         let lost = rig.authorities[3];
         *rig.world.disk(lost) = MemoryDisk::new();
-        rig.world.disk(lost).write(Authority::STAND_IN, 0, b"").unwrap();
+        let mark = Authority::stand_in_file(rig.coalition.authorities[3].authority.id());
+        rig.world.disk(lost).write(&mark, 0, b"").unwrap();
         rig.world.start(lost.0).unwrap();
         let signers = rig.next_within(3).certified.signatures.clone();
         assert!(signers.iter().all(|(seat, _)| *seat != 3));
