@@ -157,7 +157,9 @@ impl Placement {
                     cx.signal(from, placard.body.batch, Body::Placard(Box::new(placard.clone())));
                 }
             }
-            (_, Body::Hurry, _) if self.place.previous() == Some(from) => self.hurry(batch, cx),
+            (_, Body::Hurry, _) if self.place.previous() == Some(from) => {
+                self.hurry(batch, cx.params().schedule().nudge(), cx)
+            }
             (_, Body::Placard(placard), Some(Hop::ENTRY)) => self.take_placard(*placard, cx),
             _ => cx.node.totals.bad_messages += 1,
         }

@@ -12,7 +12,7 @@ use lanternwire_protocol::{
 use lanternwire_signer::Record;
 
 use crate::entry::Ending;
-use crate::held::{BatchState, is_overdue};
+use crate::held::BatchState;
 use crate::node::Cx;
 use crate::placement::{Placement, Position};
 use crate::signal::Body;
@@ -59,17 +59,18 @@ impl Placement {
     }
 
     /// Ends a wait that only this relay's own hindrance keeps going, since the hop before it or the
-    /// batch's time won't wait. The hop nearest to the stall still files first.
-    pub fn hurry(&mut self, batch: BatchId, cx: &Cx) {
+    /// batch's time won't wait. The hop nearest to the stall still files first, and each further one
+    /// a `step` later.
+    pub fn hurry(&mut self, batch: BatchId, step: Duration, cx: &Cx) {
         let Some(held) = self.batches.get_mut(&batch) else { return };
-        let by =
-            cx.io.now.awake + cx.params().schedule().nudge() * held.distance(self.place.hop) as u32;
+        let by = cx.io.now.awake + step * held.distance(self.place.hop) as u32;
         held.wait().into_iter().for_each(|wait| wait.watch.hurry(by));
     }
 
     pub fn mind_batch(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
-        if is_overdue(batch.round, cx) {
-            self.hurry(batch, cx);
+        // Hindered hops need most of a round each to pass on a notice, or the answers.
+        if cx.round >= Schedule::hurried_from(batch.round) {
+            self.hurry(batch, cx.params().round(), cx);
         }
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
         held.mind_overdue(cx);

@@ -67,10 +67,11 @@ impl Watch {
         self.hurried = Some(self.hurried.map_or(by, |earlier| earlier.min(by)));
     }
 
-    /// Whether it has been hurried, or will end within `notice` unless this node is hindered.
+    /// Whether it has been hurried to end within `notice`, or will unless this node is hindered.
     pub fn is_ending(&self, now: Awake, patience: Duration, notice: Duration) -> bool {
         let unhindered = |started| (now - started).saturating_sub(self.lost);
-        self.hurried.is_some() || self.started.is_some_and(|at| unhindered(at) + notice >= patience)
+        self.hurried.is_some_and(|by| by - now <= notice)
+            || self.started.is_some_and(|at| unhindered(at) + notice >= patience)
     }
 
     /// Time in which this node was hindered doesn't count. Once it is hurried, that holds only for

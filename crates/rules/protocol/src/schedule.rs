@@ -80,6 +80,12 @@ impl Schedule {
         Self::last_round(round, HOPS)
     }
 
+    /// The first round in which a hindered hop's wait is hurried. The hop before one that signs and
+    /// then stops files a round after that, which is still in time.
+    pub const fn hurried_from(round: Round) -> Round {
+        Self::last_round(round, HOPS - 1)
+    }
+
     /// An honest hop that has no return may still file its notice. Witnesses wait this long.
     pub const fn last_notice(round: Round, hop: Hop) -> Round {
         Round(Self::last_wait(round).0.saturating_add((HOPS - hop.index() + 1) as u64))

@@ -1,6 +1,6 @@
 //! A relay whose own line or host is overloaded waits, and blames nobody for that time.
 
-use lanternwire_adversary::relay::Behaviour::DropNoAck;
+use lanternwire_adversary::relay::Behaviour::{self, DropNoAck, Withhold};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{HOPS, Owed, Schedule};
 use lanternwire_world::Fate;
@@ -48,16 +48,39 @@ fn a_hindered_hop_names_a_dropper_before_the_hop_before_it_runs_out_of_patience(
 
 #[test]
 fn hops_that_stay_hindered_name_a_dropper_by_the_tenth_round_and_nobody_else() {
+    names_in_time(DropNoAck, Owed::Receipt);
+}
+
+#[test]
+fn hops_that_stay_hindered_name_one_that_signs_and_withholds_by_the_tenth_round_and_nobody_else() {
+    names_in_time(Withhold, Owed::Return);
+}
+
+fn names_in_time(cheat: Behaviour, missing: Owed) {
     at_each(1..HOPS, |hop| {
         let mut rig = Rig::with(hop as u64, params(), 5, 12);
-        rig.corrupt_one(hop, DropNoAck);
+        rig.corrupt_one(hop, cheat);
         run_hindered(&mut rig, &[0, 1, 2, 3, 4], 11);
         let tap = rig.tap();
         let ((batch, filer, owed), filed) = tap.notices.first_key_value().unwrap();
-        assert_eq!((filer.index(), *owed), (hop - 1, Owed::Receipt));
+        assert_eq!((filer.index(), *owed), (hop - 1, missing));
         assert!(*filed < ROUND * (batch.round + Schedule::DELIVERY_ROUNDS).0 as u32, "{filed:?}");
         assert_eq!(tap.cuts().into_iter().collect::<Vec<_>>(), [hop]);
     });
+}
+
+/// The exit waits for its mailboxes for as long as it may, and then gives up on them.
+#[test]
+fn answers_that_start_back_late_and_are_slow_at_every_hindered_hop_cost_no_link() {
+    let (mut rig, mut first) = (Rig::with(1, params(), 5, 12), None);
+    rig.meddle(move |_, message| match (message, lanternwire_relay::subject(message)) {
+        (Message::Slice(_), batch) if batch == *first.get_or_insert(batch) => Fate::Lose,
+        (Message::Answers(_), batch) if Some(batch) == first => Fate::Delay(ROUND * 3 / 4),
+        _ => Fate::Pass,
+    });
+    run_hindered(&mut rig, &[0, 1, 2, 3, 4], 16);
+    assert!(rig.tap().notices.keys().any(|(_, _, owed)| matches!(owed, Owed::Slice(_))));
+    rig.assert_blame_stops_at(&[]);
 }
 
 /// To the hop before it, it is a relay that ignores a batch, which must cost the link in one round.
