@@ -66,6 +66,11 @@ impl Clock {
     }
 }
 
+/// All the time for which this thread has been on a core.
+pub fn cpu_time() -> Duration {
+    reading(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
 fn reading(source: ClockId) -> Duration {
     clock_gettime(source).expect("the system has this clock").into()
 }

@@ -49,6 +49,8 @@ pub struct Node<M> {
     /// When the machine is to be polled next.
     poll_at: Steady,
     sweep_at: Steady,
+    /// All the time for which it has waited for input.
+    listened: Duration,
     stopping: bool,
     #[cfg(feature = "metrics")]
     _metrics: Option<crate::metrics::Serving>,
@@ -127,6 +129,7 @@ impl<M: Machine + 'static> Node<M> {
             handle,
             poll_at: Steady::default(),
             sweep_at: Steady::default(),
+            listened: Duration::ZERO,
             stopping: false,
         })
     }
@@ -160,7 +163,8 @@ impl<M: Machine + 'static> Node<M> {
 
     /// Runs on this thread until [`Handle::stop`], and gives the machine back.
     pub fn run(mut self) -> Result<M, Error> {
-        let mut hindrance = self.links.as_ref().map(|_| Hindrance::of_this_thread());
+        let round = self.net.options.round;
+        let mut hindrance = self.links.as_ref().map(|_| Hindrance::of_this_thread(round));
         self.perform();
         while !self.stopping {
             if self.net.options.naps && !self.idle_for().is_zero() {
@@ -173,7 +177,7 @@ impl<M: Machine + 'static> Node<M> {
             if self.net.now.steady >= self.poll_at {
                 if let Some(hindrance) = &mut hindrance {
                     let full = self.net.shaper.full_for(self.net.line_time());
-                    self.lent.clock.hinder(hindrance.take(self.net.now, full));
+                    self.lent.clock.hinder(hindrance.take(self.net.now, self.listened, full));
                 }
                 let mut io = self.lent.io();
                 self.poll_at = io.now.steady + self.machine.poll(&mut io);
@@ -212,10 +216,12 @@ impl<M: Machine + 'static> Node<M> {
 
     /// The same, but for the public port.
     fn hear_servers(&mut self, timeout: Duration) -> Result<(), Error> {
+        let before = self.lent.clock.read().steady;
         match self.poller.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
             _ => self.read_clock(),
         }
+        self.listened += self.net.now.steady - before;
         for event in &self.events {
             match (event.token().into(), &mut self.links, &mut self.public) {
                 (Source::LinkPort, Some(links), _) => links.knock(),

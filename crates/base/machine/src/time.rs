@@ -10,7 +10,7 @@ pub struct Now {
     pub awake: Awake,
     pub wall: Wall,
     /// The part of its awake time in which a server could not be sure of hearing its peers, since
-    /// its own line was full or it was waiting for a core.
+    /// its own line was full or its host was overloaded.
     pub hindered: Duration,
 }
 
