@@ -35,7 +35,9 @@ fn complaints_leave_a_tip_half_of_the_slots() {
         rig.until(3 * 50, "either is through", |rig| carried(rig, phone) == 10 || is_alone(rig));
         (contested, won) = (contested + offered(&rig) - first, won + carried(&rig, phone) - 1);
         rig.until(3 * 30, "the tip is stored", is_stored);
-        rounds += (rig.world.elapsed() - sent).div_duration_f64(rig.params.round()) as u64;
+        let taken = (rig.world.elapsed() - sent).div_duration_f64(rig.params.round()) as u64;
+        assert!(taken <= 3 * 60, "{taken}");
+        rounds += taken;
         rig.until(600, "the complaints end", is_alone);
         rig.world.kill(phone);
     }

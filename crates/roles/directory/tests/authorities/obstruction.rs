@@ -155,6 +155,38 @@ fn each_relay_that_a_flood_lets_go_anchors_a_new_cascade_of_its_own() {
     }
 }
 
+/// Each stint's ration allows two such repairs. The first is a reset, and the run crosses two draws.
+#[test]
+fn relays_let_go_from_several_cascades_anchor_new_ones_in_stint_after_stint() {
+    let (mut chain, stint) = (Chain::new(0), Term::stint(Params::default().epoch_rounds));
+    // One that was stopped a second time would take a short rest.
+    let (first, mut spent) = (chain.ledger.roster().starts, BTreeSet::new());
+    for turn in 0..20 {
+        let begins = first + turn as u64 * stint;
+        chain.repairs_or_draws(begins);
+        let mut stopped = BTreeSet::new();
+        for round in [begins + 1, begins + 5] {
+            let (last, back) = (chain.ledger.roster().clone(), stopped);
+            let fresh = |one: &Cascade| {
+                let from_turn = one.iter().cycle().skip(turn).take(HOPS);
+                Some((from_turn.map(|one| one.id).find(|id| !spent.contains(id))?, one.clone()))
+            };
+            let broken: Vec<_>;
+            (stopped, broken) = last.cascades[2 * turn..].iter().filter_map(fresh).take(3).unzip();
+            spent.extend(stopped.iter().copied());
+            chain.agree(round, Vec::new(), &stopped);
+            let now = &chain.ledger.roster().cascades;
+            assert_eq!(now.len(), 59);
+            // Two relays are left over as spares, and those may be ones that came back.
+            let placed = back.iter().filter(|id| chain.ledger.roster().place_of(**id).is_some());
+            let new = now[last.cascades.len() - broken.len()..].iter();
+            let anchored = new.filter(|one| one.iter().any(|relay| back.contains(&relay.id)));
+            assert_eq!(anchored.clone().count(), placed.count());
+            assert!(anchored.flatten().all(|relay| !broken.as_flattened().contains(relay)));
+        }
+    }
+}
+
 /// Stops one more relay in each of so many cascades, and gives the cascades that the repair has.
 fn stop_more(chain: &mut Chain, stopped: &mut BTreeSet<NodeId>, cascades: usize) -> usize {
     let last = chain.ledger.roster().clone();

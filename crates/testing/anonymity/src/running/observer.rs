@@ -156,6 +156,7 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
     let watcher = tap.clone();
     net.watch(move |passing| watcher.borrow_mut().see(passing));
     let (mut samples, mut phones, newsroom) = (Vec::new(), net.phones.clone(), net.newsroom());
+    let mut late_tips = 0;
     while samples.len() < trials_for(scored) {
         let (first, began) = (net.round(), net.world.elapsed());
         net.relays.borrow_mut().meddle = damage.map(|what| dropper(what, first, newsroom) as _);
@@ -165,11 +166,12 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
         let has_written = |sent: &[Truth]| sent.iter().any(|one| one.is_tip && one.round >= first);
         // A phone with old complaints can lose the toss for ten slots running. The window then goes
         // on for every phone alike.
-        for _ in (0..slots).filter(|_| damage.is_some()) {
-            let mut sources = phones.iter().step_by(2);
-            if !sources.all(|phone| net.with(*phone, |phone, _| has_written(&phone.sent))) {
-                net.run(SLOT_ROUNDS);
-            }
+        for extra in (0..slots).filter(|_| damage.is_some()) {
+            let sources = phones.iter().step_by(2);
+            let late = sources.filter(|one| net.with(**one, |one, _| !has_written(&one.sent)));
+            let late = late.count();
+            late_tips += if extra == 0 { late } else { 0 };
+            net.run(if late > 0 { SLOT_ROUNDS } else { 0 });
         }
         let (mut seen, hops) = (tap.take(), std::mem::take(&mut net.relays.borrow_mut().hops));
         for (index, &phone) in phones.iter().enumerate() {
@@ -191,6 +193,7 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
         }
         samples.rchunks_mut(PHONES).take(1).for_each(compare);
     }
+    assert!(late_tips <= 1 + samples.len() / 2000, "{late_tips} tips missed their windows");
     samples
 }
 
