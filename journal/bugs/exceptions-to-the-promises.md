@@ -11,6 +11,7 @@ These are the ones about blame. Those about [overload](surge-of-calls-cuts-links
 | An entry silences most of its phones for ever | [It rests](a-skimming-entry-kept-its-place.md) |
 | A phone behind silent doors asks for its verdict only in round 20 | It asks [witnesses](verdicts-late-behind-failed-doors.md) by round 9, and then [the entry](verdicts-late-behind-failed-witnesses.md) |
 | A verdict is late behind a line that keeps being cut | [Lost answers are sent again](answers-let-go-before-the-reminder.md) |
+| A hop that dribbles out its receipts puts a verdict off to the sixteenth round | [The entry asks past it](a-dribbler-put-off-the-verdict.md). Part of this remains |
 | A dropper gains ⅞ of a round while its neighbour's door turns phones away | It gains that only while the neighbour is really [hindered](../a-hindered-relay.md) |
 | A tip may be shown twice if its desk is lost within a round trip | It is [marked first](tip-shown-before-its-mark.md) |
 | A witness or a relay that restarts forgets its loops | [Neither](restarted-witness-forgot-its-loops.md) [does](restarted-relay-never-looked-for-its-loops.md) |
@@ -27,10 +28,3 @@ In each of these, an honest relay can be in a run that looks the same to everyon
 | An entry keeps its place while it loses under a third of its packets, shows a token and leaves the packet out, or fills its batches itself | A third of its doors are hostile and lose those packets, or it has a crowd of real phones. It has signed nothing for them | `an_entry_that_keeps_a_tenth_of_its_answers_loses_its_place` |
 | A garbler in a batch that doesn't return, an exit that alters a phone's packet in a large failed slice, and an entry whose lists nobody else has, may all go free | [Each](cheats-that-leave-no-proof.md) has one. A phone in a large batch could find its own loss, but the search and the complaint would single it out | `a_garbler_is_expelled_though_…` |
 | A verdict that only witnesses can give takes about 20 rounds | The relays are paused, and will still deliver | `a_verdict_comes_in_ten_rounds_though_the_entry_…` |
-
-## Not mended, though it might be
-
-A hop that lets out each later receipt at the last moment puts off the entry's notice to the sixteenth round (seed 281). The packets are delivered in time, but their phones don't know.
-Each receipt starts a longer wait, so that the honest hop nearest to the trouble files first. Waits that ran from the batch's sending would have to be 1, 3, 5, 7 and 9 rounds to keep that order, with a round
-between any two for pauses. The entry's notice would then come in the eleventh round, before any time for large batches. So that alone doesn't keep the promise, and we didn't build it.
-`a_verdict_comes_in_ten_rounds_though_the_second_hop_dribbles_out_its_receipts` is expected to fail.

@@ -117,17 +117,16 @@ class Audit:
         return bool(part["behaviour"] or self.faults_of(part, role, first, last))
 
     def verdict_due(self, batch: Batch, door: bytes) -> float:
-        """A sound entry and door give the verdict in time, unless a relay dribbles. Witnesses do else."""
+        """A sound entry and door give the verdict in time, unless a relay keeps failing. Witnesses do else."""
         first = int(batch.id.round)
         span = (first, first + DELIVERY_ROUNDS)
         parts = [self.part(relay) for relay in batch.relays]
-        may_dribble = any(
-            part["behaviour"] == "dribble"
-            or sum(one["kind"] != "restart" for one in self.faults_of(part, "relay", *span)) > 1
+        keeps_failing = any(
+            sum(one["kind"] != "restart" for one in self.faults_of(part, "relay", *span)) > 1
             for part in parts
         )
         ends = (parts[0], self.part(door))
-        if not may_dribble and not any(self.is_unsound(part, "relay", *span) for part in ends):
+        if not keeps_failing and not any(self.is_unsound(part, "relay", *span) for part in ends):
             return span[1]
         honest = sum(not part["behaviour"] for part in self.run.cast["authorities"].values())
         for start in range(first, ceil(self.run.record.ended)):

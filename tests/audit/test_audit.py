@@ -238,21 +238,22 @@ def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
 
 
 @pytest.mark.parametrize(
-    ("exit_does", "rounds", "is_late"),
+    ("hop", "does", "rounds", "is_late"),
     [
-        (None, 10, False),
-        (None, 13, True),
-        ("stonewall", 13, True),
-        ("dribble", 24, False),
-        ("dribble", 27, True),
+        (-1, None, 10, False),
+        (-1, None, 13, True),
+        (-1, "stonewall", 13, True),
+        (1, "dribble", 13, True),
+        (0, "stonewall", 24, False),
+        (0, "stonewall", 27, True),
     ],
 )
-def test_a_verdict_has_ten_rounds_or_those_of_witnesses_if_a_relay_dribbles(
-    run: Run, exit_does: str | None, rounds: int, is_late: bool
+def test_a_verdict_has_ten_rounds_or_those_of_witnesses_if_the_entry_is_hostile(
+    run: Run, hop: int, does: str | None, rounds: int, is_late: bool
 ) -> None:
     audit = faultless(run)
     batch = audit.batch_of(answered(run))
-    audit.part(batch.relays[-1])["behaviour"] = exit_does
+    audit.part(batch.relays[hop])["behaviour"] = does
     fate = Fate("notice", tuple(batch.relays[-2:]))
     audit.check_fates(batch, batch.relays[0], [(batch.id.round + rounds, fate)])
     assert bool(audit.broken["verdict late"]) == is_late

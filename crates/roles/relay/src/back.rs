@@ -4,7 +4,7 @@ use lanternwire_evidence::{BadTrail, List};
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, BatchId, Delivery, Evidence, HOPS, MailboxId, Progress, Reason, Receipt, Return,
+    Answers, BatchId, Delivery, Evidence, HOPS, MailboxId, Owed, Progress, Reason, Receipt, Return,
     Schedule, Signed, codec,
 };
 use lanternwire_signer::{AnswerSet, Sealed};
@@ -43,7 +43,7 @@ impl Placement {
             return;
         }
         let held = self.batches.get(&batch);
-        if held.is_none_or(|held| held.chain.receipt(hop).is_none()) {
+        if held.is_none_or(|held| held.signed() <= hop.index()) {
             let page = cx.page(&batch);
             if page.receipt.is_none() || page.returned.is_some() {
                 return;
@@ -58,10 +58,10 @@ impl Placement {
         self.crossed.insert((batch, hop));
         for behind in self.batches.values_mut() {
             if Some(behind.sent) > sent
-                && behind.chain.receipts().len() == hop.index()
+                && behind.signed() == hop.index()
                 && let Some(wait) = behind.wait()
             {
-                wait.start_again();
+                wait.start_again(cx.io.now);
             }
         }
     }
@@ -70,15 +70,20 @@ impl Placement {
         let Some(batch) = progress.receipts.first().map(|one| one.0.body.batch) else { return };
         let upstream = self.place.hop.previous().map(|to| self.way(to, batch));
         let Some(held) = self.batches.get_mut(&batch) else { return };
-        let before = held.chain.receipts().len();
+        let (before, signed) = (held.chain.receipts().len(), held.signed());
         let taken = held.chain.take_progress(progress).map(drop);
         if let Some(first) = held.chain.receipts().get(before).map(|new| new.body.hop) {
             let (params, known) = (&self.place.roster.params, &mut cx.node.room);
             for _ in before..held.chain.receipts().len() {
                 self.pace.crossed(&batch, params, known, cx.io.now.awake);
             }
+            let is_news = held.signed() > signed;
             if let Some(wait) = held.wait() {
-                wait.start_again();
+                match wait.after_list.take() {
+                    _ if is_news => wait.start_again(cx.io.now),
+                    Some(later) => wait.watch = later,
+                    None => {}
+                }
                 wait.overdue = false;
             }
             // The next hop could lose the packets in a restart, until it has passed them on.
@@ -100,9 +105,9 @@ impl Placement {
 
     pub fn take_answers(&mut self, answers: Answers, cx: &mut Cx) {
         let Some(last) = answers.back.returns.last() else { return };
-        let batch = last.body.batch;
+        let (batch, sender) = (last.body.batch, last.body.hop);
         let Some(held) = self.batches.get_mut(&batch) else { return };
-        if Some(last.body.hop) != self.place.hop.next() {
+        if Some(sender) != self.place.hop.next() {
             return;
         }
         if held.pending.is_none() {
@@ -117,6 +122,10 @@ impl Placement {
         });
         match taken {
             Ok(set) => self.send_back(batch, &set, None, cx),
+            // A receipt has been lost, and the next reminder may come after the answers are let go.
+            Err(BadTrail::Gap) => {
+                self.tell_neighbour(sender, batch, &Message::Produce(batch, Owed::Return), cx)
+            }
             Err(bad) => self.report(Err(bad), cx),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
-use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
+use lanternwire_machine::{Bytes, Duration, NodeId, Now, Steady};
 use lanternwire_protocol::{Hop, MailboxId, Owed, Round, Schedule, Verdict, codec};
 use lanternwire_signer::Pending;
 
@@ -31,6 +31,8 @@ pub struct HeldBatch {
     pub passed: BTreeMap<MailboxId, bool>,
     /// Its place in the order in which this relay sent batches on.
     pub sent: u64,
+    /// How many hops it knows to have signed from receipts that came alone.
+    pub heard: usize,
     pub state: BatchState,
     /// When the trail is next to be written.
     save_at: Option<Steady>,
@@ -50,12 +52,16 @@ pub enum BatchState {
 #[derive(Default)]
 pub struct Wait {
     pub watch: Watch,
+    /// The wait that follows the next hop's list, if its receipt has come first.
+    pub after_list: Option<Watch>,
     /// How long the batch may take to cross a link, behind those that were sent before it.
     pub transit: Duration,
     /// Whether the next hop has had a part of it, or of one ahead of it, and not yet the rest.
     pub is_crossing: bool,
     /// Whether the next hop has been told that the watch is about to end.
     pub has_hurried: bool,
+    /// When the entry next asks the later hops for their receipts, in its unhindered time.
+    pub ask_at: Option<Duration>,
     /// The wait once the batch's time is up, which no news starts again.
     pub overtime: Watch,
     /// Whether its receipts so far are being saved because it has waited into its last round.
@@ -64,8 +70,11 @@ pub struct Wait {
 
 impl Wait {
     /// The batch, or one ahead of it, has moved on.
-    pub fn start_again(&mut self) {
-        (self.watch, self.has_hurried) = Default::default();
+    pub fn start_again(&mut self, now: Now) {
+        match &mut self.after_list {
+            Some(later) => *later = Watch::starting(now),
+            None => (self.watch, self.has_hurried) = Default::default(),
+        }
     }
 }
 
@@ -84,6 +93,7 @@ impl HeldBatch {
             parcels: Vec::new(),
             passed: BTreeMap::new(),
             sent,
+            heard: 0,
             state: BatchState::Forwarded(Box::new(Wait { transit, ..Wait::default() })),
             save_at: None,
             resent: BTreeMap::new(),
@@ -99,9 +109,14 @@ impl HeldBatch {
         self.is_waiting() && self.chain.receipts().len() == hop.index() + 1
     }
 
-    /// How many hops beyond `hop` have signed for it.
+    /// How many hops have signed for it, though their lists may not have come.
+    pub fn signed(&self) -> usize {
+        self.chain.receipts().len().max(self.heard)
+    }
+
+    /// How many hops beyond `hop` have signed for it. None counts until the next has shown its list.
     pub fn distance(&self, hop: Hop) -> usize {
-        self.chain.receipts().len() - 1 - hop.index()
+        if self.is_crossing(hop) { 0 } else { self.signed() - 1 - hop.index() }
     }
 
     pub fn wait(&mut self) -> Option<&mut Wait> {

@@ -21,6 +21,7 @@ mod files;
 mod forward;
 mod gate;
 mod held;
+mod lookahead;
 mod lookup;
 mod loops;
 mod node;

@@ -39,6 +39,11 @@ pub fn serve(
         Owed::Slice(_) => None,
     };
     if !witness && owed_to != Some(from.peer) {
+        let is_asking_past = owed == Owed::Receipt && from.peer == place.relay(Hop::ENTRY);
+        let held = placements.get(&batch.epoch).and_then(|one| one.batches.get(batch));
+        if let Some(held) = held.filter(|_| is_asking_past && from.through.is_none()) {
+            held.show_later_receipts(from.peer, cx);
+        }
         return;
     }
     if !witness && from.peer == cx.node.disputes.neglect.entry {

@@ -74,7 +74,8 @@ impl Placement {
         }
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
         held.mind_overdue(cx);
-        let (wait, distance) = (held.mind_trail(cx), held.distance(self.place.hop));
+        let wait = held.mind_trail(cx).min(held.ask_past(&self.place, cx));
+        let distance = held.distance(self.place.hop);
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };
         let Some(next) = self.place.hop.next() else {
             return self.mind_parcels(batch, cx).min(wait);
@@ -173,8 +174,8 @@ impl Placement {
         if !witness && !self.place.has(from) {
             return;
         }
-        if let (Evidence::Receipt(receipt), true) = (&evidence, self.place.next() == Some(from)) {
-            self.note_crossing(receipt, cx);
+        if let Evidence::Receipt(receipt) = &evidence {
+            self.take_lone_receipt(from, receipt, cx);
         }
         let fails = match &evidence {
             Evidence::Notice(one) if one.body.against().is_some() => self.is_out(&batch, cx),

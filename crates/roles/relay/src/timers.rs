@@ -47,6 +47,12 @@ pub enum Due {
 }
 
 impl Watch {
+    /// One that runs from now, though it may be read only later.
+    pub fn starting(now: Now) -> Self {
+        let slept = now.steady.0.saturating_sub(now.awake.0);
+        Self { started: Some(now.awake), hindered: now.hindered, slept, ..Self::default() }
+    }
+
     /// Starts the wait again because bytes are moving, but by no more than `most` in all.
     pub fn defer(&mut self, now: Awake, most: Duration) {
         let Some(started) = &mut self.started else { return };

@@ -178,6 +178,7 @@ fn escapes(scenario: Scenario, doctor: impl FnOnce(&mut Record)) -> [usize; 2] {
 #[test]
 #[should_panic(expected = r#"it broke ["cheats that escaped"]"#)]
 fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
+    // The lost messages stop the cheat's cascade, so phones need a second.
     let scenario = placed(10, ("equivocate", 1), "", |hops| hops == [3]);
     let mut simulation = Simulation::new(scenario).unwrap();
     let cheat = Node::from(simulation.node(*simulation.cast().plan.hostile.keys().next().unwrap()));
@@ -191,15 +192,29 @@ fn an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody() {
     report.assert_passed();
 }
 
-/// Each receipt that it lets out starts the entry's wait again, and a longer one.
 #[test]
-#[should_panic(expected = "the verdict was late")]
-fn a_verdict_comes_in_ten_rounds_though_the_second_hop_dribbles_out_its_receipts() {
-    let scenario = placed(5, ("dribble", 1), "", |hops| hops == [2]);
-    let report = Simulation::new(scenario).unwrap().finish();
-    report.assert_passed();
-    let rounds = report.timing.rounds_to_verdict.unwrap();
-    assert!(rounds < 10, "the verdict was late: {rounds} rounds");
+fn a_verdict_comes_in_ten_rounds_though_a_hop_dribbles_out_its_receipts() {
+    let places: [fn(&[usize]) -> bool; 2] = [|hops| hops == [2], |hops| hops == [3]];
+    for wanted in places {
+        let report = Simulation::new(placed(5, ("dribble", 1), "", wanted)).unwrap().finish();
+        report.assert_passed();
+        assert!(report.timing.rounds_to_verdict.unwrap() < 10);
+    }
+}
+
+/// Each receipt that it lets out then starts the entry's wait again, and a longer one.
+#[test]
+#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
+fn a_verdict_comes_in_ten_rounds_though_the_hops_after_a_dribbler_keep_their_receipts_too() {
+    let mut simulation =
+        Simulation::new(placed(5, ("dribble", 1), "", |hops| hops == [2])).unwrap();
+    let cast = simulation.stage.cast.clone();
+    let relays = Vec::from_iter(cast.plan.nodes_of(Role::Relay).map(|one| simulation.node(one).0));
+    simulation.watch(move |passing| match message(passing) {
+        Some(Message::Evidence(Evidence::Receipt(_))) if relays.contains(&passing.to) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    simulation.finish().assert_passed();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use lanternwire_adversary::relay::Plan;
 use lanternwire_machine::{Duration, Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Placard, Reason, Says,
+    BatchId, Evidence, HOPS, Hop, Identity, MailboxId, Notice, Owed, Params, Placard, Reason, Says,
     Schedule, Signed, codec,
 };
 use lanternwire_relay::signal::{Body, Signal};
@@ -180,10 +180,71 @@ fn dribbled_receipts_dont_set_honest_hops_against_each_other() {
     at_each(1..HOPS, |hop| {
         let mut rig = Rig::new(hop as u64);
         rig.corrupt_one(hop, Dribble);
-        rig.run(20);
-        assert_eq!(rig.tap().cuts(), [hop].into());
+        // A repair may put the five in another order.
+        let mut rosters = Vec::new();
+        for _ in 0..20 {
+            rosters.push(rig.document().verify(&rig.network).unwrap());
+            rig.run(1);
+        }
+        let named = |(batch, filer, owed): &(BatchId, Hop, Owed)| {
+            let against = Notice { batch: *batch, hop: *filer, missing: *owed }.against()?;
+            let cascade = rosters.iter().find_map(|roster| roster.cascade(batch).ok())?;
+            (against > *filer).then_some(cascade[against.index()].id)
+        };
+        let all = BTreeSet::from_iter(rig.tap().notices.keys().map(named));
+        assert_eq!((all, rig.tap().refusals.len()), ([Some(rig.id(hop))].into(), 0));
         rig.assert_blame_stops_at(&[hop]);
     });
+}
+
+#[test]
+fn answers_that_come_without_their_receipts_are_asked_for_again_at_once() {
+    let mut rig = Rig::new(1);
+    let (fourth, batch) = (rig.at(3).into(), rig.roster.batch(0, rig.round() + 1));
+    let mut has_answered = false;
+    rig.meddle(move |passing, message| {
+        let is_theirs =
+            passing.from == fourth && lanternwire_relay::subject(message) == Some(batch);
+        has_answered |= is_theirs && matches!(message, Message::Answers(_));
+        let is_lost = is_theirs && !has_answered && matches!(message, Message::Progress(_));
+        if is_lost { Fate::Lose } else { Fate::Pass }
+    });
+    while !rig.tap().returns.contains_key(&(rig.id(3), batch)) {
+        rig.run_for(ROUND / 32);
+    }
+    rig.run_for(ROUND / 8);
+    assert!(rig.tap().returns.contains_key(&(rig.id(2), batch)));
+}
+
+/// The exit shows its receipt to the third hop at once and to the fourth late, and keeps the answers.
+#[test]
+fn a_receipt_that_skips_a_hop_doesnt_set_honest_hops_against_each_other() {
+    let mut rig = Rig::new(1);
+    let (exit, batch) = (rig.at(HOPS - 1).into(), rig.roster.batch(0, rig.round() + 1));
+    let receipt = Rc::new(RefCell::new(None));
+    let seen = receipt.clone();
+    rig.meddle(move |passing, message| match message {
+        _ if passing.from != exit || lanternwire_relay::subject(message) != Some(batch) => {
+            Fate::Pass
+        }
+        Message::Progress(one) if seen.borrow().is_none() => {
+            seen.replace(Some(one.receipts[0].0.clone()));
+            Fate::Delay(ROUND * 7 / 8)
+        }
+        Message::Slice(_) => Fate::Pass,
+        _ => Fate::Lose,
+    });
+    while receipt.borrow().is_none() {
+        rig.run_for(ROUND / 32);
+    }
+    rig.run_for(ROUND / 32);
+    let shown = Evidence::Receipt(Box::new(receipt.borrow().clone().unwrap()));
+    let (from, bytes) = (rig.id(HOPS - 1), codec::encode(&Message::Evidence(shown)));
+    rig.world.with(rig.at(2), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+    rig.run_for(ROUND * 3 / 2);
+    rig.world.pause(rig.at(HOPS - 2), ROUND / 2);
+    rig.run(8);
+    assert_eq!(rig.tap().cuts(), [HOPS - 1].into());
 }
 
 #[test]
@@ -415,6 +476,25 @@ fn a_slow_hop_makes_the_entry_rest_and_not_refuse() {
     rig.run(24);
     assert!(rig.tap().refusals.is_empty());
     assert_eq!(rig.tap().cuts(), [1].into());
+}
+
+/// No later hop's receipt reaches the entry by itself, so the dribbler keeps it waiting.
+#[test]
+fn an_entry_that_restarts_after_waiting_out_a_batch_files_its_notice_and_no_refusal() {
+    let mut rig = Rig::new(1);
+    rig.corrupt_one(1, Dribble);
+    let (entry, batch) = (rig.at(0), rig.roster.batch(0, rig.round() + 1));
+    rig.meddle(move |passing, message| match message {
+        Message::Evidence(Evidence::Receipt(_)) if passing.to == entry.into() => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.run_until(13, |rig| rig.round() >= batch.round + 10);
+    let notice = (batch, Hop::ENTRY, Owed::Return);
+    assert!(!rig.tap().notices.contains_key(&notice));
+    rig.world.kill(entry);
+    rig.world.start(entry).unwrap();
+    rig.run(2);
+    assert!(rig.tap().notices.contains_key(&notice));
 }
 
 #[test]

@@ -74,17 +74,12 @@ impl Run<'_> {
         })
     }
 
-    /// A sound entry gives the verdict itself. Only a relay that dribbles out its receipts can keep
-    /// it waiting past the batch's ten rounds.
+    /// A sound entry gives the verdict itself.
     fn late_verdict(&self, batch: &BatchKey, named: &Named) -> Option<String> {
-        let relays: Vec<_> = self.relays_of(batch).collect();
         let in_time = batch.round..batch.round + Schedule::DELIVERY_ROUNDS;
-        let dribbles = |relay| {
-            self.cast.plan.hostile.get(relay).is_some_and(|one| one.behaviour == Behaviour::Dribble)
-        };
         let due = if named.last < in_time.end {
             return None;
-        } else if !relays.iter().any(dribbles) && self.is_sound(*relays.first()?, in_time.clone()) {
+        } else if self.is_sound(self.relays_of(batch).next()?, in_time.clone()) {
             in_time.end
         } else {
             let enough = self.cast.network().some_honest();
