@@ -5,12 +5,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Error, Result, ensure};
-use lanternwire_node::{Home, Traffic, ask};
+use lanternwire_node::{Home, Traffic};
 use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
 use super::{Process, kernel, ports};
-use crate::coalition::{Witnesses, in_parallel};
+use crate::coalition::{Canvass, Witnesses};
 
 /// A door keeps about 6,700 calls at full size, in three quarters of what its links and files leave.
 const DESCRIPTORS: u64 = 16_384;
@@ -134,17 +134,19 @@ fn witnesses(found: &Witnesses) -> Found {
 /// Rounds don't depend on the wall clock once witnesses answer, but a start does. A witness read
 /// its own at some moment of the call, so only what lies outside that counts as an error.
 fn clock(home: &Home, found: &Witnesses) -> Found {
-    let ours = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128;
-    let ahead_ms = |at: &Address| {
-        let (before, answer) = (ours(), ask(&home.network, at, &Request::Status, TIMEOUT));
-        let Ok(Response::Status(status)) = answer else { return None };
+    fn ours() -> i128 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128
+    }
+    let (before, mut canvass) = (ours(), Canvass::new(&home.network, TIMEOUT));
+    let answers = canvass.ask(&found.addresses, &Request::Status, |_, it| Ok((it, ours())));
+    let ahead_ms = |(_, answer): (Address, Result<(Response, i128)>)| {
+        let Ok((Response::Status(status), after)) = answer else { return None };
         let theirs = i128::from(home.network.start_ms) + i128::from(status.time_ms);
         // Until the start, a witness's time stands at zero.
         let is_early = status.time_ms == 0 && before <= theirs;
-        Some((!is_early).then(|| theirs.max(before).min(ours()) - theirs))
+        Some((!is_early).then(|| theirs.max(before).min(after) - theirs))
     };
-    let mut errors: Vec<_> =
-        in_parallel(&found.addresses, ahead_ms).into_iter().flatten().collect();
+    let mut errors: Vec<_> = answers.into_iter().filter_map(ahead_ms).collect();
     errors.sort_unstable();
     let error = errors.get(errors.len() / 2).context("no witness told the time; try again")?;
     let Some(error) = error else {
