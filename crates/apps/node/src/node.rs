@@ -279,7 +279,11 @@ impl<M: Machine + 'static> Node<M> {
         if self.net.inputs.is_empty() {
             return;
         }
-        for input in self.net.inputs.drain(..) {
+        for input in std::mem::take(&mut self.net.inputs) {
+            // On a slow host, a receipt would otherwise wait for the syncs of every batch behind it.
+            if self.lent.clock.read().steady - self.net.now.steady > self.net.options.gather() {
+                self.perform();
+            }
             self.machine.handle(input, &mut self.lent.io());
         }
         self.poll_at = Steady::default();

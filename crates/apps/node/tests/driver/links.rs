@@ -3,7 +3,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 
 use lanternwire_crypto::Identity;
-use lanternwire_machine::{Action, Address, Bytes, Duration, Input, NodeId, Peer};
+use lanternwire_machine::{Action, Address, Bytes, Duration, Input, Io, NodeId, Peer};
 use lanternwire_node::Options;
 
 use crate::{Probe, address, any_port, options};
@@ -230,7 +230,8 @@ fn a_stall_is_left_out_of_the_awake_clock_and_input_is_read_before_timers() {
 #[test]
 fn a_node_that_pauses_in_every_turn_still_runs_its_timers() {
     let (one, two) = pair(server(1), server(2));
-    two.node.with(|echo, _| echo.takes = Duration::from_millis(100)).unwrap();
+    let work = |_: &mut Io| std::thread::sleep(Duration::from_millis(100));
+    two.node.with(move |echo, _| echo.then = Box::new(work)).unwrap();
     for _ in 0..12 {
         one.send(2, "more");
         two.message(1);
@@ -238,6 +239,27 @@ fn a_node_that_pauses_in_every_turn_still_runs_its_timers() {
     let mut polls = two.node.with(|echo, _| echo.polls.clone()).unwrap();
     polls.push(12);
     assert!(polls.windows(2).all(|two| two[1] - two[0] <= 2), "inputs by each poll: {polls:?}");
+}
+
+/// As on a slow disk, where each batch that has come takes several syncs.
+#[test]
+fn the_answer_to_one_slow_input_does_not_wait_for_the_next() {
+    let (one, two) = pair(server(1), server(2));
+    one.send(2, "hello");
+    two.message(1);
+    let (finish, finished) = std::sync::mpsc::channel::<()>();
+    let mut receipt = Some(Bytes::from("the receipt"));
+    let work = move |io: &mut Io| match receipt.take() {
+        Some(receipt) => {
+            std::thread::sleep(Duration::from_millis(20));
+            io.send(id(1), receipt);
+        }
+        None => _ = finished.recv_timeout(2 * crate::PATIENCE),
+    };
+    two.node.with(move |echo, _| echo.then = Box::new(work)).unwrap();
+    one.node.with(|_, io| ["first", "next"].map(|batch| io.send(id(2), batch.into()))).unwrap();
+    assert_eq!(one.message(2), "the receipt");
+    drop(finish);
 }
 
 #[test]

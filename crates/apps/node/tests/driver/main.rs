@@ -35,8 +35,8 @@ struct Echo {
     answer: Option<Bytes>,
     /// Whether it holds every request.
     holds: bool,
-    /// How long each input takes it.
-    takes: Duration,
+    /// What else it does after each input.
+    then: Box<dyn FnMut(&mut Io) + Send>,
 }
 
 impl Machine for Echo {
@@ -52,7 +52,7 @@ impl Machine for Echo {
         }
         self.inputs += 1;
         self.seen.send(input).ok();
-        std::thread::sleep(self.takes);
+        (self.then)(io);
     }
 
     fn arriving(&mut self, call: CallId, bytes: usize, _: &mut Io) {
@@ -84,7 +84,7 @@ impl Probe {
             arriving: Vec::new(),
             answer: None,
             holds: false,
-            takes: Duration::ZERO,
+            then: Box::new(|_| ()),
         };
         let node = Node::spawn(options, MemoryDisk::default(), |_| Ok::<_, Infallible>(echo));
         Self { node: node.unwrap(), seen }
