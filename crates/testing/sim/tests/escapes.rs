@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{Epoch, Evidence, HOPS, codec};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Document, Record, Role, Run, Scenario, millis};
@@ -212,6 +212,34 @@ fn a_verdict_comes_in_ten_rounds_though_the_hops_after_a_dribbler_keep_their_rec
     let relays = Vec::from_iter(cast.plan.nodes_of(Role::Relay).map(|one| simulation.node(one).0));
     simulation.watch(move |passing| match message(passing) {
         Some(Message::Evidence(Evidence::Receipt(_))) if relays.contains(&passing.to) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    simulation.finish().assert_passed();
+}
+
+/// A witness answers a first question only with "pending", and the phone then asks each of the others.
+#[test]
+#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
+fn a_phone_learns_in_ten_rounds_that_its_slice_failed_though_no_door_gives_it_the_answer() {
+    let mut simulation = Simulation::of(
+        r#"
+name = "unanswered"
+seed = 1
+duration_s = 16
+network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }
+traffic = { phones = 24, rate = 6, tip_share = 0.5, tip_bytes = [30, 200] }
+params = { witness_loops = 0 }
+fault = [{ at_s = 0, kind = "partition", role = "mailbox", count = 3, for_s = 16 }]
+"#,
+    );
+    simulation.run_to(Duration::from_secs(1));
+    let round = simulation.cast().round_at(simulation.now_ms()) + 1;
+    simulation.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Response(_), Ok(Response::Answered(one)))
+            if one.returned.body.batch.round == round =>
+        {
+            Fate::Lose
+        }
         _ => Fate::Pass,
     });
     simulation.finish().assert_passed();

@@ -66,7 +66,9 @@ impl Stage {
             Box::new(afflictions.on(machine))
         };
         Ok(match node.role {
-            Role::Mailbox | Role::Witness => Box::new(Arrivals(machine, self.recorder.clone())),
+            Role::Relay | Role::Mailbox | Role::Witness => {
+                Box::new(Arrivals(machine, node, self.clone()))
+            }
             _ => machine,
         })
     }

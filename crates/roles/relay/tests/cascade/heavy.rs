@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::Behaviour::DropNoAck;
@@ -17,23 +18,26 @@ fn heavy() -> Rig {
     Rig::with(1, Params { room_in: 4000, ..params() }, 5, 4000)
 }
 
-/// Makes each of the next `batches` take `time` from the second hop to the third.
+/// Makes each of the next `batches` take `time` from the second hop to the third. Returns the
+/// round of the first.
 fn crawl(rig: &mut Rig, batches: u64, time: Duration, rounds: u32) -> Round {
-    crawl_from(rig, &[1], batches, time, rounds)
+    let first = rig.round();
+    crawl_from(rig, &[1], first..first + batches, time, rounds);
+    first
 }
 
-/// Makes each of the next `batches` take `time` from each of `hops` to the next, and tells the
-/// sender meanwhile, as a driver does. Returns the round of the first.
-fn crawl_from(rig: &mut Rig, hops: &[usize], batches: u64, time: Duration, rounds: u32) -> Round {
+/// Makes the batches of the `slow` rounds take `time` from each of `hops` to the next, and tells the
+/// sender meanwhile, as a driver does.
+fn crawl_from(rig: &mut Rig, hops: &[usize], slow: Range<Round>, time: Duration, rounds: u32) {
     let moving = Rc::new(RefCell::new(BTreeMap::new()));
-    let (first, seen) = (rig.round(), moving.clone());
+    let seen = moving.clone();
     let link = |hop: &usize| (*hop, (rig.at(*hop).into(), rig.at(hop + 1).into()));
     let links: Vec<_> = hops.iter().map(link).collect();
     rig.meddle(move |passing, message| {
         let link = links.iter().find(|(_, ends)| *ends == (passing.from, passing.to));
         let (Message::Batch(batch), Some((hop, _))) = (message, link) else { return Fate::Pass };
         let round = batch.receipts[0].body.batch.round;
-        if !(first..first + batches).contains(&round) {
+        if !slow.contains(&round) {
             return Fate::Pass;
         }
         let head = Bytes::copy_from_slice(&passing.bytes[..1024]);
@@ -54,7 +58,6 @@ fn crawl_from(rig: &mut Rig, hops: &[usize], batches: u64, time: Duration, round
             }
         }
     }
-    first
 }
 
 /// How long after it began to send that batch the second hop filed its notice.
@@ -95,7 +98,7 @@ fn nearly_all_phones_wait_at_their_doors_while_their_large_batch_is_slow_but_mov
         }
         false
     });
-    crawl_from(&mut rig, &[1, 2], 1, ROUND * 5 / 4, 6);
+    crawl_from(&mut rig, &[1, 2], slow..slow + 1, ROUND * 5 / 4, 6);
     let left = |hop| rig.tap().forwarded[&(rig.roster.batch(0, slow), hop)];
     assert!(left(3) - left(0) >= ROUND * 5 / 2);
     // The batch holds about 2,000 phones, and each that is not put off goes to another door.
@@ -121,6 +124,27 @@ fn reading_slowly_gains_little_time_and_the_batch_waits_on_the_disk() {
     let files = rig.world.with(rig.at(1), |_, io| io.disk.list().unwrap()).unwrap();
     assert!(files.iter().any(|name| name.starts_with(&format!("cargo-{round}-"))), "{files:?}");
     rig.assert_blame_stops_at(&[2]);
+}
+
+/// Each hop takes a batch for only one round longer than the hop before it.
+#[test]
+#[should_panic(expected = "links {1, 2} are cut")]
+fn a_batch_that_is_sent_at_the_last_moment_cuts_no_later_link_that_needs_over_a_round() {
+    let mut rig = heavy();
+    let (entry, late) = (rig.at(0).into(), rig.round());
+    let arrives = ROUND * (late.0 as u32 + 6) - ROUND / 10;
+    rig.meddle(move |passing, message| match message {
+        Message::Batch(one)
+            if passing.from == entry && one.receipts[0].body.batch.round == late =>
+        {
+            Fate::Delay(arrives.saturating_sub(passing.at))
+        }
+        _ => Fate::Pass,
+    });
+    rig.run_for(arrives - ROUND / 4 - rig.world.elapsed());
+    crawl_from(&mut rig, &[1], late..late + 1, ROUND * 5 / 4, 2);
+    let cuts = rig.tap().cuts();
+    assert!(cuts == [1].into(), "links {cuts:?} are cut");
 }
 
 #[test]

@@ -163,6 +163,18 @@ impl Run<'_> {
             .any(|at| asked.contains(&at))
     }
 
+    /// Whether a hostile entry sent a batch to a relay that had lost its disk since it offered
+    /// that epoch's key. Such a relay drains for want of its key, and only an honest entry heeds a drain.
+    pub(super) fn was_sent_without_a_key(&self, node: Node, batch: &BatchKey) -> bool {
+        let Some(listing) = self.epochs.get(&batch.epoch) else { return false };
+        let listed = self.span(listing.reported - 1..batch.round);
+        let losses = self.cast.plan.faults_of(node).filter(|fault| fault.kind.loses_disk());
+        self.relays_of(batch).next().is_some_and(|entry| !self.cast.plan.is_honest(entry))
+            && losses
+                .map(|fault| self.zero_ms + fault.start.as_millis() as u64)
+                .any(|at| listed.contains(&at))
+    }
+
     /// Whether enough authorities outlive the run to agree on another document.
     pub fn quorum_survives(&self) -> bool {
         let plan = &self.cast.plan;

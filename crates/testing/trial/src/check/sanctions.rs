@@ -213,7 +213,9 @@ impl Run<'_> {
         self.charges(one).filter(|charge| charge.kind == ChargeKind::Link).any(|charge| {
             let life = self.life_until(&charge.batch, one.starts);
             one.nodes.iter().any(|node| {
-                self.is_fair_game(*node, &life) || self.forgot(*node, &charge.batch, one.starts)
+                self.is_fair_game(*node, &life)
+                    || self.forgot(*node, &charge.batch, one.starts)
+                    || self.was_sent_without_a_key(*node, &charge.batch)
             })
         })
     }

@@ -6,19 +6,34 @@ use lanternwire_machine::{Action, Duration, Input, Io, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Evidence, codec};
 
-use crate::{Recorder, millis};
+use crate::{Node, Role, Stage, millis};
 
-/// A replica or a witness, seen from outside its faults, where the clock is true.
-pub struct Arrivals(pub Box<dyn Machine + Send>, pub Recorder);
+/// Batches and answers are never decoded: no notice or refusal is longer than this.
+const LONGEST_NOTICE: usize = 512;
+
+/// A relay, a replica or a witness, seen from outside its faults, where the clock is true.
+pub struct Arrivals(pub Box<dyn Machine + Send>, pub Node, pub Stage);
 
 impl Arrivals {
     fn note(&self, actions: &[Action], at_ms: u64) {
+        let Self(_, node, Stage { cast, recorder, .. }) = self;
+        let is_relay = node.role == Role::Relay;
         for action in actions {
-            if let Action::Send { bytes, .. } = action
-                && let Ok(Message::Delivery(delivery, _)) = codec::decode(bytes)
-            {
-                let slice = ((&delivery.body.batch).into(), delivery.body.mailbox);
-                self.1.with(|record| _ = record.arrived.entry(slice).or_insert(at_ms));
+            let Action::Send { to, bytes } = action else { continue };
+            if is_relay && bytes.len() > LONGEST_NOTICE {
+                continue;
+            }
+            match codec::decode(bytes) {
+                Ok(Message::Delivery(delivery, _)) if !is_relay => {
+                    let slice = ((&delivery.body.batch).into(), delivery.body.mailbox);
+                    recorder.with(|record| _ = record.arrived.entry(slice).or_insert(at_ms));
+                }
+                Ok(Message::Evidence(word @ (Evidence::Notice(_) | Evidence::Refusal(_))))
+                    if is_relay && cast.node(*to).is_some_and(|to| to.role == Role::Witness) =>
+                {
+                    recorder.with(|record| record.noticed.insert(batch_of(&word).into()));
+                }
+                _ => {}
             }
         }
     }
@@ -26,12 +41,6 @@ impl Arrivals {
 
 impl Machine for Arrivals {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        if let Input::Peer { bytes, .. } = &input
-            && let Ok(Message::Evidence(evidence @ (Evidence::Notice(_) | Evidence::Refusal(_)))) =
-                codec::decode(bytes)
-        {
-            self.1.with(|record| record.noticed.insert(batch_of(&evidence).into()));
-        }
         let from = io.actions.len();
         self.0.handle(input, io);
         self.note(&io.actions[from..], millis(io.now.wall));
