@@ -243,6 +243,8 @@ impl Authority {
             tracing::info!(%epoch, cascades, repair, ms, starts = %document.directory().starts, "agreed");
         }
         self.agreement = Agreement::new(self.ledger());
+        // Saving the document shows whether the disk still fails.
+        self.disk_trouble = None;
         self.reporting.next_epoch();
         self.recovery.epoch_ended();
         self.greet_all();

@@ -91,6 +91,18 @@ fn a_seat_that_answers_and_holds_agreement_up_is_named() {
 }
 
 #[test]
+fn a_disk_that_was_full_during_an_agreement_is_called_failing_only_until_it_has_room() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    rig.world.disk(rig.authorities[3]).set_full(true);
+    rig.next();
+    assert_eq!(rig.status(3)["disk_failing"], true);
+    rig.world.disk(rig.authorities[3]).set_full(false);
+    rig.run(ROUND);
+    assert_eq!(rig.status(3)["disk_failing"], false);
+}
+
+#[test]
 fn an_old_document_that_has_rotted_is_fetched_again_unasked() {
     let mut rig = Rig::new(1, spec(4, 10), &[]);
     rig.run(EPOCH * 9);
