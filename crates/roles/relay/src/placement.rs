@@ -91,10 +91,11 @@ impl Placement {
         }
         if !placement.has_key {
             tracing::warn!("the mix key of epoch {epoch} is lost; the relay is back in the next");
-            if placement.place.hop == Hop::ENTRY {
+            if placement.place.hop == Hop::ENTRY && first == cx.round {
                 placement.refuse(placement.place.batch(first), Reason::NoMixKey, cx);
             } else {
-                // A refusal would cut the link to a hop that has sent it nothing.
+                // A refusal would cut the link to a hop that has sent it nothing, or condemn a
+                // round to come, for which it may have its own disk back.
                 placement.begin_drain(first, cx);
             }
         } else if placement.place.hop != Hop::ENTRY && cx.node.began_before_start(first) {

@@ -147,6 +147,27 @@ fn a_wiped_relay_answers_from_its_neighbours_copies_and_is_back_in_the_next_epoc
 }
 
 #[test]
+fn an_entry_that_is_briefly_on_an_empty_disk_refuses_no_round_in_advance() {
+    let mut rig = Rig::new(1);
+    let draw = rig.next_draw();
+    let (starts, entry) = (draw.directory().starts, draw.directory().cascades[0][0].id);
+    let node = rig.relays[&entry];
+    rig.run_for(ROUND / 4);
+    rig.world.kill(node);
+    let own = std::mem::take(rig.world.disk(node));
+    rig.world.start(node).unwrap();
+    rig.run_for(ROUND / 2);
+    let places = rig.world.status(node)["cascades"].as_array().unwrap().clone();
+    assert!(places.iter().any(|place| place["starts"] == starts.0 && place["hop"] == 1));
+    rig.world.kill(node);
+    *rig.world.disk(node) = own;
+    rig.world.start(node).unwrap();
+    assert!(rig.round() < starts);
+    rig.run_until(16, |rig| rig.round() > starts + 4);
+    assert_eq!(rig.tap().refusals.iter().find(|((batch, _), _)| batch.round >= starts), None);
+}
+
+#[test]
 fn a_full_disk_signs_no_receipt_and_service_resumes_when_there_is_room() {
     at_each(0..HOPS, |hop| {
         let mut rig = alone(hop as u64);
