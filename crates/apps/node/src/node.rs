@@ -209,8 +209,10 @@ impl<M: Machine + 'static> Node<M> {
     /// Waits for sockets, and gives the machine one turn's worth of what they bring.
     fn listen(&mut self, timeout: Duration) -> Result<(), Error> {
         self.hear_servers(timeout)?;
+        let began = Instant::now();
         self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
         self.deliver();
+        self.public.iter_mut().for_each(|public| public.took(began.elapsed(), &self.net));
         Ok(())
     }
 

@@ -34,11 +34,13 @@ use self::key::CurrentKey;
 use crate::Error;
 use crate::net::{Net, Source, delay_acknowledgements, listen, would_block};
 
-/// Connections accepted in one turn.
+/// Connections accepted in one turn, and the fewest that a slow host brings that down to.
 const TURN_ARRIVALS: usize = 256;
+const FEWEST_ARRIVALS: usize = 16;
 
-/// Open connections served in one turn.
-const TURN_CLIENTS: usize = 2 * TURN_ARRIVALS;
+/// Open connections served in one turn, for each that may be accepted.
+const CLIENTS_EACH: usize = 2;
+const TURN_CLIENTS: usize = CLIENTS_EACH * TURN_ARRIVALS;
 
 /// A request's id is a serial number, then its connection's slot in this many bits.
 const SLOT_BITS: u32 = 20;
@@ -69,6 +71,8 @@ pub struct Public {
     sealed: (Vec<Envelope>, Vec<usize>),
     key: CurrentKey,
     closer: Closer,
+    /// The connections that the next turn may accept.
+    arrivals: usize,
     /// Whether the last turn left connections waiting to be accepted.
     behind: bool,
     load: Load,
@@ -91,6 +95,7 @@ impl Public {
         Ok(Self {
             listener,
             closer: Closer::new(limit.connections.min(kept_descriptors(descriptors)) / 4),
+            arrivals: TURN_ARRIVALS,
             behind: false,
             poller: Poll::new()?,
             events: Events::with_capacity(TURN_CLIENTS),
@@ -229,7 +234,7 @@ impl Public {
         self.unseal(net);
         if is_step {
             let count = self.accept(net);
-            self.behind = count == TURN_ARRIVALS;
+            self.behind = count == self.arrivals;
             let token = Source::PublicPort.into();
             let mut sleep = || net.registry.register(&mut self.listener, token, Interest::READABLE);
             self.step_at = match self.behind || has_more {
@@ -241,6 +246,16 @@ impl Public {
         if self.load.is_over(&self.limit) {
             self.shed(net);
         }
+    }
+
+    /// Notes how long a turn took, with the machine's work on its requests. Links wait meanwhile, and
+    /// a late batch costs a link where a late phone only tries again.
+    pub fn took(&mut self, time: Duration, net: &Net) {
+        let next = match time > net.options.gather() {
+            true => self.arrivals / 2,
+            false => self.arrivals + self.arrivals / 8,
+        };
+        self.arrivals = next.clamp(FEWEST_ARRIVALS, TURN_ARRIVALS);
     }
 
     fn release(&mut self, net: &mut Net) {
@@ -255,7 +270,7 @@ impl Public {
     }
 
     fn serve_ready(&mut self, net: &mut Net) {
-        for _ in 0..self.ready.len().min(TURN_CLIENTS) {
+        for _ in 0..self.ready.len().min(CLIENTS_EACH * self.arrivals) {
             if !net.may_send() {
                 break;
             }
@@ -321,7 +336,7 @@ impl Public {
 
     /// Returns how many it took.
     fn accept(&mut self, net: &mut Net) -> usize {
-        for count in 0..TURN_ARRIVALS {
+        for count in 0..self.arrivals {
             match self.listener.accept() {
                 Ok((stream, caller)) => {
                     let client = Client::new(stream, net.origin(caller), net);
@@ -336,7 +351,7 @@ impl Public {
                 }
             }
         }
-        TURN_ARRIVALS
+        self.arrivals
     }
 
     fn serve(&mut self, slot: usize, net: &mut Net) {

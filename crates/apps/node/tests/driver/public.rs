@@ -329,3 +329,17 @@ fn metrics_are_served_on_loopback_only() {
     let refused = lanternwire_node::Node::<crate::Echo>::open(open, disk, |_| Err("unreached"));
     assert!(matches!(refused, Err(lanternwire_node::Error::Metrics(_))));
 }
+
+#[test]
+fn a_slow_host_takes_a_rush_of_callers_a_few_at_a_time_and_serves_them_all() {
+    let server = Probe::start(entry());
+    let work = |_: &mut lanternwire_machine::Io| std::thread::sleep(Duration::from_micros(500));
+    server.node.with(move |echo, _| echo.then = Box::new(work)).unwrap();
+    let resume = server.stall();
+    let _callers = Vec::from_iter((0..600).map(|_| send(connect(&server, 1), b"hold")));
+    drop(resume);
+    server.until(|traffic| traffic.requests == 600);
+    let polls = server.node.with(|echo, _| [&echo.polls[..], &[600]].concat()).unwrap();
+    let mut late = polls.windows(2).filter(|two| two[0] >= 500);
+    assert!(late.all(|two| two[1] - two[0] <= 48), "requests by each poll: {polls:?}");
+}
