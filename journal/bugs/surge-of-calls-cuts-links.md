@@ -29,8 +29,7 @@
 
 About one deal in five still cut a link, until [TCP's waits were bounded](tcp-stayed-silent-after-a-full-line.md).
 
-A long overload on lines of 3 Mbit/s, in which relays also die and restart, names many sound links: batches queue until they are too late.
-`a_long_overload_names_no_sound_link_though_relays_fail_in_it` is expected to fail.
+[A long overload in which relays fail](a-long-overload-names-sound-links.md) still names some.
 
 A relay that alone is overloaded looks, to the hop before it, like one that ignores a batch, and that must cost the link within a round. No rule can keep both promises there.
 `a_relay_that_alone_is_overloaded_for_two_rounds_keeps_its_links` is expected to fail. A mailbox that alone is overloaded is given up on likewise, since waiting would let one newsroom or witness hold up every batch.

@@ -14,6 +14,9 @@ use crate::room::{Room, least_room};
 /// The part of a round, in percent, that its batches may take over their slowest link.
 const TARGET_PERCENT: u128 = 85;
 
+/// How often a queue may cut the room to ⅝, which leaves about a 16th.
+const MOST_CUTS: u128 = 6;
+
 #[derive(Default)]
 pub struct Pace {
     out: BTreeMap<BatchId, Out>,
@@ -82,11 +85,15 @@ impl Pace {
         self.out.remove(batch);
     }
 
-    /// The room to offer. A queue on the first link shows in no batch's own time, and would make every
-    /// round late at the second hop, so the entry lets it drain.
+    /// The room to offer. A queue at a link shows in no batch's own time, and would make every round
+    /// too late for the hop after it, so the entry lets it drain. Each hop allows a round more.
     pub fn offered(&self, room: usize, params: &Params, now: Awake) -> usize {
-        let is_late = |out: &Out| out.crossed == 0 && now - out.sent > params.round() * 3 / 2;
-        if self.out.values().any(is_late) { (room * 5).div_ceil(8) } else { room }
+        let lag =
+            |out: &Out| (now - out.sent).saturating_sub(params.rounds(out.crossed as u64 + 1));
+        let on_their_way = self.out.values().filter(|out| out.crossed < HOPS - 1);
+        let halves = on_their_way.map(lag).max().unwrap_or_default().as_millis() * 2
+            / params.round().as_millis();
+        (0..halves.min(MOST_CUTS)).fold(room, |room, _| (room * 5).div_ceil(8))
     }
 
     /// How long the oldest batch has been out.
@@ -130,13 +137,17 @@ mod tests {
     }
 
     #[test]
-    fn an_entry_offers_less_only_while_a_batch_is_late_on_its_own_link() {
+    fn an_entry_offers_less_only_while_a_batch_is_late_at_some_link_and_less_the_later_it_is() {
         let (params, mut pace, mut room) = (Params::default(), Pace::default(), Room::default());
         let at = |quarters| Awake(params.round() * quarters / 4);
+        let offers =
+            |pace: &Pace, times: [u32; 3]| times.map(|now| pace.offered(800, &params, at(now)));
         pace.sent(BatchId::default(), 800, &mut room, at(0));
-        assert_eq!([3, 7].map(|now| pace.offered(800, &params, at(now))), [800, 500]);
+        assert_eq!(offers(&pace, [3, 5, 7]), [800, 800, 500]);
         pace.crossed(&BatchId::default(), &params, &mut room, at(8));
-        assert_eq!(pace.offered(800, &params, at(11)), 800);
+        assert_eq!(offers(&pace, [9, 11, 13]), [800, 500, 313]);
+        (0..3).for_each(|_| pace.crossed(&BatchId::default(), &params, &mut room, at(14)));
+        assert_eq!(offers(&pace, [15, 25, 35]), [800; 3]);
     }
 
     #[test]

@@ -52,11 +52,11 @@ spike = [{ at_s = 16, for_s = 28, rate = 5000 }]
 }
 
 /// A long overload on the thinnest of lines, in which relays die, restart and cheat.
-static ORDEAL: LazyLock<Report> = LazyLock::new(|| {
-    let mut simulation = Simulation::of(
-        r#"
+static ORDEAL: LazyLock<Report> = LazyLock::new(|| ordeal(14000100));
+
+fn ordeal(seed: u64) -> Report {
+    let scenario = r#"
 name = "ordeal"
-seed = 14000100
 duration_s = 200
 network = { relays = 15, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 25 }
 limits = { relay_mbit_s = 3, rtt_ms = 80 }
@@ -64,10 +64,9 @@ traffic = { phones = 6000, rate = 60, tip_share = 0.0005 }
 spike = [{ at_s = 20, for_s = 150, rate = 800 }]
 fault = [{ at_s = 57, kind = "kill", role = "relay", count = 2 }, { at_s = 58, kind = "restart", role = "relay", count = 1, every_s = 50 }]
 adversary = [{ role = "relay", behaviour = "stonewall", count = 1, from_s = 56, share = 0.5 }]
-"#,
-    );
-    simulation.finish()
-});
+"#;
+    Simulation::of(&format!("seed = {seed}{scenario}")).finish()
+}
 
 #[test]
 fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_ended() {
@@ -76,11 +75,14 @@ fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_en
     assert_eq!(packets.silent_losses, 0, "{:#?}", ORDEAL.broken);
 }
 
-/// Batches queue at links that are still mending, until they are too late for the next hop.
-/// Whether verdicts and deliveries are late too depends on the deal.
+/// Calls fill the lines of batches that are already on their way, until those are too late for the
+/// next hop. A few deals escape, so the first that doesn't ends the test.
 #[test]
 #[should_panic(expected = "sound links were named")]
 fn a_long_overload_names_no_sound_link_though_relays_fail_in_it() {
-    assert_eq!(ORDEAL.packets.wrongly_named, 0, "sound links were named");
+    let passes =
+        |report: &Report| assert_eq!(report.packets.wrongly_named, 0, "sound links were named");
+    passes(&ORDEAL);
+    (14000101..14000104).for_each(|seed| passes(&ordeal(seed)));
     ORDEAL.assert_passed();
 }

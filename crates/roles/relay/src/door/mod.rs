@@ -41,7 +41,7 @@ pub struct Door {
     next_step: Steady,
     next_knock: Steady,
     round: Round,
-    /// The phones that it has had no room for in this round.
+    /// The phones that it has turned away in this round.
     refused: u64,
 }
 
@@ -142,7 +142,8 @@ impl Door {
         };
         let is_invited = counter.admit(caller, cx);
         let is_full = !is_invited && counter.is_open();
-        self.refused += u64::from(is_full);
+        // A phone that meets a closed cascade calls a second door, and both calls are new.
+        self.refused += u64::from(!is_invited) * if is_full { 1 } else { 2 };
         cx.node.totals.turned_away += u64::from(is_full);
         let placard = counter.shown(is_invited).ok_or(Decline::Busy)?;
         // A phone can check no placard without its directory, and a full line has no room for that.

@@ -1,7 +1,7 @@
 //! A relay's public port: it refuses before the upload, shares a full round fairly, and divides a
 //! busy one into several batches.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -49,7 +49,11 @@ struct Counter {
 
 impl Counter {
     fn new(max_batch: u32) -> Self {
-        let mut rig = Rig::with(1, Params { max_batch, witness_loops: 0, ..params() }, 5, 1);
+        Self::with(Params { max_batch, witness_loops: 0, ..params() })
+    }
+
+    fn with(params: Params) -> Self {
+        let mut rig = Rig::with(1, params, 5, 1);
         rig.world.with(rig.phones, |phones, _| phones.set_awake(|_, _| false));
         let caller = |_| rig.world.add(Place::default(), |_| Ok::<_, String>(Caller::default()));
         let callers = (0..16).map(caller).collect();
@@ -255,6 +259,38 @@ fn a_hello_is_turned_away_with_the_entrys_signature_when_closed_and_as_busy_when
     counter.rig.world.kill(counter.rig.at(3));
     counter.rig.run(2);
     assert_eq!(says(&mut counter), Says::Closed);
+}
+
+#[test]
+fn phones_that_a_closed_cascade_turns_away_take_from_the_room_with_which_it_opens() {
+    let params = Params { least_line: 250_000, witness_loops: 0, ..params() };
+    let reopens_with = |phones: usize| {
+        let mut counter = Counter::with(params);
+        let (leaver, room) = (counter.rig.at(3), Rc::new(Cell::new(None)));
+        counter.rig.world.with(leaver, |relay, _| relay.drain());
+        counter.rig.run_until(20, |rig| rig.status(3)["drained"] == true);
+        counter.rig.world.kill(leaver);
+        let seen = room.clone();
+        counter.rig.meddle(move |_, message| {
+            if let Message::Placard(placard) = message
+                && let Says::Open(offer) = placard.body.says
+            {
+                seen.update(|first| first.or(Some(offer.room)));
+            }
+            Fate::Pass
+        });
+        for round in 0..8 {
+            if round == 3 {
+                counter.rig.world.start(leaver).unwrap();
+            }
+            counter.rig.run_into_round(ROUND * 5 / 8);
+            let hello = counter.hello(counter.rig.round());
+            (0..phones).for_each(|_| _ = counter.send(0, 0, &hello));
+        }
+        room.get().unwrap()
+    };
+    let [quiet, thronged] = [0, 250].map(reopens_with);
+    assert!(2 * thronged < quiet, "{thronged} {quiet}");
 }
 
 #[test]
