@@ -137,6 +137,20 @@ def test_with_the_packaged_settings_tcp_keeps_its_speed_through_losses_and_docto
         assert doctor(pid, tmp_path, "congestion")[0] == "ok"
 
 
+def test_a_link_uses_bbr_though_the_hosts_default_is_another(
+    demo: dict[str, str], tmp_path: Path
+) -> None:
+    make_relay(demo, tmp_path, "127.0.0.1:7400")
+    with running(tmp_path) as pid:
+        look = """
+            sysctl -q net.ipv4.tcp_congestion_control=reno || exit
+            exec 3<>/dev/tcp/127.0.0.1/7400
+            for _ in $(seq 100); do ss -tinH sport 7400 | grep -qw bbr && exit; sleep 0.1; done
+            exit 1
+        """
+        subprocess.run([*beside(pid), "bash", "-c", look], check=True)
+
+
 def test_doctor_blames_dns_neither_for_a_router_nor_for_a_line_that_loses_packets(
     demo: dict[str, str], tmp_path: Path
 ) -> None:

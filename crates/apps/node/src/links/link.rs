@@ -124,6 +124,9 @@ impl Link {
         #[cfg(target_os = "linux")]
         crate::net::resend_within(&stream, lanternwire_transport::resending(net.options.round))
             .ok();
+        // Others take each lost packet for a full line. It is refused unless root has loaded it.
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_congestion(b"bbr").ok();
         Ok(Self {
             stream,
             tls,
