@@ -131,6 +131,15 @@ impl Follower {
         self.clock.round(now)
     }
 
+    /// A number that changes once a round, to renew allowances by. Servers may join long before the
+    /// network starts, and no round ends until then.
+    pub fn beat(&self, now: Now) -> u64 {
+        match self.round(now) {
+            Round(0) => now.steady.0.as_millis() as u64 / self.network.params.round_ms,
+            Round(round) => round,
+        }
+    }
+
     /// The time to erase and expire by.
     pub fn confirmed(&self, now: Now) -> Confirmed {
         self.wall.confirmed(&self.clock, self.newest(), now)

@@ -100,8 +100,8 @@ pub struct Relay<M = Honest> {
     withdrew: Option<Steady>,
     /// The round of the last chores. `None` until the clock has settled.
     tidied: Option<Round>,
-    /// The round for which the allowance is.
-    renewed: Round,
+    /// The beat for which the allowance is.
+    renewed: u64,
     /// When all but the door next has work. Most wakings are the door's alone.
     rest_at: Steady,
     now: Now,
@@ -124,7 +124,7 @@ impl<M: Mixer + 'static> Relay<M> {
             offered: None,
             withdrew: None,
             tidied: None,
-            renewed: Round(0),
+            renewed: 0,
             rest_at: Steady::default(),
             now: io.now,
         })
@@ -306,8 +306,8 @@ impl<M: Mixer + 'static> Relay<M> {
     /// Runs all but the door, and returns how soon that is due again.
     fn poll_rest(&mut self, io: &mut Io) -> Duration {
         // With or without the time, or it would stop hearing those who could tell it.
-        let round = self.node.follower.round(io.now);
-        if std::mem::replace(&mut self.renewed, round) != round {
+        let beat = self.node.follower.beat(io.now);
+        if std::mem::replace(&mut self.renewed, beat) != beat {
             self.allowance.renew();
         }
         if self.node.follower.clock().is_settled(io.now) {

@@ -31,8 +31,8 @@ mod strain;
 use lanternwire_directory::Liaison;
 use lanternwire_evidence::Conviction;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
-use lanternwire_protocol::{Epoch, Identity, Network, Round, Seat};
+use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_protocol::{Epoch, Identity, Network, Seat};
 
 use accounts::Accounts;
 use bulletins::Bulletins;
@@ -87,8 +87,8 @@ pub struct Witness {
     /// The polls so far.
     turn: u64,
     disk_failing: bool,
-    /// When the accounts were last renewed before the start.
-    renewed: Steady,
+    /// The beat in which the accounts were last renewed.
+    renewed: u64,
     wall_error_ms: i64,
 }
 
@@ -112,7 +112,7 @@ impl Witness {
             events: Events::new(),
             turn: 0,
             disk_failing: false,
-            renewed: io.now.steady,
+            renewed: 0,
             wall_error_ms: 0,
         };
         witness.station.take_document(io);
@@ -160,18 +160,15 @@ impl Witness {
 
     /// Does what is done once a round.
     fn keep_time(&mut self, io: &mut Io) {
+        let beat = self.station.follower.beat(io.now);
+        if std::mem::replace(&mut self.renewed, beat) != beat {
+            self.accounts.renew();
+        }
         if !self.station.keep_time(io.now) {
-            // No round ends until the network starts, and servers may join long before.
-            let round = self.station.follower.network().params.round();
-            if self.station.round == Round(0) && io.now.steady - self.renewed > round {
-                self.accounts.renew();
-                self.renewed = io.now.steady;
-            }
             return;
         }
         let behind = self.is_behind(io);
         let Self { station, cases, .. } = self;
-        self.accounts.renew();
         cases.renew_budgets();
         self.freight.forget_still(io.now.awake);
         self.strain.end_round(station.follower.network().params.round(), behind);
