@@ -40,8 +40,15 @@ impl Run<'_> {
             // The fault keeps every slice from a replica for as long as it lasts.
             let is_kept_from = kind == FaultKind::OldDiskAfterEmpty && node.role == Role::Mailbox;
             let kind = if is_kept_from { FaultKind::Partition } else { kind };
-            let is_start = matches!(kind, FaultKind::Kill | FaultKind::Restart);
-            let end = if is_start { self.told_the_time(node, span.end) } else { span.end };
+            let end = match (kind, node.role) {
+                (FaultKind::Kill | FaultKind::Restart, _) => self.told_the_time(node, span.end),
+                // With only the genesis it admits no relay, so a witness must give it a directory.
+                (FaultKind::WipeDisk, Role::Relay) => {
+                    let away = [FaultKind::Pause, FaultKind::Kill, FaultKind::Partition];
+                    self.witnesses_back(&away, span.end)[0]
+                }
+                _ => span.end,
+            };
             outages.entry(node).or_default().extend(self.excuse(kind, span.start..end));
         }
         outages
@@ -57,17 +64,24 @@ impl Run<'_> {
 
     /// When a server that starts at `ms` can know the time. With a wrong date it needs most witnesses.
     fn told_the_time(&self, node: Node, ms: u64) -> u64 {
-        let plan = &self.cast.plan;
-        let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
-        let until = |node, kinds: &[FaultKind]| {
-            let faults = plan.faults_of(node).filter(|fault| kinds.contains(&fault.kind));
-            let spans = faults.map(|fault| at(fault.start)..fault.end.map_or(u64::MAX, at));
-            spans.filter(|span| span.contains(&ms)).fold(ms, |end, span| end.max(span.end))
-        };
-        let away = |witness| until(witness, &[FaultKind::Pause, FaultKind::Kill]);
-        let mut back = Vec::from_iter(plan.nodes_of(Role::Witness).map(away));
+        let back = self.witnesses_back(&[FaultKind::Pause, FaultKind::Kill], ms);
+        back[back.len() / 2].min(self.free_of(node, &[FaultKind::ClockSkew], ms))
+    }
+
+    /// When each witness is free of these faults, the earliest first.
+    fn witnesses_back(&self, kinds: &[FaultKind], ms: u64) -> Vec<u64> {
+        let witnesses = self.cast.plan.nodes_of(Role::Witness);
+        let mut back = Vec::from_iter(witnesses.map(|one| self.free_of(one, kinds, ms)));
         back.sort_unstable();
-        back[back.len() / 2].min(until(node, &[FaultKind::ClockSkew]))
+        back
+    }
+
+    /// When those of these faults that a node has at `ms` end.
+    fn free_of(&self, node: Node, kinds: &[FaultKind], ms: u64) -> u64 {
+        let at = |time: std::time::Duration| self.zero_ms + time.as_millis() as u64;
+        let faults = self.cast.plan.faults_of(node).filter(|fault| kinds.contains(&fault.kind));
+        let spans = faults.map(|fault| at(fault.start)..fault.end.map_or(u64::MAX, at));
+        spans.filter(|span| span.contains(&ms)).fold(ms, |end, span| end.max(span.end))
     }
 
     fn excuse(&self, kind: FaultKind, Range { start, end }: Range<u64>) -> Option<Range<u64>> {
