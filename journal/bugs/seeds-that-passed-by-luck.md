@@ -5,7 +5,7 @@ A change to any digest deals every seed anew, so a kept seed can pass with its c
 | Seed | Cause | Can it be mended? | Test |
 | --- | --- | --- | --- |
 | 9405253 | An equivocator's second receipt reached only a dead relay | [No](cheats-that-leave-no-proof.md) | `an_equivocator_is_expelled_though_its_second_receipt_reaches_nobody`, expected to fail |
-| 9404721 | Both copies of a confirmed tip were lost before the desk had fetched it | No server has it. A third copy would stop all tips while one replica is down, and three disks can be lost too. Its phone sends it again days later | `tips_are_shown_though_every_replica_that_held_them_loses_its_disk_while_the_desk_is_away`, expected to fail |
+| 9404721 | Both copies of a confirmed tip were lost before the desk had fetched it | No server has it. A third copy would stop all tips while one replica is down, and three disks can be lost too. But [its phone can be told](tips-lost-with-the-replicas-disks.md) | `tips_are_shown_though_every_replica_that_held_them_loses_its_disk_while_the_desk_is_away` |
 | 9601794 | All three replicas lost the key that phones sealed to, while the desk was away | Only the desk can sign another. If a replica could, whoever broke into one could keep a key for ever. The verdicts that name them are true | `replicas_that_get_their_old_disks_back_store_tips_though_their_desk_is_away`, expected to fail |
 | 9 of the witness's test of false convictions | The phone met both lying witnesses first, which takes about 30 rounds, and the epoch had just that many left | No. A drop can come in an epoch's last round, and a complaint that went faster than the phone's slots would give it away | `a_drop_that_only_a_phone_sees_late_in_an_epoch_is_expelled_at_the_next`, expected to fail |
 | 12000913, 12001169, 12001649 | See below | It has been | `a_cascade_that_hears_long_afterwards_that_its_epoch_has_ended_carries_its_last_batch` |

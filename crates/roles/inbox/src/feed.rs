@@ -36,6 +36,8 @@ pub(crate) struct Feed {
     pub(crate) heard: Option<(Option<Round>, Steady)>,
     /// The last round that it says witnesses have confirmed.
     pub(crate) confirmed: Round,
+    /// When it last began on an empty disk.
+    pub(crate) origin: Option<Round>,
     pub(crate) is_flooded: bool,
     pub(crate) periods: Vec<u64>,
     pub(crate) papers: Papers,
@@ -69,6 +71,7 @@ impl Feed {
             whole_as_of: None,
             heard: None,
             confirmed: Round(0),
+            origin: None,
             is_flooded: false,
             periods: Vec::new(),
             papers: Papers::default(),
@@ -125,7 +128,7 @@ impl Feed {
         self.listed &= !self.starts_over(&listing);
         (self.cursor, self.heard) = (listing.next, Some((listing.now, now)));
         (self.confirmed, self.is_flooded) = (listing.confirmed, listing.is_flooded());
-        (self.periods, self.reported) = (listing.periods, true);
+        (self.periods, self.origin, self.reported) = (listing.periods, listing.origin, true);
         if let Some(papers) = listing.papers {
             self.papers = papers;
         }

@@ -5,6 +5,9 @@
 //!
 //! One replica is enough to make a card public, and the desk may be lost at any moment. So its next
 //! card stays with it until enough replicas have stored the spares that hold the card's key.
+//!
+//! A new card has phones send their unread tips again. So it is also how a desk gets back those that
+//! the replicas lost with their disks.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,12 @@ use crate::feed::Feed;
 /// A dated key that no replica has listed after this many rounds is made afresh. The network may
 /// hold a lost one of the same round, which outranks it.
 const LISTING_ROUNDS: u64 = 8;
+
+/// No tip is stored within this many rounds of its card, and a desk's time may be as far out.
+const MARGIN_ROUNDS: u64 = 2;
+
+/// A desk with this many reading keys draws no more for lost disks, which broken replicas can feign.
+const MAX_KEYS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -123,7 +132,9 @@ impl Publisher {
             return changed;
         }
         let keeps = self.keeps_the_card(config);
-        let card = self.own_card(config).filter(|card| keeps || card.body.lapses > now + keep);
+        let card = self.own_card(config).filter(|Signed { body, .. }| {
+            keeps || body.lapses > now + keep && !outlives_disks(body, config, feeds, now)
+        });
         if self.leaves_the_papers(config) {
             return changed;
         } else if card.is_some() && self.is_settled(config) {
@@ -229,6 +240,14 @@ impl Publisher {
             }
         }
     }
+}
+
+/// Whether every replica that confirmed some tip to this card may since have lost its disk.
+fn outlives_disks(card: &NewsroomCard, config: &Config, feeds: &[Feed], now: Round) -> bool {
+    let issued = card.lapses - 2 * config.network.params.keep_rounds;
+    let origins = feeds.iter().filter_map(|feed| feed.origin);
+    let later = origins.filter(|origin| issued + MARGIN_ROUNDS < *origin && *origin <= now);
+    later.count() >= copies(feeds.len()) && config.keys.ring.reading.len() < MAX_KEYS
 }
 
 /// Whether a card is as the desk's owner wants it.

@@ -19,6 +19,7 @@ mod deliveries;
 mod depot;
 pub mod intake;
 mod kept;
+mod origin;
 pub mod papers;
 mod private;
 mod receipts;
@@ -48,6 +49,7 @@ use commit::Commits;
 use dated::DatedKeys;
 use depot::Depot;
 use intake::Intake;
+use origin::Origin;
 use papers::Papers;
 use receipts::Receipts;
 use record::{Body, Key, Record};
@@ -99,6 +101,7 @@ struct Replica {
     listed_papers: Papers,
     intake: Intake,
     depot: Depot,
+    origin: Origin,
     capacity: Capacity,
     receipts: Receipts,
     commits: Commits,
@@ -286,6 +289,7 @@ impl Replica {
             keys: DatedKeys::open(follower.network(), mailbox, io)?,
             keys_digest: Digest::default(),
             ring_digest: Digest::default(),
+            origin: Origin::open(io.disk, papers.card.is_some()),
             listed_papers: papers.clone(),
             papers,
             intake: Intake::new(identity.clone()),
@@ -356,6 +360,9 @@ impl Replica {
     fn poll(&mut self, follower: &Follower, io: &mut Io) -> Duration {
         let (now, params) = (io.now.steady, self.params);
         self.keep_time(follower, io);
+        if follower.clock().is_settled(io.now) {
+            self.origin.note_time(self.totals.round, io.disk);
+        }
         self.flush(io);
         if self.depot.take_lost() {
             self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
@@ -434,6 +441,7 @@ impl Replica {
             self.keys.erase(confirmed);
             self.keys.save(io);
             self.save_papers(io);
+            self.origin.save(io.disk);
             let tidied = self.receipts.tidy(io.disk, &self.params, confirmed);
             let result = self.depot.checkpoint(io.disk, Era::of(&self.params, round)).and(tidied);
             note(&mut self.disk.checkpoint_failed, result);

@@ -56,6 +56,7 @@ impl Replica {
                     caught_up,
                     now,
                     confirmed,
+                    origin: self.origin.round,
                     held,
                     periods,
                     papers,

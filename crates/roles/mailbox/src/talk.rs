@@ -77,6 +77,8 @@ pub struct Listing {
     /// The round that it works by, if it has one, and the last that witnesses have confirmed.
     pub now: Option<Round>,
     pub confirmed: Round,
+    /// When it last began on an empty disk.
+    pub origin: Option<Round>,
     /// The records that it holds.
     pub held: u64,
     /// The periods for which it holds a key.

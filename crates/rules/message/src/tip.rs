@@ -68,9 +68,9 @@ pub enum BadText {
     TooLong(usize),
 }
 
-/// A tip that was sealed before the last of these may never be opened.
-pub fn take_overs(card: &NewsroomCard) -> u32 {
-    card.serial / TAKE_OVER
+/// Those that a card's serial counts. A tip that was sealed before the last may never be opened.
+pub fn take_overs(serial: u32) -> u32 {
+    serial / TAKE_OVER
 }
 
 pub fn check_text(text: &str) -> Result<(), BadText> {

@@ -38,11 +38,7 @@ fn replicas_that_get_their_old_disks_back_store_tips_though_their_desk_is_away()
     survives(4, 21, faults);
 }
 
-/// Their phones send them again, but only after five to ten days.
 #[test]
-#[should_panic(
-    expected = r#"it broke ["confirmed and never shown", "too few messages arrived after healing"]"#
-)]
 fn tips_are_shown_though_every_replica_that_held_them_loses_its_disk_while_the_desk_is_away() {
     let faults = r#"{ at_s = 1, kind = "kill", role = "newsroom", count = 1, for_s = 4 },
         { at_s = 4, kind = "wipe_disk", role = "mailbox", count = 3, for_s = 0.3 }"#;

@@ -450,3 +450,27 @@ fn a_folder_that_is_put_back_serves_a_backup_that_was_made_days_after_its_copy()
     office.swap(copy);
     assert!(opens_a_later_tip(&mut office, &saved));
 }
+
+#[test]
+fn a_desk_replaces_its_card_once_if_two_replicas_have_lost_their_disks_and_not_for_one_or_a_restart()
+ {
+    for wiped in 0..=3 {
+        let mut office = office();
+        office.rig.run(10);
+        let (before, replicas) =
+            (office.report().reading_key.unwrap(), office.rig.replicas.clone());
+        office.rig.world.kill(office.desk);
+        replicas[..wiped].iter().for_each(|replica| office.rig.wipe(*replica));
+        office.rig.switch_off(DAY / 24, office.desk);
+        office.rig.world.start(office.desk).unwrap();
+        for _ in 0..2 {
+            office.rig.run(20);
+            assert_eq!(
+                office.report().reading_key,
+                Some(before + u32::from(wiped >= 2)),
+                "{wiped}"
+            );
+            office.rig.switch_off(DAY / 24, office.desk);
+        }
+    }
+}

@@ -360,7 +360,7 @@ impl Mail {
         Some(Cargo::new(thread.mailbox, purpose, &payload))
     }
 
-    /// Gives up on tips that have expired or are stranded, and queues again those left unread for an era.
+    /// Gives up on tips that have expired or are stranded, and queues again the unread that the mailbox may have lost.
     fn age(&mut self, cx: &mut Context) {
         let (confirmed, params) = (cx.view.confirmed.round(), cx.view.params());
         for (id, thread) in &mut self.threads {
@@ -374,6 +374,9 @@ impl Mail {
                     kept.check(params, Era::of(params, cx.round), card);
                 }
                 let is_replaced = desk.is_some_and(|desk| kept.meet(desk));
+                if let Some(desk) = desk {
+                    kept.heed(desk, thread.conversation.is_some(), cx.round);
+                }
                 if let Some(conversation) = &thread.conversation
                     && kept.is_inherited
                     && (is_replaced || cx.round >= kept.again)

@@ -33,22 +33,23 @@ pub struct Sealings {
 pub struct Addressee {
     /// The start of the root key. Earlier releases stored none.
     root: Option<[u8; 8]>,
-    take_overs: u32,
+    /// That of its card.
+    serial: u32,
 }
 
 impl Addressee {
     pub fn of(card: &NewsroomCard, directory: &Directory) -> Self {
-        Self { take_overs: take_overs(card), ..Self::at(card.mailbox, directory) }
+        Self { serial: card.serial, ..Self::at(card.mailbox, directory) }
     }
 
     /// By its root key alone.
     pub(super) fn at(mailbox: MailboxId, directory: &Directory) -> Self {
         let root = directory.mailbox_owner(mailbox);
-        Self { root: root.and_then(|root| root.0.first_chunk().copied()), take_overs: 0 }
+        Self { root: root.and_then(|root| root.0.first_chunk().copied()), serial: 0 }
     }
 
     fn has_replaced(self, old: Self) -> bool {
-        self.take_overs > old.take_overs || self.has_another_root(old)
+        take_overs(self.serial) > take_overs(old.serial) || self.has_another_root(old)
     }
 
     fn has_another_root(self, old: Self) -> bool {
@@ -97,6 +98,15 @@ impl Kept {
             self.addressee.root = self.addressee.root.or(desk.root);
         }
         desk.has_replaced(self.addressee)
+    }
+
+    /// Has a stored tip that won't be sealed afresh go again as it is, once for each new card of its desk.
+    pub(super) fn heed(&mut self, desk: Addressee, is_unlocked: bool, now: Round) {
+        let is_sealable = is_unlocked && self.sealing.is_some();
+        let is_news = desk.serial > self.addressee.serial && !desk.has_replaced(self.addressee);
+        if is_news && self.state == State::Stored && !is_sealable {
+            (self.addressee.serial, self.again) = (desk.serial, now);
+        }
     }
 
     /// Compares it with the present era, and with the card that is known to be current.
@@ -267,7 +277,10 @@ mod tests {
 
     #[test]
     fn a_new_root_key_is_another_desk_though_its_cards_count_from_the_start() {
-        let desk = |root, take_overs| Addressee { root: Some([root; 8]), take_overs };
+        let desk = |root, take_overs: u32| Addressee {
+            root: Some([root; 8]),
+            serial: take_overs * lanternwire_message::TAKE_OVER,
+        };
         assert!(desk(2, 0).has_replaced(desk(1, 0)) && desk(2, 0).has_replaced(desk(1, 1)));
         assert!(
             !desk(1, 1).has_replaced(desk(1, 1)) && !desk(1, 0).has_replaced(Addressee::default())
@@ -288,10 +301,7 @@ mod tests {
             let (stored, sealings) =
                 borsh::from_slice(&codec::bare(&(&mail, mail.sealings()))).unwrap();
             mail = Mail::with_sealings(stored, sealings);
-            mail.threads
-                .get_mut(&id)
-                .unwrap()
-                .meet(Addressee { root: Some([root; 8]), take_overs: 0 });
+            mail.threads.get_mut(&id).unwrap().meet(Addressee { root: Some([root; 8]), serial: 0 });
             let first =
                 key.seal(&params, Niche::default(), &Letter::default(), Default::default(), rng);
             let answer = Answer::Parcel { which: 0, fragment: first.fragment(&params, 0).unwrap() };

@@ -95,6 +95,14 @@ impl Rig {
         });
     }
 
+    fn wipe_replicas(&mut self) {
+        for replica in self.replicas.clone() {
+            self.world.kill(replica);
+            *self.world.disk(replica) = Default::default();
+        }
+        self.replicas.clone().into_iter().for_each(|replica| self.world.start(replica).unwrap());
+    }
+
     fn lose_answers(&mut self) {
         let phone = self.phone.0;
         self.world.watch(move |passing| {

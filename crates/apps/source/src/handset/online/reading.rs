@@ -141,11 +141,7 @@ fn a_reply_that_the_mailbox_lost_is_shown_before_those_written_after_it() {
     rig.stop();
     let (thread, lost) = (rig.shown.borrow()[0].thread.clone(), reply(0, "come"));
     rig.post(lost.clone());
-    for replica in rig.replicas.clone() {
-        rig.world.kill(replica);
-        *rig.world.disk(replica) = Default::default();
-    }
-    rig.replicas.clone().into_iter().for_each(|replica| rig.world.start(replica).unwrap());
+    rig.wipe_replicas();
     rig.run(30);
     rig.post(reply(1, "do not come"));
     rig.world.with(rig.desk, |desk, _| desk.0.mend(&thread, &[lost], &[]));

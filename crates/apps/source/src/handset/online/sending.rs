@@ -344,3 +344,41 @@ fn a_source_who_comes_back_gets_the_reply_first_and_a_tip_that_was_read_does_not
     assert_eq!(rig.fragments_in(30), 0);
     assert_eq!((rig.state(), rig.thread(0).replies()), (Progress::Read, 1));
 }
+
+#[test]
+fn tips_that_the_replicas_lose_with_their_disks_go_again_once_the_desk_is_back() {
+    for (is_cleared, is_locked) in [(false, false), (true, false), (false, true)] {
+        // Its days are long, so that no tip is due to go again by itself.
+        let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+        rig.world.kill(rig.desk);
+        rig.send("lost");
+        rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+        if is_cleared {
+            rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+        } else if is_locked {
+            rig.lock();
+        }
+        rig.wipe_replicas();
+        rig.run(20);
+        rig.world.start(rig.desk).unwrap();
+        rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it arrives")]
+fn so_do_tips_that_they_lose_by_being_put_back_to_a_copy() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    rig.world.kill(rig.desk);
+    let copies =
+        Vec::from_iter(rig.replicas.iter().map(|one| (*one, rig.world.disk(*one).clone())));
+    rig.send("lost");
+    rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+    for (replica, copy) in copies {
+        rig.world.kill(replica);
+        *rig.world.disk(replica) = copy;
+    }
+    rig.replicas.iter().for_each(|replica| rig.world.start(*replica).unwrap());
+    rig.world.start(rig.desk).unwrap();
+    rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
+}

@@ -1,0 +1,38 @@
+//! When a replica began on an empty disk. Whatever it had confirmed before then is gone from it.
+//!
+//! Its peers fill it again, so what it holds doesn't show the loss, and its desk has to be told.
+
+use lanternwire_machine::Disk;
+use lanternwire_protocol::Round;
+use lanternwire_store::snapshot;
+
+const FILE: &str = "origin";
+
+pub(crate) struct Origin {
+    /// `None` until the replica has been told the time.
+    pub(crate) round: Option<Round>,
+    is_saved: bool,
+}
+
+impl Origin {
+    /// A disk that has been used and has no readable note counts as old.
+    pub(crate) fn open(disk: &mut dyn Disk, is_used: bool) -> Self {
+        let stored = snapshot::load(disk, FILE, 1).ok().flatten();
+        let round = stored.unwrap_or(is_used.then_some(Round(0)));
+        let mut origin = Self { round, is_saved: stored.is_some() || is_used };
+        origin.save(disk);
+        origin
+    }
+
+    pub(crate) fn note_time(&mut self, now: Round, disk: &mut dyn Disk) {
+        if self.round.is_none() {
+            *self = Self { round: Some(now), is_saved: false };
+            self.save(disk);
+        }
+    }
+
+    /// Call it now and then, in case the disk has refused it.
+    pub(crate) fn save(&mut self, disk: &mut dyn Disk) {
+        self.is_saved = self.is_saved || snapshot::save(disk, FILE, 1, &self.round).is_ok();
+    }
+}
