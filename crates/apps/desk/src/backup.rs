@@ -52,6 +52,7 @@ impl Desk {
     pub fn pack(&mut self, login: &Login, io: &mut Io) -> Result<(Vec<u8>, Recovery), Error> {
         self.check_admin(login)?;
         self.store.scrub(io.disk);
+        self.mend_keys(io.disk);
         let (mut settings, disk) = (self.settings.clone(), &mut MemoryDisk::new());
         let (keys, recovery) = self.inbox.keys().back_up(io.rng)?;
         (settings.keys, settings.work_bits) = (keys, self.inbox.work_bits());
@@ -62,7 +63,7 @@ impl Desk {
         self.store.copy(&vault, io)?;
         Keyholes::seal(&settings.staff, &vault.0, io.rng).save(io.disk)?;
         let mut files = Files::new();
-        for name in io.disk.list()? {
+        for name in io.disk.list()?.into_iter().filter(|name| belongs(name)) {
             let len = io.disk.size(&name)?.unwrap_or(0);
             files.push((name.clone(), io.disk.read(&name, 0, len as usize)?));
         }

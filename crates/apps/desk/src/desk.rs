@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Identity, MixSecret, Secret};
 use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox};
-use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{Disk, Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey};
 use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
@@ -16,14 +16,17 @@ use rand::Rng as _;
 use crate::canary::Canary;
 use crate::health::REACHING_ROUNDS;
 use crate::retention::Attendance;
-use crate::staff::Keyholes;
+use crate::staff::{KEYHOLES, Keyholes};
 use crate::store::Store;
 use crate::thread::{Day, State};
-use crate::vault::{Later, Vault};
+use crate::twin::Twinned;
+use crate::vault::{self, Later, Sealed, Vault};
 use crate::{Error, Login, Member, backup};
 
 pub(crate) const SETTINGS: &str = "settings";
 pub(crate) const OWED: &str = "owed";
+
+const SETTINGS_FILES: Twinned = Twinned { file: SETTINGS, version: vault::VERSION };
 
 const DEFAULT_RETENTION_DAYS: u32 = 90;
 
@@ -120,7 +123,7 @@ impl Desk {
             attendance: Later::default(),
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
-        vault.save(SETTINGS, &settings, io)?;
+        settings.save(&vault, io)?;
         vault.save(OWED, &Unsent::default(), io)?;
         Ok(Keyholes::seal(&settings.staff, &vault.0, io.rng).save(io.disk)?)
     }
@@ -137,7 +140,7 @@ impl Desk {
 
     fn enter((login, keys): (Login, Vec<Secret>), io: &mut Io) -> Result<(Self, Login), Error> {
         let vault = Vault(keys);
-        let settings = vault.load(SETTINGS, io.disk)?;
+        let settings = Settings::load(&vault, io.disk)?;
         let desk = Self::open(vault, settings, io)?;
         desk.member(&login)?;
         Ok((desk, login))
@@ -191,9 +194,16 @@ impl Desk {
             // Any of them may have been held or written to since the backup was made.
             desk.grant_grace(|_| true);
         }
+        desk.mend_keys(io.disk);
         desk.gather(io).ok();
         desk.resume()?;
         Ok(desk)
+    }
+
+    /// Replaces a bad copy of the settings or of the staff file from the other.
+    pub(crate) fn mend_keys(&mut self, disk: &mut dyn Disk) {
+        self.store.has_mended |=
+            SETTINGS_FILES.mend::<Sealed>(disk) | KEYHOLES.mend::<Keyholes>(disk);
     }
 
     /// Takes up what was under way when the desk last stopped.
@@ -288,7 +298,7 @@ impl Desk {
             self.unsaved.keyholes = false;
         }
         if self.unsaved.settings {
-            self.vault.save(SETTINGS, &self.settings, io)?;
+            self.settings.save(&self.vault, io)?;
             self.unsaved.settings = false;
         }
         Ok(())
@@ -414,6 +424,19 @@ impl Desk {
 }
 
 impl Settings {
+    pub(crate) fn load(vault: &Vault, disk: &mut dyn Disk) -> Result<Self, Error> {
+        match SETTINGS_FILES.load(disk) {
+            Ok(Some(sealed)) => vault.open(SETTINGS, &sealed),
+            Err(error) if !error.is_damage() => Err(error.into()),
+            _ => Err(Error::Damaged(SETTINGS.to_owned())),
+        }
+    }
+
+    fn save(&self, vault: &Vault, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        let sealed = vault.seal(SETTINGS, self, io);
+        SETTINGS_FILES.save(io.disk, &sealed)
+    }
+
     fn inbox(&self, network: &Network, io: &mut Io) -> Result<Inbox, lanternwire_store::Error> {
         let (newsroom, keys) = (self.newsroom.clone(), self.keys.clone());
         let Self { mailbox, work_bits, .. } = *self;

@@ -94,7 +94,7 @@ impl Desk {
         }
         if self.store.has_mended {
             warnings.push(
-                "A file of threads was damaged or missing, and its second copy has replaced it. \
+                "One of the desk's files was damaged or missing, and its second copy has replaced it. \
                  Check the disk, and make a backup."
                     .into(),
             );

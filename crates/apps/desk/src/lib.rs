@@ -24,6 +24,7 @@ mod staff;
 mod store;
 mod thread;
 mod triage;
+mod twin;
 mod vault;
 pub mod web;
 

@@ -10,7 +10,7 @@ use lanternwire_node::{Handle, Node, Options, Running};
 use lanternwire_store::FileDisk;
 use rand::SeedableRng;
 
-use crate::desk::{SETTINGS, Settings};
+use crate::desk::Settings;
 use crate::staff::{self, Keyholes};
 use crate::vault::Vault;
 use crate::{Desk, Error, Login, Member, Setup};
@@ -52,12 +52,14 @@ fn holds_desk(home: &Path) -> Result<bool, Error> {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(false),
         files => files?.flatten(),
     };
-    Ok(files.any(|file| file.file_name().to_str().is_some_and(crate::backup::belongs)))
+    let belongs = |name: &str| crate::backup::belongs(name.trim_end_matches(crate::twin::SUFFIX));
+    Ok(files.any(|file| file.file_name().to_str().is_some_and(belongs)))
 }
 
 impl Service {
     pub fn new(home: &Path, serving: bool) -> Result<Self, Error> {
-        if !home.join(DATA).join(staff::FILE).try_exists()? {
+        let has = |file: &str| home.join(DATA).join(file).try_exists();
+        if !has(staff::FILE)? && !has(&staff::KEYHOLES.twin())? {
             let lost = Error::Damaged(staff::FILE.into());
             return Err(if holds_desk(home)? { lost } else { Error::NoDesk(home.to_owned()) });
         }
@@ -130,7 +132,7 @@ impl Service {
         let (login, keys) =
             Keyholes::load(&mut disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
         let (vault, serving) = (Vault(keys), self.serving);
-        let settings: Settings = vault.load(SETTINGS, &mut disk)?;
+        let settings = Settings::load(&vault, &mut disk)?;
         let options =
             Options { identity: Some(settings.keys.root()), ..Options::new(&settings.network()?) };
         let open = move |io: &mut Io| {

@@ -6,18 +6,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, MixSecret, Rng, Secret, hpke};
 use lanternwire_machine::Disk;
 use lanternwire_protocol::{codec, fold};
-use lanternwire_store::snapshot;
 use lanternwire_web::inert;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::Error;
 use crate::draft::Writer;
+use crate::twin::Twinned;
 
 pub(crate) const MIN_PASSPHRASE: usize = 12;
 pub(crate) const MAX_NAME: usize = 40;
 pub(crate) const MAX_STAFF: usize = 64;
 pub(crate) const FILE: &str = "staff";
+
+pub(crate) const KEYHOLES: Twinned = Twinned { file: FILE, version: 1 };
 
 const INFO: &[u8] = b"lanternwire/1/desk-keys";
 
@@ -39,7 +41,7 @@ pub struct Login {
 
 /// The file `staff`, which is not encrypted. Who is an administrator is decided by the copy inside
 /// the store, and the keys are only ever sealed to that copy's members.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Keyholes(Vec<(Member, Vec<u8>)>);
 
 impl Member {
@@ -93,11 +95,11 @@ impl Keyholes {
     }
 
     pub(crate) fn load(disk: &mut dyn Disk) -> Result<Option<Self>, Error> {
-        Ok(snapshot::load(disk, FILE, 1)?)
+        Ok(KEYHOLES.load(disk)?)
     }
 
     pub(crate) fn save(&self, disk: &mut dyn Disk) -> Result<(), lanternwire_store::Error> {
-        snapshot::save(disk, FILE, 1, self)
+        KEYHOLES.save(disk, self)
     }
 
     /// An unknown name costs as much as a wrong passphrase, and gets the same error. A desk with

@@ -3,9 +3,8 @@
 //! A change rewrites its page whole. There is no journal and no index on disk, so what is erased
 //! is in no file once its page is saved. New threads fill new pages, so a flood rewrites little.
 //!
-//! Each page has a twin: a second file with the same bytes, written after the first. Either stands
-//! in for the other. A twin that can't be written is emptied, so that it never holds what has been
-//! erased, and still shows that its page should be there.
+//! Each page has a [twin](crate::twin), and either stands in for the other. Even an empty one shows
+//! that its page should be there.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -14,11 +13,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_forget::wiping;
 use lanternwire_machine::{Disk, Io};
 use lanternwire_message::ThreadId;
-use lanternwire_store::snapshot;
 
 use crate::Error;
 use crate::thread::Thread;
-use crate::vault::{Later, Sealed, Vault};
+use crate::vault::{Later, Sealed, VERSION, Vault};
 
 /// A page takes no new threads past this size.
 const PAGE_BYTES: usize = 256 << 10;
@@ -49,7 +47,7 @@ pub(crate) struct Store {
     pub(crate) version: u64,
     /// The files of pages that have been set aside.
     pub(crate) damaged: Vec<String>,
-    /// A page was read from its twin.
+    /// A file was read from its twin.
     pub(crate) has_mended: bool,
 }
 
@@ -345,18 +343,12 @@ fn read(name: &str, disk: &mut dyn Disk) -> Result<Option<Sealed>, Error> {
     }
 }
 
-/// Fails only if the twin may still hold older threads. Without room, a later write or unlock tries again.
 fn keep_twin(
     page: u32,
     sealed: &Sealed,
     disk: &mut dyn Disk,
 ) -> Result<(), lanternwire_store::Error> {
-    let name = twin(page);
-    if Vault::copy(&name, sealed, disk).is_err() {
-        snapshot::remove(disk, &name)?;
-        disk.write(&name, 0, &[]).and_then(|()| disk.sync(&name)).ok();
-    }
-    Ok(())
+    crate::twin::keep(disk, &twin(page), VERSION, sealed)
 }
 
 /// `None` for any file but a page, such as someone's copy of one.

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 use crate::Error;
 
 /// The files of earlier versions end early: see [`Later`].
-const VERSION: u16 = 3;
+pub(crate) const VERSION: u16 = 3;
 
 /// The store's keys. Files are written under the first. There is a second only while they are all
 /// being rewritten, so that a crash half way loses nothing.
@@ -41,19 +41,13 @@ impl Vault {
         value: &impl BorshSerialize,
         io: &mut Io,
     ) -> Result<Sealed, lanternwire_store::Error> {
-        let (salt, plain): ([u8; 32], _) = (io.rng.random(), Zeroizing::new(codec::bare(value)));
-        let sealed: Sealed =
-            (salt, aead::seal(&file_key(&self.0[0], &salt).0, &[0; 12], file.as_bytes(), &plain));
+        let sealed = self.seal(file, value, io);
         snapshot::save(io.disk, file, VERSION, &sealed).map(|()| sealed)
     }
 
-    /// Writes a second copy, in place. It opens under the first's name.
-    pub(crate) fn copy(
-        file: &str,
-        sealed: &Sealed,
-        disk: &mut dyn Disk,
-    ) -> Result<(), lanternwire_store::Error> {
-        snapshot::overwrite(disk, file, VERSION, sealed)
+    pub(crate) fn seal(&self, file: &str, value: &impl BorshSerialize, io: &mut Io) -> Sealed {
+        let (salt, plain): ([u8; 32], _) = (io.rng.random(), Zeroizing::new(codec::bare(value)));
+        (salt, aead::seal(&file_key(&self.0[0], &salt).0, &[0; 12], file.as_bytes(), &plain))
     }
 
     pub(crate) fn load<T: BorshDeserialize>(

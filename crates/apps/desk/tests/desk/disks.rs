@@ -107,9 +107,42 @@ fn a_damaged_page_is_set_aside_and_its_tips_return_from_the_mailbox() {
 fn damaged_keys_point_to_the_backup_and_not_to_starting_again() {
     let mut office = office();
     for name in ["settings", "staff"] {
-        let disk = office.damaged(name);
+        let mut disk = office.damaged(name);
+        disk.remove(&format!("{name}-twin")).unwrap();
         let advice = office.opens(disk, "Ada", PASSPHRASE).unwrap_err().to_string();
         assert!(advice.contains("backup") && !advice.contains("aside"), "{advice}");
+    }
+}
+
+#[test]
+fn a_desk_loses_nothing_when_either_copy_of_its_keys_or_its_staff_goes_bad_time_after_time() {
+    let mut office = office();
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+    office.rig.run(6);
+    for name in ["settings", "staff", "settings-twin", "staff-twin"].repeat(2) {
+        let mut missing = office.disk();
+        missing.remove(name).unwrap();
+        office.opens(missing, "Ada", PASSPHRASE).unwrap();
+        office.reopen_damaged(name);
+        assert_eq!(office.warns("its second copy"), !name.ends_with("twin"));
+    }
+    let (_, thread) = office.tip("to the newest key");
+    assert_eq!(office.texts(thread), ["to the newest key"]);
+}
+
+#[test]
+fn no_twin_keeps_a_key_or_a_member_that_its_file_has_lost_wherever_the_power_fails() {
+    let mut office = office();
+    let bo = Member::new("Bo", "a passphrase of his own", false).unwrap();
+    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+    let before = office.disk();
+    for steps in 1..16 {
+        office.rig.world.crash_after(office.desk, steps);
+        office.with(|desk, ada, io| desk.remove_member(ada, "Bo", io)).ok();
+        office.restart();
+        let all = std::collections::BTreeMap::from_iter(files(&mut office.disk()));
+        assert!(all["settings"] == all["settings-twin"] && all["staff"] == all["staff-twin"]);
+        office.rig.restart_on(office.desk, before.clone());
     }
 }
 
@@ -128,7 +161,7 @@ fn after_a_power_cut_in_a_change_of_passphrase_the_one_that_opens_the_desk_goes_
     let mut office = office();
     let before = office.disk();
     // After the settings list both, and the staff file only the new one.
-    office.rig.world.crash_after(office.desk, 8);
+    office.rig.world.crash_after(office.desk, 11);
     let renewed = Member::new("Ada", NEW, true).unwrap();
     office.with(|desk, ada, io| desk.change_passphrase(ada, renewed, io)).ok();
     let mut disk = office.disk();
