@@ -9,10 +9,7 @@
 **Fix.** Each reply names the earlier ones that are unseen. A phone remembers those that it lacks, and shows one that comes later ahead of the reply that named it, with a note.
 The vault keeps the order of arrival, and `mark_seen` and clearing go by that. Otherwise a late reply would slip in among the seen ones, and be cleared unread.
 
-**Rejected.** A count, since a restored desk counts again and its new replies would be sorted among the old. A time, since the desk stores none finer than a day.
-
-**What is left.** A restored desk can't name a reply that the lost one wrote after the backup. If that was out of reach meanwhile, it may be shown last:
-`a_lost_desks_reply_that_was_out_of_reach_stands_before_its_successors` is expected to fail. A repost could name the replies that it precedes, which we had no time to try.
+**Rejected.** A count, since a restored desk counts again and its new replies would be sorted among the old. A time alone, since the desk stores none finer than a day, and so has none for a reply that goes again.
 
 **Cost.** Four bytes in a reply for each unseen one before it, up to 1 KiB.
 

@@ -270,8 +270,16 @@ def test_the_poll_matches_and_its_reply_is_read_once():
 def test_a_late_reply_goes_ahead_of_those_that_name_it():
     thread, ids = Thread(1), [bytes([written] * 16) for written in range(3)]
     for written in (2, 0, 1, 0):
-        thread.add(messages.Reply(ids[written], str(written)), [id[:4] for id in ids[:written]])
+        earlier = [id[:4] for id in ids[:written]]
+        thread.add(messages.Reply(ids[written], str(written)), earlier, 9 - written)
     assert ([reply.text for reply in thread.replies], thread.awaited) == (["0", "1", "2"], [])
+
+
+def test_replies_that_do_not_name_each_other_stand_in_the_order_of_their_posting():
+    thread = Thread(1)
+    for posted in (3, 1, 2, 0):
+        thread.add(messages.Reply(bytes([posted] * 16), str(posted)), [], posted)
+    assert [reply.text for reply in thread.replies] == ["1", "2", "3", "0"]
 
 
 @pytest.mark.parametrize("payload", MESSAGES["rejected_payloads"])

@@ -24,8 +24,8 @@ def load(file: Path) -> Thread:
     try:
         data = file.read_bytes()
         require(data[:1] == VERSION, "it doesn't start with version 1")
-        # A file of an earlier release ends before its last two fields.
-        thread: Thread = decode_padded(data[1:] + bytes(36), Thread)
+        # A file of an earlier release ends before its last three fields.
+        thread: Thread = decode_padded(data[1:] + bytes(40), Thread)
     except Invalid as error:
         raise Invalid(f"{file} is not a conversation's file: {error}") from None
     return thread
@@ -86,7 +86,7 @@ async def read(network: Network, arguments: Namespace) -> object:
     finally:
         with changing(arguments.thread) as stored:
             stored.wanted, stored.replies = thread.wanted, thread.replies
-            stored.awaited, stored.root = thread.awaited, thread.root
+            stored.awaited, stored.root, stored.times = thread.awaited, thread.root, thread.times
     return [reply.text for reply in thread.replies]
 
 

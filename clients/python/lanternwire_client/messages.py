@@ -177,6 +177,7 @@ class Letter:
     opened: list[Bytes16]
     reply: Reply | None
     earlier: list[ReplyName]
+    posted: U64
 
 
 class Collector:
@@ -223,7 +224,7 @@ class Collector:
         cipher = AESGCM(digest("letter-key", self.key))
         try:
             plain = cipher.decrypt(parcel.name[4:], sealed, encode(niche))
-            letter: Letter = decode_padded(plain + bytes(4), Letter)
+            letter: Letter = decode_padded(plain + bytes(12), Letter)
         except (InvalidTag, Invalid):
             return False
         return letter

@@ -53,14 +53,21 @@ class Thread:
     replies: list[Reply] = field(default_factory=list)
     awaited: list[Awaited] = field(default_factory=list)
     root: Bytes32 = bytes(32)
+    # When each of the last replies was posted, or 0.
+    times: list[U64] = field(default_factory=list)
 
-    def add(self, reply: Reply, earlier: list[bytes]) -> None:
+    def add(self, reply: Reply, earlier: list[bytes], posted: int) -> None:
         """Puts a new reply ahead of any that were written after it."""
         held = [each.id[:4] for each in self.replies]
         if any(reply.id == each.id for each in self.replies):
             return
         later = [held.index(each.by) for each in self.awaited if each.name == reply.id[:4]]
-        self.replies.insert(min(later, default=len(held)), reply)
+        place = min(later, default=len(held))
+        self.times[:0] = [0] * (len(held) - len(self.times))
+        while place and self.times[place - 1] > posted > 0 and held[place - 1] not in earlier:
+            place -= 1
+        self.replies.insert(place, reply)
+        self.times.insert(place, min([posted, *self.times[place : place + 1]]))
         self.awaited = [each for each in self.awaited if each.name != reply.id[:4]]
         self.awaited += [Awaited(name, reply.id[:4]) for name in earlier if name not in held]
 
@@ -129,7 +136,7 @@ class Phone:
             if isinstance(found, Letter):
                 thread.wanted = list(collector.wanted.values())
                 if found.reply:
-                    thread.add(found.reply, found.earlier)
+                    thread.add(found.reply, found.earlier, found.posted)
             elif not found:
                 if answer == Nothing() and (not wait or len(thread.replies) > known):
                     return

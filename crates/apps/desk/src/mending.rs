@@ -34,7 +34,7 @@ impl Desk {
         for one in thread.messages.iter().filter(is_unseen) {
             if test(one) {
                 let earlier = Earlier::of(before.iter().rev().copied());
-                replies.push(Reply { id: one.id, text: one.text.clone(), earlier });
+                replies.push(Reply { earlier, ..Reply::new(one.id, &one.text) });
             }
             before.push(one.id);
         }

@@ -103,9 +103,10 @@ pub enum Event {
         thread: ThreadId,
         mailbox: MailboxId,
         text: String,
-        /// These two give it its place: see [`Order`](lanternwire_message::Order).
+        /// These three give it its place: see [`Order`](lanternwire_message::Order).
         id: lanternwire_message::MessageId,
         earlier: lanternwire_message::Earlier,
+        posted: Round,
     },
 }
 

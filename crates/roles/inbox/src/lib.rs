@@ -267,7 +267,8 @@ impl Inbox {
     /// again under the same id, and the source still sees it once.
     pub fn reply(&mut self, thread: &ThreadKey, reply: Reply) -> Result<(), BadText> {
         check_text(&reply.text)?;
-        self.outbox.queue(thread, Letter { read: Vec::new(), reply: Some(reply) });
+        let reply = Some(Reply { posted: outbox::UNPOSTED, ..reply });
+        self.outbox.queue(thread, Letter { read: Vec::new(), reply });
         Ok(())
     }
 

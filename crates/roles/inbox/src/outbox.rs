@@ -30,6 +30,9 @@ const DOUBT_ROUNDS: u64 = 8;
 /// The most marks in one post. The newest go first, since those of tips that wait can't wait.
 const MAX_MARKS: usize = 100_000;
 
+/// The time of a reply that has yet to be given one. A desk stores none, so a lost reply goes again without.
+pub(crate) const UNPOSTED: Round = Round(u64::MAX);
+
 pub(crate) struct Outbox {
     params: Params,
     replicas: Vec<NodeId>,
@@ -236,10 +239,12 @@ impl Outbox {
         let free: Vec<ThreadId> =
             self.waiting.keys().filter(|id| !self.in_flight.contains(id)).copied().collect();
         for id in free {
-            let Some((thread, niche, letter)) = self.next_letter(id, era, register, io.now.steady)
+            let Some((thread, niche, mut letter)) =
+                self.next_letter(id, era, register, io.now.steady)
             else {
                 continue;
             };
+            letter.reply.iter_mut().for_each(|reply| reply.posted = reply.posted.min(now));
             let (name, parcel) =
                 (thread.niche_name(niche), thread.seal(&self.params, niche, &letter, now, io.rng));
             bytes += parcel.sealed.len();

@@ -42,7 +42,7 @@ pub enum Polled {
     Nothing,
     /// Part of a parcel. Poll again.
     Piece,
-    /// Authenticated, and without any reply that was handed out before, or the name of one.
+    /// Authenticated, and without any reply that was handed out before.
     /// Another may wait.
     Letter(Letter),
 }
@@ -244,7 +244,7 @@ impl Conversation {
             letter.reply.filter(|reply| self.shown.insert(reply.id, niche.era).is_none());
         if let Some(reply) = &mut letter.reply {
             let shown = BTreeSet::from_iter(self.shown.keys().map(|id| id.start()));
-            reply.earlier.0.retain(|name| !shown.contains(name));
+            reply.earlier.set_aside(|name| shown.contains(name));
         }
         self.last_reply = letter.reply.as_ref().map(|reply| reply.id).or(self.last_reply);
         Polled::Letter(letter)

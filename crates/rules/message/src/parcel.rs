@@ -28,6 +28,8 @@ pub struct Reply {
     pub text: String,
     /// Empty, which is what padding reads as, in a letter of an earlier release.
     pub earlier: Earlier,
+    /// When it was first posted, or 0 if that is not known.
+    pub posted: Round,
 }
 
 #[derive(
@@ -53,9 +55,9 @@ impl Letter {
 }
 
 impl Reply {
-    /// One that names no earlier reply.
+    /// One that names no earlier reply, and no time.
     pub fn new(id: MessageId, text: &str) -> Self {
-        Self { id, text: text.to_owned(), earlier: Earlier::default() }
+        Self { id, text: text.to_owned(), earlier: Earlier::default(), posted: Round(0) }
     }
 }
 
@@ -119,8 +121,8 @@ impl ThreadKey {
     pub(crate) fn open(&self, niche: Niche, name: MessageId, whole: &[u8]) -> Option<Letter> {
         let plain = aead::open(&self.letter_key(), nonce(&name), &codec::bare(&niche), whole);
         let plain = Zeroizing::new(plain?);
-        // A letter of an earlier release may have too little padding to stand for an empty list.
-        unpad(&Zeroizing::new([&plain[..], &[0; size_of::<u32>()]].concat()))
+        // A letter of an earlier release may have too little padding to stand for a reply's last two fields.
+        unpad(&Zeroizing::new([&plain[..], &[0; size_of::<u32>() + size_of::<Round>()]].concat()))
     }
 
     /// The letter in a whole parcel, for a desk that must post it again.

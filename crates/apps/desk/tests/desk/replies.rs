@@ -8,7 +8,7 @@ use super::*;
 fn as_shown(letters: Vec<Letter>) -> Vec<String> {
     let (mut order, mut arrived) = (Order::default(), Vec::new());
     for (number, reply) in (1..).zip(letters.into_iter().filter_map(|one| one.reply)) {
-        order.take(number, reply.id, reply.earlier);
+        order.take(number, reply.id, reply.earlier, reply.posted);
         arrived.push((Some(number), reply.text));
     }
     order.arrange(arrived).into_iter().map(|(_, text)| text).collect()
@@ -144,18 +144,12 @@ fn rival_replies(fetched_first: bool, fetched_second: bool) -> Vec<String> {
 }
 
 #[test]
-fn both_replies_arrive_when_a_desk_is_restored_while_the_first_is_on_a_replica_that_is_away() {
+fn both_replies_arrive_in_order_when_a_desk_is_restored_while_the_first_is_on_a_replica_that_is_away()
+ {
     for (fetched_first, fetched_second) in [(true, false), (false, true), (false, false)] {
-        let mut got = rival_replies(fetched_first, fetched_second);
-        got.sort();
+        let got = rival_replies(fetched_first, fetched_second);
         assert_eq!(got, ["first", "second"], "{fetched_first} {fetched_second}");
     }
-}
-
-#[test]
-#[should_panic(expected = r#"left: ["second", "first"]"#)]
-fn a_lost_desks_reply_that_was_out_of_reach_stands_before_its_successors() {
-    assert_eq!(rival_replies(false, true), ["first", "second"]);
 }
 
 #[test]

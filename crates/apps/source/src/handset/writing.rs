@@ -124,6 +124,8 @@ impl Handset {
     pub(crate) fn clear(&mut self, thread: ThreadId) -> Result<(), SourceError> {
         let seen = self.open_vault()?.notes.seen(thread);
         self.record(thread)?.clear(seen);
+        let order = self.open_vault()?.orders.get_mut(&thread);
+        order.into_iter().for_each(|order| order.forget_times(seen as u32));
         Ok(())
     }
 

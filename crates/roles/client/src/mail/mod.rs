@@ -566,8 +566,8 @@ impl Thread {
             kept.reach(State::Read, id, number, cx);
         }
         let (phone, thread, mailbox) = (cx.phone, id, self.mailbox);
-        if let Some(Reply { id, text, earlier }) = letter.reply {
-            cx.events.push(Event::Reply { phone, thread, mailbox, text, id, earlier });
+        if let Some(Reply { id, text, earlier, posted }) = letter.reply {
+            cx.events.push(Event::Reply { phone, thread, mailbox, text, id, earlier, posted });
         }
     }
 }
