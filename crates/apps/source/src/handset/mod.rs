@@ -75,13 +75,15 @@ pub struct Handset {
 }
 
 /// What a vault holds. Zeros follow it, so an older one reads as having none of the last fields.
-type Stored = (Mail, History, Notes, Option<Digest>, Sealings, Orders);
+type Stored = (Mail, History, Notes, Option<Digest>, Sealings, Orders, u32);
 
 struct Unlocked {
     key: Key,
     history: History,
     notes: Notes,
     orders: Orders,
+    /// Counts the unlocks, each of which enters a postscript.
+    unlocks: u32,
     /// What the disk will hold once `recent` is written.
     noted: Contents,
 }
@@ -179,8 +181,8 @@ impl Handset {
         self.postscript = None;
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
-        let (history, notes, orders, noted) = Default::default();
-        self.unlocked = Some(Unlocked { key, history, notes, orders, noted });
+        let (history, notes, orders, unlocks, noted) = Default::default();
+        self.unlocked = Some(Unlocked { key, history, notes, orders, unlocks, noted });
         // No change can follow a damaged vault, and such a phone is unlike others already.
         if std::mem::take(&mut self.damaged) {
             self.save(io).ok();
@@ -197,7 +199,7 @@ impl Handset {
         }
         let mut noted = self.recover(&key).ok_or(SourceError::WrongPassphrase)?;
         let contents = &mut noted.chain(std::io::repeat(0));
-        let (mut stored, history, notes, network, sealings, orders) =
+        let (mut stored, history, notes, network, sealings, orders, unlocks) =
             Stored::deserialize_reader(contents).map_err(|_| {
                 SourceError::system("this vault is from a newer Lanternwire; upgrade")
             })?;
@@ -214,8 +216,9 @@ impl Handset {
         noted.truncate(used);
         self.phones.mail(ME).unlock(stored.with_sealings(sealings));
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
-        let news = Postscript::read(&self.vault, &key);
-        self.unlocked = Some(Unlocked { key, history, notes, orders, noted });
+        let news = Postscript::read(&self.vault, &key, unlocks);
+        let unlocks = unlocks.wrapping_add(1);
+        self.unlocked = Some(Unlocked { key, history, notes, orders, unlocks, noted });
         self.postscript = None;
         self.catch_up(news);
         self.file_drafts();
@@ -230,7 +233,7 @@ impl Handset {
         let sealed = self.seal(io);
         // The key is wiped where it lies, since a move would leave a copy there.
         if let Some(open) = &self.unlocked {
-            self.postscript = Some(Postscript::new(&open.key));
+            self.postscript = Some(Postscript::new(&open.key, open.unlocks));
         }
         self.unlocked = None;
         let mail = self.phones.mail(ME);

@@ -2,6 +2,9 @@
 //!
 //! While the vault is locked it is gathered in the vault's postscript, under a key that opens
 //! nothing else, and the next unlock enters it. So it counts even if the program stops first.
+//!
+//! It stays on the disk until the vault is next written, and what it says may be outdated by then.
+//! So it names the unlock that it follows, and is entered once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +23,8 @@ use crate::{Message, Progress, history, trace};
 /// The last word on each message, by conversation and number.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct News {
+    /// The vault's count at the lock.
+    unlocks: u32,
     states: BTreeMap<(ThreadId, u32), State>,
     hindrances: BTreeMap<(ThreadId, u32), String>,
     /// The last packet of each conversation that an entry accepted.
@@ -36,13 +41,17 @@ pub struct Postscript {
 }
 
 impl Postscript {
-    pub fn new(key: &Key) -> Self {
-        Self { key: key.for_postscript(), news: News::default(), is_sealed: true }
+    pub fn new(key: &Key, unlocks: u32) -> Self {
+        let news = News { unlocks, ..News::default() };
+        Self { key: key.for_postscript(), news, is_sealed: true }
     }
 
-    pub fn read(vault: &Vault, key: &Key) -> News {
+    pub fn read(vault: &Vault, key: &Key, unlocks: u32) -> News {
         let plain = vault.postscript(&key.for_postscript()).unwrap_or_default();
-        News::deserialize(&mut &plain[..]).unwrap_or_default()
+        News::deserialize(&mut &plain[..])
+            .ok()
+            .filter(|it| it.unlocks == unlocks)
+            .unwrap_or_default()
     }
 
     fn add(&mut self, news: News) {

@@ -382,3 +382,29 @@ fn so_do_tips_that_they_lose_by_being_put_back_to_a_copy() {
     rig.world.start(rig.desk).unwrap();
     rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
 }
+
+#[test]
+fn news_from_before_an_unlock_does_not_confirm_a_sealing_that_was_made_after_it() {
+    let mut rig = Rig::new(params());
+    rig.world.kill(rig.desk);
+    rig.send("locked");
+    rig.lock();
+    rig.run(30);
+    rig.take_over();
+    rig.run(30);
+    rig.with(Handset::save).unwrap();
+    // The program stops before its next slot, so only the changes are written.
+    rig.with(|phone, io| {
+        phone.unlock(Key::quick(phone.salt()), io).unwrap();
+        while phone.seal_next(io) {}
+        phone.take_events(io);
+        assert_eq!(phone.threads().unwrap()[0].leaving(), 1);
+        phone.note_change(io);
+        while !phone.recent.is_written() {
+            phone.recent.beat(io.disk).unwrap();
+        }
+    });
+    rig.world.kill(rig.phone);
+    rig.start();
+    rig.until(40, "it arrives", |rig| rig.tips() == ["locked"]);
+}
