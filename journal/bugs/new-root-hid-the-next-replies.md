@@ -8,4 +8,4 @@
 
 **Fix.** A phone remembers whose letters it has been reading, and starts again when the root key changes.
 
-**Test.** `a_phone_reads_a_new_roots_letters_from_the_first_niche_though_it_was_stored_meanwhile`.
+**Test.** `a_phone_reads_a_new_roots_letters_from_the_first_niche_though_it_was_stored_meanwhile`, and for the Python client `test_another_root_keys_letters_are_read_from_the_first_niche`.

@@ -6,4 +6,4 @@
 
 **Fix.** Any reply that arrives ends the wait.
 
-**Test.** None in the project. The tester's script on real processes shows it.
+**Test.** `a_wait_for_a_reply_ends_when_one_comes_though_it_stands_above_the_sources_last_message`, of the rule alone. The tester's script shows it on real processes.

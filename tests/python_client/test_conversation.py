@@ -15,6 +15,7 @@ from lanternwire_client import cli
 from lanternwire_client.phone import Phone, Thread
 
 from support import AWKWARD, PROGRAM, until
+from terminal import answer
 
 
 @pytest.fixture
@@ -64,6 +65,18 @@ def test_a_tip_of_two_fragments_reaches_the_desk_and_its_reply_comes_back(
     client("send", thread, "--to", demo["newsroom"], text="One more thing.".encode("utf-8-sig"))
     until(lambda: desk("read", shown)["messages"][-1]["text"] == "One more thing.")
     assert thread.stat().st_mode & 0o077 == 0
+
+
+def test_another_root_keys_letters_are_read_from_the_first_niche(demo, client, tmp_path):
+    file = tmp_path / "thread"
+    client("send", file, "--to", demo["newsroom"], text=b"About the quince")
+    answer(demo, "quince", "Go on")
+    assert client("read", file, "--wait") == ["Go on"]
+    # As if it had passed those niches at another desk, and had no reply there.
+    passed = replace(cli.load(file), replies=[], times=[])
+    for root, replies in [(passed.root, []), (bytes([1] * 32), ["Go on"])]:
+        cli.save(file, replace(passed, root=root))
+        assert client("read", file) == replies
 
 
 def test_a_read_that_ends_leaves_what_a_send_stored_meanwhile(demo, tmp_path, monkeypatch):

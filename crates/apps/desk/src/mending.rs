@@ -42,7 +42,7 @@ impl Desk {
     }
 
     /// A thread's newest part goes first, since each call puts its replies ahead of the last's.
-    /// A reply that is past its time stays out, since its phone may have forgotten showing it.
+    /// A reply that is past its time stays out, since its phone no longer names it as seen.
     pub(crate) fn mend(&mut self) {
         let oldest = self.first_day_kept(self.inbox.era());
         let mut threads: Vec<&Thread> = self.store.all().collect();

@@ -222,10 +222,7 @@ impl Session {
             Some(id) => Ok(vec![self.thread(id)?]),
             None => anyhow::Ok(self.source.threads()?),
         };
-        let count = |all: &[Thread]| all.iter().map(Thread::replies).sum::<u32>();
-        let ends_in_reply =
-            |one: &Thread| one.messages.last().is_some_and(|m| m.state == Progress::Received);
-        let before = count(&chosen()?);
+        let before = replies(&chosen()?);
         self.connect()?;
         eprintln!("Looking for replies...");
         let mut more_looks = MORE_LOOKS;
@@ -234,7 +231,7 @@ impl Session {
             if status.full || threads.iter().any(|one| one.busy) || id.is_none() && status.busy {
                 return Ok(status.full);
             }
-            if !wait || threads.iter().any(ends_in_reply) || count(&threads) > before {
+            if !wait || is_answered(&threads, before) {
                 if threads.iter().all(|one| one.looked) || more_looks == 0 {
                     return Ok(true);
                 }
@@ -297,6 +294,16 @@ impl Session {
     }
 }
 
+fn replies(threads: &[Thread]) -> u32 {
+    threads.iter().map(Thread::replies).sum()
+}
+
+/// Whether one of them ends in a reply, or they have more than `before`. A late one is not last.
+fn is_answered(threads: &[Thread], before: u32) -> bool {
+    let mut last = threads.iter().filter_map(|one| one.messages.last());
+    last.any(|one| one.state == Progress::Received) || replies(threads) > before
+}
+
 /// Texts are indented, so that none can pass for a heading.
 fn transcript(Thread { id, newsroom, messages, .. }: &Thread) -> String {
     let mut words = format!("Conversation {id}, with {newsroom}\n");
@@ -310,4 +317,34 @@ fn transcript(Thread { id, newsroom, messages, .. }: &Thread) -> String {
         words.extend(message.text.lines().map(|line| format!("    {line}\n")));
     }
     words + "\n"
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_source::Message;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_for_a_reply_ends_when_one_comes_though_it_stands_above_the_sources_last_message() {
+        use Progress::{Read, Received, Stored};
+        let ends_wait = |states: &[Progress]| {
+            let message = |&state| Message { text: "text".into(), state, hindrance: None };
+            let thread = Thread {
+                id: 1,
+                newsroom: String::new(),
+                messages: states.iter().map(message).collect(),
+                arrivals: Vec::new(),
+                unseen: 0,
+                cleared_replies: 0,
+                mailbox_down: false,
+                busy: false,
+                looked: true,
+            };
+            is_answered(&[thread], 1)
+        };
+        assert!(ends_wait(&[Read, Received]));
+        assert!(!ends_wait(&[Read, Received, Stored]));
+        assert!(ends_wait(&[Read, Received, Received, Stored]));
+    }
 }

@@ -20,6 +20,9 @@ use crate::{
 /// Work for another network passes for this one's about once in so many times.
 const COMPARED_NONCES: u64 = 1024;
 
+/// The replies that are remembered at any age, since an old backup may hold one as unsent.
+const REMEMBERED: usize = 1024;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Conversation {
     mailbox: MailboxId,
@@ -144,7 +147,7 @@ impl Conversation {
 
     /// The most bytes that a text of `len` bytes would take if it were sealed now.
     pub fn sealed_len(&self, params: &Params, len: usize) -> usize {
-        let names = 4 * self.shown.len().min(Seen::MOST) + size_of::<MessageId>();
+        let names = 4 * self.recent().count().min(Seen::MOST) + size_of::<MessageId>();
         SealedTip::fragments_for(params, len + names) * Fragment::room_in(params)
     }
 
@@ -232,13 +235,16 @@ impl Conversation {
     }
 
     fn accept(&mut self, niche: Niche, mut letter: Letter) -> Polled {
-        // A desk may post a reply again long after the first time, so memory outlasts a parcel.
-        let forgotten = |era: Era| era.plus(Era::LIFE).has_expired(niche.era);
         if self.next.last_key_value().is_some_and(|(newest, _)| niche.era.has_expired(*newest)) {
             return Polled::Nothing;
         }
-        self.next.retain(|era, _| !forgotten(*era));
-        self.shown.retain(|_, era| !forgotten(*era));
+        self.next.retain(|era, _| !is_past(*era, niche.era));
+        while self.shown.len() >= REMEMBERED
+            && let Some((&oldest, &era)) = self.shown.iter().min_by_key(|(_, era)| **era)
+            && is_past(era, niche.era)
+        {
+            self.shown.remove(&oldest);
+        }
         self.next.insert(niche.era, niche.number.saturating_add(1));
         letter.reply =
             letter.reply.filter(|reply| self.shown.insert(reply.id, niche.era).is_none());
@@ -251,12 +257,26 @@ impl Conversation {
     }
 
     fn seen(&self) -> Seen {
-        let mut shown: Vec<_> = self.shown.iter().map(|(id, era)| (*id, *era)).collect();
+        let mut shown = Vec::from_iter(self.recent());
         shown.sort_by_key(|(id, era)| Reverse((Some(*id) == self.last_reply, *era)));
         Seen::of(shown.into_iter().map(|(id, _)| id))
+    }
+
+    /// The replies that a desk may still be waiting to hear of.
+    fn recent(&self) -> impl Iterator<Item = (MessageId, Era)> {
+        let newest = self.next.keys().next_back().copied().unwrap_or_default();
+        self.shown
+            .iter()
+            .map(|(id, era)| (*id, *era))
+            .filter(move |(_, era)| !is_past(*era, newest))
     }
 
     fn next_in(&self, era: Era) -> u32 {
         self.next.get(&era).copied().unwrap_or(0)
     }
+}
+
+/// Whether no letter of that era is still posted again. One can be until it expires, and then lives as long.
+fn is_past(era: Era, now: Era) -> bool {
+    era.plus(Era::LIFE).has_expired(now)
 }

@@ -298,3 +298,20 @@ fn a_receipt_in_a_niche_that_the_phone_has_passed_goes_again_once() {
     let letters = office.rig.letters(0, &mut source);
     assert!(matches!(&letters[..], [only] if only.read.contains(&tip.id)), "{letters:?}");
 }
+
+#[test]
+fn a_reply_that_was_queued_in_a_backup_is_not_shown_again_however_old_that_is() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    let saved = office.with(|desk, ada, io| {
+        desk.reply(ada, thread, "at noon", io).and_then(|_| desk.backup(ada, io)).unwrap()
+    });
+    office.rig.run(4);
+    assert_eq!(office.rig.replies(0, &mut source), ["at noon"]);
+    (0..4).for_each(|_| office.leap(20));
+    office.restore(&saved);
+    office.rig.run(10);
+    assert_eq!(office.states(thread)[1], State::Stored);
+    let letters = office.rig.letters(0, &mut source);
+    assert!(!letters.is_empty() && letters.iter().all(|one| one.reply.is_none()), "{letters:?}");
+}
