@@ -12,4 +12,4 @@
 
 **Cost.** Up to 24 KiB of the vault, for a conversation of a thousand replies.
 
-**Test.** `a_reply_that_was_queued_in_a_backup_is_not_shown_again_however_old_that_is`.
+**Test.** `a_reply_that_was_queued_in_a_backup_waits_until_that_is_put_to_use_and_is_never_shown_twice`.

@@ -147,9 +147,9 @@ impl Desk {
         }
         if self.inbox.keys().is_on_trial() {
             warnings.push(
-                "This desk came from a backup, and renews no reading key while you may only be \
-                 trying it. If it is the newsroom's desk now, reply to a source or run \
-                 `lanternwire desk rotate`."
+                "This desk came from a backup, and renews no reading key and sends no queued reply \
+                 while you may only be trying it. If it is the newsroom's desk now, reply to a \
+                 source or run `lanternwire desk rotate`."
                     .into(),
             );
         }

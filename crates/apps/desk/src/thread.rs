@@ -43,7 +43,7 @@ pub(crate) struct Thread {
     #[borsh(skip)]
     pub(crate) quoted: BTreeMap<String, Option<String>>,
     /// The replies that were written here while its source had a newer thread, each with that one's
-    /// `order`.
+    /// `order`. So is that one's last tip.
     #[borsh(skip)]
     pub(crate) overtook: BTreeMap<MessageId, u64>,
     #[borsh(skip)]
@@ -204,12 +204,19 @@ impl Thread {
             _ => own.day < old.day,
         };
         self.overtook.append(&mut older.overtook);
-        let is_after = |reply: &Message, order| self.overtook.get(&reply.id) >= Some(&order);
+        let is_after = |reply: &Message, order| {
+            !reply.is_tip() && self.overtook.get(&reply.id) >= Some(&order)
+        };
         let mut place = 0;
         for old in older.messages {
             if is_after(&old, self.order) {
                 place = self.messages.len();
             }
+            let is_overtaken = |own: &Message| {
+                own.is_tip()
+                    && self.overtook.get(&own.id).is_some_and(|order| is_after(&old, *order))
+            };
+            place += self.messages[place..].iter().rposition(is_overtaken).map_or(0, |at| at + 1);
             while let Some(own) = self.messages.get(place)
                 && old.is_tip()
                 && !is_after(own, older.order)

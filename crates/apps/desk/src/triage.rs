@@ -108,15 +108,19 @@ impl Desk {
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned());
                 new.push((thread, Message { id, day, from, state, text }));
                 let own = self.undeleted(thread)?;
-                let newest = self.store.of_source(own.key.id()).map(|one| one.order).max();
-                overtook.extend(newest.filter(|order| *order > own.order).map(|order| (id, order)));
+                let newest = self.store.of_source(own.key.id()).max_by_key(|one| one.order);
+                if let Some(newer) = newest.filter(|one| one.order > own.order) {
+                    let tips = newer.messages.iter().filter(|one| one.is_tip());
+                    let named = tips.map(|one| one.id).next_back().into_iter().chain([id]);
+                    overtook.insert(id, Vec::from_iter(named.map(|one| (one, newer.order))));
+                }
             }
         }
         let threads: Vec<ThreadId> = replies.iter().map(|(_, thread, _)| *thread).collect();
         let saved = self.edit(&threads, io, |thread| {
             for (_, reply) in new.iter().filter(|(to, _)| *to == thread.id) {
                 thread.messages.push(reply.clone());
-                thread.overtook.extend(overtook.get_key_value(&reply.id));
+                thread.overtook.extend(overtook.get(&reply.id).into_iter().flatten().copied());
             }
             thread.junk = false;
             also(thread);

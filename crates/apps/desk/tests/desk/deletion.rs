@@ -170,6 +170,27 @@ fn a_reply_between_two_undeletions_stays_the_last_word() {
 }
 
 #[test]
+fn a_reply_stays_after_the_tips_before_it_though_their_thread_has_been_joined_to_a_later_one() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    let deleted = |office: &mut Office, text| office.list(Folder::Deleted, text).threads[0].id;
+    office.delete(thread);
+    office.follow_up(&mut source, "second");
+    office.delete(thread);
+    let first = deleted(&mut office, "first");
+    office.undelete(first);
+    office.reply(first, "answer");
+    office.delete(first);
+    office.follow_up(&mut source, "third");
+    for text in ["second", "first"] {
+        let id = deleted(&mut office, text);
+        office.undelete(id);
+    }
+    let joined = office.list(Folder::All, "").threads[0].id;
+    assert_eq!(office.texts(joined), ["first", "second", "answer", "third"]);
+}
+
+#[test]
 fn a_power_cut_while_two_threads_are_joined_leaves_each_tip_once() {
     let mut office = office();
     let (mut source, thread) = office.tip("first");

@@ -300,7 +300,7 @@ fn a_receipt_in_a_niche_that_the_phone_has_passed_goes_again_once() {
 }
 
 #[test]
-fn a_reply_that_was_queued_in_a_backup_is_not_shown_again_however_old_that_is() {
+fn a_reply_that_was_queued_in_a_backup_waits_until_that_is_put_to_use_and_is_never_shown_twice() {
     let mut office = office();
     let (mut source, thread) = office.tip("tip");
     let saved = office.with(|desk, ada, io| {
@@ -310,6 +310,9 @@ fn a_reply_that_was_queued_in_a_backup_is_not_shown_again_however_old_that_is() 
     assert_eq!(office.rig.replies(0, &mut source), ["at noon"]);
     (0..4).for_each(|_| office.leap(20));
     office.restore(&saved);
+    office.rig.run(10);
+    assert_eq!(office.states(thread)[1], State::Queued, "a backup that is only tried has sent it");
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(10);
     assert_eq!(office.states(thread)[1], State::Stored);
     let letters = office.rig.letters(0, &mut source);
